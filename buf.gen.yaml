@@ -8,4 +8,4 @@ plugins:
     opt: module=github.com/lorvane/quorate
   - local: [go, tool, -modfile=tools/go.mod, protoc-gen-go-vtproto]
     out: .
-    opt: [module=github.com/lorvane/quorate, features=marshal+unmarshal+size+equal]
+    opt: [module=github.com/lorvane/quorate, features=marshal+unmarshal+unmarshal_unsafe+size+equal]

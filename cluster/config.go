@@ -1,0 +1,137 @@
+// Package cluster reads cluster.json, the public root of trust of a deployment. The file
+// describes epoch 0 and never changes; later key changes are certified records in the log.
+package cluster
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"os"
+	"regexp"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// FormatVersion is the version of cluster.json that this package reads and writes.
+const FormatVersion = 1
+
+// Config is the content of cluster.json.
+type Config struct {
+	Version int    `json:"version"`
+	ID      string `json:"cluster_id"`
+	// Simulated marks a cluster whose decisions come from simulated models.
+	Simulated  bool              `json:"simulated"`
+	AdminKey   ed25519.PublicKey `json:"admin_key"`
+	ClientKeys []ClientKey       `json:"client_keys"`
+	Committees []Committee       `json:"committees"`
+	Policy     jsontext.Value    `json:"policy"`
+}
+
+// ClientKey authorizes its holder to submit and read claims.
+type ClientKey struct {
+	Name      string            `json:"name"`
+	PublicKey ed25519.PublicKey `json:"public_key"`
+}
+
+// Committee is one independent replica group.
+type Committee struct {
+	Replicas []Replica `json:"replicas"`
+}
+
+// Replica is the public description of one node.
+type Replica struct {
+	Index       int     `json:"index"`
+	Family      string  `json:"family"`
+	Temperature float64 `json:"temperature"`
+	Address     string  `json:"address"`
+	// VerifierKey is the replica's Ed25519 key in the signed-note verifier format.
+	VerifierKey string `json:"verifier_key"`
+}
+
+var clusterIDPattern = regexp.MustCompile(`^[A-Za-z0-9._-]{1,64}$`)
+
+// Load reads and validates the file at path.
+func Load(path string) (*Config, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	config, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return config, nil
+}
+
+// Parse decodes and validates the content of cluster.json.
+func Parse(data []byte) (*Config, error) {
+	var config Config
+	if err := json.Unmarshal(data, &config, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("not a cluster configuration: %w", err)
+	}
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	return &config, nil
+}
+
+// Validate checks everything but the policy, which the checker package parses.
+func (c *Config) Validate() error {
+	switch {
+	case c.Version != FormatVersion:
+		return fmt.Errorf("version is %d; this release reads version %d", c.Version, FormatVersion)
+	case !clusterIDPattern.MatchString(c.ID):
+		return fmt.Errorf("cluster_id %q does not match %s", c.ID, clusterIDPattern)
+	case len(c.AdminKey) != ed25519.PublicKeySize:
+		return errors.New("admin_key is not an Ed25519 public key")
+	case len(c.Committees) == 0:
+		return errors.New("committees is empty")
+	}
+	for index, key := range c.ClientKeys {
+		if len(key.PublicKey) != ed25519.PublicKeySize {
+			return fmt.Errorf("client_keys[%d].public_key is not an Ed25519 public key", index)
+		}
+	}
+	for committee := range c.Committees {
+		if _, err := c.NewMembership(committee); err != nil {
+			return fmt.Errorf("committees[%d]: %w", committee, err)
+		}
+	}
+	return nil
+}
+
+// Encode returns the content of cluster.json.
+func (c *Config) Encode() ([]byte, error) {
+	data, err := json.Marshal(c, jsontext.WithIndent("  "))
+	return append(data, '\n'), err
+}
+
+// GetOrigin returns the name that every signature of the committee covers.
+func (c *Config) GetOrigin(committee int) string {
+	return fmt.Sprintf("quorate/%s/%d", c.ID, committee)
+}
+
+// FindCommittee returns the committee that owns the history of claimID. Committees own equal
+// ranges of the first 64 bits of the SHA-256 of the original claim ID.
+func (c *Config) FindCommittee(claimID string) int {
+	if len(c.Committees) == 1 {
+		return 0
+	}
+	originalID, _, _ := strings.Cut(claimID, "~")
+	digest := sha256.Sum256([]byte(originalID))
+	committee, _ := bits.Mul64(binary.BigEndian.Uint64(digest[:]), uint64(len(c.Committees)))
+	return int(committee)
+}
+
+// NewMembership returns the committee as of epoch 0.
+func (c *Config) NewMembership(committee int) (*Membership, error) {
+	if committee < 0 || committee >= len(c.Committees) {
+		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(c.Committees))
+	}
+	return NewMembership(c.GetOrigin(committee), 0, c.Committees[committee].Replicas)
+}

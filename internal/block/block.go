@@ -1,0 +1,201 @@
+// Package block defines the signed vertex of the DAG. Validity depends only on the block and
+// the keys of its epoch, so every node judges a block alike whatever its ledger state.
+package block
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	// MaxEncodedBytes bounds a whole block.
+	MaxEncodedBytes = 2 << 20
+	// MaxPayloadBytes bounds the items of an honest block; it leaves space for the framing.
+	MaxPayloadBytes = 1 << 20
+	// MaxItemCount bounds the items of one block.
+	MaxItemCount = 16384
+	// MaxParentsPerReplica times the committee size bounds the parents of one block.
+	MaxParentsPerReplica = 4
+)
+
+// Block is a verified block. It is immutable.
+type Block struct {
+	Reference
+	Epoch       uint32
+	Incarnation uint64
+	Watermark   uint64
+	Parents     []Reference
+	Items       [][]byte
+	// Header is complete: it verifies without the rest of the block.
+	Header *wire.BlockHeader
+	// Encoded is what Parse accepts. Items point into it.
+	Encoded []byte
+}
+
+// Draft is the content of a block before it is signed.
+type Draft struct {
+	Round       uint64
+	Author      int
+	Incarnation uint64
+	Watermark   uint64
+	// Parents must be sorted by Reference.Compare.
+	Parents []Reference
+	Items   [][]byte
+}
+
+// Sign returns the block of draft in the epoch of membership. It does not check the draft.
+func Sign(draft Draft, membership *cluster.Membership, key ed25519.PrivateKey) *Block {
+	header := &wire.BlockHeader{
+		Epoch:       membership.Epoch,
+		Round:       draft.Round,
+		Author:      uint32(draft.Author),
+		Incarnation: draft.Incarnation,
+		Watermark:   draft.Watermark,
+	}
+	signed := newBlock(header, draft.Parents, draft.Items)
+	header.Signature = signing.Sign(key, signing.DomainBlock, membership.Origin, signed.Digest)
+	signed.Header.Signature = header.Signature
+
+	message := &wire.Block{Header: header, Items: draft.Items}
+	for _, parent := range draft.Parents {
+		message.Parents = append(message.Parents, parent.ToWire())
+	}
+	signed.Encoded = wire.Encode(message)
+	return signed
+}
+
+// Parse decodes a block and checks its structure and signature. The block keeps encoded, which
+// the caller must not modify.
+func Parse(encoded []byte, membership *cluster.Membership) (*Block, error) {
+	parsed, err := Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	if err := parsed.checkParents(membership); err != nil {
+		return nil, err
+	}
+	if err := verifySignature(parsed.Header, parsed.Digest, membership); err != nil {
+		return nil, err
+	}
+	return parsed, nil
+}
+
+// Decode is Parse without the checks that need a membership, for blocks from the node's own
+// disk, which were checked before they were stored.
+func Decode(encoded []byte) (*Block, error) {
+	if len(encoded) > MaxEncodedBytes {
+		return nil, fmt.Errorf("block has %d bytes; the limit is %d", len(encoded), MaxEncodedBytes)
+	}
+	var message wire.Block
+	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode block: %w", err)
+	}
+	if message.Header == nil {
+		return nil, errors.New("block has no header")
+	}
+	if len(message.Items) > MaxItemCount {
+		return nil, fmt.Errorf("block has %d items; the limit is %d", len(message.Items), MaxItemCount)
+	}
+	parents := make([]Reference, len(message.Parents))
+	for index, parent := range message.Parents {
+		var err error
+		if parents[index], err = ParseReference(parent); err != nil {
+			return nil, err
+		}
+	}
+	decoded := newBlock(message.Header, parents, message.Items)
+	decoded.Encoded = encoded
+	return decoded, nil
+}
+
+// VerifyHeader checks the signature of a complete header and returns its block's reference.
+func VerifyHeader(header *wire.BlockHeader, membership *cluster.Membership) (Reference, error) {
+	if len(header.GetParentsDigest()) != sha256.Size || len(header.GetPayloadRoot()) != sha256.Size {
+		return Reference{}, errors.New("block header lacks a 32-byte parents_digest or payload_root")
+	}
+	reference := ComputeReference(header)
+	return reference, verifySignature(header, reference.Digest, membership)
+}
+
+// ComputeReference returns the reference of a complete header without verifying it.
+func ComputeReference(header *wire.BlockHeader) Reference {
+	buffer := make([]byte, 0, 128)
+	buffer = binary.BigEndian.AppendUint32(buffer, header.Epoch)
+	buffer = binary.BigEndian.AppendUint64(buffer, header.Round)
+	buffer = binary.BigEndian.AppendUint32(buffer, header.Author)
+	buffer = binary.BigEndian.AppendUint64(buffer, header.Incarnation)
+	buffer = binary.BigEndian.AppendUint64(buffer, header.Watermark)
+	buffer = binary.BigEndian.AppendUint32(buffer, header.ItemCount)
+	buffer = append(append(buffer, header.ParentsDigest...), header.PayloadRoot...)
+	return Reference{Round: header.Round, Author: int(header.Author), Digest: sha256.Sum256(buffer)}
+}
+
+func newBlock(partial *wire.BlockHeader, parents []Reference, items [][]byte) *Block {
+	payloadRoot := hashItems(items)
+	header := &wire.BlockHeader{
+		Epoch:         partial.Epoch,
+		Round:         partial.Round,
+		Author:        partial.Author,
+		Incarnation:   partial.Incarnation,
+		Watermark:     partial.Watermark,
+		Signature:     append([]byte(nil), partial.Signature...),
+		ParentsDigest: hashReferences(parents),
+		PayloadRoot:   payloadRoot[:],
+		ItemCount:     uint32(len(items)),
+	}
+	return &Block{
+		Reference:   ComputeReference(header),
+		Epoch:       header.Epoch,
+		Incarnation: header.Incarnation,
+		Watermark:   header.Watermark,
+		Parents:     parents,
+		Items:       items,
+		Header:      header,
+	}
+}
+
+func verifySignature(header *wire.BlockHeader, digest [32]byte, membership *cluster.Membership) error {
+	switch {
+	case header.Epoch != membership.Epoch:
+		return fmt.Errorf("block is of epoch %d, not %d", header.Epoch, membership.Epoch)
+	case header.Author >= uint32(membership.GetSize()):
+		return fmt.Errorf("block author %d is not a replica", header.Author)
+	case !signing.Verify(membership.Keys[header.Author], signing.DomainBlock, membership.Origin, digest, header.Signature):
+		return fmt.Errorf("block of round %d has no valid signature of replica %d", header.Round, header.Author)
+	}
+	return nil
+}
+
+func (b *Block) checkParents(membership *cluster.Membership) error {
+	if b.Round == 0 {
+		return errors.New("block has round 0")
+	}
+	if limit := MaxParentsPerReplica * membership.GetSize(); len(b.Parents) > limit {
+		return fmt.Errorf("block has %d parents; the limit is %d", len(b.Parents), limit)
+	}
+	previousRoundCount := 0
+	var last Reference
+	for index, parent := range b.Parents {
+		if parent.Round == 0 || parent.Round >= b.Round || parent.Author >= membership.GetSize() {
+			return fmt.Errorf("parent %d has round %d and author %d in a block of round %d", index, parent.Round, parent.Author, b.Round)
+		}
+		if parent.Round < last.Round || parent.Round == last.Round && parent.Author <= last.Author {
+			return fmt.Errorf("parent %d is out of order or repeats an author and round", index)
+		}
+		if parent.Round == b.Round-1 {
+			previousRoundCount++
+		}
+		last = parent
+	}
+	if b.Round > 1 && previousRoundCount < membership.GetQuorum() {
+		return fmt.Errorf("block has %d parents in the previous round; a quorum is %d", previousRoundCount, membership.GetQuorum())
+	}
+	return nil
+}
