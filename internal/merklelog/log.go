@@ -1,0 +1,130 @@
+// Package merklelog maintains the RFC 6962 Merkle tree over a committee's records, and proves
+// and verifies ranges of consecutive records.
+package merklelog
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/rfc6962"
+)
+
+// nodeCacheSize covers the upper levels of the tree, which nearly every proof reads.
+const nodeCacheSize = 16384
+
+var (
+	hasher       = rfc6962.DefaultHasher
+	rangeFactory = &compact.RangeFactory{Hash: hasher.HashChildren}
+)
+
+// NodeStore holds the hashes of the tree in one row per leaf. The key is the 8-byte big-endian
+// leaf index. The value is the leaf hash followed by the hash of each perfect subtree that ends
+// at that leaf, 64 bytes on average. A row never changes, so a replay writes the same rows again.
+type NodeStore interface {
+	// Get returns the value of the last Put, or nil if there was none.
+	Get(key []byte) ([]byte, error)
+	// Put may retain key and value.
+	Put(key, value []byte)
+}
+
+// Log is an append-only Merkle tree. Append must not run concurrently with any other method.
+type Log struct {
+	nodes    NodeStore
+	cache    *lru.Cache[compact.NodeID, []byte]
+	frontier *compact.Range
+}
+
+// Open returns the log of the first size leaves in nodes. It ignores later rows.
+func Open(size uint64, nodes NodeStore) (*Log, error) {
+	cache, err := lru.New[compact.NodeID, []byte](nodeCacheSize)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{nodes: nodes, cache: cache}
+	hashes, err := log.readCompactRange(0, size)
+	if err != nil {
+		return nil, err
+	}
+	log.frontier, err = rangeFactory.NewRange(0, size, hashes)
+	return log, err
+}
+
+// Append adds record as the next leaf.
+func (l *Log) Append(record []byte) {
+	key := encodeKey(l.GetSize())
+	row := make([]byte, 0, 2*sha256.Size)
+	err := l.frontier.Append(hasher.HashLeaf(record), func(_ compact.NodeID, hash []byte) {
+		row = append(row, hash...)
+	})
+	if err != nil {
+		panic(err) // Open validated the frontier, and only Append changes it.
+	}
+	l.nodes.Put(key, row)
+}
+
+// GetSize returns the number of leaves.
+func (l *Log) GetSize() uint64 { return l.frontier.End() }
+
+// GetRoot returns the root hash of the whole tree.
+func (l *Log) GetRoot() [32]byte {
+	if l.GetSize() == 0 {
+		return [32]byte(hasher.EmptyRoot())
+	}
+	root, err := l.frontier.GetRootHash(nil)
+	if err != nil {
+		panic(err) // The frontier begins at leaf 0.
+	}
+	return [32]byte(root)
+}
+
+// ProveRange returns the compact ranges before and after the leaves [first, end) in the tree of
+// treeSize leaves. The caller must not modify the hashes.
+func (l *Log) ProveRange(first, end, treeSize uint64) (left, right [][]byte, err error) {
+	if first > end || end > treeSize || treeSize > l.GetSize() {
+		return nil, nil, fmt.Errorf("range [%d, %d) with tree size %d is outside the log of %d records", first, end, treeSize, l.GetSize())
+	}
+	if left, err = l.readCompactRange(0, first); err != nil {
+		return nil, nil, err
+	}
+	right, err = l.readCompactRange(end, treeSize)
+	return left, right, err
+}
+
+func (l *Log) readCompactRange(begin, end uint64) ([][]byte, error) {
+	if begin == end {
+		return nil, nil
+	}
+	nodeIDs := compact.RangeNodes(begin, end, nil)
+	hashes := make([][]byte, len(nodeIDs))
+	for index, nodeID := range nodeIDs {
+		var err error
+		if hashes[index], err = l.readNode(nodeID); err != nil {
+			return nil, err
+		}
+	}
+	return hashes, nil
+}
+
+func (l *Log) readNode(nodeID compact.NodeID) ([]byte, error) {
+	if hash, found := l.cache.Get(nodeID); found {
+		return hash, nil
+	}
+	_, end := nodeID.Coverage()
+	row, err := l.nodes.Get(encodeKey(end - 1))
+	if err != nil {
+		return nil, err
+	}
+	offset := int(nodeID.Level) * sha256.Size
+	if len(row) < offset+sha256.Size {
+		return nil, fmt.Errorf("tree row of leaf %d has %d bytes and lacks level %d", end-1, len(row), nodeID.Level)
+	}
+	hash := slices.Clone(row[offset : offset+sha256.Size])
+	l.cache.Add(nodeID, hash)
+	return hash, nil
+}
+
+func encodeKey(leafIndex uint64) []byte { return binary.BigEndian.AppendUint64(nil, leafIndex) }
