@@ -78,17 +78,21 @@ func Parse(encoded []byte, membership *cluster.Membership) (*Block, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := parsed.checkParents(membership); err != nil {
-		return nil, err
-	}
-	if err := verifySignature(parsed.Header, parsed.Digest, membership); err != nil {
+	if err := parsed.Verify(membership); err != nil {
 		return nil, err
 	}
 	return parsed, nil
 }
 
-// Decode is Parse without the checks that need a membership, for blocks from the node's own
-// disk, which were checked before they were stored.
+// Verify checks the parents and the signature of a decoded block.
+func (b *Block) Verify(membership *cluster.Membership) error {
+	if err := b.checkParents(membership); err != nil {
+		return err
+	}
+	return verifySignature(b.Header, b.Digest, membership)
+}
+
+// Decode is Parse without Verify.
 func Decode(encoded []byte) (*Block, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("block has %d bytes; the limit is %d", len(encoded), MaxEncodedBytes)

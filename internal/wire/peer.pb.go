@@ -486,8 +486,11 @@ type PeerStatus struct {
 	CertifiedLogSize uint64                 `protobuf:"varint,3,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	// Commit index of the newest certified snapshot.
 	SnapshotCommitIndex uint64 `protobuf:"varint,4,opt,name=snapshot_commit_index,json=snapshotCommitIndex,proto3" json:"snapshot_commit_index,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sender has pruned all blocks before this epoch and round.
+	RetainedEpoch uint32 `protobuf:"varint,5,opt,name=retained_epoch,json=retainedEpoch,proto3" json:"retained_epoch,omitempty"`
+	RetainedRound uint64 `protobuf:"varint,6,opt,name=retained_round,json=retainedRound,proto3" json:"retained_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerStatus) Reset() {
@@ -544,6 +547,20 @@ func (x *PeerStatus) GetCertifiedLogSize() uint64 {
 func (x *PeerStatus) GetSnapshotCommitIndex() uint64 {
 	if x != nil {
 		return x.SnapshotCommitIndex
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetRetainedEpoch() uint32 {
+	if x != nil {
+		return x.RetainedEpoch
+	}
+	return 0
+}
+
+func (x *PeerStatus) GetRetainedRound() uint64 {
+	if x != nil {
+		return x.RetainedRound
 	}
 	return 0
 }
@@ -652,16 +669,11 @@ func (x *RoundRequest) GetFirstRound() uint64 {
 	return 0
 }
 
-// RoundResponse holds the sender's blocks of consecutive whole rounds.
+// RoundResponse follows the blocks that answer a RoundRequest.
 type RoundResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Epoch      uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FirstRound uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	Blocks     [][]byte               `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
-	// The sender no longer holds first_round.
-	Pruned bool `protobuf:"varint,4,opt,name=pruned,proto3" json:"pruned,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first round that the response omits; 0 if it omits none.
-	NextRound     uint64 `protobuf:"varint,5,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
+	NextRound     uint64 `protobuf:"varint,1,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -694,34 +706,6 @@ func (x *RoundResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RoundResponse.ProtoReflect.Descriptor instead.
 func (*RoundResponse) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RoundResponse) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *RoundResponse) GetFirstRound() uint64 {
-	if x != nil {
-		return x.FirstRound
-	}
-	return 0
-}
-
-func (x *RoundResponse) GetBlocks() [][]byte {
-	if x != nil {
-		return x.Blocks
-	}
-	return nil
-}
-
-func (x *RoundResponse) GetPruned() bool {
-	if x != nil {
-		return x.Pruned
-	}
-	return false
 }
 
 func (x *RoundResponse) GetNextRound() uint64 {
@@ -1183,13 +1167,15 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x04kind\"V\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xa9\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
 	"\rhighest_round\x18\x02 \x01(\x04R\fhighestRound\x12,\n" +
 	"\x12certified_log_size\x18\x03 \x01(\x04R\x10certifiedLogSize\x122\n" +
-	"\x15snapshot_commit_index\x18\x04 \x01(\x04R\x13snapshotCommitIndex\"`\n" +
+	"\x15snapshot_commit_index\x18\x04 \x01(\x04R\x13snapshotCommitIndex\x12%\n" +
+	"\x0eretained_epoch\x18\x05 \x01(\rR\rretainedEpoch\x12%\n" +
+	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\"`\n" +
 	"\fBlockRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12:\n" +
 	"\n" +
@@ -1198,15 +1184,10 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\fRoundRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\"\x95\x01\n" +
-	"\rRoundResponse\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
-	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\x12\x16\n" +
-	"\x06blocks\x18\x03 \x03(\fR\x06blocks\x12\x16\n" +
-	"\x06pruned\x18\x04 \x01(\bR\x06pruned\x12\x1d\n" +
+	"firstRound\".\n" +
+	"\rRoundResponse\x12\x1d\n" +
 	"\n" +
-	"next_round\x18\x05 \x01(\x04R\tnextRound\"3\n" +
+	"next_round\x18\x01 \x01(\x04R\tnextRound\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xb1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +
