@@ -10,9 +10,12 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/supervisor"
 )
 
 func main() {
+	supervisor.ExitWithSupervisor()
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// Restoring the default handlers lets a second signal end a shutdown that hangs.
 	context.AfterFunc(ctx, stopSignals)

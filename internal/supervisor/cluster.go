@@ -1,0 +1,162 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/portlease"
+)
+
+// Options describes the children of a Cluster.
+type Options struct {
+	// Executable is the path of the quorate binary.
+	Executable string
+	// Directory holds the deployment.
+	Directory string
+	// CommonArguments are appended to the command line of every child, and NodeArguments to
+	// that of every node.
+	CommonArguments, NodeArguments []string
+	// LogDirectory receives one log file for each child. If it is empty, children log to the
+	// supervisor's standard error.
+	LogDirectory string
+	// ReportExit is called, on another goroutine, when a child exits by itself.
+	ReportExit func(error)
+}
+
+// Cluster controls the child processes of one deployment. Calls for different nodes may be
+// concurrent.
+type Cluster struct {
+	options Options
+	// Nodes holds the configuration of every node, by node index.
+	Nodes   []*deployment.NodeConfig
+	nodes   []*process
+	gateway *process
+}
+
+// Open loads the deployment and starts nothing.
+func Open(options Options) (*Cluster, error) {
+	configs, err := deployment.LoadNodes(options.Directory)
+	if err != nil {
+		return nil, err
+	}
+	if options.LogDirectory != "" {
+		if err := os.MkdirAll(options.LogDirectory, 0o700); err != nil {
+			return nil, err
+		}
+	}
+	return &Cluster{options: options, Nodes: configs, nodes: make([]*process, len(configs))}, nil
+}
+
+// Start starts every node and, if gatewayAddress is not empty, a gateway on that address. It
+// returns once all of them are ready. The caller calls Stop or Kill, also after an error.
+func (c *Cluster) Start(ctx context.Context, gatewayAddress string) error {
+	if err := c.checkAddresses(gatewayAddress); err != nil {
+		return err
+	}
+	for node := range c.Nodes {
+		if err := c.StartNode(node); err != nil {
+			return err
+		}
+	}
+	for node, config := range c.Nodes {
+		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, c.nodes); err != nil {
+			return err
+		}
+	}
+	if gatewayAddress == "" {
+		return nil
+	}
+	var err error
+	c.gateway, err = c.startChild("gateway", "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", gatewayAddress)
+	if err != nil {
+		return err
+	}
+	return waitUntilReady(ctx, gatewayAddress, "gateway", append([]*process{c.gateway}, c.nodes...))
+}
+
+// checkAddresses reports a port in use before any child starts. It also ensures that no other
+// program answers the readiness probes.
+func (c *Cluster) checkAddresses(gatewayAddress string) error {
+	for node, config := range c.Nodes {
+		for _, address := range []string{config.ListenAddress, config.MetricsAddress} {
+			if err := portlease.CheckAddress(address); err != nil {
+				return fmt.Errorf("node %d cannot start: %w", node, err)
+			}
+		}
+	}
+	if gatewayAddress != "" {
+		if err := portlease.CheckAddress(gatewayAddress); err != nil {
+			return fmt.Errorf("the gateway cannot start: %w", err)
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) startChild(name string, arguments ...string) (*process, error) {
+	var logPath string
+	if c.options.LogDirectory != "" {
+		logPath = filepath.Join(c.options.LogDirectory, name+".log")
+	}
+	command := exec.Command(c.options.Executable, append(arguments, c.options.CommonArguments...)...)
+	return startProcess(name, logPath, command, c.options.ReportExit)
+}
+
+// StartNode starts a stopped node and does not wait for it.
+func (c *Cluster) StartNode(node int) error {
+	if c.IsRunning(node) {
+		return fmt.Errorf("node %d is already running", node)
+	}
+	arguments := append([]string{"node", c.Nodes[node].Directory}, c.options.NodeArguments...)
+	var err error
+	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), arguments...)
+	return err
+}
+
+// IsRunning reports whether the node's process exists. A paused node is running.
+func (c *Cluster) IsRunning(node int) bool { return c.nodes[node].isRunning() }
+
+// KillNode sends SIGKILL and waits for the node to exit.
+func (c *Cluster) KillNode(node int) error {
+	c.nodes[node].kill()
+	return nil
+}
+
+// PauseNode sends SIGSTOP.
+func (c *Cluster) PauseNode(node int) error {
+	if !c.IsRunning(node) {
+		return fmt.Errorf("node %d cannot be paused: it is not running", node)
+	}
+	return c.nodes[node].pause()
+}
+
+// ResumeNode sends SIGCONT.
+func (c *Cluster) ResumeNode(node int) error {
+	if !c.IsRunning(node) {
+		return fmt.Errorf("node %d cannot be resumed: it is not running", node)
+	}
+	return c.nodes[node].resume()
+}
+
+// Stop shuts down the gateway and then all nodes gracefully.
+func (c *Cluster) Stop() {
+	c.gateway.stop()
+	var group sync.WaitGroup
+	for _, node := range c.nodes {
+		group.Go(node.stop)
+	}
+	group.Wait()
+}
+
+// Kill ends every child with SIGKILL.
+func (c *Cluster) Kill() {
+	var group sync.WaitGroup
+	for _, child := range append([]*process{c.gateway}, c.nodes...) {
+		group.Go(child.kill)
+	}
+	group.Wait()
+}

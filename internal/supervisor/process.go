@@ -1,0 +1,142 @@
+// Package supervisor runs the nodes and the gateway of a deployment as child processes.
+package supervisor
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// supervisedVariable tells a child that its standard input is a pipe from its supervisor.
+const supervisedVariable = "QUORATE_SUPERVISED"
+
+const shutdownTimeout = 10 * time.Second
+
+// ExitWithSupervisor makes a supervised process exit when its supervisor does, even after
+// SIGKILL: the kernel then closes the pipe on its standard input. A paused child receives SIGHUP
+// instead, because its process group is orphaned.
+func ExitWithSupervisor() {
+	if os.Getenv(supervisedVariable) == "" {
+		return
+	}
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(1)
+	}()
+}
+
+// process is one run of a child.
+type process struct {
+	name    string
+	logPath string
+	command *exec.Cmd
+	// exited is closed once the child has been reaped.
+	exited         chan struct{}
+	isExitExpected atomic.Bool
+	isPaused       bool
+}
+
+// startProcess appends the child's output to logPath, or to standard error if logPath is empty.
+// It calls reportExit if the child exits without a call of kill or stop.
+func startProcess(name, logPath string, command *exec.Cmd, reportExit func(error)) (*process, error) {
+	output := os.Stderr
+	if logPath != "" {
+		var err error
+		if output, err = os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+			return nil, err
+		}
+		defer output.Close()
+	}
+	command.Stdout, command.Stderr = output, output
+	command.Env = append(command.Environ(), supervisedVariable+"=1")
+	// A separate process group keeps the terminal's SIGINT from racing an orderly shutdown.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if _, err := command.StdinPipe(); err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start %s: %w", name, err)
+	}
+	child := &process{name: name, logPath: logPath, command: command, exited: make(chan struct{})}
+	go func() {
+		_ = command.Wait()
+		isExpected := child.isExitExpected.Load()
+		close(child.exited)
+		if !isExpected {
+			reportExit(child.describeExit())
+		}
+	}()
+	return child, nil
+}
+
+func (p *process) isRunning() bool {
+	if p == nil {
+		return false
+	}
+	select {
+	case <-p.exited:
+		return false
+	default:
+		return true
+	}
+}
+
+// describeExit names the exit status and the log line that gives the cause.
+func (p *process) describeExit() error {
+	log, _ := os.ReadFile(p.logPath)
+	var cause []byte
+	for line := range bytes.Lines(log) {
+		for _, prefix := range []string{"quorate: ", "panic: ", "fatal error: "} {
+			if bytes.HasPrefix(line, []byte(prefix)) {
+				cause = append([]byte(": "), bytes.TrimSpace(line)...)
+			}
+		}
+	}
+	return fmt.Errorf("%s exited (%s)%s", p.name, p.command.ProcessState, cause)
+}
+
+func (p *process) kill() {
+	if p.isRunning() {
+		p.isExitExpected.Store(true)
+		_ = p.command.Process.Kill()
+		<-p.exited
+	}
+}
+
+// stop requests a graceful shutdown and kills the child after shutdownTimeout.
+func (p *process) stop() {
+	if !p.isRunning() {
+		return
+	}
+	p.isExitExpected.Store(true)
+	_ = p.command.Process.Signal(syscall.SIGTERM)
+	_ = p.resume()
+	select {
+	case <-p.exited:
+	case <-time.After(shutdownTimeout):
+		p.kill()
+	}
+}
+
+// pause returns once every thread of the child has stopped.
+func (p *process) pause() error {
+	if p.isPaused {
+		return nil
+	}
+	if err := p.command.Process.Signal(syscall.SIGSTOP); err != nil {
+		return fmt.Errorf("pause %s: %w", p.name, err)
+	}
+	p.isPaused = true
+	_, err := syscall.Wait4(p.command.Process.Pid, nil, syscall.WUNTRACED, nil)
+	return err
+}
+
+func (p *process) resume() error {
+	p.isPaused = false
+	return p.command.Process.Signal(syscall.SIGCONT)
+}
