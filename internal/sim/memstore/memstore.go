@@ -1,0 +1,188 @@
+// Package memstore is a deterministic in-memory storage.Store that simulates crashes and disk
+// failures.
+package memstore
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+
+	"github.com/google/btree"
+
+	"github.com/lorvane/quorate/internal/storage"
+)
+
+// ErrInjected is the error of an operation that a Fault made fail.
+var ErrInjected = errors.New("injected storage failure")
+
+// Operation is a call that can fail.
+type Operation int
+
+// The operations that write.
+const (
+	OperationCommit Operation = iota
+	OperationSync
+)
+
+// Fault is the result that an injector chooses for one operation.
+type Fault int
+
+// An operation that reports failure may or may not have taken effect.
+const (
+	NoFault Fault = iota
+	FailWithoutEffect
+	FailAfterEffect
+)
+
+// row is immutable. In an undo log, a nil value means that the key was absent.
+type row struct{ key, value []byte }
+
+// Store implements storage.Store and is safe for concurrent use.
+type Store struct {
+	mutex sync.Mutex
+	rows  *btree.BTreeG[row]
+	// undoLogs holds, for each unsynced batch, the rows that it replaced.
+	undoLogs [][]row
+	injector func(Operation) Fault
+}
+
+// New returns an empty store.
+func New() *Store {
+	return &Store{rows: btree.NewG(16, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 })}
+}
+
+// Get implements storage.Store.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	found, _ := s.rows.Get(row{key: key})
+	return bytes.Clone(found.value), nil
+}
+
+// Scan implements storage.Store.
+func (s *Store) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	s.mutex.Lock()
+	snapshot := s.rows.Clone()
+	s.mutex.Unlock()
+	snapshot.AscendGreaterOrEqual(row{key: lower}, func(next row) bool {
+		return (upper == nil || bytes.Compare(next.key, upper) < 0) && visit(next.key, next.value)
+	})
+	return nil
+}
+
+// NewBatch implements storage.Store.
+func (s *Store) NewBatch() storage.Batch { return &batch{store: s} }
+
+// Sync implements storage.Store.
+func (s *Store) Sync() error {
+	return s.runOperation(OperationSync, func() { s.undoLogs = nil })
+}
+
+// GetUnsyncedCount returns the number of batches committed since the last Sync.
+func (s *Store) GetUnsyncedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.undoLogs)
+}
+
+// Crash discards all unsynced batches but the first keepUnsynced, which become durable.
+func (s *Store) Crash(keepUnsynced int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := len(s.undoLogs) - 1; index >= keepUnsynced; index-- {
+		undoLog := s.undoLogs[index]
+		for position := len(undoLog) - 1; position >= 0; position-- {
+			s.applyRow(undoLog[position])
+		}
+	}
+	s.undoLogs = nil
+}
+
+// Clone returns an independent copy with the same unsynced batches and no injector. Rows are
+// shared copy-on-write.
+func (s *Store) Clone() *Store {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return &Store{rows: s.rows.Clone(), undoLogs: append([][]row(nil), s.undoLogs...)}
+}
+
+// SetInjector makes injector choose the result of each later Commit and Sync. A nil injector
+// ends the injection. The injector must not call the store.
+func (s *Store) SetInjector(injector func(Operation) Fault) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.injector = injector
+}
+
+func (s *Store) runOperation(operation Operation, apply func()) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	fault := NoFault
+	if s.injector != nil {
+		fault = s.injector(operation)
+	}
+	if fault != FailWithoutEffect {
+		apply()
+	}
+	if fault != NoFault {
+		return ErrInjected
+	}
+	return nil
+}
+
+// applyRow stores next, or deletes its key if its value is nil, and returns the inverse row.
+func (s *Store) applyRow(next row) row {
+	var previous row
+	if next.value == nil {
+		previous, _ = s.rows.Delete(next)
+	} else {
+		previous, _ = s.rows.ReplaceOrInsert(next)
+	}
+	return row{next.key, previous.value}
+}
+
+// write is a Put, a Delete (nil value) or a DeleteRange (from key to the upper bound in value).
+type write struct {
+	row
+	isRange bool
+}
+
+type batch struct {
+	store  *Store
+	writes []write
+}
+
+func (b *batch) Put(key, value []byte) {
+	buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+	b.writes = append(b.writes, write{row: row{buffer[:len(key):len(key)], buffer[len(key):]}})
+}
+
+func (b *batch) Delete(key []byte) {
+	b.writes = append(b.writes, write{row: row{key: bytes.Clone(key)}})
+}
+
+func (b *batch) DeleteRange(lower, upper []byte) {
+	b.writes = append(b.writes, write{row{bytes.Clone(lower), bytes.Clone(upper)}, true})
+}
+
+func (b *batch) Commit() error {
+	store := b.store
+	return store.runOperation(OperationCommit, func() {
+		undoLog := make([]row, 0, len(b.writes))
+		for _, next := range b.writes {
+			if !next.isRange {
+				undoLog = append(undoLog, store.applyRow(next.row))
+				continue
+			}
+			firstDeleted := len(undoLog)
+			store.rows.AscendRange(row{key: next.key}, row{key: next.value}, func(deleted row) bool {
+				undoLog = append(undoLog, deleted)
+				return true
+			})
+			for _, deleted := range undoLog[firstDeleted:] {
+				store.rows.Delete(deleted)
+			}
+		}
+		store.undoLogs = append(store.undoLogs, undoLog)
+	})
+}

@@ -1,0 +1,187 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// Environment is the operating system as a database sees it. The zero value is the real one.
+type Environment struct {
+	FileSystem vfs.FS
+	Logger     *slog.Logger
+	// Abort receives an error that Pebble cannot continue from, such as a failed fsync of the
+	// write-ahead log. It must not return. The default logs the error and exits with status 1.
+	Abort func(error)
+}
+
+// WithDefaults returns e with every unset field replaced by its default.
+func (e Environment) WithDefaults() Environment {
+	if e.FileSystem == nil {
+		e.FileSystem = vfs.Default
+	}
+	if e.Logger == nil {
+		e.Logger = slog.Default()
+	}
+	if e.Abort == nil {
+		e.Abort = func(err error) {
+			e.Logger.Error("stopping after a storage failure", "error", err)
+			os.Exit(1)
+		}
+	}
+	return e
+}
+
+// DatabaseOptions configures OpenDatabase.
+type DatabaseOptions struct {
+	Environment
+	// CacheBytes bounds the block cache together with the memtables.
+	CacheBytes    int64
+	MemtableBytes uint64
+	// Remedy tells the operator what to do about corruption. It is appended to such errors.
+	Remedy string
+}
+
+// Database is the Store that Pebble implements. It is safe for concurrent use.
+type Database struct {
+	engine  *pebble.DB
+	path    string
+	options DatabaseOptions
+}
+
+// OpenDatabase opens or creates the database in the directory path.
+func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
+	options.Environment = options.WithDefaults()
+	database := &Database{path: path, options: options}
+	engineOptions := &pebble.Options{
+		FS:     options.FileSystem,
+		Logger: engineLogger{database},
+		// This format records synced offsets in the write-ahead log, so that recovery can tell
+		// corruption of synced data from a torn tail.
+		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		CacheSize:                   options.CacheBytes,
+		MemTableSize:                options.MemtableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               8 * int64(options.MemtableBytes),
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		MaxOpenFiles:                512,
+		EventListener: &pebble.EventListener{
+			BackgroundError: database.handleBackgroundError,
+			// The read that found the corruption returns it as an error.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	engineOptions.TargetFileSizes[0] = int64(options.MemtableBytes) / 4
+	engineOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	engine, err := pebble.Open(path, engineOptions)
+	if err != nil {
+		return nil, database.describeError("open", err)
+	}
+	database.engine = engine
+	return database, nil
+}
+
+// Get implements Store.
+func (d *Database) Get(key []byte) ([]byte, error) {
+	value, closer, err := d.engine.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, d.describeError("read", err)
+	}
+	defer closer.Close()
+	return append([]byte{}, value...), nil
+}
+
+// Scan implements Store.
+func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return d.describeError("scan", err)
+	}
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return d.describeError("scan", errors.Join(err, iterator.Close()))
+}
+
+// NewBatch implements Store.
+func (d *Database) NewBatch() Batch { return databaseBatch{d, d.engine.NewBatch()} }
+
+// Sync implements Store. Concurrent calls share one fsync.
+func (d *Database) Sync() error {
+	return d.describeError("sync", d.engine.LogData(nil, pebble.Sync))
+}
+
+// Close syncs and closes the database. No other call may be in progress or follow.
+func (d *Database) Close() error { return d.describeError("close", d.engine.Close()) }
+
+func (d *Database) describeError(operation string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
+	default:
+		return fmt.Errorf("%s %s: %w", operation, d.path, err)
+	}
+}
+
+// handleBackgroundError aborts because Pebble would retry a failed flush or compaction forever,
+// and writers would block without an error once the memtables are full.
+func (d *Database) handleBackgroundError(err error) {
+	d.options.Abort(d.describeError("flush or compact", err))
+}
+
+// databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
+type databaseBatch struct {
+	database *Database
+	batch    *pebble.Batch
+}
+
+func (b databaseBatch) Put(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+
+func (b databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+
+func (b databaseBatch) DeleteRange(lower, upper []byte) {
+	if bytes.Compare(lower, upper) < 0 {
+		_ = b.batch.DeleteRange(lower, upper, nil)
+	}
+}
+
+func (b databaseBatch) Commit() error {
+	defer b.batch.Close()
+	return b.database.describeError("write", b.batch.Commit(pebble.NoSync))
+}
+
+type engineLogger struct{ database *Database }
+
+func (l engineLogger) Infof(format string, arguments ...any) {
+	l.database.options.Logger.Debug(fmt.Sprintf(format, arguments...), "database", l.database.path)
+}
+
+func (l engineLogger) Errorf(format string, arguments ...any) {
+	l.database.options.Logger.Error(fmt.Sprintf(format, arguments...), "database", l.database.path)
+}
+
+func (l engineLogger) Fatalf(format string, arguments ...any) {
+	l.database.options.Abort(fmt.Errorf("%s: %s", l.database.path, fmt.Sprintf(format, arguments...)))
+}
