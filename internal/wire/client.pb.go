@@ -331,7 +331,7 @@ type Receipt struct {
 	Status AdmissionStatus        `protobuf:"varint,1,opt,name=status,proto3,enum=quorate.v1.AdmissionStatus" json:"status,omitempty"`
 	// The decision that a duplicate already has, or the standing commit of the claim ID.
 	RecordIndex *uint64 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3,oneof" json:"record_index,omitempty"`
-	// On a predecessor mismatch: the claim digest of the history's last admitted submission.
+	// On a predecessor mismatch: the head of the history.
 	HeadDigest    []byte `protobuf:"bytes,3,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -482,7 +482,7 @@ type ClaimState struct {
 	// The admitted attempts of the claim ID, from attempt 1.
 	Attempts []*AttemptState `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// The remaining fields describe the whole history.
-	// Claim digest of the last admitted submission; empty if the history is unknown.
+	// Hash chain over the claim digests of the admitted submissions; empty if the history is unknown.
 	HeadDigest              []byte  `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
 	AdmittedCount           uint64  `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
 	DecidedCount            uint64  `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`

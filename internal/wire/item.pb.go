@@ -247,7 +247,7 @@ type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The claim as JSON.
 	Claim []byte `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
-	// Claim digest of the previous submission in the history; empty for the first.
+	// Head of the history (signing.AdvanceHistoryHead) before this submission; empty for the first.
 	Predecessor   []byte `protobuf:"bytes,2,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
