@@ -1,0 +1,156 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/block"
+)
+
+// Proposal is the next block that the caller must sign.
+type Proposal struct {
+	Round uint64
+	// Parents is sorted.
+	Parents []block.Reference
+	// IsBackfill is set when a proposal of a higher round follows at once.
+	IsBackfill bool
+}
+
+type proposer struct {
+	isStarted  bool
+	firstRound uint64
+	backfill   bool
+	// ownRound is the highest round that this key is known to have signed.
+	ownRound uint64
+	// proposedRound and proposalTime describe the last proposal; proposedRound is 0 before it.
+	proposedRound uint64
+	proposalTime  time.Duration
+	deadline      time.Duration
+}
+
+// StartProposing enables NextProposal, which never returns a round below firstRound, nor one at
+// or below GetOwnRound. If backfill is false, the first proposal is in the current round.
+func (c *Core) StartProposing(firstRound uint64, backfill bool) {
+	c.proposer.isStarted, c.proposer.firstRound, c.proposer.backfill = true, firstRound, backfill
+}
+
+// NextProposal returns the block to sign at now, if any. hasPayload tells whether the caller has
+// items or a raised watermark to propose.
+func (c *Core) NextProposal(now time.Duration, hasPayload bool) (Proposal, bool) {
+	c.now = now
+	p := &c.proposer
+	p.deadline = NoDeadline
+	if !p.isStarted {
+		return Proposal{}, false
+	}
+	round, found := c.selectRound()
+	if !found {
+		return Proposal{}, false
+	}
+	if round > c.dag.quorumRound {
+		if readyTime := max(c.computeWaitEnd(round), c.computePacingEnd(round, hasPayload)); now < readyTime {
+			p.deadline = readyTime
+			return Proposal{}, false
+		}
+	}
+	p.proposedRound, p.proposalTime, p.backfill = round, now, true
+	c.pacemaker.blockers = 0
+	return Proposal{Round: round, Parents: c.selectParents(round), IsBackfill: round < c.dag.quorumRound}, true
+}
+
+// selectRound returns the lowest round that needs an own block and has a quorum of parents.
+//
+// A round r below the quorum round is omitted only if slot r-2 is decided. Otherwise a scheduler
+// could make honest nodes jump so that no slot ever gets a quorum of certifiers. The quorum
+// round itself is never omitted, because peers may be waiting for this node as its leader or
+// as a supporter.
+func (c *Core) selectRound() (uint64, bool) {
+	p := &c.proposer
+	round := max(p.firstRound, p.ownRound+1, p.proposedRound+1, c.leaderRound+1)
+	if !p.backfill {
+		round = max(round, c.dag.quorumRound)
+	}
+	c.decideSlots()
+	for round < c.dag.quorumRound && (round <= 2 || c.isSlotDecided(round-2)) {
+		round++
+	}
+	if round == 1 {
+		return round, true
+	}
+	previous := c.dag.getRound(round - 1)
+	return round, previous != nil && previous.hasQuorum
+}
+
+// computePacingEnd returns the earliest time for a proposal in round, which has no quorum yet.
+func (c *Core) computePacingEnd(round uint64, hasPayload bool) time.Duration {
+	var proposers replicaSet
+	if state := c.dag.getRound(round); state != nil {
+		proposers = state.authors
+	}
+	switch {
+	case c.proposer.proposedRound == 0 || proposers.countReplicas() > cluster.ComputeFaultLimit(c.config.ReplicaCount):
+		// The pacing interval of an honest peer has elapsed, so this node is behind.
+		return 0
+	case hasPayload || c.admission.workCount > 0 || proposers&^c.excluded != 0:
+		// A peer that has proposed in round cannot propose new payload until round completes.
+		return c.proposer.proposalTime + c.config.MinRoundInterval
+	default:
+		return c.dag.getRound(round-1).quorumTime + c.config.HeartbeatInterval
+	}
+}
+
+// selectParents returns one block of each author in the previous round, and the older
+// undelivered blocks that are not ancestors of those or of an own block.
+func (c *Core) selectParents(round uint64) []block.Reference {
+	if round == 1 {
+		return nil
+	}
+	parents := make([]block.Reference, 0, c.config.ReplicaCount)
+	c.dag.startTraversal()
+	addParent := func(parent *vertex) {
+		parents = append(parents, parent.Reference)
+		c.dag.visitHistory(parent, func(ancestor *vertex) bool { return !ancestor.isReached })
+	}
+	for _, slot := range c.dag.getRound(round - 1).slots {
+		if len(slot) > 0 {
+			addParent(slices.MaxFunc(slot, func(left, right *vertex) int { return scoreParent(left) - scoreParent(right) }))
+		}
+	}
+	maxParentCount := block.MaxParentsPerReplica * c.config.ReplicaCount
+	for older := round - 2; older > c.dag.garbageRound; older-- {
+		for author, slot := range c.dag.getRound(older).slots {
+			for _, v := range slot {
+				if !v.isDelivered && !v.isReached && !c.dag.isVisited(v) && !c.excluded.hasReplica(author) && len(parents) < maxParentCount {
+					addParent(v)
+					break
+				}
+			}
+		}
+	}
+	slices.SortFunc(parents, block.Reference.Compare)
+	return parents
+}
+
+// scoreParent ranks the blocks of an equivocator by their contribution to commits.
+func scoreParent(v *vertex) int {
+	score := v.supporters.countReplicas()
+	if v.supported != nil {
+		score += 2 * v.supported.supporters.countReplicas()
+	}
+	if v.certified != nil {
+		score++
+	}
+	return score
+}
+
+func (c *Core) markAncestorsReached(own *vertex) {
+	c.dag.startTraversal()
+	for _, parent := range own.parents {
+		c.dag.visitHistory(parent, func(ancestor *vertex) bool {
+			wasReached := ancestor.isReached
+			ancestor.isReached = true
+			return !wasReached
+		})
+	}
+}
