@@ -1,0 +1,115 @@
+package checker
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"sync"
+
+	"cel.dev/cel-go/cel"
+	"cel.dev/cel-go/common/ast"
+	"cel.dev/cel-go/common/types"
+	"cel.dev/cel-go/ext"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+const (
+	maxExpressionLength = 2048
+	// maxPolicyCost bounds the sum of the worst-case CEL costs of a policy's
+	// expressions. The bound is static, so evaluation needs no cost tracking and
+	// a cost limit can never fail an honest vote.
+	maxPolicyCost = 10_000
+)
+
+var ruleNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
+
+// rule is a compiled CEL expression that must be true.
+type rule struct {
+	description   string
+	verdict       claim.Verdict
+	needsFullForm bool
+	program       cel.Program
+	violation     error
+}
+
+// evaluate returns an error if the expression is false or has a runtime error.
+func (r *rule) evaluate(input *ruleInput) error {
+	result, _, err := r.program.Eval(input)
+	if err != nil {
+		return fmt.Errorf("%s failed to evaluate: %w", r.description, err)
+	}
+	if result != types.True {
+		return r.violation
+	}
+	return nil
+}
+
+var getEnvironment = sync.OnceValue(func() *cel.Env {
+	options := []cel.EnvOption{
+		// Version 0 holds math.least and math.greatest. Pinning it keeps a library
+		// upgrade from changing which policies are valid.
+		ext.Math(ext.MathVersion(0)),
+		cel.Function("day_number", cel.Overload("day_number_string", []*cel.Type{cel.StringType}, cel.IntType, cel.UnaryBinding(computeDayNumber))),
+		cel.ParserExpressionSizeLimit(maxExpressionLength),
+	}
+	for name, declaration := range variables {
+		options = append(options, cel.Variable(name, declaration.celType))
+	}
+	environment, err := cel.NewEnv(options...)
+	if err != nil {
+		panic(err)
+	}
+	return environment
+})
+
+// ruleCompiler compiles the expressions of one policy against one cost budget.
+type ruleCompiler struct{ remainingCost uint64 }
+
+func newRuleCompiler() *ruleCompiler { return &ruleCompiler{remainingCost: maxPolicyCost} }
+
+func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, expression string) (*rule, error) {
+	environment := getEnvironment()
+	checked, issues := environment.Compile(expression)
+	if issues.Err() != nil {
+		first := issues.Errors()[0]
+		return nil, fmt.Errorf("invalid expression at column %d: %.200s", first.Location.Column()+1, first.Message)
+	}
+	if !checked.OutputType().IsExactType(cel.BoolType) {
+		return nil, fmt.Errorf("expression must have type bool, got %s", checked.OutputType())
+	}
+	compiled := &rule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
+	for _, node := range ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.AllMatcher()) {
+		if err := checkDeterminism(node, checked.NativeRep()); err != nil {
+			return nil, err
+		}
+	}
+	for _, reference := range checked.NativeRep().ReferenceMap() {
+		compiled.needsFullForm = compiled.needsFullForm || variables[reference.Name].needsFullForm
+	}
+	cost, err := environment.EstimateCost(checked, sizeEstimator{})
+	if err != nil {
+		return nil, err
+	}
+	if cost.Max > c.remainingCost {
+		return nil, fmt.Errorf("worst-case CEL cost %d exceeds the remaining %d of the policy's limit of %d", cost.Max, c.remainingCost, maxPolicyCost)
+	}
+	c.remainingCost -= cost.Max
+	compiled.program, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
+	return compiled, err
+}
+
+// checkDeterminism rejects the CEL constructs whose result can differ between
+// hosts. Such a rule could turn an honest vote into evidence.
+func checkDeterminism(node ast.NavigableExpr, tree *ast.AST) error {
+	switch node.Type().Kind() {
+	case types.DoubleKind:
+		return errors.New("expression uses the type double; use integer cents")
+	case types.TimestampKind:
+		return errors.New("expression uses the type timestamp, which depends on the host's time zone database; use day_number")
+	}
+	if node.Kind() == ast.ComprehensionKind && tree.GetType(node.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
+		return errors.New("expression iterates over a value that is not a list; the iteration order of a map is undefined")
+	}
+	return nil
+}

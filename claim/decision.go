@@ -1,0 +1,54 @@
+package claim
+
+// Outcome is the type of a decision.
+type Outcome string
+
+const (
+	// SemanticCommit commits a verdict, a payout and reason codes.
+	SemanticCommit Outcome = "semantic_commit"
+	// VerdictCommit commits only a verdict. It authorizes no payment.
+	VerdictCommit Outcome = "verdict_commit"
+	// Abort commits nothing. The client may submit the next attempt.
+	Abort Outcome = "abort"
+)
+
+// AbortReason is the cause of an abort.
+type AbortReason string
+
+const (
+	// SplitVerdict means that both verdicts have votes and neither reaches the support threshold.
+	SplitVerdict AbortReason = "split_verdict"
+	// Contested means that dissent from two or more families raised the threshold above the support.
+	Contested AbortReason = "contested"
+	// InsufficientVotes means that too many replicas abstained or were unresponsive.
+	InsufficientVotes AbortReason = "insufficient_votes"
+	// Expired means that the tally expired before its outcome was certain.
+	Expired AbortReason = "expired"
+)
+
+// DecisionKind is the value of Decision.Kind.
+const DecisionKind = "decision"
+
+// Decision is the log record that holds the outcome of one attempt.
+type Decision struct {
+	Kind    string `json:"kind"`
+	ClaimID string `json:"claim_id"`
+	Attempt int    `json:"attempt"`
+	// Sequence is the position of the decision in its history, from 1.
+	Sequence uint64  `json:"sequence"`
+	Outcome  Outcome `json:"outcome"`
+	Verdict  Verdict `json:"verdict,omitzero"`
+	// PayoutCents is nil unless Outcome is SemanticCommit.
+	PayoutCents  *int64      `json:"payout_cents,omitzero"`
+	ReasonCodes  []string    `json:"reason_codes,omitempty"`
+	AbortReason  AbortReason `json:"abort_reason,omitzero"`
+	Supporters   []int       `json:"supporters,omitempty"`
+	ClaimDigest  Digest      `json:"claim_digest"`
+	VotesDigest  Digest      `json:"votes_digest"`
+	PolicyDigest Digest      `json:"policy_digest"`
+	// Simulated marks a decision of simulated models, which authorizes no payment.
+	Simulated bool `json:"simulated,omitzero"`
+}
+
+// IsCommit reports whether d is a semantic commit or a verdict commit.
+func (d Decision) IsCommit() bool { return d.Outcome == SemanticCommit || d.Outcome == VerdictCommit }

@@ -1,0 +1,24 @@
+// Package model defines the interface to a language model, and implements it
+// for OpenAI-compatible chat-completions endpoints.
+package model
+
+import (
+	"context"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+)
+
+// Reply is a model's raw answer to one claim.
+type Reply struct {
+	// Text is the input of claim.Canonicalize, and is stored as the rationale.
+	Text          []byte
+	PromptVersion string
+}
+
+// Model answers claims. Implementations are safe for concurrent use.
+type Model interface {
+	// Ask returns when the model has answered or ctx is done. An error becomes
+	// an abstention; the fields of Reply may be set beside it.
+	Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (Reply, error)
+}
