@@ -21,26 +21,27 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type StreamClosed struct {
+// Heartbeat tells the sender that the receiver accepted the stream and is still running.
+type Heartbeat struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *StreamClosed) Reset() {
-	*x = StreamClosed{}
+func (x *Heartbeat) Reset() {
+	*x = Heartbeat{}
 	mi := &file_quorate_v1_peer_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *StreamClosed) String() string {
+func (x *Heartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*StreamClosed) ProtoMessage() {}
+func (*Heartbeat) ProtoMessage() {}
 
-func (x *StreamClosed) ProtoReflect() protoreflect.Message {
+func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_quorate_v1_peer_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -52,8 +53,8 @@ func (x *StreamClosed) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use StreamClosed.ProtoReflect.Descriptor instead.
-func (*StreamClosed) Descriptor() ([]byte, []int) {
+// Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
+func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
@@ -1140,8 +1141,8 @@ var File_quorate_v1_peer_proto protoreflect.FileDescriptor
 const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/peer.proto\x12\n" +
-	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x14quorate/v1/log.proto\"\x0e\n" +
-	"\fStreamClosed\"?\n" +
+	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
+	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
 	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x87\t\n" +
 	"\vPeerMessage\x12\x16\n" +
@@ -1215,9 +1216,9 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\rSnapshotChunk\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data2I\n" +
-	"\vPeerService\x12:\n" +
-	"\x06Stream\x12\x14.quorate.v1.Envelope\x1a\x18.quorate.v1.StreamClosed(\x01B*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
+	"\x04data\x18\x03 \x01(\fR\x04data2H\n" +
+	"\vPeerService\x129\n" +
+	"\x06Stream\x12\x14.quorate.v1.Envelope\x1a\x15.quorate.v1.Heartbeat(\x010\x01B*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
 
 var (
 	file_quorate_v1_peer_proto_rawDescOnce sync.Once
@@ -1233,7 +1234,7 @@ func file_quorate_v1_peer_proto_rawDescGZIP() []byte {
 
 var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_quorate_v1_peer_proto_goTypes = []any{
-	(*StreamClosed)(nil),         // 0: quorate.v1.StreamClosed
+	(*Heartbeat)(nil),            // 0: quorate.v1.Heartbeat
 	(*Envelope)(nil),             // 1: quorate.v1.Envelope
 	(*PeerMessage)(nil),          // 2: quorate.v1.PeerMessage
 	(*CheckpointSignature)(nil),  // 3: quorate.v1.CheckpointSignature
@@ -1276,7 +1277,7 @@ var file_quorate_v1_peer_proto_depIdxs = []int32{
 	19, // 17: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
 	20, // 18: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
 	1,  // 19: quorate.v1.PeerService.Stream:input_type -> quorate.v1.Envelope
-	0,  // 20: quorate.v1.PeerService.Stream:output_type -> quorate.v1.StreamClosed
+	0,  // 20: quorate.v1.PeerService.Stream:output_type -> quorate.v1.Heartbeat
 	20, // [20:21] is the sub-list for method output_type
 	19, // [19:20] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name

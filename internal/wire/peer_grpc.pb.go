@@ -28,7 +28,7 @@ const (
 //
 // PeerService carries consensus and recovery traffic, one stream per direction and peer.
 type PeerServiceClient interface {
-	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, StreamClosed], error)
+	Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Envelope, Heartbeat], error)
 }
 
 type peerServiceClient struct {
@@ -39,18 +39,18 @@ func NewPeerServiceClient(cc grpc.ClientConnInterface) PeerServiceClient {
 	return &peerServiceClient{cc}
 }
 
-func (c *peerServiceClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[Envelope, StreamClosed], error) {
+func (c *peerServiceClient) Stream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Envelope, Heartbeat], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &PeerService_ServiceDesc.Streams[0], PeerService_Stream_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	x := &grpc.GenericClientStream[Envelope, StreamClosed]{ClientStream: stream}
+	x := &grpc.GenericClientStream[Envelope, Heartbeat]{ClientStream: stream}
 	return x, nil
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type PeerService_StreamClient = grpc.ClientStreamingClient[Envelope, StreamClosed]
+type PeerService_StreamClient = grpc.BidiStreamingClient[Envelope, Heartbeat]
 
 // PeerServiceServer is the server API for PeerService service.
 // All implementations must embed UnimplementedPeerServiceServer
@@ -58,7 +58,7 @@ type PeerService_StreamClient = grpc.ClientStreamingClient[Envelope, StreamClose
 //
 // PeerService carries consensus and recovery traffic, one stream per direction and peer.
 type PeerServiceServer interface {
-	Stream(grpc.ClientStreamingServer[Envelope, StreamClosed]) error
+	Stream(grpc.BidiStreamingServer[Envelope, Heartbeat]) error
 	mustEmbedUnimplementedPeerServiceServer()
 }
 
@@ -69,7 +69,7 @@ type PeerServiceServer interface {
 // pointer dereference when methods are called.
 type UnimplementedPeerServiceServer struct{}
 
-func (UnimplementedPeerServiceServer) Stream(grpc.ClientStreamingServer[Envelope, StreamClosed]) error {
+func (UnimplementedPeerServiceServer) Stream(grpc.BidiStreamingServer[Envelope, Heartbeat]) error {
 	return status.Error(codes.Unimplemented, "method Stream not implemented")
 }
 func (UnimplementedPeerServiceServer) mustEmbedUnimplementedPeerServiceServer() {}
@@ -94,11 +94,11 @@ func RegisterPeerServiceServer(s grpc.ServiceRegistrar, srv PeerServiceServer) {
 }
 
 func _PeerService_Stream_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(PeerServiceServer).Stream(&grpc.GenericServerStream[Envelope, StreamClosed]{ServerStream: stream})
+	return srv.(PeerServiceServer).Stream(&grpc.GenericServerStream[Envelope, Heartbeat]{ServerStream: stream})
 }
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type PeerService_StreamServer = grpc.ClientStreamingServer[Envelope, StreamClosed]
+type PeerService_StreamServer = grpc.BidiStreamingServer[Envelope, Heartbeat]
 
 // PeerService_ServiceDesc is the grpc.ServiceDesc for PeerService service.
 // It's only intended for direct use with grpc.RegisterService,
@@ -111,6 +111,7 @@ var PeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Stream",
 			Handler:       _PeerService_Stream_Handler,
+			ServerStreams: true,
 			ClientStreams: true,
 		},
 	},

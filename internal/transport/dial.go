@@ -1,0 +1,79 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"net/url"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+)
+
+const (
+	// MaxMessageBytes is the largest encoded message in either direction.
+	MaxMessageBytes = 16 << 20
+	// HeartbeatInterval is how often the handler of a client-streaming call must send. A server
+	// pings only when it receives nothing, so its pings do not keep such a connection alive.
+	HeartbeatInterval = time.Second
+
+	// silenceTimeout is how long either side waits for a byte before it closes the connection.
+	silenceTimeout = 3 * time.Second
+	// Fixed windows turn off gRPC's bandwidth estimator, which sends a ping for most messages.
+	// The stream window allows 25 MB/s at a round trip of 80 ms.
+	streamWindowBytes     = 2 << 20
+	connectionWindowBytes = 16 << 20
+	writeBufferBytes      = 128 << 10
+)
+
+// Dial returns a client of the server at address, which must hold serverKey. The client connects
+// on first use, and reconnects after an error or 3 s of silence.
+func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	config, err := newTLSConfig(key, func(remoteKey ed25519.PublicKey) error {
+		if !remoteKey.Equal(serverKey) {
+			return fmt.Errorf("the server at %s has key %x, not %x", address, []byte(remoteKey), []byte(serverKey))
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
+		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithContextDialer(dialWithSilenceTimeout),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
+			MinConnectTimeout: silenceTimeout,
+		}),
+		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticConnWindowSize(connectionWindowBytes),
+		grpc.WithWriteBufferSize(writeBufferBytes),
+		grpc.WithDisableRetry(),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}),
+			grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
+	}, options...)...)
+}
+
+func dialWithSilenceTimeout(ctx context.Context, address string) (net.Conn, error) {
+	// The kernel retransmits a SYN after 1 s and next after 3 s. A new attempt is sooner.
+	dialer := net.Dialer{Timeout: 2 * time.Second}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return silenceDetector{connection}, nil
+}
+
+// silenceDetector fails a read after silenceTimeout. It replaces gRPC's client keepalive, whose
+// shortest interval is 10 s.
+type silenceDetector struct{ net.Conn }
+
+func (c silenceDetector) Read(buffer []byte) (int, error) {
+	if err := c.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
+		return 0, err
+	}
+	return c.Conn.Read(buffer)
+}

@@ -1,0 +1,151 @@
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// StreamRetryInterval separates the attempts to open a stream on a working connection.
+const StreamRetryInterval = 200 * time.Millisecond
+
+// Sender sends messages to peers, at most once each.
+type Sender interface {
+	// Send never blocks. It drops message if peer is disconnected or its queue is full. The
+	// caller must not modify message afterwards.
+	Send(peer int, message *wire.PeerMessage)
+}
+
+// MeshConfig configures NewMesh.
+type MeshConfig struct {
+	Self int
+	Key  ed25519.PrivateKey
+	// Addresses overrides the addresses of the membership.
+	Addresses map[int]string
+	// Receive may block, which slows that peer alone. Calls for one peer do not overlap.
+	Receive func(peer int, messages []*wire.PeerMessage)
+	// SetConnected reports that peer has accepted the outbound stream, or that the stream has
+	// ended. For one peer the values alternate, starting with true.
+	SetConnected func(peer int, connected bool)
+	// SentBytes counts encoded envelopes. It may be nil.
+	SentBytes prometheus.Counter
+}
+
+// Mesh keeps one outbound and one inbound message stream with each peer.
+type Mesh struct {
+	config MeshConfig
+	links  *Links
+	queues [cluster.MaxReplicaCount]*sendQueue
+	slots  [cluster.MaxReplicaCount]InboundSlot
+}
+
+// NewMesh returns a mesh that connects at the first call of SetMembership.
+func NewMesh(config MeshConfig) *Mesh {
+	mesh := &Mesh{config: config}
+	mesh.links = NewLinks(LinksConfig{Self: config.Self, Key: config.Key, Addresses: config.Addresses, Run: mesh.runLink})
+	for peer := range mesh.queues {
+		mesh.queues[peer] = newSendQueue()
+	}
+	return mesh
+}
+
+// SetMembership follows changes of keys and addresses, and ends the streams of replaced keys.
+// It does not block.
+func (m *Mesh) SetMembership(membership *cluster.Membership) { m.links.SetMembership(membership) }
+
+// Register makes server accept the peers' streams.
+func (m *Mesh) Register(server *grpc.Server) {
+	wire.RegisterPeerServiceServer(server, peerServer{mesh: m})
+}
+
+// Send implements Sender. Messages keep their order, except that consensus messages overtake
+// catch-up responses. A message to the node itself is dropped.
+func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].push(message) }
+
+// Close ends all streams. It waits for calls of SetConnected, but not of Receive.
+func (m *Mesh) Close() { m.links.Close() }
+
+func (m *Mesh) runLink(link *Link) {
+	for link.Context.Err() == nil {
+		m.runOutboundStream(link)
+		select {
+		case <-time.After(StreamRetryInterval):
+		case <-link.Context.Done():
+		}
+	}
+}
+
+func (m *Mesh) runOutboundStream(link *Link) {
+	ctx, cancel := context.WithCancel(link.Context)
+	defer cancel()
+	stream, err := wire.NewPeerServiceClient(link.Connection).Stream(ctx, grpc.WaitForReady(true))
+	if err != nil {
+		return
+	}
+	if _, err := stream.Recv(); err != nil {
+		return
+	}
+	go func() {
+		defer cancel()
+		for {
+			if _, err := stream.Recv(); err != nil {
+				return
+			}
+		}
+	}()
+	queue := m.queues[link.Peer]
+	queue.addStreams(1)
+	m.config.SetConnected(link.Peer, true)
+	defer m.config.SetConnected(link.Peer, false)
+	defer queue.addStreams(-1)
+	for {
+		for envelope := queue.takeEnvelope(); envelope != nil; envelope = queue.takeEnvelope() {
+			if stream.Send(envelope) != nil {
+				return
+			}
+			if m.config.SentBytes != nil {
+				m.config.SentBytes.Add(float64(envelope.SizeVT()))
+			}
+		}
+		select {
+		case <-queue.ready:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+type peerServer struct {
+	wire.UnimplementedPeerServiceServer
+	mesh *Mesh
+}
+
+func (s peerServer) Stream(stream wire.PeerService_StreamServer) error {
+	link, err := s.mesh.links.FindCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	queue := s.mesh.queues[link.Peer]
+	queue.addStreams(1)
+	defer queue.addStreams(-1)
+	receive := func() error {
+		for {
+			envelope, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			if err := link.Context.Err(); err != nil {
+				return err
+			}
+			s.mesh.config.Receive(link.Peer, envelope.GetMessages())
+		}
+	}
+	sendHeartbeat := func() error { return stream.Send(&wire.Heartbeat{}) }
+	return s.mesh.slots[link.Peer].Serve(stream.Context(), link, receive, sendHeartbeat)
+}

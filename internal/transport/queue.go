@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"sync"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	// laneBytes bounds each of a peer's two lanes. Peers share the bytes of a broadcast block.
+	laneBytes = 24 << 20
+	// envelopeBytes is the size beyond which an envelope takes no further message.
+	envelopeBytes = 1 << 20
+	// messageOverheadBytes covers a message's framing and its queue entry.
+	messageOverheadBytes = 64
+)
+
+type queuedMessage struct {
+	message *wire.PeerMessage
+	size    int
+}
+
+type lane struct {
+	entries   []queuedMessage
+	byteCount int
+}
+
+// sendQueue holds the unsent messages of one peer. Catch-up responses have a lane of their own,
+// so they can neither displace consensus messages nor delay them by more than the bytes in flight.
+type sendQueue struct {
+	// ready has an element whenever the queue may be non-empty.
+	ready chan struct{}
+
+	mutex           sync.Mutex
+	consensus, bulk lane
+	// streamCount is the number of open streams with the peer, in either direction. An inbound
+	// stream counts because the outbound one follows shortly, and replies should wait for it.
+	streamCount int
+}
+
+func newSendQueue() *sendQueue { return &sendQueue{ready: make(chan struct{}, 1)} }
+
+// push appends message, or drops it if the peer is disconnected or the lane is full.
+func (q *sendQueue) push(message *wire.PeerMessage) {
+	target := &q.consensus
+	switch message.GetKind().(type) {
+	case *wire.PeerMessage_RoundResponse, *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotOffer,
+		*wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_ArchiveResponse:
+		target = &q.bulk
+	}
+	size := message.SizeVT() + messageOverheadBytes
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.streamCount == 0 || size > MaxMessageBytes || target.byteCount+size > laneBytes {
+		return
+	}
+	target.entries = append(target.entries, queuedMessage{message, size})
+	target.byteCount += size
+	select {
+	case q.ready <- struct{}{}:
+	default:
+	}
+}
+
+// takeEnvelope removes the messages of the next envelope. It returns nil if the queue is empty.
+func (q *sendQueue) takeEnvelope() *wire.Envelope {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	var messages []*wire.PeerMessage
+	size := 0
+	for _, source := range []*lane{&q.consensus, &q.bulk} {
+		for len(source.entries) > 0 && size < envelopeBytes && size+source.entries[0].size <= MaxMessageBytes {
+			entry := source.entries[0]
+			source.entries[0] = queuedMessage{}
+			source.entries = source.entries[1:]
+			source.byteCount -= entry.size
+			messages = append(messages, entry.message)
+			size += entry.size
+		}
+	}
+	if messages == nil {
+		return nil
+	}
+	return &wire.Envelope{Messages: messages}
+}
+
+// addStreams changes the number of open streams by delta, and empties the queue if none is left.
+func (q *sendQueue) addStreams(delta int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.streamCount += delta; q.streamCount == 0 {
+		q.consensus, q.bulk = lane{}, lane{}
+	}
+}
