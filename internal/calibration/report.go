@@ -1,0 +1,53 @@
+package calibration
+
+import "slices"
+
+// Report describes the state for status and metrics. Rates are fractions.
+type Report struct {
+	Families []FamilyReport  `json:"families"`
+	Replicas []ReplicaReport `json:"replicas"`
+}
+
+// FamilyReport describes one family.
+type FamilyReport struct {
+	Name     string  `json:"name"`
+	Baseline float64 `json:"baseline"`
+	// PromptVersions holds the distinct versions of the members, sorted.
+	PromptVersions []string `json:"prompt_versions"`
+}
+
+// ReplicaReport describes one replica.
+type ReplicaReport struct {
+	// Divergence is the recent share of scored votes that differed from the other families.
+	Divergence     float64 `json:"divergence"`
+	ScoredCount    uint64  `json:"scored_count"`
+	DivergentCount uint64  `json:"divergent_count"`
+	PromptVersion  string  `json:"prompt_version"`
+	Abstaining     bool    `json:"abstaining"`
+	// Reason is the reason that the replica is abstaining.
+	Reason string `json:"reason,omitempty"`
+}
+
+// GetReport returns the families in the membership's order, and the replicas by index.
+func (s *State) GetReport() Report {
+	var report Report
+	for index, family := range s.stored.Families {
+		versions := []string{}
+		for member := range s.families[index].All() {
+			if version := s.stored.Replicas[member].PromptVersion; version != "" {
+				versions = append(versions, version)
+			}
+		}
+		slices.Sort(versions)
+		report.Families = append(report.Families, FamilyReport{
+			Name: s.familyNames[index], Baseline: convertToFraction(family.Baseline), PromptVersions: slices.Compact(versions),
+		})
+	}
+	for index, replica := range s.stored.Replicas {
+		report.Replicas = append(report.Replicas, ReplicaReport{
+			Divergence: convertToFraction(replica.Rate), ScoredCount: replica.ScoredCount, DivergentCount: replica.DivergentCount,
+			PromptVersion: replica.PromptVersion, Abstaining: s.IsAbstaining(index), Reason: replica.AbstainingReason,
+		})
+	}
+	return report
+}

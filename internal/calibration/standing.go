@@ -1,0 +1,95 @@
+package calibration
+
+import (
+	"slices"
+
+	"github.com/lorvane/quorate/internal/decision"
+)
+
+// The reasons for a change of standing.
+const (
+	ReasonDivergesOnMostClaims = "diverges_on_most_claims"
+	ReasonAboveFamilyBaseline  = "above_family_baseline"
+	ReasonBlocksVerdicts       = "blocks_verdict_commits"
+	ReasonBlocksForms          = "blocks_semantic_commits"
+	ReasonRecovered            = "recovered"
+)
+
+// StandingChange records that a replica became abstaining or active.
+type StandingChange struct {
+	Replica  int               `json:"replica"`
+	Standing decision.Standing `json:"standing"`
+	Reason   string            `json:"reason"`
+}
+
+// detector is a one-sided CUSUM over a replica's scored votes. Each event adds one vote to the
+// sum and each scored vote subtracts the tolerated rate. The replica is abstaining from when any
+// sum reaches its limit until every sum is down to its release level. The sum is capped at the
+// limit, so the time to return does not depend on how long the replica misbehaved.
+type detector struct {
+	reason         string
+	limit, release int64
+}
+
+const detectorCount = 4
+
+// journal/standing.md derives these values.
+var detectors = [detectorCount]detector{
+	{ReasonDivergesOnMostClaims, 16 * (oneVote - majorityRate), 0},
+	{ReasonAboveFamilyBaseline, 20 * oneVote, 0},
+	{ReasonBlocksVerdicts, 12 * oneVote, 8 * oneVote},
+	{ReasonBlocksForms, 20 * oneVote, 8 * oneVote},
+}
+
+// The rates that the detectors tolerate indefinitely.
+const (
+	majorityRate        = 2 * oneVote / 3
+	verdictBlockingRate = 125 * percent / 100
+	formBlockingRate    = 8 * percent
+	// A member may exceed twice its expected rate by outlierMargin, up to maxOutlierRate.
+	outlierMargin  = 15 * percent
+	maxOutlierRate = 55 * percent
+)
+
+func (s *State) updateStanding(index int, promptVersion string, scores claimScores) (StandingChange, bool) {
+	events := [detectorCount]decision.ReplicaSet{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
+	toleratedRates := [detectorCount]int64{majorityRate, s.computeOutlierRate(index, promptVersion), verdictBlockingRate, formBlockingRate}
+
+	replica := s.stored.Replicas[index]
+	exceededReason, isReleased := "", true
+	for position, detector := range slices.Backward(detectors[:]) {
+		sum := replica.DetectorSums[position] - toleratedRates[position]
+		if events[position].Contains(index) {
+			sum += oneVote
+		}
+		replica.DetectorSums[position] = min(max(sum, 0), detector.limit)
+		if sum >= detector.limit {
+			exceededReason = detector.reason
+		}
+		isReleased = isReleased && sum <= detector.release
+	}
+
+	switch {
+	case exceededReason != "" && !s.IsAbstaining(index):
+		replica.AbstainingReason = exceededReason
+		s.abstaining = s.abstaining.With(index)
+		return StandingChange{Replica: index, Standing: decision.Abstaining, Reason: exceededReason}, true
+	case isReleased && s.IsAbstaining(index):
+		// The votes that made it abstaining must not reach the family's baseline.
+		replica.Rate = s.stored.Families[s.familyOf[index]].Baseline
+		replica.IncreaseSum, replica.AbstainingReason = 0, ""
+		s.abstaining &^= 1 << index
+		return StandingChange{Replica: index, Standing: decision.Active, Reason: ReasonRecovered}, true
+	}
+	return StandingChange{}, false
+}
+
+// computeOutlierRate returns the divergence rate above which a replica is an outlier in its
+// family. The baseline says nothing about another prompt version, as in a staged rollout.
+func (s *State) computeOutlierRate(index int, promptVersion string) int64 {
+	family := s.stored.Families[s.familyOf[index]]
+	if promptVersion != family.PromptVersion && sanitizePromptVersion(promptVersion) != family.PromptVersion {
+		return maxOutlierRate
+	}
+	return min(2*family.Baseline*s.temperatureFactors[index]/100+outlierMargin, maxOutlierRate)
+}

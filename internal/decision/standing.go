@@ -1,0 +1,41 @@
+package decision
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Standing determines how a replica's ballot counts.
+type Standing uint8
+
+const (
+	// Active replicas support and contest candidates.
+	Active Standing = iota
+	// Abstaining replicas support uncontested candidates only, and their dissent is ignored.
+	Abstaining
+	// Excluded replicas are ignored.
+	Excluded
+)
+
+var standingNames = []string{Active: "active", Abstaining: "abstaining", Excluded: "excluded"}
+
+// String returns the name that JSON documents use.
+func (s Standing) String() string {
+	if int(s) >= len(standingNames) {
+		return fmt.Sprintf("standing(%d)", uint8(s))
+	}
+	return standingNames[s]
+}
+
+// MarshalText implements encoding.TextMarshaler.
+func (s Standing) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (s *Standing) UnmarshalText(text []byte) error {
+	index := slices.Index(standingNames, string(text))
+	if index < 0 {
+		return fmt.Errorf("standing %q is not one of %q", text, standingNames)
+	}
+	*s = Standing(index)
+	return nil
+}
