@@ -1,0 +1,36 @@
+package portlease
+
+import (
+	"net"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLeasesAreDisjoint(t *testing.T) {
+	const portCount = blockSize + 1
+	leasedPorts := map[int]bool{}
+	for range 40 {
+		lease, err := Acquire(portCount)
+		require.NoError(t, err)
+		defer lease.Release()
+		for port := lease.FirstPort; port < lease.FirstPort+portCount; port++ {
+			require.False(t, leasedPorts[port], "port %d is in two leases", port)
+			require.Less(t, port, 32768)
+			leasedPorts[port] = true
+		}
+	}
+}
+
+func TestCheckAddressReportsPortInUse(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	require.ErrorIs(t, CheckAddress(listener.Addr().String()), syscall.EADDRINUSE)
+}
+
+func TestAcquireRefusesMorePortsThanExist(t *testing.T) {
+	_, err := Acquire(blockSize*blockCount + 1)
+	require.ErrorContains(t, err, "consecutive ports")
+}
