@@ -1,0 +1,91 @@
+package record
+
+import (
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/decision"
+)
+
+// Status is one node's report on its committee. It is not certified.
+type Status struct {
+	Committee   int    `json:"committee"`
+	Epoch       uint32 `json:"epoch"`
+	Simulated   bool   `json:"simulated"`
+	CommitIndex uint64 `json:"commit_index"`
+	LogSize     uint64 `json:"log_size"`
+	// AdminSequence is the sequence number of the last admin command; 0 if there was none.
+	AdminSequence  uint64          `json:"admin_sequence"`
+	UndecidedCount int             `json:"undecided_count"`
+	PolicyDigest   claim.Digest    `json:"policy_digest"`
+	Replicas       []ReplicaStatus `json:"replicas"`
+	Families       []FamilyStatus  `json:"families"`
+	FaultBudget    FaultBudget     `json:"fault_budget"`
+	// ExclusionRecords holds the log index of every exclusion record.
+	ExclusionRecords []uint64            `json:"exclusion_records"`
+	ClientKeys       []cluster.ClientKey `json:"client_keys"`
+}
+
+// Standing is "active", "abstaining" or "excluded" in JSON.
+type Standing = decision.Standing
+
+// The values of Standing.
+const (
+	Active     = decision.Active
+	Abstaining = decision.Abstaining
+	Excluded   = decision.Excluded
+)
+
+// ReplicaStatus describes one replica.
+type ReplicaStatus struct {
+	Index       int      `json:"index"`
+	Family      string   `json:"family"`
+	Temperature float64  `json:"temperature"`
+	Address     string   `json:"address"`
+	VerifierKey string   `json:"verifier_key"`
+	Standing    Standing `json:"standing"`
+	// Reason is the cause of a standing other than Active.
+	Reason string `json:"reason,omitzero"`
+	// Responsive reports whether decisions wait for the replica's vote.
+	Responsive bool `json:"responsive"`
+	// Divergence is the recent fraction of scored votes that differed from the other families.
+	Divergence     float64 `json:"divergence"`
+	ScoredCount    uint64  `json:"scored_count"`
+	DivergentCount uint64  `json:"divergent_count"`
+	PromptVersion  string  `json:"prompt_version"`
+}
+
+// FamilyStatus describes one model family.
+type FamilyStatus struct {
+	Name string `json:"name"`
+	// Baseline is the fraction of divergent votes that is expected of a member.
+	Baseline       float64  `json:"baseline"`
+	PromptVersions []string `json:"prompt_versions"`
+}
+
+// FaultBudget counts each faulty replica once, under the first of its three causes that applies.
+type FaultBudget struct {
+	// Limit is f, the number of faulty replicas that the committee tolerates.
+	Limit        int `json:"limit"`
+	Excluded     int `json:"excluded"`
+	Unresponsive int `json:"unresponsive"`
+	Abstaining   int `json:"abstaining"`
+	// Remaining is Limit minus the three counts. It is negative if the budget is exceeded.
+	Remaining int `json:"remaining"`
+}
+
+// NewFaultBudget counts the faulty replicas of one committee.
+func NewFaultBudget(replicas []ReplicaStatus) FaultBudget {
+	budget := FaultBudget{Limit: cluster.ComputeFaultLimit(len(replicas))}
+	for _, replica := range replicas {
+		switch {
+		case replica.Standing == Excluded:
+			budget.Excluded++
+		case !replica.Responsive:
+			budget.Unresponsive++
+		case replica.Standing == Abstaining:
+			budget.Abstaining++
+		}
+	}
+	budget.Remaining = budget.Limit - budget.Excluded - budget.Unresponsive - budget.Abstaining
+	return budget
+}

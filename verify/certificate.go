@@ -1,0 +1,244 @@
+// Package verify checks certificates, results, evidence and audit bundles with nothing but
+// cluster.json. It opens no file or connection.
+package verify
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/record"
+)
+
+// CertificateVersion is the version of the certificate format.
+const CertificateVersion = 1
+
+// cacheSize bounds each cache of a Verifier. A busy committee signs about 50 checkpoints a second.
+const cacheSize = 4096
+
+// Certificate proves that a quorum of a committee has Record at Index of its log.
+type Certificate struct {
+	Version        int      `json:"version"`
+	Record         []byte   `json:"record"`
+	Index          uint64   `json:"index"`
+	InclusionProof [][]byte `json:"inclusion_proof"`
+	Checkpoint     string   `json:"checkpoint"`
+	// Epochs holds the certificates of the epoch records from epoch 1 to the epoch of
+	// Checkpoint. Their own Epochs are empty.
+	Epochs []Certificate `json:"epochs,omitempty"`
+}
+
+// Result is a decision with its certificate.
+type Result struct {
+	Decision    claim.Decision `json:"decision"`
+	Certificate Certificate    `json:"certificate"`
+	// SupersededBy names a later committed claim of the same history. It is not certified.
+	SupersededBy string `json:"superseded_by,omitzero"`
+}
+
+// Event is a record other than a decision, such as an exclusion, with its certificate.
+type Event struct {
+	Record      record.Entry `json:"record"`
+	Certificate Certificate  `json:"certificate"`
+}
+
+// Verifier checks documents against one cluster. It is safe for concurrent use, and checks the
+// signatures of a recently seen checkpoint only once.
+type Verifier struct {
+	config      *cluster.Config
+	genesis     map[string]*cluster.Membership // by origin
+	checkpoints *lru.Cache[cacheKey, checkpoint.Checkpoint]
+	nextEpochs  *lru.Cache[cacheKey, *cluster.Membership]
+}
+
+// cacheKey ties a checkpoint or an epoch record to the keys that it was checked against.
+type cacheKey struct {
+	membership *cluster.Membership
+	content    string
+}
+
+// New returns a verifier that trusts the keys in config.
+func New(config *cluster.Config) (*Verifier, error) {
+	verifier := &Verifier{config: config, genesis: map[string]*cluster.Membership{}}
+	for committee := range config.Committees {
+		membership, err := config.NewMembership(committee)
+		if err != nil {
+			return nil, err
+		}
+		verifier.genesis[membership.Origin] = membership
+	}
+	var checkpointsErr, epochsErr error
+	verifier.checkpoints, checkpointsErr = lru.New[cacheKey, checkpoint.Checkpoint](cacheSize)
+	verifier.nextEpochs, epochsErr = lru.New[cacheKey, *cluster.Membership](cacheSize)
+	return verifier, errors.Join(checkpointsErr, epochsErr)
+}
+
+// certified is what a valid certificate establishes.
+type certified struct {
+	entry record.Entry
+	// memberships holds the committee in each epoch up to that of the checkpoint.
+	memberships []*cluster.Membership
+}
+
+// VerifyCertificate returns the record that certificate proves.
+func (v *Verifier) VerifyCertificate(certificate *Certificate) (record.Entry, error) {
+	proven, err := v.openCertificate(certificate)
+	return proven.entry, err
+}
+
+// VerifyResult checks that the certificate of result proves exactly its decision.
+func (v *Verifier) VerifyResult(result *Result) error {
+	_, err := v.openResult(result)
+	return err
+}
+
+// VerifyEvent checks that the certificate of event proves exactly its record.
+func (v *Verifier) VerifyEvent(event *Event) error {
+	proven, err := v.openCertificate(&event.Certificate)
+	if err != nil {
+		return err
+	}
+	return compareEntries("record", event.Record, proven.entry)
+}
+
+func (v *Verifier) openResult(result *Result) (certified, error) {
+	proven, err := v.openCertificate(&result.Certificate)
+	if err != nil {
+		return certified{}, err
+	}
+	if proven.entry.Decision == nil || result.Decision.Kind != record.KindDecision {
+		return certified{}, fmt.Errorf("decision has kind %q and the certified record has kind %q; both must be %q",
+			result.Decision.Kind, proven.entry.Kind, record.KindDecision)
+	}
+	if err := compareEntries("decision", record.Entry{Decision: &result.Decision}, proven.entry); err != nil {
+		return certified{}, err
+	}
+	if successor, claimID := result.SupersededBy, result.Decision.ClaimID; successor != "" &&
+		(claim.ValidateID(successor) != nil || successor == claimID || claim.GetOriginalID(successor) != claim.GetOriginalID(claimID)) {
+		return certified{}, fmt.Errorf("superseded_by %.140q is not another claim ID in the history of %s", successor, claimID)
+	}
+	return proven, nil
+}
+
+func compareEntries(member string, stated, proven record.Entry) error {
+	statedJSON, err := stated.MarshalJSON()
+	if err != nil {
+		return fmt.Errorf("%s: %w", member, err)
+	}
+	if provenJSON := record.Encode(proven); !bytes.Equal(statedJSON, provenJSON) {
+		return fmt.Errorf("%s%s differs from the certified record", member, findDifference(statedJSON, provenJSON))
+	}
+	return nil
+}
+
+func (v *Verifier) openCertificate(certificate *Certificate) (certified, error) {
+	memberships, err := v.resolveEpochs(certificate)
+	if err != nil {
+		return certified{}, err
+	}
+	membership := memberships[len(memberships)-1]
+	entry, err := openRecord(certificate, membership, v.verifyCheckpoint)
+	if err != nil {
+		return certified{}, err
+	}
+	switch {
+	case entry.Decision != nil:
+		if owner := v.config.GetOrigin(v.config.FindCommittee(entry.Decision.ClaimID)); owner != membership.Origin {
+			return certified{}, fmt.Errorf("claim %s belongs to committee %s, but %s certified it", entry.Decision.ClaimID, owner, membership.Origin)
+		}
+	case entry.Exclusion != nil:
+		if err := checkExclusion(entry.Exclusion, memberships); err != nil {
+			return certified{}, err
+		}
+	}
+	return certified{entry: entry, memberships: memberships}, nil
+}
+
+// resolveEpochs follows the epoch records of certificate from cluster.json.
+func (v *Verifier) resolveEpochs(certificate *Certificate) ([]*cluster.Membership, error) {
+	origin, _, _ := strings.Cut(certificate.Checkpoint, "\n")
+	membership, found := v.genesis[origin]
+	if !found {
+		return nil, fmt.Errorf("checkpoint origin %.100q is not a committee of cluster %s", origin, v.config.ID)
+	}
+	memberships := []*cluster.Membership{membership}
+	for index := range certificate.Epochs {
+		epochCertificate := &certificate.Epochs[index]
+		if len(epochCertificate.Epochs) > 0 {
+			return nil, fmt.Errorf("epochs[%d] has epochs of its own", index)
+		}
+		entry, err := openRecord(epochCertificate, membership, v.verifyCheckpoint)
+		if err != nil {
+			return nil, fmt.Errorf("epochs[%d]: %w", index, err)
+		}
+		key := cacheKey{membership, string(epochCertificate.Record)}
+		next, found := v.nextEpochs.Get(key)
+		if !found {
+			if next, err = applyEpochRecord(membership, entry); err != nil {
+				return nil, fmt.Errorf("epochs[%d]: %w", index, err)
+			}
+			v.nextEpochs.Add(key, next)
+		}
+		membership = next
+		memberships = append(memberships, next)
+	}
+	return memberships, nil
+}
+
+func (v *Verifier) verifyCheckpoint(signedNote string, membership *cluster.Membership) (checkpoint.Checkpoint, error) {
+	key := cacheKey{membership, signedNote}
+	if verified, found := v.checkpoints.Get(key); found {
+		return verified, nil
+	}
+	verified, err := verifyCheckpoint(signedNote, membership)
+	if err == nil {
+		v.checkpoints.Add(key, verified)
+	}
+	return verified, err
+}
+
+func verifyCheckpoint(signedNote string, membership *cluster.Membership) (checkpoint.Checkpoint, error) {
+	return checkpoint.Verify([]byte(signedNote), membership)
+}
+
+// AdvanceEpoch returns the membership that follows membership, given the certificate of the
+// epoch record between them. It ignores epochCertificate.Epochs.
+func AdvanceEpoch(membership *cluster.Membership, epochCertificate *Certificate) (*cluster.Membership, error) {
+	entry, err := openRecord(epochCertificate, membership, verifyCheckpoint)
+	if err != nil {
+		return nil, err
+	}
+	return applyEpochRecord(membership, entry)
+}
+
+func applyEpochRecord(membership *cluster.Membership, entry record.Entry) (*cluster.Membership, error) {
+	if entry.Epoch == nil || entry.Epoch.Epoch != membership.Epoch+1 {
+		return nil, fmt.Errorf("the record of kind %q does not start epoch %d", entry.Kind, membership.Epoch+1)
+	}
+	return membership.WithReplacement(entry.Epoch.Replica, entry.Epoch.VerifierKey, entry.Epoch.Address)
+}
+
+// openRecord checks certificate against the keys of one epoch and decodes its record.
+func openRecord(
+	certificate *Certificate, membership *cluster.Membership,
+	verifyNote func(string, *cluster.Membership) (checkpoint.Checkpoint, error),
+) (record.Entry, error) {
+	if certificate.Version != CertificateVersion {
+		return record.Entry{}, fmt.Errorf("certificate version is %d; this release reads version %d", certificate.Version, CertificateVersion)
+	}
+	signed, err := verifyNote(certificate.Checkpoint, membership)
+	if err != nil {
+		return record.Entry{}, err
+	}
+	if err := merklelog.VerifyInclusion(certificate.Record, certificate.Index, certificate.InclusionProof, signed.Size, signed.Root); err != nil {
+		return record.Entry{}, fmt.Errorf("inclusion_proof: %w", err)
+	}
+	return record.Decode(certificate.Record)
+}

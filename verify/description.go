@@ -1,0 +1,63 @@
+package verify
+
+import (
+	"fmt"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
+)
+
+func describeEntry(entry record.Entry) string {
+	switch {
+	case entry.Decision != nil:
+		return describeDecision(entry.Decision)
+	case entry.Exclusion != nil:
+		return fmt.Sprintf("replica %d was excluded for %s, which its own signatures prove", entry.Exclusion.Replica, entry.Exclusion.Evidence.Kind)
+	case entry.Epoch != nil:
+		return fmt.Sprintf("epoch %d gave replica %d a new key", entry.Epoch.Epoch, entry.Epoch.Replica)
+	case entry.Admin != nil:
+		return fmt.Sprintf("admin command %d, action %q, applied: %t", entry.Admin.Command.Sequence, entry.Admin.Command.Action, entry.Admin.Applied)
+	}
+	return entry.Kind + " record"
+}
+
+func describeDecision(decided *claim.Decision) string {
+	text := fmt.Sprintf("claim %s, attempt %d: %s, ", decided.ClaimID, decided.Attempt, decided.Outcome)
+	switch {
+	case decided.PayoutCents != nil:
+		text += fmt.Sprintf("%s, payout %d cents", decided.Verdict, *decided.PayoutCents)
+	case decided.IsCommit():
+		text += fmt.Sprintf("%s, no payment authorized", decided.Verdict)
+	default:
+		text += string(decided.AbortReason)
+	}
+	if decided.Simulated {
+		text += "; decided by SIMULATED models"
+	}
+	return text
+}
+
+func describeResult(result *Result) string {
+	text := describeDecision(&result.Decision)
+	if result.SupersededBy != "" {
+		text += fmt.Sprintf("; superseded_by %s is not certified", result.SupersededBy)
+	}
+	return text
+}
+
+func describeAudit(bundle *AuditBundle) string {
+	lateCount := 0
+	for _, vote := range bundle.Votes {
+		if vote.Late {
+			lateCount++
+		}
+	}
+	text := fmt.Sprintf("%s; recomputed from %d votes", describeResult(&bundle.Result), len(bundle.Votes)-lateCount)
+	if lateCount > 0 {
+		text += fmt.Sprintf("; late votes (signed, but not certified): %d", lateCount)
+	}
+	if missing := bundle.ListMissingRationales(); len(missing) > 0 {
+		text += fmt.Sprintf("; the rationales of replicas %v are missing", missing)
+	}
+	return text
+}
