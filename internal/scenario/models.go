@@ -1,0 +1,109 @@
+package scenario
+
+import "time"
+
+// Models describes the simulated models of one committee.
+type Models struct {
+	RationaleBytes int `yaml:"rationale_bytes"`
+	// SharedDivergence is the probability that two random families give the same divergent answer.
+	SharedDivergence float64  `yaml:"shared_divergence"`
+	Defaults         Profile  `yaml:"defaults"`
+	Families         []Family `yaml:"families"`
+}
+
+// Profile holds the parameters of a family's answers.
+type Profile struct {
+	// Divergence is the probability that a member's answer differs in meaning from the reference answer.
+	Divergence float64 `yaml:"divergence"`
+	// Correlation is the fraction of Divergence in which all members give the same answer.
+	Correlation   float64 `yaml:"correlation"`
+	MalformedRate float64 `yaml:"malformed_rate"`
+	// AmountJitter is the relative standard deviation of an agreeing payout at temperature 1.
+	AmountJitter  float64 `yaml:"amount_jitter"`
+	PromptVersion string  `yaml:"prompt_version"`
+	Latency       Latency `yaml:"latency"`
+}
+
+// Latency is a log-normal distribution, clamped to [Min, Max].
+type Latency struct {
+	Min    time.Duration `yaml:"min"`
+	Median time.Duration `yaml:"median"`
+	P99    time.Duration `yaml:"p99"`
+	Max    time.Duration `yaml:"max"`
+}
+
+// Overrides replaces fields of a Profile. A nil field keeps the existing value.
+type Overrides struct {
+	Divergence    *float64         `yaml:"divergence"`
+	Correlation   *float64         `yaml:"correlation"`
+	MalformedRate *float64         `yaml:"malformed_rate"`
+	AmountJitter  *float64         `yaml:"amount_jitter"`
+	PromptVersion *string          `yaml:"prompt_version"`
+	Latency       LatencyOverrides `yaml:"latency"`
+}
+
+// LatencyOverrides replaces fields of a Latency. A nil field keeps the existing value.
+type LatencyOverrides struct {
+	Min    *time.Duration `yaml:"min"`
+	Median *time.Duration `yaml:"median"`
+	P99    *time.Duration `yaml:"p99"`
+	Max    *time.Duration `yaml:"max"`
+}
+
+// ApplyTo returns profile with the overrides applied.
+func (o *Overrides) ApplyTo(profile Profile) Profile {
+	overrideField(&profile.Divergence, o.Divergence)
+	overrideField(&profile.Correlation, o.Correlation)
+	overrideField(&profile.MalformedRate, o.MalformedRate)
+	overrideField(&profile.AmountJitter, o.AmountJitter)
+	overrideField(&profile.PromptVersion, o.PromptVersion)
+	overrideField(&profile.Latency.Min, o.Latency.Min)
+	overrideField(&profile.Latency.Median, o.Latency.Median)
+	overrideField(&profile.Latency.P99, o.Latency.P99)
+	overrideField(&profile.Latency.Max, o.Latency.Max)
+	return profile
+}
+
+func overrideField[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// Family is a group of replicas, one per temperature, whose errors are
+// correlated. Its initial profile is Models.Defaults with Overrides applied.
+type Family struct {
+	Name         string    `yaml:"name"`
+	Temperatures []float64 `yaml:"temperatures"`
+	Overrides    `yaml:",inline"`
+}
+
+// FamilyChange is the argument of a set_family event.
+type FamilyChange struct {
+	Name      string `yaml:"name"`
+	Overrides `yaml:",inline"`
+	// Outage makes every call fail while true; nil keeps the existing value.
+	Outage *bool `yaml:"outage"`
+	// Ramp is the duration over which numeric parameters change linearly. The
+	// prompt version and Outage change at its start.
+	Ramp time.Duration `yaml:"ramp"`
+	// Rollout staggers the change: member i of n starts it i×Rollout/n after the event.
+	Rollout time.Duration `yaml:"rollout"`
+}
+
+// Replica is one member of a committee.
+type Replica struct {
+	Family      string
+	Temperature float64
+}
+
+// ListReplicas returns the replicas of one committee, by replica index.
+func (s *Scenario) ListReplicas() []Replica {
+	var replicas []Replica
+	for _, family := range s.Models.Families {
+		for _, temperature := range family.Temperatures {
+			replicas = append(replicas, Replica{Family: family.Name, Temperature: temperature})
+		}
+	}
+	return replicas
+}

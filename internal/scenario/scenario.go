@@ -1,0 +1,133 @@
+// Package scenario loads the YAML files that describe the simulated models,
+// the adversaries, the load and the faults of a run.
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+)
+
+// Scenario is a validated scenario file with its defaults applied.
+type Scenario struct {
+	Name string `yaml:"name"`
+	Seed uint64 `yaml:"seed"`
+	// Duration is the length of the load; the run then drains.
+	Duration time.Duration `yaml:"duration"`
+	// Committees is the committee count. Every committee has all families.
+	Committees  int         `yaml:"committees"`
+	Load        Workload    `yaml:"load"`
+	Models      Models      `yaml:"models"`
+	Adversaries []Adversary `yaml:"adversaries"`
+	// Events is sorted by At; events with equal At keep their file order.
+	Events []Event `yaml:"events"`
+}
+
+// Workload describes an open-loop load with Poisson arrivals.
+type Workload struct {
+	// Rate is in submissions per second.
+	Rate              float64 `yaml:"rate"`
+	MaxInFlight       int     `yaml:"max_in_flight"`
+	NarrativeBytes    int     `yaml:"narrative_bytes"`
+	DuplicateFraction float64 `yaml:"duplicate_fraction"`
+	ConflictFraction  float64 `yaml:"conflict_fraction"`
+	AmendmentFraction float64 `yaml:"amendment_fraction"`
+	RetryAborted      bool    `yaml:"retry_aborted"`
+	ReadsPerClaim     float64 `yaml:"reads_per_claim"`
+	// ZipfExponent selects the earlier claim of a duplicate, conflict, amendment or read.
+	ZipfExponent float64 `yaml:"zipf_exponent"`
+}
+
+// Adversary assigns a Byzantine behavior to replicas.
+type Adversary struct {
+	Replicas []int  `yaml:"replicas"`
+	Behavior string `yaml:"behavior"`
+	// From is the start of the behavior, relative to the start of the load.
+	From time.Duration `yaml:"from"`
+}
+
+// Behaviors lists the valid values of Adversary.Behavior.
+var Behaviors = []string{"flip", "inflate", "skew", "collude", "poison", "invalid", "equivocate", "mute", "stall", "withhold", "forge"}
+
+// Event is one action at a time relative to the start of the load. Exactly one
+// field other than At is set.
+type Event struct {
+	At        time.Duration `yaml:"at"`
+	Burst     int           `yaml:"burst"`
+	SetRate   *float64      `yaml:"set_rate"`
+	SetFamily *FamilyChange `yaml:"set_family"`
+	Kill      []int         `yaml:"kill"`
+	Wipe      []int         `yaml:"wipe"`
+	Start     []int         `yaml:"start"`
+	Backup    []int         `yaml:"backup"`
+	Restore   []int         `yaml:"restore"`
+	Pause     []int         `yaml:"pause"`
+	Resume    []int         `yaml:"resume"`
+	// Partition lists disjoint groups of nodes that cannot reach each other.
+	Partition  [][]int  `yaml:"partition"`
+	Heal       bool     `yaml:"heal"`
+	SetNetwork *Network `yaml:"set_network"`
+}
+
+// Network describes the links between nodes. A zero field imposes no condition.
+type Network struct {
+	// Delay is one way.
+	Delay             time.Duration `yaml:"delay"`
+	Jitter            time.Duration `yaml:"jitter"`
+	NodeMbitPerSecond float64       `yaml:"node_mbit_s"`
+}
+
+// GetDefault returns a new scenario with every default value.
+func GetDefault() *Scenario {
+	return &Scenario{
+		Name: "example", Seed: 1, Duration: 120 * time.Second, Committees: 1,
+		Load: Workload{
+			Rate: 11.1, MaxInFlight: 2000, NarrativeBytes: 1000,
+			DuplicateFraction: 0.02, ConflictFraction: 0.005, AmendmentFraction: 0.05,
+			ReadsPerClaim: 1, ZipfExponent: 1.1,
+		},
+		Models: Models{
+			RationaleBytes: 20000,
+			Defaults: Profile{
+				Divergence: 0.03, Correlation: 0.5, AmountJitter: 0.004, PromptVersion: "v1",
+				Latency: Latency{Min: 500 * time.Millisecond, Median: 2 * time.Second, P99: 8 * time.Second, Max: 8 * time.Second},
+			},
+			Families: []Family{
+				{Name: "a", Temperatures: []float64{0.2, 0.5, 0.7, 1.0}},
+				{Name: "b", Temperatures: []float64{0.2, 0.7, 1.0}},
+				{Name: "c", Temperatures: []float64{0.2, 0.7, 1.0}},
+				{Name: "d", Temperatures: []float64{0.2, 0.7, 1.0}},
+			},
+		},
+	}
+}
+
+// Load reads and parses the scenario file at path.
+func Load(path string) (*Scenario, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("read scenario: %w", err)
+	}
+	parsed, err := Parse(data)
+	if err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+// Parse decodes and validates a scenario. An error names the key and its line.
+func Parse(data []byte) (*Scenario, error) {
+	parsed := GetDefault()
+	lines, err := decodeDocument(data, parsed)
+	if err != nil {
+		return nil, err
+	}
+	checks := validator{scenario: parsed, lines: lines}
+	if err := checks.validateScenario(); err != nil {
+		return nil, err
+	}
+	slices.SortStableFunc(parsed.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
+	return parsed, nil
+}

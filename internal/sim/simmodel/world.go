@@ -1,0 +1,181 @@
+// Package simmodel simulates language models that answer claims: correlated
+// divergence within a family, temperature, latency, and raw text that varies as
+// real output does. Every draw that affects meaning is a pure function of the
+// scenario's seed, so separate processes agree without communicating.
+package simmodel
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/scenario"
+)
+
+// Clock returns the time since the start of the load.
+type Clock func() time.Duration
+
+// Labels of the independent random streams.
+const (
+	labelReference = iota + 1
+	labelAttempt
+	labelShared
+	labelFamily
+	labelReplica
+	labelLatency
+	labelClaim
+)
+
+// Answer is the meaning of one replica's reply.
+type Answer struct {
+	// Form passes the default policy, or is zero if Malformed. Its ReasonCodes
+	// slice is shared and must not be modified.
+	Form claim.Form
+	// Malformed marks a reply that becomes an abstention, including an outage.
+	Malformed bool
+	// Divergent marks a Form that differs in meaning from the reference answer.
+	Divergent     bool
+	PromptVersion string
+}
+
+// World is the answer model of one scenario. It is immutable and safe for concurrent use.
+type World struct {
+	seed             stream
+	sharedDivergence float64
+	rationaleBytes   int
+	familyCount      int
+	replicas         []replicaModel
+}
+
+type replicaModel struct {
+	family      int
+	temperature float64
+	// familyTemperatures holds the temperatures of the family in descending order.
+	familyTemperatures []float64
+	timeline           timeline
+}
+
+// NewWorld returns the answer model of s, including its set_family events.
+func NewWorld(s *scenario.Scenario) *World {
+	world := &World{
+		seed:             stream(0).deriveStream(s.Seed),
+		sharedDivergence: s.Models.SharedDivergence,
+		rationaleBytes:   s.Models.RationaleBytes,
+		familyCount:      len(s.Models.Families),
+	}
+	for familyIndex, family := range s.Models.Families {
+		temperatures := slices.Sorted(slices.Values(family.Temperatures))
+		slices.Reverse(temperatures)
+		for member, temperature := range family.Temperatures {
+			world.replicas = append(world.replicas, replicaModel{
+				family: familyIndex, temperature: temperature, familyTemperatures: temperatures,
+				timeline: newTimeline(s, &family, member),
+			})
+		}
+	}
+	return world
+}
+
+// deriveClaimStream returns the root of all draws about a claim. It ignores the attempt.
+func (w *World) deriveClaimStream(facts *claim.Facts) stream {
+	return w.seed.deriveFromText(facts.ID).deriveStream(uint64(facts.ClaimedCents)).deriveStream(binary.BigEndian.Uint64(facts.NarrativeDigest[:]))
+}
+
+// deriveIndexed returns the stream of the family, replica or attempt with the given index.
+func (s stream) deriveIndexed(label uint64, index int) stream {
+	return s.deriveStream(label<<32 | uint64(index))
+}
+
+// GetReference returns the correct answer, which is the same for every attempt.
+// Its ReasonCodes slice is shared and must not be modified.
+func (w *World) GetReference(facts *claim.Facts) claim.Form {
+	return drawReference(w.deriveClaimStream(facts).deriveStream(labelReference), facts).toForm()
+}
+
+// DrawAnswer returns the answer of replica at the time elapsed.
+func (w *World) DrawAnswer(facts *claim.Facts, replica int, elapsed time.Duration) Answer {
+	return w.DrawAnswerVariant(facts, replica, elapsed, 0)
+}
+
+// DrawAnswerVariant is DrawAnswer for a replica that asks repeatedly. Each
+// variant has the same meaning, and its own jitter on an agreeing payout.
+func (w *World) DrawAnswerVariant(facts *claim.Facts, replica int, elapsed time.Duration, variant uint64) Answer {
+	member := &w.replicas[replica]
+	profile := member.timeline.getParameters(elapsed)
+	claimStream := w.deriveClaimStream(facts)
+	attemptStream := claimStream.deriveIndexed(labelAttempt, facts.Attempt)
+	replicaStream := attemptStream.deriveIndexed(labelReplica, replica)
+	answer := Answer{PromptVersion: profile.PromptVersion}
+	if replicaStream.drawBernoulli(profile.MalformedRate) || profile.isInOutage {
+		answer.Malformed = true
+		return answer
+	}
+
+	reference := drawReference(claimStream.deriveStream(labelReference), facts)
+	sharedStream := attemptStream.deriveStream(labelShared)
+	familyStream := attemptStream.deriveIndexed(labelFamily, member.family)
+	var source stream
+	switch {
+	case sharedStream.drawBernoulli(w.sharedDivergence) && w.isInFamilyPair(&sharedStream, member.family):
+		source = sharedStream
+	case familyStream.drawBernoulli(profile.Divergence * profile.Correlation):
+		source = familyStream
+	case replicaStream.drawBernoulli(member.computeIndependentRate(profile.Divergence, profile.Correlation)):
+		source = replicaStream
+	default:
+		answer.Form = addJitter(replicaStream.deriveStream(variant), facts, reference, profile.AmountJitter*member.temperature).toForm()
+		return answer
+	}
+	answer.Form, answer.Divergent = drawDivergent(source, facts, reference).toForm(), true
+	return answer
+}
+
+// isInFamilyPair draws two distinct families and reports whether family is one of them.
+func (w *World) isInFamilyPair(random *stream, family int) bool {
+	first := random.drawIndex(w.familyCount)
+	second := (first + 1 + random.drawIndex(w.familyCount-1)) % w.familyCount
+	return family == first || family == second
+}
+
+// computeIndependentRate returns the probability that m diverges, given that
+// its family does not diverge together. The rate is proportional to the
+// temperature, and scaled so that the family's mean divergence is divergence.
+func (m *replicaModel) computeIndependentRate(divergence, correlation float64) float64 {
+	correlatedRate := divergence * correlation
+	expectedCount := (divergence - correlatedRate) / (1 - correlatedRate) * float64(len(m.familyTemperatures))
+	temperatureSum := 0.0
+	for _, temperature := range m.familyTemperatures {
+		temperatureSum += temperature
+	}
+	// A member whose rate would exceed 1 is capped, and the members with lower
+	// temperatures divide the remainder.
+	for index, temperature := range m.familyTemperatures {
+		if temperature == 0 {
+			return expectedCount / float64(len(m.familyTemperatures)-index)
+		}
+		if expectedCount*temperature <= temperatureSum {
+			return expectedCount * m.temperature / temperatureSum
+		}
+		if temperature == m.temperature {
+			break
+		}
+		expectedCount--
+		temperatureSum -= temperature
+	}
+	return 1
+}
+
+// DrawLatency returns the duration of a model call that replica starts at the time elapsed.
+func (w *World) DrawLatency(facts *claim.Facts, replica int, elapsed time.Duration) time.Duration {
+	latency := w.replicas[replica].timeline.getParameters(elapsed).Latency
+	if latency.Median == 0 {
+		return latency.Min
+	}
+	const normalP99 = 2.3263478740408408
+	random := w.deriveClaimStream(facts).deriveIndexed(labelAttempt, facts.Attempt).deriveIndexed(labelLatency, replica)
+	sigma := math.Log(float64(latency.P99)/float64(latency.Median)) / normalP99
+	nanoseconds := float64(latency.Median) * math.Exp(sigma*random.drawNormal())
+	return time.Duration(min(max(nanoseconds, float64(latency.Min)), float64(latency.Max)))
+}
