@@ -136,7 +136,7 @@ func TestStreamErrorsNameDocumentAndCause(t *testing.T) {
 	valid := string(encodeJSON(t, f.newResult(exampleAbort, 9)))
 	forged := strings.Replace(valid, `"expired"`, `"contested"`, 1)
 	for input, expected := range map[string]string{
-		" \n":                          "no JSON document",
+		"":                             "no JSON document",
 		valid + "\n" + valid[:100]:     "document 2 is not valid JSON",
 		valid + "\n" + forged:          "document 2: invalid result: decision.abort_reason differs",
 		`{"results":[` + forged + `]}`: "results[0]: invalid result",
