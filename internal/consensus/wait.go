@@ -6,15 +6,23 @@ import (
 	"github.com/lorvane/quorate/cluster"
 )
 
-// commitLatencyRounds bounds the distance from a committed leader to the quorum round, with an
-// indirect decision in between, when no slot is skipped.
-const commitLatencyRounds = 6
+const (
+	// commitLatencyRounds bounds the distance from a committed leader to the quorum round, with
+	// an indirect decision in between, when no slot is skipped.
+	commitLatencyRounds = 6
+	// roundsPerBackoffLevel is the number of rounds that a direct commit needs.
+	roundsPerBackoffLevel = 3
+)
 
-// computeBackoffLevel counts the leader rotations without a commit. It is measured in rounds and
-// not in time, so an outage does not raise it and the first commit resets it.
+// computeBackoffLevel is 0 until a whole leader rotation has passed without a commit, which
+// faulty leaders alone cannot cause. It is measured in rounds and not in time, so an outage does
+// not raise it and the first commit resets it.
 func (c *Core) computeBackoffLevel() int {
-	uncommittedRounds := c.dag.quorumRound - min(c.dag.quorumRound, c.leaderRound+commitLatencyRounds)
-	return int(uncommittedRounds / uint64(c.config.ReplicaCount))
+	firstBackoffRound := c.leaderRound + commitLatencyRounds + uint64(c.config.ReplicaCount)
+	if c.dag.quorumRound < firstBackoffRound {
+		return 0
+	}
+	return 1 + int((c.dag.quorumRound-firstBackoffRound)/roundsPerBackoffLevel)
 }
 
 // computeWaitEnd returns the time until which the proposal of round waits for blocks of the
