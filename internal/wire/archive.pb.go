@@ -21,16 +21,183 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ArchiveRequest asks for archive entries that a snapshot installation skipped.
+// ArchiveEntry is one link of the hash chain that holds what audits need.
+type ArchiveEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// SHA-256 of the previous entry's encoding; zeros in the first entry.
+	PreviousDigest []byte `protobuf:"bytes,1,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*ArchiveEntry_Block
+	//	*ArchiveEntry_Tally
+	Kind          isArchiveEntry_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveEntry) Reset() {
+	*x = ArchiveEntry{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveEntry) ProtoMessage() {}
+
+func (x *ArchiveEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveEntry.ProtoReflect.Descriptor instead.
+func (*ArchiveEntry) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ArchiveEntry) GetPreviousDigest() []byte {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetKind() isArchiveEntry_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetBlock() *ArchivedBlock {
+	if x != nil {
+		if x, ok := x.Kind.(*ArchiveEntry_Block); ok {
+			return x.Block
+		}
+	}
+	return nil
+}
+
+func (x *ArchiveEntry) GetTally() *Tally {
+	if x != nil {
+		if x, ok := x.Kind.(*ArchiveEntry_Tally); ok {
+			return x.Tally
+		}
+	}
+	return nil
+}
+
+type isArchiveEntry_Kind interface {
+	isArchiveEntry_Kind()
+}
+
+type ArchiveEntry_Block struct {
+	Block *ArchivedBlock `protobuf:"bytes,2,opt,name=block,proto3,oneof"`
+}
+
+type ArchiveEntry_Tally struct {
+	// A closed tally, without the fields that its record and its blocks hold.
+	Tally *Tally `protobuf:"bytes,3,opt,name=tally,proto3,oneof"`
+}
+
+func (*ArchiveEntry_Block) isArchiveEntry_Kind() {}
+
+func (*ArchiveEntry_Tally) isArchiveEntry_Kind() {}
+
+// ArchivedBlock is a block without its parents and without the items that had no effect.
+type ArchivedBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Complete but for payload_root, which follows from the other fields.
+	Header *BlockHeader `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
+	Items  [][]byte     `protobuf:"bytes,2,rep,name=items,proto3" json:"items,omitempty"`
+	// The ascending payload index of each of the items.
+	ItemIndexes []uint32 `protobuf:"varint,3,rep,packed,name=item_indexes,json=itemIndexes,proto3" json:"item_indexes,omitempty"`
+	// The compact range of each run of omitted items, from left to right.
+	OmittedHashes [][]byte `protobuf:"bytes,4,rep,name=omitted_hashes,json=omittedHashes,proto3" json:"omitted_hashes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchivedBlock) Reset() {
+	*x = ArchivedBlock{}
+	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchivedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchivedBlock) ProtoMessage() {}
+
+func (x *ArchivedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchivedBlock.ProtoReflect.Descriptor instead.
+func (*ArchivedBlock) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ArchivedBlock) GetHeader() *BlockHeader {
+	if x != nil {
+		return x.Header
+	}
+	return nil
+}
+
+func (x *ArchivedBlock) GetItems() [][]byte {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *ArchivedBlock) GetItemIndexes() []uint32 {
+	if x != nil {
+		return x.ItemIndexes
+	}
+	return nil
+}
+
+func (x *ArchivedBlock) GetOmittedHashes() [][]byte {
+	if x != nil {
+		return x.OmittedHashes
+	}
+	return nil
+}
+
+// ArchiveRequest asks for entries in [first_index, end_index) that a snapshot installation skipped.
 type ArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	EndIndex      uint64                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveRequest) Reset() {
 	*x = ArchiveRequest{}
-	mi := &file_quorate_v1_archive_proto_msgTypes[0]
+	mi := &file_quorate_v1_archive_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -42,7 +209,7 @@ func (x *ArchiveRequest) String() string {
 func (*ArchiveRequest) ProtoMessage() {}
 
 func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_archive_proto_msgTypes[0]
+	mi := &file_quorate_v1_archive_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -55,18 +222,35 @@ func (x *ArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{0}
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ArchiveRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ArchiveRequest) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
 }
 
 type ArchiveResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	// Encoded ArchiveEntry messages in descending order, from end_index - 1.
+	Entries       [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ArchiveResponse) Reset() {
 	*x = ArchiveResponse{}
-	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	mi := &file_quorate_v1_archive_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -78,7 +262,7 @@ func (x *ArchiveResponse) String() string {
 func (*ArchiveResponse) ProtoMessage() {}
 
 func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_archive_proto_msgTypes[1]
+	mi := &file_quorate_v1_archive_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -91,7 +275,21 @@ func (x *ArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_archive_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ArchiveResponse) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
+func (x *ArchiveResponse) GetEntries() [][]byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
 }
 
 var File_quorate_v1_archive_proto protoreflect.FileDescriptor
@@ -99,9 +297,24 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\"\x10\n" +
-	"\x0eArchiveRequest\"\x11\n" +
-	"\x0fArchiveResponseB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/ledger.proto\"\x9d\x01\n" +
+	"\fArchiveEntry\x12'\n" +
+	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
+	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
+	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tallyB\x06\n" +
+	"\x04kind\"\xa0\x01\n" +
+	"\rArchivedBlock\x12/\n" +
+	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +
+	"\x05items\x18\x02 \x03(\fR\x05items\x12!\n" +
+	"\fitem_indexes\x18\x03 \x03(\rR\vitemIndexes\x12%\n" +
+	"\x0eomitted_hashes\x18\x04 \x03(\fR\romittedHashes\"N\n" +
+	"\x0eArchiveRequest\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"H\n" +
+	"\x0fArchiveResponse\x12\x1b\n" +
+	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x18\n" +
+	"\aentries\x18\x02 \x03(\fR\aentriesB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
 
 var (
 	file_quorate_v1_archive_proto_rawDescOnce sync.Once
@@ -115,17 +328,24 @@ func file_quorate_v1_archive_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_archive_proto_rawDescData
 }
 
-var file_quorate_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_quorate_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_quorate_v1_archive_proto_goTypes = []any{
-	(*ArchiveRequest)(nil),  // 0: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil), // 1: quorate.v1.ArchiveResponse
+	(*ArchiveEntry)(nil),    // 0: quorate.v1.ArchiveEntry
+	(*ArchivedBlock)(nil),   // 1: quorate.v1.ArchivedBlock
+	(*ArchiveRequest)(nil),  // 2: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil), // 3: quorate.v1.ArchiveResponse
+	(*Tally)(nil),           // 4: quorate.v1.Tally
+	(*BlockHeader)(nil),     // 5: quorate.v1.BlockHeader
 }
 var file_quorate_v1_archive_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: quorate.v1.ArchiveEntry.block:type_name -> quorate.v1.ArchivedBlock
+	4, // 1: quorate.v1.ArchiveEntry.tally:type_name -> quorate.v1.Tally
+	5, // 2: quorate.v1.ArchivedBlock.header:type_name -> quorate.v1.BlockHeader
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_archive_proto_init() }
@@ -133,13 +353,19 @@ func file_quorate_v1_archive_proto_init() {
 	if File_quorate_v1_archive_proto != nil {
 		return
 	}
+	file_quorate_v1_block_proto_init()
+	file_quorate_v1_ledger_proto_init()
+	file_quorate_v1_archive_proto_msgTypes[0].OneofWrappers = []any{
+		(*ArchiveEntry_Block)(nil),
+		(*ArchiveEntry_Tally)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_archive_proto_rawDesc), len(file_quorate_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,119 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const snapshotChunkBytes = 1 << 20
+
+// SnapshotInfo identifies a snapshot body. It is zero before the first snapshot.
+type SnapshotInfo struct {
+	CommitIndex uint64
+	Length      uint64
+	Digest      [32]byte
+}
+
+// GetSnapshotInfo describes the last snapshot saved, loaded or installed.
+func (l *Ledger) GetSnapshotInfo() SnapshotInfo {
+	info := SnapshotInfo{CommitIndex: l.manifest.SnapshotCommitIndex, Length: l.manifest.SnapshotLength}
+	copy(info.Digest[:], l.manifest.SnapshotDigest)
+	return info
+}
+
+// GetPosition returns the consensus position of that snapshot; nil is the start of the epoch.
+func (l *Ledger) GetPosition() *wire.ConsensusPosition { return l.position }
+
+// SaveSnapshot makes the current state the one that Open returns, in one unsynced batch.
+func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, error) {
+	if l.IsImporting() {
+		return SnapshotInfo{}, fmt.Errorf("the ledger cannot save commit %d during a state transfer", l.state.CommitIndex)
+	}
+	l.position = position
+	if err := l.writeSnapshot(wire.Encode(l.buildSnapshot())); err != nil {
+		return SnapshotInfo{}, err
+	}
+	return l.GetSnapshotInfo(), nil
+}
+
+func (l *Ledger) writeSnapshot(body []byte) error {
+	chunkIndex := uint64(0)
+	for chunk := range slices.Chunk(body, snapshotChunkBytes) {
+		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, chunkIndex), chunk)
+		chunkIndex++
+	}
+	l.writeChangedRows()
+	digest := sha256.Sum256(body)
+	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, uint64(len(body)), digest[:]
+	l.manifest.ImportedLogSize = nil
+	return l.commitWithManifest()
+}
+
+// ReadSnapshot returns up to 1 MiB of the snapshot of commitIndex from offset, or nil if the node
+// has no such bytes.
+func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
+	chunk, err := l.store.Get(buildChunkKey(commitIndex, offset/snapshotChunkBytes))
+	if err != nil || offset%snapshotChunkBytes >= uint64(len(chunk)) {
+		return nil, err
+	}
+	return chunk[offset%snapshotChunkBytes:], nil
+}
+
+// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one.
+func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
+	if end := min(belowCommitIndex, l.manifest.SnapshotCommitIndex); end > 0 {
+		l.getBatch().DeleteRange(buildChunkKey(0, 0), buildChunkKey(end, 0))
+	}
+	return l.commitBatch()
+}
+
+// loadSnapshot returns the snapshot that the manifest names.
+func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
+	info := l.GetSnapshotInfo()
+	if info.Length == 0 {
+		return l.buildGenesis(), nil
+	}
+	var body []byte
+	for uint64(len(body)) < info.Length {
+		chunk, err := l.ReadSnapshot(info.CommitIndex, uint64(len(body)))
+		if err != nil {
+			return nil, err
+		}
+		if chunk == nil {
+			break
+		}
+		body = append(body, chunk...)
+	}
+	if sha256.Sum256(body) != info.Digest {
+		return nil, fmt.Errorf("the stored snapshot of commit %d does not match its digest", info.CommitIndex)
+	}
+	return decodeSnapshot(body)
+}
+
+// InstallSnapshot replaces the state with a body that the caller has checked against a certified
+// digest, and ends the state transfer. The log must have the size and root of the snapshot.
+func (l *Ledger) InstallSnapshot(body []byte) error {
+	snapshot, err := decodeSnapshot(body)
+	if err != nil {
+		return err
+	}
+	state := snapshot.State
+	if state.CommitIndex < l.state.CommitIndex {
+		return fmt.Errorf("the snapshot of commit %d is older than the executed commit %d", state.CommitIndex, l.state.CommitIndex)
+	}
+	if root := l.GetLogRoot(); snapshot.LogSize != l.GetLogSize() || !bytes.Equal(snapshot.LogRoot, root[:]) {
+		return fmt.Errorf("the snapshot covers a log of %d records with root %x, not %d with root %x", snapshot.LogSize, snapshot.LogRoot, l.GetLogSize(), root)
+	}
+	archiveSize := l.state.ArchiveSize
+	if err := l.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	if state.ArchiveSize > archiveSize {
+		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{FirstIndex: archiveSize, EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest})
+	}
+	return l.writeSnapshot(body)
+}

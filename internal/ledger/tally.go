@@ -1,0 +1,114 @@
+package ledger
+
+import (
+	"container/list"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// tally is an open attempt. It is undecided while Input is nil, then pending until its history
+// has emitted the earlier decisions, and then takes late votes until it closes.
+type tally struct {
+	// Tally is the replicated part; all other fields follow from it.
+	*wire.Tally
+	facts       claim.Facts
+	policy      *checker.Policy
+	claimDigest claim.Digest
+	subject     claim.Digest
+	// votedMask includes the discarded votes.
+	votedMask uint64
+
+	// element is nil once the tally has closed.
+	element       *list.Element
+	nextInHistory *tally
+	isTouched     bool
+	// isFirstInHistory saves a read. It is false after a restart.
+	isFirstInHistory bool
+}
+
+func newTally(stored *wire.Tally, facts claim.Facts, policy *checker.Policy) *tally {
+	created := &tally{Tally: stored, facts: facts, policy: policy, claimDigest: facts.ComputeDigest()}
+	created.subject = claim.ComputeSubject(created.claimDigest, facts.Attempt, policy.GetDigest())
+	for _, vote := range stored.Votes {
+		created.votedMask |= 1 << vote.Replica
+	}
+	return created
+}
+
+func (t *tally) getOriginalID() string { return claim.GetOriginalID(t.facts.ID) }
+
+// getCastMask returns the replicas whose votes count.
+func (t *tally) getCastMask() uint64 { return t.votedMask &^ t.DiscardedMask }
+
+// getMissingMask returns the replicas that could still vote. Bits beyond the committee are set.
+func (t *tally) getMissingMask() uint64 { return ^(t.votedMask | t.DiscardedMask) }
+
+func (t *tally) lacksVote(replica int) bool { return hasReplica(t.getMissingMask(), replica) }
+
+func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
+	return &Attempt{Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy}
+}
+
+// addTally opens a tally. Calls must be in admission order.
+func (l *Ledger) addTally(opened *tally) {
+	opened.element = l.openTallies.PushBack(opened)
+	l.talliesBySubject[opened.subject] = opened
+	if opened.RecordIndex != nil {
+		return
+	}
+	l.pendingByClaimID[opened.facts.ID] = opened
+	queue := l.pendingHistories[opened.getOriginalID()]
+	if queue == nil {
+		queue = &pendingHistory{first: opened}
+		l.pendingHistories[opened.getOriginalID()] = queue
+	} else {
+		queue.last.nextInHistory = opened
+	}
+	queue.last = opened
+	queue.length++
+}
+
+// iterateTallies visits the open tallies in admission order. The visitor must not close any.
+func (l *Ledger) iterateTallies(yield func(*tally) bool) {
+	for element := l.openTallies.Front(); element != nil; element = element.Next() {
+		if !yield(element.Value.(*tally)) {
+			return
+		}
+	}
+}
+
+func hasReplica(mask uint64, replica int) bool { return mask>>replica&1 != 0 }
+
+func getForm(vote *wire.TallyVote) claim.Form {
+	return claim.Form{Verdict: claim.Verdict(vote.Verdict), PayoutCents: vote.PayoutCents, ReasonCodes: vote.ReasonCodes}
+}
+
+// buildRuleInput returns the argument of the decision rule. The next call overwrites its ballots.
+func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []*wire.TallyVote) decision.Input {
+	for replica := range l.ballots {
+		l.ballots[replica] = decision.Ballot{
+			Cast:     hasReplica(input.CastMask, replica),
+			Awaited:  hasReplica(input.AwaitedMask, replica),
+			Standing: getStanding(input.ExcludedMask, input.AbstainingMask, replica),
+		}
+	}
+	for _, vote := range votes {
+		if ballot := &l.ballots[vote.Replica]; ballot.Cast {
+			ballot.Form = getForm(vote)
+		}
+	}
+	return decision.Input{Ballots: l.ballots, Expired: input.Expired, Caution: decision.Caution(input.Caution)}
+}
+
+func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {
+	switch {
+	case hasReplica(excludedMask, replica):
+		return decision.Excluded
+	case hasReplica(abstainingMask, replica):
+		return decision.Abstaining
+	}
+	return decision.Active
+}
