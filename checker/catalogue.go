@@ -32,7 +32,7 @@ type Code struct {
 type catalogueEntry struct {
 	Code
 	// requirement is nil if Requires is empty.
-	requirement *rule
+	requirement *compiledRule
 }
 
 func compileCatalogue(codes []Code, compiler *ruleCompiler) (map[string]*catalogueEntry, error) {

@@ -42,7 +42,8 @@ type tolerance struct {
 	BasisPoints  int64 `json:"basis_points"`
 }
 
-type ruleDefinition struct {
+// Rule is a CEL expression that every form with the given verdict must satisfy.
+type Rule struct {
 	Name string `json:"name"`
 	// Verdict restricts the rule to one verdict; NoVerdict applies it to both.
 	Verdict    claim.Verdict `json:"verdict,omitzero"`
@@ -50,12 +51,12 @@ type ruleDefinition struct {
 }
 
 type policyDefinition struct {
-	Version     int              `json:"version"`
-	MaxAttempts int              `json:"max_attempts"`
-	Tolerance   *tolerance       `json:"tolerance"`
-	Tiers       []Tier           `json:"tiers"`
-	Rules       []ruleDefinition `json:"rules"`
-	Codes       []Code           `json:"codes"`
+	Version     int        `json:"version"`
+	MaxAttempts int        `json:"max_attempts"`
+	Tolerance   *tolerance `json:"tolerance"`
+	Tiers       []Tier     `json:"tiers"`
+	Rules       []Rule     `json:"rules"`
+	Codes       []Code     `json:"codes"`
 }
 
 // Policy is a compiled policy document. It is immutable and safe for concurrent
@@ -64,7 +65,7 @@ type Policy struct {
 	definition policyDefinition
 	document   []byte
 	digest     claim.Digest
-	rules      []*rule
+	rules      []*compiledRule
 	// codes maps every code and every alias to its entry.
 	codes map[string]*catalogueEntry
 }
@@ -157,7 +158,7 @@ func (d *policyDefinition) validate() error {
 		if !ruleNamePattern.MatchString(definition.Name) {
 			return fmt.Errorf("rules[%d].name must match %s, got %.64q", index, ruleNamePattern, definition.Name)
 		}
-		if slices.ContainsFunc(d.Rules[:index], func(other ruleDefinition) bool { return other.Name == definition.Name }) {
+		if slices.ContainsFunc(d.Rules[:index], func(other Rule) bool { return other.Name == definition.Name }) {
 			return fmt.Errorf("rules[%d].name %q is a duplicate", index, definition.Name)
 		}
 	}
@@ -182,3 +183,6 @@ func (p *Policy) GetWindowWidth(lowestCents int64) int64 {
 	lowestCents = min(max(lowestCents, 0), claim.MaxCents)
 	return max(p.definition.Tolerance.MinimumCents, lowestCents*p.definition.Tolerance.BasisPoints/basisPointsPerUnit)
 }
+
+// GetRules returns the rules in document order.
+func (p *Policy) GetRules() []Rule { return p.definition.Rules }

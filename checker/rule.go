@@ -24,8 +24,8 @@ const (
 
 var ruleNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
 
-// rule is a compiled CEL expression that must be true.
-type rule struct {
+// compiledRule is a CEL expression that must be true.
+type compiledRule struct {
 	description   string
 	verdict       claim.Verdict
 	needsFullForm bool
@@ -34,7 +34,7 @@ type rule struct {
 }
 
 // evaluate returns an error if the expression is false or has a runtime error.
-func (r *rule) evaluate(input *ruleInput) error {
+func (r *compiledRule) evaluate(input *ruleInput) error {
 	result, _, err := r.program.Eval(input)
 	if err != nil {
 		return fmt.Errorf("%s failed to evaluate: %w", r.description, err)
@@ -68,7 +68,7 @@ type ruleCompiler struct{ remainingCost uint64 }
 
 func newRuleCompiler() *ruleCompiler { return &ruleCompiler{remainingCost: maxPolicyCost} }
 
-func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, expression string) (*rule, error) {
+func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, expression string) (*compiledRule, error) {
 	environment := getEnvironment()
 	checked, issues := environment.Compile(expression)
 	if issues.Err() != nil {
@@ -78,7 +78,7 @@ func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, ex
 	if !checked.OutputType().IsExactType(cel.BoolType) {
 		return nil, fmt.Errorf("expression must have type bool, got %s", checked.OutputType())
 	}
-	compiled := &rule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
+	compiled := &compiledRule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
 	for _, node := range ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.AllMatcher()) {
 		if err := checkDeterminism(node, checked.NativeRep()); err != nil {
 			return nil, err

@@ -7,13 +7,15 @@ import (
 	"strings"
 )
 
+// MaxNarrativeBytes leaves room for the other fields of a generated claim.
+const MaxNarrativeBytes = 65_000
+
 const (
 	maxReplicaCount   = 64
 	maxCommitteeCount = 1024
 	maxRate           = 1_000_000
 	maxClaimCount     = 10_000_000
-	// The two size limits leave room for the other fields of a claim or a reply.
-	maxNarrativeBytes = 65_000
+	// maxRationaleBytes leaves room for the other fields of a reply.
 	maxRationaleBytes = 250_000
 	maxTemperature    = 2
 )
@@ -54,7 +56,7 @@ func (v *validator) validateScenario() error {
 func (v *validator) validateWorkload(load *Workload) {
 	requireRange(v, "load.rate", load.Rate, 0, maxRate)
 	requireRange(v, "load.max_in_flight", load.MaxInFlight, 1, maxClaimCount)
-	requireRange(v, "load.narrative_bytes", load.NarrativeBytes, 0, maxNarrativeBytes)
+	requireRange(v, "load.narrative_bytes", load.NarrativeBytes, 0, MaxNarrativeBytes)
 	requireRange(v, "load.duplicate_fraction", load.DuplicateFraction, 0, 1)
 	requireRange(v, "load.conflict_fraction", load.ConflictFraction, 0, 1)
 	requireRange(v, "load.amendment_fraction", load.AmendmentFraction, 0, 1)

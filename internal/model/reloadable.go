@@ -1,0 +1,99 @@
+package model
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"reflect"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+)
+
+const (
+	reloadInterval = time.Second
+	// A call acquires limiterCapacity/max_concurrency units of one semaphore, so
+	// a reload changes the limit and still counts the calls in flight.
+	limiterCapacity = 1 << 40
+)
+
+type reloadable struct {
+	path           string
+	allowSimulator bool
+	client         *http.Client
+	limiter        *semaphore.Weighted
+
+	mutex        sync.Mutex
+	current      *endpoint
+	lastLoadTime time.Time
+	hasLoadError bool
+}
+
+// OpenReloadable returns the model that the Settings file at path describes. It
+// reads that file, the prompt and the key again at most once per second; if they
+// are invalid then, it logs the error and keeps the previous configuration.
+// Unless allowSimulator is set, a reply from `quorate sim serve` is an error.
+func OpenReloadable(path string, allowSimulator bool) (Model, error) {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = defaultMaxConcurrency, defaultMaxConcurrency
+	model := &reloadable{
+		path: path, allowSimulator: allowSimulator,
+		client: &http.Client{Transport: transport}, limiter: semaphore.NewWeighted(limiterCapacity),
+	}
+	if _, err := model.loadEndpointLocked(); err != nil {
+		return nil, fmt.Errorf("model settings %s: %w", path, err)
+	}
+	return model, nil
+}
+
+func (r *reloadable) Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (Reply, error) {
+	current := r.getEndpoint()
+	reply := Reply{PromptVersion: current.config.PromptVersion}
+	weight := limiterCapacity / current.config.MaxConcurrency
+	if err := r.limiter.Acquire(ctx, weight); err != nil {
+		return reply, err
+	}
+	defer r.limiter.Release(weight)
+	text, err := current.requestCompletion(ctx, subject, policy)
+	if len(text) > claim.MaxReplyBytes {
+		return reply, claim.ErrReplyTooLarge
+	}
+	reply.Text = []byte(text)
+	return reply, err
+}
+
+func (r *reloadable) getEndpoint() *endpoint {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if time.Since(r.lastLoadTime) < reloadInterval {
+		return r.current
+	}
+	hasChanged, err := r.loadEndpointLocked()
+	if err != nil && !r.hasLoadError {
+		slog.Error("model settings are invalid; the previous settings remain in effect", "path", r.path, "error", err)
+	}
+	if hasChanged {
+		slog.Info("model settings reloaded", "path", r.path, "model", r.current.config.Model, "prompt_version", r.current.config.PromptVersion)
+	}
+	r.hasLoadError = err != nil
+	return r.current
+}
+
+func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
+	r.lastLoadTime = time.Now()
+	config, err := loadConfiguration(r.path)
+	if err != nil || (r.current != nil && reflect.DeepEqual(config, r.current.config)) {
+		return false, err
+	}
+	loaded, err := newEndpoint(config, r.client, r.allowSimulator)
+	if err != nil {
+		return false, err
+	}
+	r.current = loaded
+	return true, nil
+}

@@ -1,0 +1,122 @@
+// Package simserver serves simulated models over the OpenAI chat-completions protocol.
+package simserver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+const maxRequestBytes = 1 << 20
+
+type message struct {
+	Role    string `json:"role"`
+	Content string `json:"content"`
+}
+
+type completionRequest struct {
+	Model    string    `json:"model"`
+	Messages []message `json:"messages"`
+	Stream   bool      `json:"stream"`
+}
+
+type object = map[string]any
+
+type server struct {
+	models  map[string]model.Model
+	listing []object
+}
+
+// NewHandler serves /v1/chat/completions and /v1/models. The model "replica-N"
+// answers as replica N of s, and reads the claim from the last message.
+func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
+	world := simmodel.NewWorld(s)
+	handler := &server{models: make(map[string]model.Model)}
+	for replica := range s.ListReplicas() {
+		name := fmt.Sprintf("replica-%d", replica)
+		handler.models[name] = world.NewModel(replica, clock)
+		handler.listing = append(handler.listing, object{"id": name, "object": "model", "created": 0, "owned_by": model.SimulatorFingerprint})
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /v1/chat/completions", handler.serveCompletion)
+	mux.HandleFunc("GET /v1/models", func(writer http.ResponseWriter, _ *http.Request) {
+		writeJSON(writer, http.StatusOK, object{"object": "list", "data": handler.listing})
+	})
+	return mux
+}
+
+// Serve serves the models of s on listener until ctx is done. The events of s count from this call.
+func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario) error {
+	start := time.Now()
+	httpServer := &http.Server{Handler: NewHandler(s, func() time.Duration { return time.Since(start) }), ReadHeaderTimeout: 10 * time.Second}
+	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
+	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.Request) {
+	var request completionRequest
+	if err := json.UnmarshalRead(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes), &request); err != nil {
+		writeError(writer, http.StatusBadRequest, "invalid_request", err.Error())
+		return
+	}
+	if request.Stream || len(request.Messages) == 0 {
+		writeError(writer, http.StatusBadRequest, "invalid_request", "stream must be false and messages must not be empty")
+		return
+	}
+	replicaModel := s.models[request.Model]
+	if replicaModel == nil {
+		writeError(writer, http.StatusNotFound, "model_not_found", fmt.Sprintf("model must be replica-0 to replica-%d", len(s.models)-1))
+		return
+	}
+	// Escapes can extend a valid claim beyond claim.MaxBytes; formatting removes them.
+	content := jsontext.Value(request.Messages[len(request.Messages)-1].Content)
+	_ = content.Format() // claim.Parse reports invalid JSON.
+	subject, err := claim.Parse(content)
+	if err != nil {
+		writeError(writer, http.StatusBadRequest, "invalid_claim", "the content of the last message must be a claim as JSON: "+err.Error())
+		return
+	}
+	reply, err := replicaModel.Ask(httpRequest.Context(), subject, checker.GetDefaultPolicy())
+	if err != nil {
+		writeError(writer, http.StatusServiceUnavailable, "outage", err.Error())
+		return
+	}
+	writeJSON(writer, http.StatusOK, object{
+		"id": "chatcmpl-" + rand.Text(), "object": "chat.completion", "created": time.Now().Unix(),
+		"model": request.Model, "system_fingerprint": model.SimulatorFingerprint,
+		"choices": []object{{
+			"index": 0, "finish_reason": "stop", "logprobs": nil,
+			"message": object{"role": "assistant", "content": string(reply.Text), "refusal": nil},
+		}},
+	})
+}
+
+func writeError(writer http.ResponseWriter, status int, code, text string) {
+	errorType := "invalid_request_error"
+	if status >= http.StatusInternalServerError {
+		errorType = "server_error"
+	}
+	writeJSON(writer, status, object{"error": object{"type": errorType, "code": code, "message": text, "param": nil}})
+}
+
+func writeJSON(writer http.ResponseWriter, status int, body object) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.MarshalWrite(writer, body) // A write fails only if the client has disconnected.
+}
