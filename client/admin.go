@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const adminResendInterval = time.Second
+
+// ErrCommandRejected means that the ledger executed an admin command and changed nothing.
+var ErrCommandRejected = errors.New("the committee rejected the command")
+
+// Administer signs command with the client's key, which must be the admin key, and returns the
+// certified record of its execution. It sets command.Sequence to the committee's next number.
+// After ErrUnavailable the command may still take effect, unless another one takes its number.
+func (c *Client) Administer(ctx context.Context, committee int, command record.AdminCommand) (*verify.Event, error) {
+	if committee < 0 || committee >= len(c.committees) {
+		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(c.committees))
+	}
+	if !c.config.AdminKey.Equal(c.key.Public().(ed25519.PublicKey)) {
+		return nil, errors.New("the key of this client is not the admin_key of the cluster")
+	}
+	return c.committees[committee].executeCommand(ctx, command)
+}
+
+func (c *committee) executeCommand(ctx context.Context, command record.AdminCommand) (*verify.Event, error) {
+	if err := c.waitForQuorum(ctx); err != nil {
+		return nil, err
+	}
+	position := c.getCertifiedSize()
+	status, err := c.readStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	command.Sequence = status.AdminSequence + 1
+	encoded, err := json.Marshal(command)
+	if err != nil {
+		return nil, fmt.Errorf("admin command: %w", err)
+	}
+	signature := signing.Sign(c.client.key, signing.DomainAdmin, c.origin, sha256.Sum256(encoded))
+	item := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: encoded, Signature: signature}}}
+
+	var sendTime time.Time
+	for {
+		if time.Since(sendTime) >= adminResendInterval {
+			sendTime = time.Now()
+			c.broadcastItem(item)
+		}
+		for position < c.getCertifiedSize() {
+			records, err := c.readCertifiedLog(ctx, position, maxLogReadCount)
+			if err != nil {
+				return nil, err
+			}
+			position += uint64(len(records))
+			for _, proven := range records {
+				if admin := proven.entry.Admin; admin != nil && admin.Command.Sequence == command.Sequence {
+					event := proven.buildEvent()
+					return &event, checkCommandOutcome(command, admin)
+				}
+			}
+		}
+		if err := c.client.sleep(ctx, pollInterval); err != nil {
+			return nil, c.explainFailure(err)
+		}
+	}
+}
+
+// broadcastItem gives item to f+1 nodes, so to at least one honest one.
+func (c *committee) broadcastItem(item *wire.Item) {
+	var chosen nodeSet
+	for range c.witnessCount {
+		n := c.entryRanking.chooseNode(chosen, len(c.nodes))
+		chosen.add(n)
+		n.startCall(func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })
+	}
+}
+
+func checkCommandOutcome(command record.AdminCommand, executed *record.Admin) error {
+	switch {
+	case !areCommandsEqual(command, executed.Command):
+		return fmt.Errorf("%w: a concurrent %s command took sequence number %d", ErrCommandRejected, executed.Command.Action, command.Sequence)
+	case !executed.Applied:
+		return fmt.Errorf("%w: %s", ErrCommandRejected, executed.Error)
+	}
+	return nil
+}
+
+func areCommandsEqual(first, second record.AdminCommand) bool {
+	encode := func(command record.AdminCommand) string {
+		return string(record.Encode(record.Entry{Kind: record.KindAdmin, Admin: &record.Admin{Command: command}}))
+	}
+	return encode(first) == encode(second)
+}

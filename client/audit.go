@@ -1,0 +1,100 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+// rationaleTimeout bounds the search for a rationale that its author may have withheld.
+const rationaleTimeout = 4 * time.Second
+
+// GetAudit returns the verified audit bundle of the result that Get returns. A rationale that no
+// node can supply is absent; see verify.AuditBundle.ListMissingRationales.
+func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+	readContext, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	result, err := c.Get(readContext, claimID)
+	if err != nil {
+		return nil, err
+	}
+	committee := c.findCommittee(claimID)
+	bundle, err := hedgedCall[*verify.AuditBundle]{
+		ranking: committee.readRanking,
+		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
+			return n.readAuditBundle(ctx, *result)
+		},
+	}.run(readContext, committee)
+	if err != nil {
+		return nil, err
+	}
+	var fetches sync.WaitGroup
+	for position := range bundle.Votes {
+		fetches.Go(func() { committee.fetchRationale(ctx, &bundle.Votes[position]) })
+	}
+	fetches.Wait()
+	if ctx.Err() != nil {
+		return nil, newUnavailableError(context.Cause(ctx))
+	}
+	return bundle, nil
+}
+
+// readAuditBundle returns the verified bundle of result, without rationales.
+func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*verify.AuditBundle, error) {
+	index := result.Certificate.Index
+	response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: index})
+	if err != nil {
+		return nil, err
+	}
+	var bundle verify.AuditBundle
+	if err := json.Unmarshal(response.Bundle, &bundle); err != nil {
+		return nil, n.reportInvalidReply(err)
+	}
+	// A late vote can be of a later epoch than the cached certificate, so take a current one.
+	records, err := n.getRecords(ctx, []uint64{index})
+	if err != nil {
+		return nil, err
+	}
+	result.Certificate = records[0].certificate
+	bundle.Result = result
+	if err := n.committee.client.verifier.VerifyAudit(&bundle); err != nil {
+		return nil, n.reportInvalidReply(err)
+	}
+	return &bundle, nil
+}
+
+// fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
+func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) {
+	request := vote.NewRationaleRequest()
+	if request == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
+	defer cancel()
+	text, err := hedgedCall[[]byte]{
+		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
+		ranking: c.rationaleRanking,
+		call: func(ctx context.Context, n *node) ([]byte, error) {
+			start := time.Now()
+			response, err := n.getService().GetRationale(ctx, request)
+			if err != nil {
+				return nil, err
+			}
+			if digest := sha256.Sum256(response.Text); string(digest[:]) != string(request.Digest) {
+				return nil, n.reportInvalidReply(errors.New("the rationale does not have the signed digest"))
+			}
+			c.rationaleRanking.recordLatency(n, time.Since(start))
+			return response.Text, nil
+		},
+	}.run(ctx, c)
+	if err == nil {
+		vote.SetRationale(text)
+	}
+}

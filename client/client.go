@@ -1,0 +1,132 @@
+// Package client submits claims to a Quorate cluster and reads certified decisions.
+//
+// The client trusts no single node. Every result that it returns has been verified against a
+// quorum-signed checkpoint, every other answer rests on matching replies, and up to f nodes of a
+// committee may lie, stall or withhold. Results share memory with the client's cache, so callers
+// must not modify them.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/verify"
+)
+
+// Options adjusts a Client. The zero value of each field selects its default. The limits apply
+// to each committee; a submission that would exceed one gets ErrOverloaded.
+type Options struct {
+	// MaxUnadmittedCount limits the claims whose admission is not yet proven. Default 20,000.
+	MaxUnadmittedCount int
+	// MaxUnadmittedBytes limits the encoded size of those claims. Default 128 MiB.
+	MaxUnadmittedBytes int
+	// MaxInFlightCount limits the claims that have no decision yet. Default 200,000.
+	MaxInFlightCount int
+	// ReadTimeout is the time after which a read without proof gets ErrUnavailable. Default 8 s.
+	ReadTimeout time.Duration
+	// Logger receives epoch changes and invalid replies. Default slog.Default().
+	Logger *slog.Logger
+}
+
+// Client is a connection to every node of a cluster. It is safe for concurrent use, and batches
+// concurrent calls.
+type Client struct {
+	config     *cluster.Config
+	key        ed25519.PrivateKey
+	options    Options
+	verifier   *verify.Verifier
+	committees []*committee
+
+	// lifetime ends with Close.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+	workers  sync.WaitGroup
+}
+
+// New returns a client that authenticates and signs with key, which is a client key or the admin
+// key of the cluster. It connects in the background.
+func New(config *cluster.Config, key ed25519.PrivateKey, options Options) (*Client, error) {
+	if len(key) != ed25519.PrivateKeySize {
+		return nil, errors.New("key is not an Ed25519 private key")
+	}
+	verifier, err := verify.New(config)
+	if err != nil {
+		return nil, err
+	}
+	options.MaxUnadmittedCount = cmp.Or(options.MaxUnadmittedCount, 20_000)
+	options.MaxUnadmittedBytes = cmp.Or(options.MaxUnadmittedBytes, 128<<20)
+	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, 200_000)
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, 8*time.Second)
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+
+	c := &Client{config: config, key: key, options: options, verifier: verifier}
+	c.lifetime, c.stop = context.WithCancelCause(context.Background())
+	for index := range config.Committees {
+		connected, err := connectCommittee(c, index)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.committees = append(c.committees, connected)
+	}
+	return c, nil
+}
+
+// Close ends all calls with ErrUnavailable and closes the connections.
+func (c *Client) Close() error {
+	c.stop(errors.New("the client is closed"))
+	c.workers.Wait()
+	return nil
+}
+
+// CountResponsiveNodes returns, for each committee, the number of nodes that currently serve
+// this client.
+func (c *Client) CountResponsiveNodes() []int {
+	counts := make([]int, len(c.committees))
+	for index, committee := range c.committees {
+		counts[index] = committee.countNodes((*node).isResponsive)
+	}
+	return counts
+}
+
+// IsReady reports whether a quorum of every committee currently serves this client.
+func (c *Client) IsReady() bool {
+	for _, committee := range c.committees {
+		if !committee.hasResponsiveQuorum() {
+			return false
+		}
+	}
+	return true
+}
+
+// WaitReady blocks until a quorum of every committee has served this client.
+func (c *Client) WaitReady(ctx context.Context) error {
+	for _, committee := range c.committees {
+		if err := committee.waitForQuorum(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Client) findCommittee(claimID string) *committee {
+	return c.committees[c.config.FindCommittee(claimID)]
+}
+
+// sleep waits for duration. It returns ErrUnavailable if ctx ends or the client closes first.
+func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return newUnavailableError(context.Cause(ctx))
+	case <-c.lifetime.Done():
+		return newUnavailableError(context.Cause(c.lifetime))
+	}
+}

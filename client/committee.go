@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/lorvane/quorate/internal/checkpoint"
+)
+
+const (
+	recordCacheSize     = 32 << 10
+	checkpointCacheSize = 256
+	// pollInterval is how often a blocked operation re-reads what the nodes have reported.
+	pollInterval = 25 * time.Millisecond
+)
+
+// committee is the client's state for one replica group.
+type committee struct {
+	client *Client
+	index  int
+	origin string
+	// quorum is n-f. witnessCount is f+1, the fewest nodes that include an honest one.
+	quorum, witnessCount int
+	// session routes the receipts of this client's batches.
+	session uint64
+	nodes   []*node
+
+	epochs      atomic.Pointer[epochChain]
+	epochsMutex sync.Mutex
+
+	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
+	records     *lru.Cache[uint64, *provenRecord]
+	// verifiedSize is the largest tree size among the verified checkpoints.
+	verifiedSize atomic.Uint64
+
+	entryRanking, logRanking, readRanking, rationaleRanking *ranking
+
+	lookups   *batcher[*query]
+	follower  *follower
+	submitter *submitter
+}
+
+func connectCommittee(client *Client, index int) (*committee, error) {
+	membership, err := client.config.NewMembership(index)
+	if err != nil {
+		return nil, err
+	}
+	c := &committee{
+		client:       client,
+		index:        index,
+		origin:       membership.Origin,
+		quorum:       membership.GetQuorum(),
+		witnessCount: membership.GetFaultLimit() + 1,
+		session:      rand.Uint64(),
+	}
+	c.epochs.Store(newEpochChain(membership))
+	if c.checkpoints, err = lru.New[string, checkpoint.Checkpoint](checkpointCacheSize); err != nil {
+		return nil, err
+	}
+	if c.records, err = lru.New[uint64, *provenRecord](recordCacheSize); err != nil {
+		return nil, err
+	}
+	for replica := range membership.Replicas {
+		c.nodes = append(c.nodes, newNode(c, replica))
+	}
+	c.entryRanking = newRanking(c.nodes, 250*time.Millisecond)
+	c.logRanking = newRanking(c.nodes, 20*time.Millisecond)
+	c.readRanking = newRanking(c.nodes, 50*time.Millisecond)
+	c.rationaleRanking = newRanking(c.nodes, hedgeDelay)
+	c.lookups = newBatcher(lookupInterval, maxLookupCount, c.sendLookups)
+	c.follower = newFollower(c)
+	c.submitter = newSubmitter(c)
+
+	// An early epoch change must not race with the first connections.
+	c.epochsMutex.Lock()
+	defer c.epochsMutex.Unlock()
+	for _, node := range c.nodes {
+		if err := node.connect(membership); err != nil {
+			return nil, err
+		}
+	}
+	client.workers.Go(c.follower.followLog)
+	client.workers.Go(c.submitter.dispatchSubmissions)
+	return c, nil
+}
+
+func (c *committee) countNodes(predicate func(*node) bool) int {
+	count := 0
+	for _, node := range c.nodes {
+		if predicate(node) {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *committee) hasResponsiveQuorum() bool {
+	return c.countNodes((*node).isResponsive) >= c.quorum
+}
+
+func (c *committee) isOverloaded() bool {
+	return c.countNodes((*node).isOverloaded) >= c.witnessCount
+}
+
+func (c *committee) waitForQuorum(ctx context.Context) error {
+	for !c.hasResponsiveQuorum() {
+		if err := c.client.sleep(ctx, pollInterval); err != nil {
+			return c.explainFailure(err)
+		}
+	}
+	return nil
+}
+
+// explainFailure returns ErrUnavailable with cause and the state of the connections.
+func (c *committee) explainFailure(cause error) error {
+	err := fmt.Errorf("%w; %d of the %d nodes of committee %d respond, and %d are required",
+		newUnavailableError(cause), c.countNodes((*node).isResponsive), len(c.nodes), c.index, c.quorum)
+	for _, node := range c.nodes {
+		if message := node.watchError.Load(); message != nil && !node.isResponsive() {
+			return fmt.Errorf("%w; replica %d: %s", err, node.index, *message)
+		}
+	}
+	return err
+}
+
+// getCertifiedSize returns a log size that is certainly certified: the size that f+1 nodes have
+// reported, or that a verified checkpoint proves.
+func (c *committee) getCertifiedSize() uint64 {
+	sizes := make([]uint64, len(c.nodes))
+	for index, node := range c.nodes {
+		sizes[index] = node.certifiedSize.Load()
+	}
+	slices.Sort(sizes)
+	return max(sizes[len(sizes)-c.witnessCount], c.verifiedSize.Load())
+}
+
+// nodeSet is a set of replica indexes.
+type nodeSet uint64
+
+func (s nodeSet) contains(n *node) bool { return s&(1<<n.index) != 0 }
+func (s *nodeSet) add(n *node)          { *s |= 1 << n.index }
+func (s *nodeSet) remove(n *node)       { *s &^= 1 << n.index }
+func (s nodeSet) getSize() int          { return bits.OnesCount64(uint64(s)) }

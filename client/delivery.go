@@ -1,0 +1,181 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"time"
+
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	// dispatchInterval bounds the rate of batches, each of which costs every node a signature
+	// verification. A submission after an idle interval leaves at once.
+	dispatchInterval = 4 * time.Millisecond
+	maxBatchBytes    = 500 << 10
+	// submissionOverheadBytes covers the predecessor and the framing of one submission.
+	submissionOverheadBytes = 48
+	// maxRunBytes is what one history can submit per consensus round trip.
+	maxRunBytes = 2 << 20
+	// The resend timeout is three times the usual admission latency, within these bounds.
+	minResendTimeout = 400 * time.Millisecond
+	maxResendTimeout = 2 * time.Second
+)
+
+// delivery is a sequence of batches that one entry node at a time receives in order.
+type delivery struct {
+	batches   []*batch
+	byteCount int
+	// wake is signalled when a batch is resolved.
+	wake chan struct{}
+}
+
+// batch is the unit of signing and of receipts.
+type batch struct {
+	number          uint64
+	delivery        *delivery
+	links           []*link
+	byteCount       int
+	unresolvedCount int
+	// executors holds the nodes that have sent a receipt since the last send.
+	executors nodeSet
+	// item is the signed batch. Only the goroutine of the delivery uses it.
+	item *wire.Item
+}
+
+func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
+	size := len(l.submission.encoded) + submissionOverheadBytes
+	if len(d.batches) == 0 || d.batches[len(d.batches)-1].byteCount+size > maxBatchBytes {
+		b.lastBatchNumber++
+		started := &batch{number: b.lastBatchNumber, delivery: d}
+		b.batches[started.number] = started
+		d.batches = append(d.batches, started)
+	}
+	l.batch = d.batches[len(d.batches)-1]
+	l.batch.links = append(l.batch.links, l)
+	l.batch.unresolvedCount++
+	l.batch.byteCount += size
+	d.byteCount += size
+}
+
+func (b *submitter) signBatch(unsigned *batch) {
+	key := b.committee.client.key
+	message := &wire.SubmissionBatch{
+		ClientKey:   key.Public().(ed25519.PublicKey),
+		Session:     b.committee.session,
+		BatchNumber: unsigned.number,
+		Submissions: make([]*wire.Submission, len(unsigned.links)),
+	}
+	for position, l := range unsigned.links {
+		message.Submissions[position] = &wire.Submission{Claim: l.submission.encoded, Predecessor: l.predecessor}
+	}
+	message.Signature = signing.Sign(key, signing.DomainSubmission, b.committee.origin, signing.HashSubmissionBatch(message))
+	unsigned.item = &wire.Item{Kind: &wire.Item_Submissions{Submissions: message}}
+}
+
+// deliver sends d to one entry node after another until all its submissions are resolved. The
+// ledger answers a batch that is ordered twice with duplicate receipts.
+func (b *submitter) deliver(d *delivery) {
+	c := b.committee
+	for _, unsigned := range d.batches {
+		b.signBatch(unsigned)
+	}
+	start := time.Now()
+	var tried nodeSet
+	for c.client.lifetime.Err() == nil {
+		unresolved, _ := b.inspectDelivery(d)
+		if len(unresolved) == 0 {
+			return
+		}
+		// The best f+1 nodes share the load of proposing. A resend goes to the best remaining one.
+		choiceCount := 1
+		if tried == 0 {
+			choiceCount = c.witnessCount
+		}
+		entry := c.entryRanking.chooseNode(tried, choiceCount)
+		if entry == nil || !entry.isResponsive() || !c.hasResponsiveQuorum() {
+			tried = 0
+			_ = c.client.sleep(c.client.lifetime, 4*pollInterval)
+			continue
+		}
+		tried.add(entry)
+		if b.sendAndWait(d, unresolved, entry) {
+			b.recordAdmissionLatency(time.Since(start))
+			return
+		}
+	}
+}
+
+// sendAndWait gives batches to entry, updates its rank, and reports whether d was resolved within
+// the resend timeout.
+func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool {
+	c := b.committee
+	b.mutex.Lock()
+	timeout := min(max(3*b.admissionLatency, minResendTimeout), maxResendTimeout)
+	for _, sent := range batches {
+		sent.executors = 0
+	}
+	b.mutex.Unlock()
+
+	// A transfer outlives the resend timeout, because a slow link would otherwise never finish one.
+	start := time.Now()
+	refused := make(chan struct{})
+	isStarted := entry.startCall(func(ctx context.Context) {
+		for _, sent := range batches {
+			if _, err := entry.getService().Submit(ctx, sent.item); err != nil {
+				close(refused)
+				return
+			}
+		}
+	})
+	if !isStarted {
+		close(refused)
+	}
+	timer := time.NewTimer(timeout)
+	defer timer.Stop()
+	for {
+		select {
+		case <-d.wake:
+			unresolved, isOrdered := b.inspectDelivery(d)
+			if len(unresolved) > 0 {
+				continue
+			}
+			if isOrdered {
+				c.entryRanking.recordLatency(entry, time.Since(start))
+			}
+			return true
+		case <-timer.C:
+			// Once the batches are ordered, missing receipts are not the entry node's fault.
+			if _, isOrdered := b.inspectDelivery(d); !isOrdered {
+				c.entryRanking.demote(entry)
+			}
+		case <-refused:
+			c.entryRanking.demote(entry)
+			_ = c.client.sleep(c.client.lifetime, dispatchInterval)
+		case <-c.client.lifetime.Done():
+		}
+		return false
+	}
+}
+
+// inspectDelivery returns the unresolved batches of d, and whether f+1 nodes have executed each
+// of its batches.
+func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isOrdered = true
+	for _, sent := range d.batches {
+		if sent.unresolvedCount > 0 {
+			unresolved = append(unresolved, sent)
+		}
+		isOrdered = isOrdered && sent.executors.getSize() >= b.committee.witnessCount
+	}
+	return unresolved, isOrdered
+}
+
+func (b *submitter) recordAdmissionLatency(latency time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.admissionLatency += (min(latency, maxResendTimeout) - b.admissionLatency) / 8
+}

@@ -1,0 +1,151 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+// follower reads the certified log from one node at a time while any claim awaits its decision.
+// One checkpoint verification and one range proof then serve every decision of a commit.
+type follower struct {
+	committee *committee
+	wake      chan struct{}
+
+	mutex   sync.Mutex
+	waiters map[claim.Digest]*waiter
+	// position is the next log index to read. It never passes a record that a waiter needs.
+	position uint64
+	// targetSize was known to be certified at targetTime. The source is late while position is
+	// below it, which also exposes a source that keeps answering with too few records.
+	targetSize uint64
+	targetTime time.Time
+}
+
+// waiter is shared by the submissions of one claim digest.
+type waiter struct {
+	digest         claim.Digest
+	referenceCount int
+	// decision is set before decided is closed.
+	decided  chan struct{}
+	decision *provenRecord
+}
+
+func newFollower(committee *committee) *follower {
+	return &follower{committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}}
+}
+
+// addWaiter returns a waiter that receives the decision on digest, provided that the decision is
+// not yet certified.
+func (f *follower) addWaiter(digest claim.Digest) *waiter {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if len(f.waiters) == 0 {
+		f.position = max(f.position, f.committee.getCertifiedSize())
+		signal(f.wake)
+	}
+	w := f.waiters[digest]
+	if w == nil {
+		w = &waiter{digest: digest, decided: make(chan struct{})}
+		f.waiters[digest] = w
+	}
+	w.referenceCount++
+	return w
+}
+
+func (f *follower) releaseWaiter(w *waiter) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if w.referenceCount--; w.referenceCount == 0 && f.waiters[w.digest] == w {
+		delete(f.waiters, w.digest)
+	}
+}
+
+// inspectWaiters returns the number of waiters, and whether one of them waits for digest.
+func (f *follower) inspectWaiters(digest claim.Digest) (count int, found bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return len(f.waiters), f.waiters[digest] != nil
+}
+
+func (f *follower) deliverRecords(records ...*provenRecord) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, proven := range records {
+		if proven.entry.Decision == nil {
+			continue
+		}
+		if w := f.waiters[proven.entry.Decision.ClaimDigest]; w != nil {
+			delete(f.waiters, w.digest)
+			w.decision = proven
+			close(w.decided)
+		}
+	}
+}
+
+func (f *follower) followLog() {
+	lifetime := f.committee.client.lifetime
+	for {
+		f.mutex.Lock()
+		position, isIdle := f.position, len(f.waiters) == 0
+		f.mutex.Unlock()
+		if isIdle {
+			select {
+			case <-f.wake:
+				continue
+			case <-lifetime.Done():
+				return
+			}
+		}
+		if f.readNextRecords(lifetime, position) != nil {
+			return
+		}
+	}
+}
+
+// readNextRecords delivers at least the record at position. It fails only when ctx ends.
+func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
+	type reply struct {
+		source  *node
+		records []*provenRecord
+		latency time.Duration
+	}
+	c := f.committee
+	received, err := hedgedCall[reply]{
+		ranking: c.logRanking,
+		call: func(ctx context.Context, n *node) (reply, error) {
+			start := time.Now()
+			records, err := n.readLog(ctx, position, maxLogReadCount)
+			return reply{n, records, time.Since(start)}, err
+		},
+		isOverdue: func() bool { return f.measureLateness(position) > hedgeDelay },
+	}.run(ctx, c)
+	if err != nil {
+		return err
+	}
+	f.deliverRecords(received.records...)
+	end := position + uint64(len(received.records))
+
+	// A source answers for the lateness that preceded its call only if its reply is short.
+	lateness := f.measureLateness(position)
+	if end >= f.targetSize || len(received.records) >= minFullReplyCount {
+		lateness = min(lateness, received.latency)
+	}
+	c.logRanking.recordLatency(received.source, lateness)
+
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.position = max(f.position, end)
+	return nil
+}
+
+// measureLateness returns for how long records at or after position have been known to be
+// certified. Only the goroutine of followLog calls it.
+func (f *follower) measureLateness(position uint64) time.Duration {
+	if position >= f.targetSize {
+		f.targetSize, f.targetTime = f.committee.getCertifiedSize(), time.Now()
+	}
+	return time.Since(f.targetTime)
+}

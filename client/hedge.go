@@ -1,0 +1,85 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+// hedgeDelay is how long one node may take before the next node is asked as well.
+const hedgeDelay = 250 * time.Millisecond
+
+// hedgedCall gets from any one node a reply that the client can verify by itself.
+type hedgedCall[Reply any] struct {
+	ranking *ranking
+	// call asks one node and verifies its reply.
+	call func(ctx context.Context, n *node) (Reply, error)
+	// isOverdue, if set, must also hold before a node that has taken hedgeDelay is demoted.
+	isOverdue func() bool
+}
+
+// run asks the best node, and adds the next one whenever the last has failed or is overdue. It
+// returns the first verified reply, and keeps retrying until ctx ends.
+func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error) {
+	type outcome struct {
+		node  *node
+		reply Reply
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		outcomes           = make(chan outcome, len(c.nodes))
+		tried, outstanding nodeSet
+		newest             *node
+		newestStart        time.Time
+		lastFailure        string
+		noReply            Reply
+	)
+	askNextNode := func() {
+		newestStart = time.Now()
+		if newest = h.ranking.chooseNode(tried, 1); newest == nil {
+			// The next pass over the nodes starts after hedgeDelay.
+			tried = outstanding
+			return
+		}
+		tried.add(newest)
+		outstanding.add(newest)
+		go func(n *node) {
+			reply, err := h.call(ctx, n)
+			outcomes <- outcome{n, reply, err}
+		}(newest)
+	}
+	ticker := time.NewTicker(2 * pollInterval)
+	defer ticker.Stop()
+	for askNextNode(); ; {
+		select {
+		case finished := <-outcomes:
+			if finished.err == nil {
+				return finished.reply, nil
+			}
+			if ctx.Err() != nil {
+				continue
+			}
+			lastFailure = fmt.Sprintf("; last failure, from replica %d: %v", finished.node.index, finished.err)
+			outstanding.remove(finished.node)
+			h.ranking.demote(finished.node)
+			if finished.node == newest {
+				askNextNode()
+			}
+		case <-ticker.C:
+			switch {
+			case time.Since(newestStart) < hedgeDelay:
+			case newest == nil:
+				askNextNode()
+			case h.isOverdue == nil || h.isOverdue():
+				h.ranking.demote(newest)
+				askNextNode()
+			}
+		case <-ctx.Done():
+			return noReply, fmt.Errorf("%w%s", c.explainFailure(context.Cause(ctx)), lastFailure)
+		case <-c.client.lifetime.Done():
+			return noReply, newUnavailableError(context.Cause(c.client.lifetime))
+		}
+	}
+}

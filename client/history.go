@@ -1,0 +1,143 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/signing"
+)
+
+type attemptKey struct {
+	claimID string
+	attempt int
+}
+
+func (k attemptKey) isFirstOfHistory() bool {
+	return k.attempt == 1 && claim.GetOriginalID(k.claimID) == k.claimID
+}
+
+// submission is one Enqueue call. The submitter's mutex guards its mutable fields.
+type submission struct {
+	ctx     context.Context
+	key     attemptKey
+	digest  claim.Digest
+	encoded []byte
+	pending *Pending
+	// stopWatchingContext cancels the callback that fails the submission when ctx ends.
+	stopWatchingContext func() bool
+
+	history *history
+	// earlier is the previous submission of the same attempt in the history's queue.
+	earlier *submission
+	// isPrepared is set once the reads that precede signing are done.
+	isPrepared bool
+	// isAttemptTaken is set when the attempt is known to be admitted, or impossible, already.
+	isAttemptTaken bool
+	// wasChained is set once the submission has been signed with a predecessor.
+	wasChained bool
+	// isFinished is set once the caller's answer is fixed. The submission is never signed again.
+	isFinished bool
+	// link is the submission's part in the run that is in flight, or nil.
+	link *link
+}
+
+// history orders the submissions of one original claim ID.
+//
+// One run of submissions is in flight at a time. Each member of a run signs the head that the
+// history has if all members before it are admitted. That head is a hash chain over submissions
+// that were admitted or enqueued earlier, so however long a node withholds a signed submission,
+// the ledger never admits it after a later one.
+type history struct {
+	originalID string
+	// queue holds the submissions in call order. Finished ones are removed between runs.
+	queue         []*submission
+	lastByAttempt map[attemptKey]*submission
+	// head is the best known head. isHeadFromReceipt means that a hint must not replace it.
+	head              []byte
+	isHeadFromReceipt bool
+	// run is in flight until unresolvedCount is 0.
+	run             []*link
+	unresolvedCount int
+	// isScheduled is set while the history waits for the dispatcher.
+	isScheduled bool
+}
+
+// link is one signing of a submission.
+type link struct {
+	submission  *submission
+	predecessor []byte
+	// successor is the head after an admission. It is nil if no admission is expected.
+	successor []byte
+	batch     *batch
+	tally     receiptTally
+
+	isResolved bool
+	// provenHead is the head that the resolution implies, if hasProvenHead is set.
+	provenHead    []byte
+	hasProvenHead bool
+}
+
+func (h *history) appendSubmission(s *submission) {
+	s.history = h
+	// Most histories only ever hold one submission, and need no map.
+	if len(h.queue) > 0 && h.lastByAttempt == nil {
+		h.lastByAttempt = map[attemptKey]*submission{h.queue[0].key: h.queue[0]}
+	}
+	if h.lastByAttempt != nil {
+		s.earlier = h.lastByAttempt[s.key]
+		h.lastByAttempt[s.key] = s
+	}
+	h.queue = append(h.queue, s)
+}
+
+func (h *history) removeFinished() {
+	h.queue = slices.DeleteFunc(h.queue, func(s *submission) bool {
+		if s.isFinished && h.lastByAttempt[s.key] == s {
+			delete(h.lastByAttempt, s.key)
+		}
+		return s.isFinished
+	})
+}
+
+// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes.
+func (h *history) startRun() {
+	head, byteCount := h.head, 0
+	for _, s := range h.queue {
+		if !s.isPrepared || byteCount >= maxRunBytes {
+			break
+		}
+		byteCount += len(s.encoded)
+		s.link = &link{submission: s, predecessor: head}
+		s.wasChained = s.wasChained || len(head) > 0
+		if s.expectsAdmission(head) {
+			successor := signing.AdvanceHistoryHead(head, s.digest)
+			head = successor[:]
+			s.link.successor = head
+		}
+		h.run = append(h.run, s.link)
+	}
+	h.unresolvedCount = len(h.run)
+}
+
+// expectsAdmission reports whether the ledger can admit s as a new attempt after head. Leaving
+// duplicates out of the chain keeps them from causing a mismatch of every submission after them.
+func (s *submission) expectsAdmission(head []byte) bool {
+	for earlier := s.earlier; earlier != nil; earlier = earlier.earlier {
+		if earlier.isAttemptTaken || earlier.link != nil {
+			s.earlier = earlier
+			return false
+		}
+	}
+	return !s.isAttemptTaken && s.key.isFirstOfHistory() == (len(head) == 0)
+}
+
+func (h *history) endRun() {
+	for _, l := range h.run {
+		if l.hasProvenHead {
+			h.head, h.isHeadFromReceipt = l.provenHead, true
+		}
+		l.submission.link = nil
+	}
+	h.run = nil
+}

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	lookupInterval = 2 * time.Millisecond
+	maxLookupCount = 1024
+	// An unresolved query asks the nodes again after an interval that doubles between these bounds.
+	minQueryRetryInterval = 100 * time.Millisecond
+	maxQueryRetryInterval = 800 * time.Millisecond
+)
+
+// query collects what every node reports about one claim ID. All replies answer requests that
+// were sent after the query began, which is what makes a read linearizable.
+type query struct {
+	claimID string
+	quorum  int
+	wake    chan struct{}
+
+	mutex sync.Mutex
+	// states is indexed by replica, and nil for a node that has not replied.
+	states     []*wire.ClaimState
+	replyCount int
+	fetched    []fetchOutcome
+}
+
+// fetchOutcome answers a recordRequest. record is nil after a failure.
+type fetchOutcome struct {
+	index  uint64
+	record *provenRecord
+}
+
+type recordRequest struct {
+	index uint64
+	query *query
+}
+
+// queryProgress is what a query has received.
+type queryProgress struct {
+	states []*wire.ClaimState
+	// fetched holds the outcomes since the previous queryProgress.
+	fetched []fetchOutcome
+	// isRetry is set when a retry interval has passed.
+	isRetry bool
+}
+
+// runQuery asks all nodes about claimID, and calls isResolved whenever a quorum has replied and
+// something has changed, until it returns true.
+func (c *committee) runQuery(ctx context.Context, claimID string, isResolved func(*query, queryProgress) bool) error {
+	q := &query{claimID: claimID, quorum: c.quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.nodes))}
+	c.lookups.add(q)
+	retryInterval := minQueryRetryInterval
+	timer := time.NewTimer(retryInterval)
+	defer timer.Stop()
+	for {
+		var progress queryProgress
+		select {
+		case <-q.wake:
+		case <-timer.C:
+			progress.isRetry = true
+			c.lookups.add(q)
+			retryInterval = min(2*retryInterval, maxQueryRetryInterval)
+			timer.Reset(retryInterval)
+		case <-ctx.Done():
+			return c.explainFailure(context.Cause(ctx))
+		case <-c.client.lifetime.Done():
+			return newUnavailableError(context.Cause(c.client.lifetime))
+		}
+		q.mutex.Lock()
+		hasQuorum := q.replyCount >= q.quorum
+		progress.states, progress.fetched, q.fetched = slices.Clone(q.states), q.fetched, nil
+		q.mutex.Unlock()
+		if hasQuorum && isResolved(q, progress) {
+			return nil
+		}
+	}
+}
+
+func (q *query) addState(n *node, state *wire.ClaimState) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	// A repeated reply replaces the first only to report an admission. Following every newer
+	// record of a busy history would keep the read from ever finishing.
+	switch previous := q.states[n.index]; {
+	case previous == nil:
+		q.replyCount++
+	case previous.AdmittedCount > 0 && len(state.Attempts) <= len(previous.Attempts):
+		return
+	}
+	q.states[n.index] = state
+	if q.replyCount >= q.quorum {
+		signal(q.wake)
+	}
+}
+
+func (q *query) addFetchOutcome(outcome fetchOutcome) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.fetched = append(q.fetched, outcome)
+	signal(q.wake)
+}
+
+func (c *committee) sendLookups(queries []*query) {
+	claimIDs, stateIndexes := collectKeys(queries, func(q *query) string { return q.claimID })
+	request := &wire.LookupRequest{ClaimIds: claimIDs}
+	for _, n := range c.nodes {
+		n.startCall(func(ctx context.Context) {
+			response, err := n.getService().Lookup(ctx, request)
+			if err != nil || len(response.States) != len(claimIDs) {
+				return
+			}
+			for position, q := range queries {
+				q.addState(n, response.States[stateIndexes[position]])
+			}
+		})
+	}
+}
+
+// sendRecordRequests fetches records that n itself has reported. A false index therefore fails
+// only the batches of the node that invented it.
+func (n *node) sendRecordRequests(requests []recordRequest) {
+	indexes, recordIndexes := collectKeys(requests, func(r recordRequest) uint64 { return r.index })
+	ranking := n.committee.readRanking
+	failRequests := func() {
+		ranking.demote(n)
+		for _, request := range requests {
+			request.query.addFetchOutcome(fetchOutcome{index: request.index})
+		}
+	}
+	isStarted := n.startCall(func(ctx context.Context) {
+		start := time.Now()
+		overdueTimer := time.AfterFunc(minQueryRetryInterval, func() { ranking.demote(n) })
+		records, err := n.getRecords(ctx, indexes)
+		overdueTimer.Stop()
+		if err != nil {
+			failRequests()
+			return
+		}
+		ranking.recordLatency(n, time.Since(start))
+		for position, request := range requests {
+			request.query.addFetchOutcome(fetchOutcome{request.index, records[recordIndexes[position]]})
+		}
+	})
+	if !isStarted {
+		failRequests()
+	}
+}

@@ -1,0 +1,73 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+// ranking orders the nodes of a committee by their latency in one role.
+//
+// A demoted node moves behind all others and gets no probe traffic. At least n-f nodes are
+// honest, so the front of the order can always be filled without it, and a faulty node costs
+// another timeout only after the nodes before it have failed too.
+type ranking struct {
+	mutex  sync.Mutex
+	nodes  []*node
+	scores []time.Duration
+	// measured holds the nodes whose score is an average of samples, not a demotion or the prior.
+	measured nodeSet
+}
+
+// newRanking starts every node at the prior score, in a random order that spreads clients over
+// the nodes. A node that proves faster than the prior keeps the unmeasured nodes unused.
+func newRanking(nodes []*node, prior time.Duration) *ranking {
+	r := &ranking{nodes: slices.Clone(nodes), scores: slices.Repeat([]time.Duration{prior}, len(nodes))}
+	rand.Shuffle(len(r.nodes), func(i, j int) { r.nodes[i], r.nodes[j] = r.nodes[j], r.nodes[i] })
+	return r
+}
+
+func (r *ranking) recordLatency(n *node, latency time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.measured.contains(n) {
+		latency = r.scores[n.index] + (latency-r.scores[n.index])/4
+	}
+	r.scores[n.index] = latency
+	r.measured.add(n)
+}
+
+func (r *ranking) demote(n *node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond
+	r.measured.remove(n)
+}
+
+// chooseNode returns a random one of the best choiceCount nodes outside excluded, or nil if
+// there is none. It chooses an unresponsive node only if no responsive one is left.
+func (r *ranking) chooseNode(excluded nodeSet, choiceCount int) *node {
+	var responsive, unresponsive []*node
+	for _, n := range r.nodes {
+		switch {
+		case excluded.contains(n):
+		case n.isResponsive():
+			responsive = append(responsive, n)
+		default:
+			unresponsive = append(unresponsive, n)
+		}
+	}
+	candidates := responsive
+	if len(candidates) == 0 {
+		candidates = unresponsive
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	slices.SortStableFunc(candidates, func(a, b *node) int { return cmp.Compare(r.scores[a.index], r.scores[b.index]) })
+	return candidates[rand.IntN(min(choiceCount, len(candidates)))]
+}

@@ -1,0 +1,163 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	recordRequestInterval = time.Millisecond
+	// maxRecordCount limits the indexes of one GetRecords call.
+	maxRecordCount = 256
+	// maxLogReadCount limits the records of one ReadLog call.
+	maxLogReadCount = 2048
+	// minFullReplyCount is well below the number of decisions that fit one ReadLog reply.
+	minFullReplyCount = 256
+)
+
+// provenRecord is a log record with its verified certificate. It is immutable.
+type provenRecord struct {
+	entry       record.Entry
+	certificate verify.Certificate
+}
+
+// buildResult requires a decision record.
+func (r *provenRecord) buildResult() *verify.Result {
+	return &verify.Result{Decision: *r.entry.Decision, Certificate: r.certificate}
+}
+
+func (r *provenRecord) buildEvent() verify.Event {
+	return verify.Event{Record: r.entry, Certificate: r.certificate}
+}
+
+// readLog returns between 1 and maxCount records from firstIndex, once that index is certified.
+func (n *node) readLog(ctx context.Context, firstIndex uint64, maxCount int) ([]*provenRecord, error) {
+	request := &wire.ReadLogRequest{FirstIndex: firstIndex, MaxCount: uint32(maxCount), KnownEpoch: n.committee.getEpoch()}
+	response, err := n.getService().ReadLog(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Ranges) != 1 || response.Ranges[0].FirstIndex != firstIndex || len(response.Ranges[0].Records) > maxCount {
+		return nil, n.reportInvalidReply(fmt.Errorf("the reply is not one range of at most %d records from index %d", maxCount, firstIndex))
+	}
+	records, err := n.committee.verifyRecords(request.KnownEpoch, response)
+	if err != nil {
+		return nil, n.reportInvalidReply(err)
+	}
+	return records, nil
+}
+
+// getRecords returns the record at each of indexes, once all are certified.
+func (n *node) getRecords(ctx context.Context, indexes []uint64) ([]*provenRecord, error) {
+	request := &wire.RecordsRequest{Indexes: indexes, KnownEpoch: n.committee.getEpoch()}
+	response, err := n.getService().GetRecords(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if len(response.Ranges) != len(indexes) {
+		return nil, n.reportInvalidReply(fmt.Errorf("the reply has %d ranges for %d indexes", len(response.Ranges), len(indexes)))
+	}
+	for position, logRange := range response.Ranges {
+		if logRange.FirstIndex != indexes[position] || len(logRange.Records) != 1 {
+			return nil, n.reportInvalidReply(fmt.Errorf("range %d is not the record at index %d", position, indexes[position]))
+		}
+	}
+	records, err := n.committee.verifyRecords(request.KnownEpoch, response)
+	if err != nil {
+		return nil, n.reportInvalidReply(err)
+	}
+	return records, nil
+}
+
+func (n *node) reportInvalidReply(err error) error {
+	n.committee.client.options.Logger.Debug("invalid reply", "committee", n.committee.index, "replica", n.index, "error", err)
+	return err
+}
+
+// fetchRecord returns the record at an index that an honest node has executed.
+func (c *committee) fetchRecord(ctx context.Context, index uint64) (*provenRecord, error) {
+	if cached, found := c.records.Get(index); found {
+		return cached, nil
+	}
+	records, err := hedgedCall[[]*provenRecord]{
+		ranking: c.readRanking,
+		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
+			return n.getRecords(ctx, []uint64{index})
+		},
+	}.run(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	return records[0], nil
+}
+
+// verifyRecords checks an untrusted response, and returns and caches its records.
+func (c *committee) verifyRecords(knownEpoch uint32, response *wire.CertifiedRecords) ([]*provenRecord, error) {
+	if err := c.learnEpochs(knownEpoch, response.EpochCertificates); err != nil {
+		return nil, err
+	}
+	signedNote := string(response.Checkpoint)
+	certified, err := c.verifyCheckpoint(signedNote)
+	if err != nil {
+		return nil, err
+	}
+	epochs := c.epochs.Load().certificates[:certified.Epoch:certified.Epoch]
+	var records []*provenRecord
+	for _, logRange := range response.Ranges {
+		verified, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
+		if err != nil {
+			return nil, err
+		}
+		for offset, encoded := range verified.Records {
+			index := verified.FirstIndex + uint64(offset)
+			entry, err := record.Decode(encoded)
+			if err != nil {
+				return nil, fmt.Errorf("record %d: %w", index, err)
+			}
+			proven := &provenRecord{entry: entry, certificate: verify.Certificate{
+				Version:        verify.CertificateVersion,
+				Record:         encoded,
+				Index:          index,
+				InclusionProof: verified.ProveInclusion(index),
+				Checkpoint:     signedNote,
+				Epochs:         epochs,
+			}}
+			c.records.Add(index, proven)
+			records = append(records, proven)
+		}
+	}
+	return records, nil
+}
+
+func (c *committee) verifyCheckpoint(signedNote string) (checkpoint.Checkpoint, error) {
+	if cached, found := c.checkpoints.Get(signedNote); found {
+		return cached, nil
+	}
+	asserted, err := checkpoint.ParseUnverified([]byte(signedNote))
+	if err != nil {
+		return checkpoint.Checkpoint{}, err
+	}
+	memberships := c.epochs.Load().memberships
+	if int(asserted.Epoch) >= len(memberships) {
+		return checkpoint.Checkpoint{}, errors.New("the checkpoint is from an epoch that the reply does not prove")
+	}
+	certified, err := checkpoint.Verify([]byte(signedNote), memberships[asserted.Epoch])
+	if err != nil {
+		return checkpoint.Checkpoint{}, err
+	}
+	c.checkpoints.Add(signedNote, certified)
+	for {
+		size := c.verifiedSize.Load()
+		if size >= certified.Size || c.verifiedSize.CompareAndSwap(size, certified.Size) {
+			return certified, nil
+		}
+	}
+}

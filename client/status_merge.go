@@ -1,0 +1,128 @@
+package client
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/record"
+)
+
+func mergeStatus(reports []any, witnessCount int) (record.Status, error) {
+	var status record.Status
+	merged, err := mergeValues(reports, witnessCount)
+	if err != nil {
+		return status, err
+	}
+	encoded, err := json.Marshal(merged)
+	if err != nil {
+		return status, err
+	}
+	if err := json.Unmarshal(encoded, &status); err != nil {
+		return status, err
+	}
+	// Derived from the merged replicas, so that the two agree.
+	status.FaultBudget = record.NewFaultBudget(status.Replicas)
+	return status, nil
+}
+
+var errNoAgreement = errors.New("no value has enough witnesses")
+
+// mergeValues combines decoded JSON values, of which fewer than witnessCount are false. nil stands
+// for an absent value. Nodes report at different commits, so equal reports cannot be required.
+func mergeValues(values []any, witnessCount int) (any, error) {
+	var (
+		objects []map[string]any
+		arrays  [][]any
+		numbers []float64
+		counts  = map[any]int{}
+	)
+	for _, value := range values {
+		switch typed := value.(type) {
+		case map[string]any:
+			objects = append(objects, typed)
+		case []any:
+			arrays = append(arrays, typed)
+		case float64:
+			numbers = append(numbers, typed)
+		default:
+			counts[value]++
+		}
+	}
+	switch {
+	case len(objects) >= witnessCount:
+		return mergeObjects(objects, witnessCount)
+	case len(arrays) >= witnessCount:
+		return mergeArrays(arrays, witnessCount)
+	case len(numbers) >= witnessCount:
+		return mergeNumbers(numbers, witnessCount)
+	}
+	var mostCommon any
+	for value, count := range counts {
+		if count > counts[mostCommon] {
+			mostCommon = value
+		}
+	}
+	if counts[mostCommon] < witnessCount {
+		return nil, errNoAgreement
+	}
+	return mostCommon, nil
+}
+
+// mergeNumbers returns the median if witnessCount numbers are at most, and as many at least, it.
+func mergeNumbers(numbers []float64, witnessCount int) (float64, error) {
+	slices.Sort(numbers)
+	if numbers[len(numbers)-witnessCount] < numbers[witnessCount-1] {
+		return 0, errNoAgreement
+	}
+	return numbers[len(numbers)/2], nil
+}
+
+func mergeObjects(objects []map[string]any, witnessCount int) (any, error) {
+	nameCounts := map[string]int{}
+	for _, object := range objects {
+		for name := range object {
+			nameCounts[name]++
+		}
+	}
+	merged := map[string]any{}
+	for name, count := range nameCounts {
+		if count < witnessCount && len(objects)-count >= witnessCount {
+			continue
+		}
+		members := make([]any, len(objects))
+		for position, object := range objects {
+			members[position] = object[name]
+		}
+		var err error
+		if merged[name], err = mergeValues(members, witnessCount); err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
+}
+
+func mergeArrays(arrays [][]any, witnessCount int) (any, error) {
+	lengths := make([]float64, len(arrays))
+	for position, array := range arrays {
+		lengths[position] = float64(len(array))
+	}
+	length, err := mergeNumbers(lengths, witnessCount)
+	if err != nil {
+		return nil, err
+	}
+	merged := make([]any, int(length))
+	for index := range merged {
+		var elements []any
+		for _, array := range arrays {
+			if index < len(array) {
+				elements = append(elements, array[index])
+			}
+		}
+		if merged[index], err = mergeValues(elements, witnessCount); err != nil {
+			return nil, err
+		}
+	}
+	return merged, nil
+}

@@ -1,0 +1,205 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+// Pending is a submission whose decision may not exist yet. It needs no cleanup.
+type Pending struct {
+	client *Client
+	// resolved is closed once err, or else waiter, is final.
+	resolved chan struct{}
+	err      error
+	waiter   *waiter
+}
+
+// Decide submits subject and waits for its verified result.
+func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Result, error) {
+	pending, err := c.Submit(ctx, subject)
+	if err != nil {
+		return nil, err
+	}
+	return pending.Wait(ctx)
+}
+
+// Submit returns once a quorum has admitted subject, now or earlier. It retries through
+// partitions and restarts until ctx ends, and then returns ErrUnavailable: the claim may still be
+// admitted, but never after a later submission to its history. The other errors are
+// ErrOverloaded, *ConflictError and those of claim.Claim.Validate.
+func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	pending, err := c.Enqueue(ctx, subject)
+	if err != nil {
+		return nil, err
+	}
+	if err := pending.WaitAdmitted(); err != nil {
+		return nil, err
+	}
+	return pending, nil
+}
+
+// Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
+// one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
+// amendments. ctx governs the submission until it is admitted.
+func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	if err := subject.Validate(); err != nil {
+		return nil, err
+	}
+	if ctx.Err() != nil {
+		return nil, newUnavailableError(context.Cause(ctx))
+	}
+	facts := subject.GetFacts()
+	s := &submission{
+		ctx:     ctx,
+		key:     attemptKey{subject.ID, subject.Attempt},
+		digest:  facts.ComputeDigest(),
+		encoded: subject.Encode(),
+		pending: &Pending{client: c, resolved: make(chan struct{})},
+	}
+	committee := c.findCommittee(subject.ID)
+	if err := committee.submitter.enqueue(s); err != nil {
+		return nil, err
+	}
+	if !s.key.isFirstOfHistory() {
+		go committee.prepareSubmission(s)
+	}
+	return s.pending, nil
+}
+
+// WaitAdmitted blocks until the admission is proven or the context of Enqueue ends, and returns
+// the error of Submit.
+func (p *Pending) WaitAdmitted() error {
+	<-p.resolved
+	return p.err
+}
+
+// Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
+// the error is ErrPending, and Wait can be called again.
+func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
+	select {
+	case <-p.resolved:
+	case <-ctx.Done():
+	}
+	if !isClosed(p.resolved) {
+		return nil, newUnavailableError(context.Cause(ctx))
+	}
+	if p.err != nil {
+		return nil, p.err
+	}
+	select {
+	case <-p.waiter.decided:
+	case <-ctx.Done():
+	case <-p.client.lifetime.Done():
+		return nil, newUnavailableError(context.Cause(p.client.lifetime))
+	}
+	if !isClosed(p.waiter.decided) {
+		return nil, fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
+	}
+	return p.waiter.decision.buildResult(), nil
+}
+
+func isClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func (p *Pending) resolve(err error) {
+	p.err = err
+	close(p.resolved)
+}
+
+// historyHint is what f+1 nodes report about the history of a submission. It may be outdated,
+// which costs a predecessor mismatch, but it describes a state that really existed.
+type historyHint struct {
+	head []byte
+	// isAttemptTaken means that the ledger will not admit the submission as a new attempt.
+	isAttemptTaken bool
+}
+
+// prepareSubmission makes the reads that precede the signing of an amendment or a later attempt.
+func (c *committee) prepareSubmission(s *submission) {
+	hint, err := c.readHistoryHint(s.ctx, s.key)
+	if err == nil && s.key.attempt > 1 && !hint.isAttemptTaken {
+		hint.isAttemptTaken, err = c.checkPreviousAttempt(s.ctx, s.key)
+	}
+	c.submitter.finishPreparation(s, hint, err)
+}
+
+func (c *committee) readHistoryHint(ctx context.Context, key attemptKey) (historyHint, error) {
+	var hint historyHint
+	err := c.runQuery(ctx, key.claimID, func(_ *query, progress queryProgress) bool {
+		countStates := func(predicate func(*wire.ClaimState) bool) (count int) {
+			for _, state := range progress.states {
+				if state != nil && predicate(state) {
+					count++
+				}
+			}
+			return count
+		}
+		hint.isAttemptTaken = countStates(selectAttempt(key.claimID, key.attempt).isAdmitted) >= c.witnessCount
+		for _, candidate := range progress.states {
+			head := candidate.GetHeadDigest()
+			hasHead := func(state *wire.ClaimState) bool { return bytes.Equal(state.HeadDigest, head) }
+			if len(head) > 0 && countStates(hasHead) >= c.witnessCount {
+				hint.head = head
+				break
+			}
+		}
+		return true
+	})
+	return hint, err
+}
+
+// checkPreviousAttempt refuses an attempt whose previous attempt is not yet decided. The ledger
+// would refuse it too, but a node could keep the signed bytes and have them admitted after the
+// abort, although the caller was told of a conflict.
+func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (isCommitted bool, err error) {
+	newest, err := c.readNewest(ctx, key.claimID, selectClaim(key.claimID))
+	if errors.Is(err, ErrUnavailable) {
+		return false, err
+	}
+	if err == nil {
+		if decision := newest[0].entry.Decision; decision.IsCommit() || decision.Attempt >= key.attempt-1 {
+			return decision.IsCommit(), nil
+		}
+	}
+	return false, &ConflictError{Code: CodePreviousAttemptNotAborted}
+}
+
+// findEarlierDecision gives a duplicate submission the decision that it may already have. If
+// the attempt is still pending, the follower delivers the decision.
+func (c *committee) findEarlierDecision(key attemptKey) {
+	lifetime := c.client.lifetime
+	for {
+		newest, err := c.readNewest(lifetime, key.claimID, selectAttempt(key.claimID, key.attempt))
+		if err == nil {
+			c.follower.deliverRecords(newest[0])
+		}
+		if !errors.Is(err, ErrNotFound) || c.client.sleep(lifetime, minQueryRetryInterval) != nil {
+			return
+		}
+	}
+}
+
+// buildConflictError adds the decision at recordIndex, which f+1 receipts name, to a refusal.
+func (c *committee) buildConflictError(ctx context.Context, code string, recordIndex uint64) error {
+	standing, err := c.fetchRecord(ctx, recordIndex)
+	if err != nil {
+		return err
+	}
+	conflict := &ConflictError{Code: code}
+	if standing.entry.Decision != nil {
+		conflict.Standing = standing.buildResult()
+	}
+	return conflict
+}

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+// submitter owns a committee's submissions from Enqueue until their admission or refusal.
+type submitter struct {
+	committee *committee
+	wake      chan struct{}
+
+	mutex     sync.Mutex
+	histories map[string]*history
+	// scheduled holds the histories that can start a run.
+	scheduled                        []*history
+	batches                          map[uint64]*batch
+	lastBatchNumber                  uint64
+	unadmittedCount, unadmittedBytes int
+	// admissionLatency is a moving average over deliveries.
+	admissionLatency time.Duration
+}
+
+func newSubmitter(committee *committee) *submitter {
+	return &submitter{
+		committee: committee,
+		wake:      make(chan struct{}, 1),
+		histories: map[string]*history{},
+		batches:   map[uint64]*batch{},
+	}
+}
+
+func (b *submitter) enqueue(s *submission) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if cause := context.Cause(b.committee.client.lifetime); cause != nil {
+		return newUnavailableError(cause)
+	}
+	if err := b.checkCapacityLocked(s); err != nil {
+		return err
+	}
+	originalID := claim.GetOriginalID(s.key.claimID)
+	h := b.histories[originalID]
+	if h == nil {
+		h = &history{originalID: originalID}
+		b.histories[originalID] = h
+	}
+	h.appendSubmission(s)
+	b.unadmittedCount++
+	b.unadmittedBytes += len(s.encoded)
+	s.isPrepared = s.key.isFirstOfHistory()
+	s.stopWatchingContext = context.AfterFunc(s.ctx, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.failLocked(s, b.committee.explainFailure(context.Cause(s.ctx)))
+	})
+	b.scheduleLocked(h)
+	return nil
+}
+
+func (b *submitter) checkCapacityLocked(s *submission) error {
+	options := b.committee.client.options
+	waiterCount, isInFlight := b.committee.follower.inspectWaiters(s.digest)
+	isFull := b.unadmittedCount >= options.MaxUnadmittedCount || b.unadmittedBytes+len(s.encoded) > options.MaxUnadmittedBytes
+	switch {
+	case isInFlight && isFull:
+		// ErrOverloaded would tell the caller that the claim is not admitted.
+		return newUnavailableError(errors.New("the submission queue is full, and an earlier submission of this claim is in flight"))
+	case isInFlight:
+		// A duplicate causes no model calls, so the load of the nodes is no reason to refuse it.
+		return nil
+	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded():
+		return ErrOverloaded
+	}
+	return nil
+}
+
+func (b *submitter) finishPreparation(s *submission, hint historyHint, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil || s.isFinished {
+		b.failLocked(s, err)
+		return
+	}
+	s.isPrepared, s.isAttemptTaken = true, hint.isAttemptTaken
+	if h := s.history; !h.isHeadFromReceipt && len(hint.head) > 0 {
+		h.head = hint.head
+	}
+	b.scheduleLocked(s.history)
+}
+
+// scheduleLocked has the dispatcher examine h, unless a run of h is in flight.
+func (b *submitter) scheduleLocked(h *history) {
+	if !h.isScheduled && h.unresolvedCount == 0 {
+		h.isScheduled = true
+		b.scheduled = append(b.scheduled, h)
+		signal(b.wake)
+	}
+}
+
+// finishLocked releases the capacity of s, whose answer is now fixed. The caller resolves
+// s.pending.
+func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
+	s.isFinished = true
+	s.stopWatchingContext()
+	b.unadmittedCount--
+	b.unadmittedBytes -= len(s.encoded)
+	if !isAdmitted && s.pending.waiter != nil {
+		b.committee.follower.releaseWaiter(s.pending.waiter)
+	}
+	if s.link != nil {
+		b.resolveLinkLocked(s.link)
+	}
+	b.scheduleLocked(s.history)
+}
+
+func (b *submitter) failLocked(s *submission, err error) {
+	if !s.isFinished {
+		b.finishLocked(s, false)
+		s.pending.resolve(err)
+	}
+}
+
+// resolveLinkLocked stops counting receipts for l. An unfinished submission joins the next run.
+func (b *submitter) resolveLinkLocked(l *link) {
+	if l.isResolved {
+		return
+	}
+	l.isResolved = true
+	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
+		delete(b.batches, l.batch.number)
+		signal(l.batch.delivery.wake)
+	}
+	h := l.submission.history
+	if h.unresolvedCount--; h.unresolvedCount == 0 {
+		h.endRun()
+		b.scheduleLocked(h)
+	}
+}
+
+// dispatchSubmissions starts the runs of the scheduled histories until the client closes.
+func (b *submitter) dispatchSubmissions() {
+	client := b.committee.client
+	defer b.failAll()
+	for {
+		select {
+		case <-b.wake:
+		case <-client.lifetime.Done():
+			return
+		}
+		// Receipts go only to sessions that are registered when a batch executes. Without a quorum,
+		// the pass still discards the submissions whose callers have left.
+		canSend := b.committee.hasResponsiveQuorum()
+		for _, d := range b.buildDeliveries(canSend) {
+			client.workers.Go(func() { b.deliver(d) })
+		}
+		interval := dispatchInterval
+		if !canSend {
+			interval = pollInterval
+		}
+		if client.sleep(client.lifetime, interval) != nil {
+			return
+		}
+	}
+}
+
+func (b *submitter) buildDeliveries(canSend bool) []*delivery {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	var deliveries []*delivery
+	scheduled := b.scheduled
+	b.scheduled = nil
+	for _, h := range scheduled {
+		h.isScheduled = false
+		h.removeFinished()
+		if len(h.queue) == 0 {
+			delete(b.histories, h.originalID)
+			continue
+		}
+		if !canSend {
+			b.scheduleLocked(h)
+			continue
+		}
+		h.startRun()
+		// A run stays in one delivery, so that one node orders all of it.
+		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= maxBatchBytes/2) {
+			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
+		}
+		for _, l := range h.run {
+			if pending := l.submission.pending; pending.waiter == nil {
+				pending.waiter = b.committee.follower.addWaiter(l.submission.digest)
+			}
+			b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
+		}
+	}
+	return deliveries
+}
+
+func (b *submitter) failAll() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	err := newUnavailableError(context.Cause(b.committee.client.lifetime))
+	for _, h := range b.histories {
+		for _, s := range h.queue {
+			b.failLocked(s, err)
+		}
+	}
+}
