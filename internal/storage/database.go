@@ -47,6 +47,9 @@ type DatabaseOptions struct {
 	// CacheBytes bounds the block cache together with the memtables.
 	CacheBytes    int64
 	MemtableBytes uint64
+	// DisableLog turns off the write-ahead log, which makes Commit cheaper and Sync a memtable
+	// flush. It suits derived data that is synced rarely.
+	DisableLog bool
 	// Remedy tells the operator what to do about corruption. It is appended to such errors.
 	Remedy string
 }
@@ -75,6 +78,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               8 * int64(options.MemtableBytes),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		DisableWAL:                  options.DisableLog,
 		MaxOpenFiles:                512,
 		EventListener: &pebble.EventListener{
 			BackgroundError: database.handleBackgroundError,
@@ -128,10 +132,13 @@ func (d *Database) NewBatch() Batch { return databaseBatch{d, d.engine.NewBatch(
 
 // Sync implements Store. Concurrent calls share one fsync.
 func (d *Database) Sync() error {
+	if d.options.DisableLog {
+		return d.describeError("sync", d.engine.Flush())
+	}
 	return d.describeError("sync", d.engine.LogData(nil, pebble.Sync))
 }
 
-// Close syncs and closes the database. No other call may be in progress or follow.
+// Close syncs the write-ahead log and closes the database. No other call may be in progress or follow.
 func (d *Database) Close() error { return d.describeError("close", d.engine.Close()) }
 
 func (d *Database) describeError(operation string, err error) error {

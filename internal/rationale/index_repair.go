@@ -1,0 +1,89 @@
+package rationale
+
+import (
+	"encoding/binary"
+
+	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+func (x *index) getPeerCursor(source int) ([]byte, error) {
+	return x.getValue(newKey(prefixPeerCursor, byte(source)))
+}
+
+func (x *index) getScrubCursor() (*segmentID, error) {
+	value, err := x.getValue(newKey(prefixScrubCursor))
+	if value == nil {
+		return nil, err
+	}
+	return new(parseSegmentID(value)), nil
+}
+
+func (x *index) setScrubCursor(cursor *segmentID) error {
+	return x.writeRows(func(batch storage.Batch) {
+		if cursor == nil {
+			batch.Delete(newKey(prefixScrubCursor))
+		} else {
+			batch.Put(newKey(prefixScrubCursor), cursor.appendTo(nil))
+		}
+	})
+}
+
+// partitionSegments splits segments by whether the index has an entry for them.
+func (x *index) partitionSegments(segments []*wire.ShardSummary) (indexed []segmentID, missing []*wire.ShardSummary, err error) {
+	for _, segment := range segments {
+		id := getSegmentID(segment)
+		if _, exists, err := x.findEntry(id); err != nil {
+			return nil, nil, err
+		} else if exists {
+			indexed = append(indexed, id)
+		} else {
+			missing = append(missing, segment)
+		}
+	}
+	return indexed, missing, nil
+}
+
+// queueMissing queues the segments of page that have no entry, and saves the cursor of page.
+func (x *index) queueMissing(source int, page *wire.ListShardsResponse) error {
+	_, missing, err := x.partitionSegments(page.GetSegments())
+	if err != nil {
+		return err
+	}
+	return x.writeRows(func(batch storage.Batch) {
+		for _, segment := range missing {
+			batch.Put(newRepairKey(source, getSegmentID(segment)), binary.BigEndian.AppendUint32(nil, segment.GetByteCount()))
+		}
+		batch.Put(newKey(prefixPeerCursor, byte(source)), page.GetCursor())
+	})
+}
+
+// queueCorrupt queues a shard in the node's own queue. The entry stays, so the shard's root does.
+func (x *index) queueCorrupt(self int, corrupt entry) error {
+	return x.writeRows(func(batch storage.Batch) {
+		batch.Put(newRepairKey(self, corrupt.id), binary.BigEndian.AppendUint32(nil, corrupt.length))
+	})
+}
+
+// listRepairs returns one batch of source's queue that follows after, and the position of the
+// next batch, which is nil at the end of the queue.
+func (x *index) listRepairs(source int, after *segmentID) (queued []*wire.ShardSummary, next *segmentID, err error) {
+	byteCount := 0
+	err = x.scanRows(newLowerBound(after, prefixRepair, byte(source)), newKey(prefixRepair, byte(source)+1), func(key, value []byte) bool {
+		id := parseSegmentID(key[2:])
+		queued = append(queued, id.newSummary(value))
+		if byteCount += int(queued[len(queued)-1].GetByteCount()); byteCount >= batchBytes/2 || len(queued) == maxBatchShards {
+			next = &id
+		}
+		return next == nil
+	})
+	return queued, next, err
+}
+
+func (x *index) dequeueRepairs(source int, segments []segmentID) error {
+	return x.writeRows(func(batch storage.Batch) {
+		for _, id := range segments {
+			batch.Delete(newRepairKey(source, id))
+		}
+	})
+}

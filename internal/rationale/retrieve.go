@@ -1,0 +1,39 @@
+package rationale
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const maxConcurrentRetrievals = 16
+
+// Retrieve rebuilds the reply of replica author from the committee's shards. The result always
+// has the digest of locator. If too few valid shards are reachable, the error is ErrUnavailable.
+func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]byte, error) {
+	if author < 0 || author >= len(s.peers) {
+		return nil, fmt.Errorf("author %d does not exist; the committee has %d replicas", author, len(s.peers))
+	}
+	if err := s.retrievals.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.retrievals.Release(1)
+	var text []byte
+	var err error
+	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
+	result := s.collectShards(ctx, segments, func(set []*wire.Shard) bool {
+		text, err = s.coder.decodeText(set, locator.Digest)
+		return err == nil
+	})[0]
+	switch {
+	case result.isComplete:
+		return text, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err == nil:
+		err = fmt.Errorf("%d replicas answered with %d matching shards, and %d are needed",
+			result.answerCount, result.largestSetSize, s.coder.dataShardCount)
+	}
+	return nil, fmt.Errorf("%w: segment %d of replica %d: %w", ErrUnavailable, locator.Segment, author, err)
+}
