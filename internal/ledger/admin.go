@@ -28,6 +28,7 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 	}
 	e.state.ReplayMicroseconds += signatureMicroseconds
 	if !signing.Verify(e.config.AdminKey, signing.DomainAdmin, e.membership.Origin, sha256.Sum256(signed.Command), signed.Signature) {
+		e.wastedCheckCount++
 		return
 	}
 	result := &record.Admin{Command: command, Applied: true}

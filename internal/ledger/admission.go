@@ -19,6 +19,7 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 	e.state.ReplayMicroseconds += signatureMicroseconds
 	digest := signing.HashSubmissionBatch(batch)
 	if !signing.Verify(batch.ClientKey, signing.DomainSubmission, e.membership.Origin, digest, batch.Signature) {
+		e.wastedCheckCount++
 		return false, nil
 	}
 	admissionCount := e.state.AdmissionCount
@@ -40,7 +41,11 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 			Session: batch.Session, BatchNumber: batch.BatchNumber, CommitIndex: e.state.CommitIndex, Receipts: receipts,
 		},
 	})
-	return e.state.AdmissionCount > admissionCount, nil
+	if e.state.AdmissionCount == admissionCount {
+		e.wastedCheckCount++
+		return false, nil
+	}
+	return true, nil
 }
 
 func (e *execution) executeSubmission(submission *wire.Submission, itemIndex, submissionIndex int) (*wire.Receipt, error) {

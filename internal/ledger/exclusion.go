@@ -10,13 +10,9 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-const (
-	// maxRejectedAccusations bounds the false accusations that one block can have verified.
-	maxRejectedAccusations = 4
-	// maxAccusationBytes bounds an exclusion record. Honest evidence is two votes, or one vote and
-	// a policy of at most 64 KiB.
-	maxAccusationBytes = 128 << 10
-)
+// maxAccusationBytes bounds an exclusion record. Evidence is two votes, or one vote and a policy
+// of at most 64 KiB.
+const maxAccusationBytes = 128 << 10
 
 // executeAccusation excludes the accused if the evidence holds. It returns false if the accusation
 // was invalid, as opposed to redundant: honest nodes often accuse the same replica at once.
@@ -30,6 +26,10 @@ func (e *execution) executeAccusation(encoded []byte) bool {
 	}
 	if e.IsExcluded(evidence.Replica) {
 		return true
+	}
+	// A replica could otherwise sign votes under policies of its own, for every node to compile.
+	if evidence.Policy != nil && !slices.Equal(evidence.Policy, e.policy.GetDocument()) {
+		return false
 	}
 	e.state.ReplayMicroseconds += 2 * signatureMicroseconds
 	offense, err := verify.CheckEvidence(evidence, e.membership)

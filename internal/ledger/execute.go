@@ -51,6 +51,14 @@ const (
 	payloadBytesPerMicrosecond = 200
 )
 
+// A block could hold a second's worth of forged or replayed signatures. Once maxWastedChecks of its
+// signature checks have had no effect, only its votes are executed; a client resends a batch that
+// gets no receipt.
+const (
+	maxWastedChecks       = 128
+	falseAccusationWeight = 16
+)
+
 // execution is the scratch state of one Execute.
 type execution struct {
 	*Ledger
@@ -58,6 +66,8 @@ type execution struct {
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
+	// wastedCheckCount is for the current block.
+	wastedCheckCount int
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
 	// nextMembership and replacedReplica are set by the command that ends the epoch.
@@ -103,11 +113,14 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	author := e.state.Replicas[delivered.Author]
 	e.state.ReplayMicroseconds += blockMicroseconds
 	var retainedIndexes []uint32
-	rejectedAccusationCount := 0
+	e.wastedCheckCount = 0
 	for index, encoded := range delivered.Items {
 		e.state.ReplayMicroseconds += itemMicroseconds + uint64(len(encoded)/payloadBytesPerMicrosecond)
 		var item wire.Item
 		if author.Excluded || item.UnmarshalVTUnsafe(encoded) != nil {
+			continue
+		}
+		if item.GetVote() == nil && e.wastedCheckCount >= maxWastedChecks {
 			continue
 		}
 		var retained bool
@@ -118,8 +131,8 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		case *wire.Item_Submissions:
 			retained, err = e.executeSubmissions(index, kind.Submissions)
 		case *wire.Item_Accusation:
-			if rejectedAccusationCount < maxRejectedAccusations && !e.executeAccusation(kind.Accusation) {
-				rejectedAccusationCount++
+			if !e.executeAccusation(kind.Accusation) {
+				e.wastedCheckCount += falseAccusationWeight
 			}
 		case *wire.Item_Admin:
 			e.executeAdminCommand(kind.Admin)

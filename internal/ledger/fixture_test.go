@@ -194,9 +194,9 @@ func (f *fixture) encodeCommand(key ed25519.PrivateKey, command record.AdminComm
 }
 
 // executeCommand gives command the next sequence number.
-func (f *fixture) executeCommand(command record.AdminCommand) Effects {
+func (f *fixture) executeCommand(command record.AdminCommand) {
 	command.Sequence = f.GetStatus().AdminSequence + 1
-	return f.executeCommit(f.signBlock(0, f.encodeCommand(adminKey, command)))
+	f.executeCommit(f.signBlock(0, f.encodeCommand(adminKey, command)))
 }
 
 func (f *fixture) newReplacement(replica int, key ed25519.PrivateKey) record.AdminCommand {
@@ -253,4 +253,20 @@ func (f *fixture) verifyAudit(recordIndex uint64, epochs ...verify.Certificate) 
 	_, err = verifier.VerifyDocument(document)
 	require.NoError(f.t, err)
 	return bundle
+}
+
+// restartLedger reopens the ledger from its store.
+func (f *fixture) restartLedger() {
+	var err error
+	f.Ledger, err = f.options.Open(f.config, 0, f.store)
+	require.NoError(f.t, err)
+}
+
+// replayCommits returns a new node that has executed the same commits.
+func (f *fixture) replayCommits(t testing.TB) *fixture {
+	node := newFixture(t, f.options)
+	for _, blocks := range f.commits {
+		node.executeCommit(blocks...)
+	}
+	return node
 }

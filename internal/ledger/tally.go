@@ -80,7 +80,7 @@ func (l *Ledger) iterateTallies(yield func(*tally) bool) {
 	}
 }
 
-func hasReplica(mask uint64, replica int) bool { return mask>>replica&1 != 0 }
+func hasReplica(mask uint64, replica int) bool { return decision.ReplicaSet(mask).Contains(replica) }
 
 func getForm(vote *wire.TallyVote) claim.Form {
 	return claim.Form{Verdict: claim.Verdict(vote.Verdict), PayoutCents: vote.PayoutCents, ReasonCodes: vote.ReasonCodes}
