@@ -164,6 +164,15 @@ func (l *Ledger) IsClientKey(key []byte) bool {
 	})
 }
 
+// ListClientKeys returns the keys that may submit and read claims.
+func (l *Ledger) ListClientKeys() [][]byte {
+	keys := make([][]byte, len(l.state.Clients))
+	for index, client := range l.state.Clients {
+		keys[index] = client.PublicKey
+	}
+	return keys
+}
+
 // ListEpochRecords returns the record index of each epoch record, from epoch 1.
 func (l *Ledger) ListEpochRecords() []uint64 { return slices.Clone(l.state.EpochRecords) }
 

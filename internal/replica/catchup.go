@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	// fetchLagRounds is the lag at which fetching whole rounds beats fetching missing parents.
+	fetchLagRounds = 4
+	// proposalLagRounds is the lag at which new blocks would be too old to be of use.
+	proposalLagRounds = 16
+)
+
+// catchUp fetches whole rounds while the replica is behind its peers or stalled.
+type catchUp struct {
+	fetch fetcher
+	// leaderRound is the round of the last executed commit.
+	leaderRound uint64
+	// requestedRound is the first round of the outstanding request.
+	requestedRound uint64
+}
+
+func getStatusRound(status *wire.PeerStatus) epochRound {
+	return epochRound{status.Epoch, status.HighestRound}
+}
+
+func (r *Replica) isBehind(lagRounds uint64) bool {
+	local := epochRound{r.getActiveMembership().Epoch, r.core.GetHighestRound() + lagRounds}
+	return r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool { return local.isBefore(getStatusRound(status)) })
+}
+
+func (r *Replica) isFarBehind() bool { return r.isBehind(proposalLagRounds) }
+
+func (r *Replica) isStalled() bool {
+	return r.now-r.lastCommit > r.config.Consensus.HeartbeatInterval+time.Second
+}
+
+func (r *Replica) advanceCatchUp() {
+	if r.core == nil || r.recovery.isComplete && !r.isStalled() && !r.isBehind(fetchLagRounds) {
+		return
+	}
+	epoch, garbageRound := r.getActiveMembership().Epoch, r.core.GetGarbageRound()
+	needed := epochRound{epoch, max(garbageRound+1, min(r.catchUp.leaderRound, r.core.GetHighestRound()))}
+	if r.isStalled() {
+		// Any block above the garbage-collection round may be the missing one.
+		needed.round = garbageRound + 1
+	}
+	hasPruned := func(status *wire.PeerStatus) bool {
+		return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
+	}
+	if r.transfer == nil && r.isTrueOfHonestPeer(hasPruned) {
+		r.startTransfer()
+	}
+	// Without a stall, only a peer with a higher round has anything to offer.
+	local := epochRound{epoch, r.core.GetHighestRound()}
+	isEligible := func(status *wire.PeerStatus) bool {
+		return !hasPruned(status) && status.Epoch >= epoch && (r.isStalled() || local.isBefore(getStatusRound(status)))
+	}
+	if r.selectPeer(&r.catchUp.fetch, isEligible) {
+		r.requestRounds(needed.round)
+	}
+}
+
+func (r *Replica) requestRounds(firstRound uint64) {
+	r.catchUp.requestedRound = firstRound
+	request := &wire.RoundRequest{Epoch: r.getActiveMembership().Epoch, FirstRound: firstRound}
+	r.sendFetch(&r.catchUp.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundRequest{RoundRequest: request}})
+}
+
+// handleRoundResponse continues with the same peer only while its blocks extend the DAG.
+func (r *Replica) handleRoundResponse(peer int, response *wire.RoundResponse) {
+	if r.core == nil || !r.catchUp.fetch.isAwaiting(peer, r.now) {
+		return
+	}
+	nextRound := response.GetNextRound()
+	if nextRound > r.catchUp.requestedRound && nextRound <= r.core.GetHighestRound()+1 {
+		r.requestRounds(nextRound)
+	} else if !r.isStalled() {
+		// During a stall the request runs to its timeout, which paces the next one.
+		r.catchUp.fetch.deadline = min(r.catchUp.fetch.deadline, r.now+tickInterval/5)
+	}
+}

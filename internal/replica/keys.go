@@ -1,0 +1,17 @@
+package replica
+
+// The replica's rows in the store. The ledger owns the lower-case prefixes.
+const (
+	// prefixBlock + epoch + reference holds an encoded block.
+	prefixBlock = 'B'
+	// prefixEpoch + epoch holds the JSON certificate of the record that began the epoch.
+	prefixEpoch = 'E'
+	// prefixHeader + author holds the header of the author's highest block. It outlives pruning.
+	prefixHeader = 'H'
+	// keyLostState exists from the detection of lost state until the next signed block.
+	keyLostState = 'L'
+	// keyRetained holds the epoch and round before which all blocks are pruned.
+	keyRetained = 'R'
+	// keySnapshotNote holds the quorum-signed note of the newest certified snapshot.
+	keySnapshotNote = 'S'
+)

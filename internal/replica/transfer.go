@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// minResponseBytes is the least that a response must carry unless it is the last one. It keeps
+// a faulty peer from prolonging a transfer with valid but tiny responses.
+const minResponseBytes = 64 << 10
+
+// transfer replaces the ledger's state with a certified snapshot when peers have pruned the
+// blocks that it needs. The snapshot is fetched first, because peers soon prune it too, and then
+// the log records up to it, which they keep for ever. Both are verified against the certified
+// checkpoint before they reach the ledger.
+type transfer struct {
+	target Certified
+	body   []byte
+	// hasBody means that body matches the digest in target.
+	hasBody bool
+	fetch   fetcher
+	// offeredAt limits each peer to one verified offer per half tick.
+	offeredAt map[int]time.Duration
+}
+
+func (r *Replica) startTransfer() {
+	r.transfer = &transfer{fetch: fetcher{peer: r.self}, offeredAt: map[int]time.Duration{}}
+	r.requestSnapshotOffers()
+}
+
+func (r *Replica) requestSnapshotOffers() {
+	if !r.transfer.hasBody {
+		request := &wire.PeerMessage_SnapshotOfferRequest{SnapshotOfferRequest: &wire.SnapshotOfferRequest{}}
+		r.send(Broadcast, &wire.PeerMessage{Kind: request})
+	}
+}
+
+// isAhead reports whether installing the snapshot would move the ledger forward.
+func (r *Replica) isAhead(snapshot checkpoint.Checkpoint) bool {
+	return snapshot.StateLength > 0 && snapshot.Size >= r.ledger.GetLogSize() &&
+		(snapshot.CommitIndex > r.ledger.GetCommitIndex() || r.ledger.IsImporting())
+}
+
+// handleSnapshotOffer moves to a newer snapshot unless a download is under way.
+func (r *Replica) handleSnapshotOffer(peer int, offer *wire.SnapshotOffer) {
+	t := r.transfer
+	if t == nil || t.hasBody || len(t.body) > 0 {
+		return
+	}
+	claimed, err := checkpoint.ParseUnverified(offer.GetCheckpoint())
+	if err != nil || claimed.CommitIndex <= t.target.CommitIndex || !r.isAhead(claimed) {
+		return
+	}
+	if last, found := t.offeredAt[peer]; found && r.now-last < tickInterval/2 {
+		return
+	}
+	t.offeredAt[peer] = r.now
+	if r.extendEpochs(offer.EpochCertificates) == nil {
+		if certified, ok := r.verifyNote(offer.Checkpoint); ok {
+			t.target = certified
+			t.fetch.abandon()
+			return
+		}
+	}
+	r.counters.RejectedResponses++
+}
+
+func (r *Replica) advanceTransfer() {
+	t := r.transfer
+	switch {
+	case t == nil:
+	case r.core != nil && !r.isStalled() && !r.isBehind(fetchLagRounds) && r.recovery.isComplete:
+		// A peer still had the blocks.
+		r.transfer = nil
+	case t.target.Note == nil:
+	case !r.isAhead(t.target.Checkpoint):
+		r.transfer = nil
+	case t.hasBody && r.ledger.GetLogSize() == t.target.Size:
+		r.installSnapshot()
+	case t.hasBody:
+		if r.selectPeer(&t.fetch, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize >= t.target.Size }) {
+			r.requestRecords()
+		}
+	case r.selectPeer(&t.fetch, func(status *wire.PeerStatus) bool { return status.SnapshotCommitIndex >= t.target.CommitIndex }):
+		// The digest covers only the whole body, so all chunks come from one peer.
+		t.body = nil
+		r.requestSnapshotChunk()
+	}
+}
+
+func (r *Replica) requestSnapshotChunk() {
+	t := r.transfer
+	request := &wire.SnapshotChunkRequest{CommitIndex: t.target.CommitIndex, Offset: uint64(len(t.body))}
+	r.sendFetch(&t.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
+}
+
+func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
+	t := r.transfer
+	if t == nil || t.hasBody || !t.fetch.isAwaiting(peer, r.now) ||
+		chunk.GetCommitIndex() != t.target.CommitIndex || chunk.GetOffset() != uint64(len(t.body)) {
+		return
+	}
+	t.body = append(t.body, chunk.Data...)
+	switch isComplete := uint64(len(t.body)) >= t.target.StateLength; {
+	case !isComplete && len(chunk.Data) >= minResponseBytes:
+		r.requestSnapshotChunk()
+	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
+		t.hasBody = true
+		t.fetch.abandon()
+	default:
+		t.body = nil
+		r.rejectResponse(&t.fetch)
+	}
+}
+
+func (r *Replica) requestRecords() {
+	request := &wire.LogRequest{FirstIndex: r.ledger.GetLogSize(), TreeSize: r.transfer.target.Size}
+	r.sendFetch(&r.transfer.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
+}
+
+func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
+	t := r.transfer
+	if t == nil || !t.hasBody || !t.fetch.isAwaiting(peer, r.now) || !r.isAhead(t.target.Checkpoint) {
+		return
+	}
+	logRange, logSize := response.GetRange(), r.ledger.GetLogSize()
+	if len(logRange.GetRecords()) == 0 || logRange.FirstIndex > logSize || logRange.FirstIndex+uint64(len(logRange.Records)) <= logSize {
+		r.rejectResponse(&t.fetch)
+		return
+	}
+	if _, err := merklelog.VerifyRange(logRange, t.target.Size, t.target.Root); err != nil {
+		r.rejectResponse(&t.fetch)
+		return
+	}
+	r.leaveConsensus()
+	r.succeed(r.ledger.ImportRecords(logRange.Records[logSize-logRange.FirstIndex:]))
+	if r.ledger.GetLogSize() < t.target.Size && logRange.SizeVT() >= minResponseBytes {
+		r.requestRecords()
+	} else {
+		t.fetch.abandon()
+	}
+}
+
+// rejectResponse moves to the next peer after a pause, in case every peer gives the same answer.
+func (r *Replica) rejectResponse(f *fetcher) {
+	r.counters.RejectedResponses++
+	f.deadline = min(f.deadline, r.now+tickInterval/10)
+}
+
+// leaveConsensus precedes any change to the ledger that does not come from a commit.
+func (r *Replica) leaveConsensus() {
+	r.stopEpoch()
+	r.ready, r.proposer.hasDeliveredBlock = false, false
+	r.certifier.pending = nil
+}
+
+func (r *Replica) installSnapshot() {
+	target, body := r.transfer.target, r.transfer.body
+	r.transfer = nil
+	r.leaveConsensus()
+	if !r.succeed(r.ledger.InstallSnapshot(body)) {
+		return
+	}
+	r.counters.StateTransfers++
+	r.lastCommit, r.snapshots = r.now, nil
+	r.catchUp.fetch.abandon()
+	r.closeSkippedSubjects()
+	r.adoptSnapshot()
+	r.adoptCertified(target)
+	r.pruneBefore(r.snapshots[0])
+	r.startEpoch()
+}
