@@ -1,0 +1,112 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// runEventLoop advances the replica and carries out its output. It holds no lock during an
+// fsync, and input that arrives meanwhile shares the next one.
+func (n *node) runEventLoop(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-n.wakeup:
+		case <-timer.C:
+		}
+		output, current, err := n.advance()
+		if err != nil {
+			return fmt.Errorf("storage failed: %w", err)
+		}
+		n.publishView(current)
+		for _, attempt := range output.Attempts {
+			n.voter.Start(attempt)
+		}
+		for _, subject := range output.Closed {
+			n.voter.Cancel(subject)
+		}
+		n.sessions.deliver(output.Receipts)
+		if output.Sync {
+			// After a failed fsync the page cache no longer tells what is on disk, so the node stops.
+			if err := n.store.Sync(); err != nil {
+				return fmt.Errorf("fsync failed: %w", err)
+			}
+		}
+		n.sendMessages(output.Messages, current.membership.GetSize())
+		timer.Reset(output.Deadline - n.getTime())
+	}
+}
+
+func (n *node) advance() (replica.Output, *view, error) {
+	n.votesMutex.Lock()
+	votes := n.finishedVotes
+	n.finishedVotes = nil
+	n.votesMutex.Unlock()
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, vote := range votes {
+		n.replica.AddVote(vote)
+	}
+	output, err := n.replica.Advance(n.getTime())
+	return output, n.captureView(n.view.Load()), err
+}
+
+func (n *node) sendMessages(messages []replica.Message, replicaCount int) {
+	for _, message := range messages {
+		if message.Peer != replica.Broadcast {
+			n.sender.Send(message.Peer, message.Content)
+			continue
+		}
+		for peer := range replicaCount {
+			if peer != n.config.Replica {
+				n.sender.Send(peer, message.Content)
+			}
+		}
+	}
+}
+
+func (n *node) wake() {
+	select {
+	case n.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// receive runs on the peer's own goroutine, so blocks of different peers verify in parallel and
+// a peer that sends too much slows only its own stream.
+func (n *node) receive(peer int, messages []*wire.PeerMessage) {
+	for _, message := range messages {
+		if inbound, valid := n.replica.Decode(message); valid {
+			n.mutex.Lock()
+			n.replica.Receive(n.getTime(), peer, inbound)
+			n.mutex.Unlock()
+		}
+	}
+	n.wake()
+}
+
+func (n *node) setConnected(peer int, connected bool) {
+	n.mutex.Lock()
+	n.replica.SetConnected(peer, connected)
+	n.mutex.Unlock()
+	n.wake()
+}
+
+func (n *node) deliverVote(vote *wire.Vote) {
+	n.metrics.countVote(vote)
+	n.votesMutex.Lock()
+	n.finishedVotes = append(n.finishedVotes, vote)
+	isFirst := len(n.finishedVotes) == 1
+	n.votesMutex.Unlock()
+	if isFirst {
+		n.wake()
+	}
+}

@@ -1,0 +1,88 @@
+package node
+
+import (
+	"cmp"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+type metrics struct {
+	registry  *prometheus.Registry
+	sentBytes *prometheus.CounterVec
+	votes     *prometheus.CounterVec
+}
+
+func newMetrics(n *node) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	addGauge := func(name, help string, read func(*view) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(n.view.Load()) })
+	}
+	addCounter := func(name, help string, read func(*view) uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read(n.view.Load())) })
+	}
+	addGauge("quorate_ready", "1 once the node has recovered and answers clients.", func(v *view) float64 {
+		if v.ready {
+			return 1
+		}
+		return 0
+	})
+	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
+	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
+	addGauge("quorate_log_size", "Records executed.", func(v *view) float64 { return float64(v.logSize) })
+	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
+	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })
+	addGauge("quorate_load", "The fullest queue as a fraction of its limit; clients refuse new claims from 1.", func(*view) float64 { return n.getLoad() })
+	addCounter("quorate_leader_timeouts_total", "Rounds in which the leader timeout expired.", func(v *view) uint64 { return v.counters.LeaderTimeouts })
+	addCounter("quorate_incarnation_conflicts_total", "Conflicting blocks or votes from different process starts of one replica.",
+		func(v *view) uint64 { return v.counters.IncarnationConflicts })
+	addCounter("quorate_state_transfers_total", "Snapshots installed from peers.", func(v *view) uint64 { return v.counters.StateTransfers })
+	addCounter("quorate_rejected_responses_total", "Responses to fetches that were empty or failed verification.",
+		func(v *view) uint64 { return v.counters.RejectedResponses })
+	return &metrics{
+		registry:  registry,
+		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_sent_bytes_total", Help: "Bytes sent to peers."}, []string{"channel"}),
+		votes: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "quorate_votes_total", Help: "Votes of this replica, by result: answer, or the reason of an abstention.",
+		}, []string{"result"}),
+	}
+}
+
+func (m *metrics) countVote(vote *wire.Vote) {
+	m.votes.WithLabelValues(cmp.Or(vote.AbstentionReason, "answer")).Inc()
+}
+
+// serveMonitoring serves metrics, health and profiles over plain HTTP. None holds claim data.
+func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
+	if n.config.MetricsAddress == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", n.config.MetricsAddress)
+	if err != nil {
+		return nil, fmt.Errorf("metrics_address: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
+	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
+		if !n.view.Load().ready {
+			http.Error(writer, "recovering", http.StatusServiceUnavailable)
+		}
+	})
+	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
+	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { fail(server.Serve(listener)) }()
+	return func() { _ = server.Close() }, nil
+}

@@ -1,0 +1,206 @@
+// Package node is the process around a replica: it supplies the clock, the disk, the sockets
+// and the model, and serves clients.
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/consensus"
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/rationale"
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/voter"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// Options configures Run.
+type Options struct {
+	Config        *deployment.NodeConfig
+	DataDirectory string
+	Model         model.Model
+	Logger        *slog.Logger
+	Hooks         Hooks
+}
+
+// Hooks wrap the node's interfaces. Simulated adversaries use them; all are optional.
+type Hooks struct {
+	WrapAdvisor   func(voter.Advisor) voter.Advisor
+	WrapDisperser func(voter.Disperser) voter.Disperser
+	WrapSender    func(transport.Sender) transport.Sender
+	ServerOptions []grpc.ServerOption
+}
+
+type node struct {
+	config    *deployment.NodeConfig
+	logger    *slog.Logger
+	startTime time.Time
+	store     storage.Store
+	metrics   *metrics
+
+	// mutex serializes all calls of replica and its ledger, except Decode and GetMembership.
+	mutex   sync.Mutex
+	replica *replica.Replica
+	// wakeup has capacity 1 and asks the event loop for an Advance.
+	wakeup chan struct{}
+	// view is the replica's state as of the last Advance, for readers that must not wait for mutex.
+	view atomic.Pointer[view]
+
+	votesMutex    sync.Mutex
+	finishedVotes []*wire.Vote
+
+	mesh       *transport.Mesh
+	sender     transport.Sender
+	rationales *rationale.Service
+	voter      *voter.Voter
+	sessions   sessions
+}
+
+// Run runs a node until ctx ends, which is not an error, or until its disk fails.
+func Run(ctx context.Context, options Options) (err error) {
+	config := options.Config
+	directory, err := storage.OpenDirectory(options.DataDirectory, storage.Identity{
+		ClusterID: config.Cluster.ID, CommitteeCount: len(config.Cluster.Committees),
+		Committee: config.Committee, Replica: config.Replica, PublicKey: config.Key.Public().(ed25519.PublicKey),
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.Close()) }()
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address: %w", err)
+	}
+	defer listener.Close()
+
+	n := &node{config: config, logger: options.Logger, startTime: time.Now(), store: directory.Store, wakeup: make(chan struct{}, 1)}
+	if n.logger == nil {
+		n.logger = slog.Default()
+	}
+	n.logger = n.logger.With("committee", config.Committee, "replica", config.Replica)
+	n.metrics = newMetrics(n)
+	if err := n.openReplica(); err != nil {
+		return err
+	}
+	runContext, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	n.rationales, err = rationale.Open(rationale.Config{
+		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
+		SentBytes: n.metrics.sentBytes.WithLabelValues("rationale"), Logger: n.logger, Fail: fail,
+	}, n.replica.GetMembership())
+	if err != nil {
+		return err
+	}
+	defer n.rationales.Close()
+
+	if err := n.serve(runContext, fail, listener, options); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (n *node) openReplica() error {
+	epochCertificates, err := readEpochFile(n.config.Directory)
+	if err != nil {
+		return err
+	}
+	var incarnation [8]byte
+	rand.Read(incarnation[:])
+	replicaCount := len(n.config.Cluster.Committees[n.config.Committee].Replicas)
+	n.replica, err = replica.Open(replica.Config{
+		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
+		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry,
+		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
+	}, n.store, n.getTime())
+	if err != nil {
+		return fmt.Errorf("open the replica's state: %w", err)
+	}
+	n.view.Store(n.captureView(&view{}))
+	return nil
+}
+
+// serve connects the node and runs its event loop. All handlers have returned when it returns.
+func (n *node) serve(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
+	hooks := options.Hooks
+	n.voter = voter.New(voter.Config{
+		Advisor:      applyHook(hooks.WrapAdvisor, voter.NewAdvisor(options.Model, n.logger)),
+		Disperser:    applyHook(hooks.WrapDisperser, voter.Disperser(n.rationales)),
+		ModelTimeout: n.config.Expiry,
+		Deliver:      n.deliverVote,
+	})
+	defer n.voter.Close()
+	stopMonitoring, err := n.serveMonitoring(fail)
+	if err != nil {
+		return err
+	}
+	defer stopMonitoring()
+
+	n.mesh = transport.NewMesh(transport.MeshConfig{
+		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
+		Receive: n.receive, SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
+	})
+	defer n.mesh.Close()
+	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.mesh))
+
+	serverOptions := append([]grpc.ServerOption{grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey)}, hooks.ServerOptions...)
+	server, err := transport.NewServer(n.config.Key, n.isKnownKey, serverOptions...)
+	if err != nil {
+		return err
+	}
+	defer server.Stop()
+	n.mesh.Register(server)
+	n.rationales.Register(server)
+	wire.RegisterClientServiceServer(server, newClientService(n))
+	n.connect(n.replica.GetMembership())
+	go func() { fail(server.Serve(listener)) }()
+
+	n.logger.Info("node started", "address", listener.Addr().String())
+	return n.runEventLoop(ctx)
+}
+
+func (n *node) connect(membership *cluster.Membership) {
+	n.mesh.SetMembership(membership)
+	n.rationales.SetMembership(membership)
+}
+
+// isKnownKey admits a TLS connection. Each service then checks the role that it requires.
+func (n *node) isKnownKey(key ed25519.PublicKey) bool {
+	return n.isReplicaKey(key) || n.isClientKey(key)
+}
+
+func (n *node) isReplicaKey(key ed25519.PublicKey) bool {
+	_, found := n.view.Load().membership.FindReplica(key)
+	return found
+}
+
+func (n *node) isClientKey(key ed25519.PublicKey) bool {
+	return key.Equal(n.config.Cluster.AdminKey) ||
+		slices.ContainsFunc(n.view.Load().clientKeys, func(clientKey []byte) bool { return bytes.Equal(clientKey, key) })
+}
+
+// getTime returns monotonic time. No decision depends on the wall clock.
+func (n *node) getTime() time.Duration { return time.Since(n.startTime) }
+
+func applyHook[T any](hook func(T) T, value T) T {
+	if hook == nil {
+		return value
+	}
+	return hook(value)
+}

@@ -1,0 +1,164 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/rationale"
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const (
+	maxLookupCount  = 4096
+	maxHistoryCount = 4096
+	// maxConcurrentQueries bounds the client queries that compete with consensus for the lock.
+	maxConcurrentQueries = 2
+	// maxConcurrentRetrievals bounds the memory of rationale segments that are being rebuilt.
+	maxConcurrentRetrievals = 16
+)
+
+var (
+	errNotReady  = status.Error(codes.Unavailable, "the node is recovering")
+	errNotClient = status.Error(codes.PermissionDenied, "the TLS key is neither a client key nor the admin key")
+)
+
+// clientService implements wire.ClientServiceServer.
+type clientService struct {
+	wire.UnimplementedClientServiceServer
+	node       *node
+	queries    *semaphore.Weighted
+	retrievals *semaphore.Weighted
+}
+
+func newClientService(n *node) *clientService {
+	return &clientService{
+		node: n, queries: semaphore.NewWeighted(maxConcurrentQueries), retrievals: semaphore.NewWeighted(maxConcurrentRetrievals),
+	}
+}
+
+// authorize runs on every call, so a revoked key loses access on open connections too.
+func (s *clientService) authorize(ctx context.Context) error {
+	switch {
+	case !s.node.view.Load().ready:
+		return errNotReady
+	case !s.node.isClientKey(transport.GetCallerKey(ctx)):
+		return errNotClient
+	}
+	return nil
+}
+
+// query runs read under the node's lock if the node is ready and the caller is authorized.
+func (s *clientService) query(ctx context.Context, read func(*ledger.Ledger) error) error {
+	if err := s.authorize(ctx); err != nil {
+		return err
+	}
+	if err := s.queries.Acquire(ctx, 1); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer s.queries.Release(1)
+	n := s.node
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.replica.IsReady() {
+		return errNotReady
+	}
+	return read(n.replica.GetLedger())
+}
+
+func checkCount(field string, count, limit int) error {
+	if count > limit {
+		return status.Errorf(codes.InvalidArgument, "%s has %d entries; the limit is %d", field, count, limit)
+	}
+	return nil
+}
+
+func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
+	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {
+		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
+	}
+	defer s.node.wake()
+	return &wire.SubmitResponse{}, s.query(ctx, func(*ledger.Ledger) error {
+		switch err := s.node.replica.Submit(item); {
+		case err == nil:
+			return nil
+		case errors.Is(err, replica.ErrUnavailable):
+			return status.Error(codes.Unavailable, err.Error())
+		case errors.Is(err, replica.ErrQueueFull):
+			return status.Error(codes.ResourceExhausted, err.Error())
+		default:
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+	})
+}
+
+func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	if err := checkCount("claim_ids", len(request.ClaimIds), maxLookupCount); err != nil {
+		return nil, err
+	}
+	response := &wire.LookupResponse{States: make([]*wire.ClaimState, len(request.ClaimIds))}
+	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+		for index, claimID := range request.ClaimIds {
+			if response.States[index], err = state.Lookup(claimID); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s *clientService) ListHistory(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryResponse, error) {
+	response := &wire.HistoryResponse{}
+	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+		response.RecordIndexes, err = state.ListHistory(request.OriginalId, request.FirstSequence, int(min(request.MaxCount, maxHistoryCount)))
+		return err
+	})
+}
+
+func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
+	response := &wire.StatusResponse{}
+	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+		response.Status, err = json.Marshal(state.GetStatus(), jsontext.AllowInvalidUTF8(true))
+		return err
+	})
+}
+
+func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
+	response := &wire.AuditResponse{}
+	return response, s.query(ctx, func(state *ledger.Ledger) error {
+		bundle, err := state.BuildAudit(request.RecordIndex)
+		if err != nil {
+			return status.Error(codes.NotFound, err.Error())
+		}
+		response.Bundle, err = json.Marshal(bundle, jsontext.AllowInvalidUTF8(true))
+		return err
+	})
+}
+
+func (s *clientService) GetRationale(ctx context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {
+	if err := s.authorize(ctx); err != nil {
+		return nil, err
+	}
+	locator := rationale.Locator{Segment: request.Segment}
+	if len(request.Digest) != len(locator.Digest) || int(request.Author) >= s.node.view.Load().membership.GetSize() {
+		return nil, status.Errorf(codes.InvalidArgument, "author is %d and digest has %d bytes", request.Author, len(request.Digest))
+	}
+	copy(locator.Digest[:], request.Digest)
+	if err := s.retrievals.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.retrievals.Release(1)
+	text, err := s.node.rationales.Retrieve(ctx, int(request.Author), locator)
+	if err != nil {
+		return nil, status.Error(codes.NotFound, err.Error())
+	}
+	return &wire.RationaleResponse{Text: text}, nil
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/replica"
+)
+
+// view is an immutable summary of the replica.
+type view struct {
+	ready          bool
+	hasLostState   bool
+	membership     *cluster.Membership
+	clientKeys     [][]byte
+	round          uint64
+	logSize        uint64
+	certifiedSize  uint64
+	undecidedCount int
+	queuedBytes    int
+	counters       replica.Counters
+	// certifiedChanged is closed when a later view has another certifiedSize or readiness.
+	certifiedChanged chan struct{}
+}
+
+// captureView requires n.mutex.
+func (n *node) captureView(previous *view) *view {
+	state := n.replica.GetLedger()
+	current := &view{
+		ready:            n.replica.IsReady(),
+		hasLostState:     n.replica.HasLostState(),
+		membership:       n.replica.GetMembership(),
+		clientKeys:       state.ListClientKeys(),
+		round:            n.replica.GetRound(),
+		logSize:          state.GetLogSize(),
+		certifiedSize:    n.replica.GetCertified().Size,
+		undecidedCount:   state.GetUndecidedCount(),
+		queuedBytes:      n.replica.GetQueuedBytes(),
+		counters:         n.replica.GetCounters(),
+		certifiedChanged: previous.certifiedChanged,
+	}
+	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
+		current.certifiedChanged = make(chan struct{})
+	}
+	return current
+}
+
+// publishView makes current visible and reacts to what changed since the previous view.
+func (n *node) publishView(current *view) {
+	previous := n.view.Swap(current)
+	if current.certifiedChanged != previous.certifiedChanged {
+		close(previous.certifiedChanged)
+	}
+	if current.ready != previous.ready {
+		n.logger.Info("readiness changed", "ready", current.ready, "round", current.round, "log_size", current.logSize)
+	}
+	if current.hasLostState && !previous.hasLostState {
+		n.logger.Warn("the data directory lacks blocks that this replica signed; recovering from peers")
+	}
+	if current.counters.StateTransfers != previous.counters.StateTransfers {
+		n.logger.Info("installed a certified snapshot", "log_size", current.logSize)
+	}
+	if current.membership == previous.membership {
+		return
+	}
+	n.logger.Info("epoch changed", "epoch", current.membership.Epoch)
+	if err := writeEpochFile(n.config.Directory, n.replica.GetEpochCertificates()); err != nil {
+		n.logger.Warn("cannot save the epoch certificates beside the node's key", "error", err)
+	}
+	n.connect(current.membership)
+}
