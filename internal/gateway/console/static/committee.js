@@ -1,0 +1,47 @@
+// The replicas, the fault budget and the families of one committee.
+
+import { renderChart } from "./chart.js";
+import { createElement, createLegend, createPanel } from "./dom.js";
+import { formatIdentifier, formatPercent } from "./format.js";
+
+/**
+ * The precedence is that of the fault budget.
+ * @type {(replica: ReplicaStatus) => string}
+ */
+const getCondition = (replica) => replica.responsive || replica.standing === "excluded" ? replica.standing : "unresponsive";
+
+/** @type {(budget: CommitteeStatus["fault_budget"]) => HTMLElement} */
+const renderFaultBudget = ({ limit, remaining, excluded, unresponsive, abstaining }) => {
+  const slots = Object.entries({ excluded, unresponsive, abstaining, active: Math.max(remaining, 0) })
+    .flatMap(([condition, count]) => Array.from({ length: count }, () => createElement("i", { class: condition, title: condition })));
+  return createElement("span", { id: "fault-budget", class: remaining > 0 ? "" : "danger" },
+    remaining < 0 ? `Fault budget of ${limit} exceeded by ${-remaining}` : `Fault budget: ${remaining} of ${limit} left`, slots.reverse());
+};
+
+/** @type {(status: CommitteeStatus) => HTMLElement} */
+export const renderReplicas = (status) => createPanel("replicas", "Replicas", renderFaultBudget(status.fault_budget),
+  createElement("ol", { class: "replicas" }, status.replicas.map((replica) =>
+    createElement("li", { class: getCondition(replica), title: replica.reason },
+      createElement("div", {}, createElement("strong", {}, replica.index), createElement("bdi", { class: "muted" }, `${replica.family} · T ${replica.temperature}`)),
+      createElement("div", { class: "condition" }, formatIdentifier(getCondition(replica))),
+      createElement("div", { class: "muted" }, replica.standing === "excluded" ? "not scored" : `${formatPercent(replica.divergence)} diverge`)))),
+  createElement("ul", { class: "reasons muted" }, status.replicas.filter((replica) => replica.reason).map((replica) =>
+    createElement("li", {}, `Replica ${replica.index} is ${replica.standing}: `, createElement("bdi", {}, replica.reason)))));
+
+/** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
+export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",
+  createLegend([["accent", "Replica"], ["abstaining", "Abstaining replica"], ["baseline", "Baseline"]]),
+  createElement("div", { class: "columns four" }, status.families.map((family, familyIndex) => {
+    const members = status.replicas.filter((replica) => replica.family === family.name && replica.standing !== "excluded");
+    return createElement("figure", {},
+      createElement("figcaption", {},
+        createElement("strong", {}, `Family ${family.name}`),
+        createElement("span", { class: "muted" }, `baseline ${formatPercent(family.baseline)} · `, createElement("bdi", {}, family.prompt_versions.join(", ")))),
+      renderChart(`Divergence of family ${family.name} and its baseline`, samples, [
+        ...members.map((replica) => ({
+          style: replica.standing === "abstaining" ? "thin abstaining" : "thin accent",
+          getValue: (/** @type {Sample} */ sample) => sample.committees[status.committee]?.divergences[replica.index],
+        })),
+        { style: "baseline", getValue: (sample) => sample.committees[status.committee]?.baselines[familyIndex] },
+      ], { width: 305, height: 125, minimumTop: 0.2, formatValue: formatPercent }));
+  })));

@@ -1,0 +1,65 @@
+// Element construction. Strings only ever become text nodes or attribute values.
+
+/** @typedef {Record<string, string | number | boolean | undefined | (() => void)>} Attributes */
+
+/**
+ * @template {Element} T
+ * @param {T} element
+ * @param {Attributes} attributes A function is registered as the listener of the event of that name.
+ * @param {Child[]} children
+ * @returns {T}
+ */
+function populateElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else if (value !== undefined) element.setAttribute(name, String(value));
+  }
+  for (const child of children) {
+    if (Array.isArray(child)) populateElement(element, {}, child);
+    else if (child instanceof Node) element.append(child);
+    else if (child || child === 0) element.append(String(child));
+  }
+  return element;
+}
+
+/** @type {(tag: string, attributes: Attributes, ...children: Child[]) => HTMLElement} */
+export const createElement = (tag, attributes, ...children) =>
+  populateElement(document.createElement(tag), attributes, children);
+
+/** @type {(tag: string, attributes: Attributes, ...children: Child[]) => SVGElement} */
+export const createSVG = (tag, attributes, ...children) =>
+  populateElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+
+/** @type {(id: string, title: string, caption: Child, ...children: Child[]) => HTMLElement} */
+export const createPanel = (id, title, caption, ...children) =>
+  createElement("section", { id, class: "panel" },
+    createElement("div", { class: "panel-heading" }, createElement("h2", {}, title), createElement("div", { class: "muted" }, caption)),
+    children);
+
+/** @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement} */
+export const createTable = (headings, rows, emptyText) => rows.length === 0
+  ? createElement("p", { class: "empty" }, emptyText)
+  : createElement("div", { class: "scroll" }, createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, headings.map((heading) => createElement("th", { scope: "col" }, heading)))),
+    createElement("tbody", {}, rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell)))))));
+
+/** @type {(pairs: [string, Child][]) => HTMLElement} */
+export const createDefinitions = (pairs) =>
+  createElement("dl", {}, pairs.map(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
+
+/** @type {(tone: string, label: string) => HTMLElement} */
+export const createBadge = (tone, label) => createElement("span", { class: `badge ${tone}` }, label);
+
+/** @type {(entries: [tone: string, label: string][]) => HTMLElement} */
+export const createLegend = (entries) =>
+  createElement("span", { class: "legend" }, entries.map(([tone, label]) => createElement("span", { class: tone }, label)));
+
+/** @type {(label: string, fileName: string, text: string) => HTMLElement} */
+export const createDownloadButton = (label, fileName, text) => createElement("button", {
+  type: "button",
+  click: () => {
+    const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+    createElement("a", { href, download: fileName }).click();
+    URL.revokeObjectURL(href);
+  },
+}, label);

@@ -1,0 +1,73 @@
+// The overview page: throughput, latency, outcomes, the committee and the newest records.
+
+import { renderChart } from "./chart.js";
+import { renderFamilies, renderReplicas } from "./committee.js";
+import { renderDecisionTable } from "./decisions.js";
+import { createElement, createLegend, createPanel, createTable } from "./dom.js";
+import { formatDuration, formatIdentifier, formatNumber, formatPercent, formatTime } from "./format.js";
+
+/** @type {Outcome[]} */
+const outcomes = ["semantic_commit", "verdict_commit", "abort"];
+const visibleRowCount = 6;
+
+/** @type {(samples: Sample[], counted: Outcome[]) => number} */
+const countDecisions = (samples, counted) =>
+  samples.flatMap((sample) => counted.map((outcome) => sample.counts[outcome] ?? 0)).reduce((sum, count) => sum + count, 0);
+
+/** @type {(samples: Sample[], counted: Outcome[]) => number} */
+const computeRate = (samples, counted) =>
+  1000 * countDecisions(samples, counted) / (samples.reduce((sum, sample) => sum + sample.duration_ms, 0) || 1);
+
+/** @type {(id: string, label: string, value: string, detail: Child) => HTMLElement} */
+const renderFigure = (id, label, value, detail) => createElement("section", { id, class: "panel figure" },
+  createElement("h2", {}, label), createElement("strong", {}, value), createElement("div", { class: "muted" }, detail));
+
+/** @type {(activity: Activity) => HTMLElement} */
+const renderFigures = ({ samples, latency, committees, queue_length: queueLength }) => {
+  const lastMinute = samples.filter((sample) => sample.time_ms > samples[samples.length - 1].time_ms - 60_000);
+  const total = countDecisions(samples, outcomes);
+  /** @type {(outcome: Outcome) => string} */
+  const formatShare = (outcome) => total ? formatPercent(countDecisions(samples, [outcome]) / total) : "–";
+  const undecidedCount = committees.reduce((sum, status) => sum + status.undecided_count, 0);
+  return createElement("div", { class: "columns four" },
+    renderFigure("rate", "Decisions per second", formatNumber(computeRate(lastMinute, outcomes)),
+      `last minute · ${formatNumber(undecidedCount)} in flight`),
+    renderFigure("latency", "Latency, p99", latency ? formatDuration(latency.p99_ms) : "–",
+      latency ? `last minute · median ${formatDuration(latency.p50_ms)}` : "no recent claim through this gateway"),
+    renderFigure("outcomes", "Semantic commits", formatShare("semantic_commit"),
+      `of ${formatNumber(total)} · ${formatShare("verdict_commit")} verdict only · ${formatShare("abort")} aborts`),
+    renderFigure("review", "Needs review", formatNumber(queueLength), createElement("a", { href: "#/queue" }, "Open the review queue")));
+};
+
+/** @type {(samples: Sample[]) => HTMLElement} */
+const renderTraffic = (samples) => createElement("div", { class: "columns two" },
+  createPanel("throughput-chart", "Decisions per second", createLegend(outcomes.map((outcome) => [outcome, formatIdentifier(outcome)])),
+    // The areas are cumulative and drawn from the largest, which stacks them.
+    renderChart("Decisions per second by outcome", samples, [3, 2, 1].map((count) => ({
+      style: `area ${outcomes[count - 1]}`, getValue: (sample) => computeRate([sample], outcomes.slice(0, count)),
+    })), { width: 620, height: 140, minimumTop: 1, formatValue: formatNumber })),
+  createPanel("latency-chart", "Submission to certificate", createLegend([["accent", "p99"], ["neutral", "Median"]]),
+    renderChart("Latency of the claims submitted through this gateway", samples, [
+      { style: "neutral", getValue: (sample) => sample.latency?.p50_ms },
+      { style: "accent", getValue: (sample) => sample.latency?.p99_ms },
+    ], { width: 620, height: 140, minimumTop: 10, formatValue: formatDuration })));
+
+/** @type {(activity: Activity, committee: number) => HTMLElement} */
+export const renderOverviewPage = (activity, committee) => {
+  const status = activity.committees[committee];
+  const events = activity.events.filter((event) => event.committee === committee).slice(0, visibleRowCount);
+  return createElement("div", { class: "page" },
+    activity.error && createElement("p", { class: "banner danger" }, `The cluster is not answering, so this page is out of date: ${activity.error}`),
+    status?.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
+    renderFigures(activity),
+    renderTraffic(activity.samples),
+    activity.committees.length > 1 && createElement("div", { class: "tabs" }, activity.committees.map((_, index) =>
+      createElement("a", { href: `#/committees/${index}`, "aria-current": index === committee }, `Committee ${index}`))),
+    status && [renderReplicas(status), renderFamilies(status, activity.samples)],
+    createElement("div", { class: "columns two" },
+      createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount))),
+      createPanel("events", "Certified events", status && `epoch ${status.epoch} · ${formatNumber(status.log_size)} records`,
+        createTable(["Time", "Kind", "Record"],
+          events.map((event) => [formatTime(event.time_ms), formatIdentifier(event.kind), createElement("bdi", {}, event.summary)]),
+          "No recent recalibration, change of standing, exclusion or admin command."))));
+};
