@@ -25,8 +25,8 @@ var ErrCommandRejected = errors.New("the committee rejected the command")
 // certified record of its execution. It sets command.Sequence to the committee's next number.
 // After ErrUnavailable the command may still take effect, unless another one takes its number.
 func (c *Client) Administer(ctx context.Context, committee int, command record.AdminCommand) (*verify.Event, error) {
-	if committee < 0 || committee >= len(c.committees) {
-		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(c.committees))
+	if err := c.checkCommittee(committee); err != nil {
+		return nil, err
 	}
 	if !c.config.AdminKey.Equal(c.key.Public().(ed25519.PublicKey)) {
 		return nil, errors.New("the key of this client is not the admin_key of the cluster")

@@ -11,6 +11,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -111,6 +112,13 @@ func (c *Client) WaitReady(ctx context.Context) error {
 		if err := committee.waitForQuorum(ctx); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (c *Client) checkCommittee(committee int) error {
+	if committee < 0 || committee >= len(c.committees) {
+		return fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(c.committees))
 	}
 	return nil
 }

@@ -61,14 +61,15 @@ func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt
 		return
 	}
 	s := l.submission
-	if l.tally.undecided.getSize() < b.committee.witnessCount {
-		go b.committee.findEarlierDecision(s.key)
-	} else {
-		l.provenHead, l.hasProvenHead = l.successor, l.successor != nil
-	}
+	isUndecided := l.tally.undecided.getSize() >= b.committee.witnessCount
+	l.provenHead, l.hasProvenHead = l.successor, isUndecided && l.successor != nil
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)
-	s.pending.resolve(nil)
+	if isUndecided {
+		s.pending.resolve(nil)
+	} else {
+		go b.committee.resolveDuplicate(s)
+	}
 }
 
 func (b *submitter) countRefusalLocked(n *node, l *link, receipt *wire.Receipt) {

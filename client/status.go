@@ -35,6 +35,14 @@ func (c *Client) GetStatus(ctx context.Context) ([]record.Status, error) {
 	return statuses, nil
 }
 
+// GetCommitteeStatus is GetStatus for one committee.
+func (c *Client) GetCommitteeStatus(ctx context.Context, committee int) (record.Status, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return record.Status{}, err
+	}
+	return c.committees[committee].readStatus(ctx)
+}
+
 // ListEvidence returns every exclusion record, with its evidence and certificate.
 func (c *Client) ListEvidence(ctx context.Context) ([]verify.Event, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)

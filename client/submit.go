@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/wire"
@@ -176,12 +177,15 @@ func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (i
 	return false, &ConflictError{Code: CodePreviousAttemptNotAborted}
 }
 
-// findEarlierDecision gives a duplicate submission the decision that it may already have. If
-// the attempt is still pending, the follower delivers the decision.
-func (c *committee) findEarlierDecision(key attemptKey) {
+// resolveDuplicate reports the admission of s together with the decision that it may already
+// have. If the attempt is still pending, the follower delivers the decision.
+func (c *committee) resolveDuplicate(s *submission) {
+	resolve := sync.OnceFunc(func() { s.pending.resolve(nil) })
+	defer resolve()
+	defer context.AfterFunc(s.ctx, resolve)()
 	lifetime := c.client.lifetime
 	for {
-		newest, err := c.readNewest(lifetime, key.claimID, selectAttempt(key.claimID, key.attempt))
+		newest, err := c.readNewest(lifetime, s.key.claimID, selectAttempt(s.key.claimID, s.key.attempt))
 		if err == nil {
 			c.follower.deliverRecords(newest[0])
 		}

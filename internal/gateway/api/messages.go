@@ -1,0 +1,49 @@
+// Package api holds the JSON messages of the gateway and an HTTP client for them.
+package api
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// DefaultAddress is where a gateway listens unless it is given another address.
+	DefaultAddress = "127.0.0.1:8480"
+	// DefaultWait is the default of the wait parameter of a submission.
+	DefaultWait = time.Minute
+	// MaxWait is the maximum of every wait parameter.
+	MaxWait = 10 * time.Minute
+	// DefaultFeedLimit and MaxFeedLimit apply to the limit parameter of the feed.
+	DefaultFeedLimit = 100
+	MaxFeedLimit     = 2000
+	// CursorNow is the value of the after parameter that starts the feed at its current end.
+	CursorNow = "now"
+)
+
+// PendingResponse is the body of a 202 response.
+type PendingResponse struct {
+	// Status is always "pending".
+	Status  string `json:"status"`
+	ClaimID string `json:"claim_id"`
+}
+
+// HistoryResponse holds every result of one history, in order.
+type HistoryResponse struct {
+	Results []verify.Result `json:"results"`
+}
+
+// EvidenceResponse holds every exclusion record.
+type EvidenceResponse struct {
+	Evidence []verify.Event `json:"evidence"`
+}
+
+// StatusResponse describes one committee.
+type StatusResponse struct {
+	record.Status
+	ClusterID      string `json:"cluster_id"`
+	CommitteeCount int    `json:"committee_count"`
+	// ReachableNodes is the number of the committee's nodes that currently serve the gateway.
+	ReachableNodes int `json:"reachable_nodes"`
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// Pending is an admitted submission.
+type Pending struct {
+	client  *Client
+	subject *claim.Claim
+	result  *verify.Result
+}
+
+// PostClaim makes one submission request. It returns client.ErrPending if the claim is admitted
+// and wait passes before its decision.
+func (c *Client) PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error) {
+	if err := subject.Validate(); err != nil {
+		return nil, err
+	}
+	return sendRequest[verify.Result](ctx, c, "/v1/claims?wait="+url.QueryEscape(wait.String()), subject.Encode(), wait)
+}
+
+// Submit returns once subject is admitted.
+func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	result, err := c.PostClaim(ctx, subject, 0)
+	if err != nil && !errors.Is(err, client.ErrPending) {
+		return nil, err
+	}
+	return &Pending{client: c, subject: subject, result: result}, nil
+}
+
+// Wait returns the result of the submitted attempt. It repeats the submission, which is idempotent.
+func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
+	if p.result != nil {
+		return p.result, nil
+	}
+	return p.client.decideClaim(ctx, p.subject, true)
+}
+
+// Decide submits subject and waits for its result. After an admission it retries through
+// failures of the gateway until ctx ends, and then returns client.ErrPending.
+func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Result, error) {
+	return c.decideClaim(ctx, subject, false)
+}
+
+func (c *Client) decideClaim(ctx context.Context, subject *claim.Claim, isAdmitted bool) (*verify.Result, error) {
+	for {
+		result, err := c.PostClaim(ctx, subject, DefaultWait)
+		isAdmitted = isAdmitted || errors.Is(err, client.ErrPending)
+		isTransient := errors.Is(err, client.ErrPending) || errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded)
+		if !isAdmitted || !isTransient {
+			return result, err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%w: %w", client.ErrPending, context.Cause(ctx))
+		}
+	}
+}
+
+func readClaim[Response any](ctx context.Context, c *Client, claimID, suffix string) (*Response, error) {
+	// A valid claim ID needs no escaping.
+	if err := claim.ValidateID(claimID); err != nil {
+		return nil, err
+	}
+	return sendRequest[Response](ctx, c, "/v1/claims/"+claimID+suffix, nil, 0)
+}
+
+// Get returns the commit of claimID, or else its latest abort.
+func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
+	return readClaim[verify.Result](ctx, c, claimID, "")
+}
+
+// GetLatest returns the newest commit in the history of claimID, or else the newest abort.
+func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result, error) {
+	return readClaim[verify.Result](ctx, c, claimID, "/latest")
+}
+
+// GetHistory returns every result in the history of claimID, in order.
+func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Result, error) {
+	response, err := readClaim[HistoryResponse](ctx, c, claimID, "/history")
+	if err != nil {
+		return nil, err
+	}
+	return response.Results, nil
+}
+
+// GetAudit returns the audit bundle of the result that Get returns.
+func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit")
+}
+
+// FeedQuery selects a page of the feed. Its zero value reads from the start of the log.
+type FeedQuery struct {
+	Cursor string
+	Limit  int
+	// Wait is how long the gateway waits for a record when there is none.
+	Wait time.Duration
+	// Outcomes, unless empty, keeps only the results that have one of them.
+	Outcomes []claim.Outcome
+}
+
+// ReadFeed returns at most limit records after cursor, or from the start if cursor is empty.
+func (c *Client) ReadFeed(ctx context.Context, cursor string, limit int) (client.Page, error) {
+	return c.QueryFeed(ctx, FeedQuery{Cursor: cursor, Limit: limit})
+}
+
+// QueryFeed is ReadFeed with a long poll and a filter.
+func (c *Client) QueryFeed(ctx context.Context, query FeedQuery) (client.Page, error) {
+	parameters := url.Values{"wait": {query.Wait.String()}}
+	if query.Cursor != "" {
+		parameters.Set("after", query.Cursor)
+	}
+	if query.Limit != 0 {
+		parameters.Set("limit", strconv.Itoa(min(query.Limit, MaxFeedLimit)))
+	}
+	outcomes := make([]string, len(query.Outcomes))
+	for index, outcome := range query.Outcomes {
+		outcomes[index] = string(outcome)
+	}
+	if len(outcomes) > 0 {
+		parameters.Set("outcome", strings.Join(outcomes, ","))
+	}
+	page, err := sendRequest[client.Page](ctx, c, "/v1/decisions?"+parameters.Encode(), nil, query.Wait)
+	if err != nil {
+		return client.Page{}, err
+	}
+	return *page, nil
+}
+
+// GetCommitteeStatus returns the status of one committee.
+func (c *Client) GetCommitteeStatus(ctx context.Context, committee int) (*StatusResponse, error) {
+	return sendRequest[StatusResponse](ctx, c, "/v1/status?committee="+strconv.Itoa(committee), nil, 0)
+}
+
+// GetStatus returns the status of each committee.
+func (c *Client) GetStatus(ctx context.Context) ([]record.Status, error) {
+	var statuses []record.Status
+	for committeeCount := 1; len(statuses) < committeeCount; {
+		response, err := c.GetCommitteeStatus(ctx, len(statuses))
+		if err != nil {
+			return nil, err
+		}
+		statuses, committeeCount = append(statuses, response.Status), response.CommitteeCount
+	}
+	return statuses, nil
+}
+
+// ListEvidence returns every exclusion record, with its evidence and certificate.
+func (c *Client) ListEvidence(ctx context.Context) ([]verify.Event, error) {
+	response, err := sendRequest[EvidenceResponse](ctx, c, "/v1/evidence", nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	return response.Evidence, nil
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/client"
+)
+
+const (
+	// maxIdleConnections lets each of many waiting submissions keep its HTTP/1.1 connection.
+	maxIdleConnections = 1 << 16
+	// responseTimeout is added to the wait parameter of a request. It exceeds every timeout of
+	// the gateway, so it expires only if the gateway hangs.
+	responseTimeout = 30 * time.Second
+)
+
+// ErrUnreachable means that no complete response arrived from the gateway. Such an error also
+// matches client.ErrUnavailable: the outcome is unknown and a retry is safe.
+var ErrUnreachable = errors.New("no response from the gateway")
+
+type unreachableError struct{ cause error }
+
+func (e unreachableError) Error() string { return fmt.Sprintf("%v: %v", ErrUnreachable, e.cause) }
+func (e unreachableError) Unwrap() []error {
+	return []error{ErrUnreachable, client.ErrUnavailable, e.cause}
+}
+
+// Client calls one gateway, and has the operations and errors of client.Client. An error that the
+// gateway reported is also a *Problem. It does not verify certificates; the gateway has.
+type Client struct {
+	baseURL       string
+	authorization string
+	// HTTPClient may be replaced before the first call.
+	HTTPClient *http.Client
+}
+
+// NewClient returns a client of the gateway at url.
+func NewClient(url, token string) *Client {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	return &Client{
+		baseURL:       strings.TrimRight(url, "/"),
+		authorization: "Bearer " + token,
+		HTTPClient: &http.Client{
+			Transport: transport,
+			// The gateway redirects no API request, and the token is for it alone.
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}
+}
+
+// Close closes the idle connections.
+func (c *Client) Close() error {
+	c.HTTPClient.CloseIdleConnections()
+	return nil
+}
+
+// sendRequest makes a POST if body is not nil, and otherwise a GET. It decodes a 200 response.
+// wait is the time for which the request asks the gateway to wait.
+func sendRequest[Response any](ctx context.Context, c *Client, target string, body []byte, wait time.Duration) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, wait+responseTimeout)
+	defer cancel()
+	method := http.MethodGet
+	if body != nil {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", c.authorization)
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	response, err := c.HTTPClient.Do(request)
+	if err != nil {
+		return nil, unreachableError{err}
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return nil, unreachableError{err}
+	}
+	switch response.StatusCode {
+	case http.StatusOK:
+		var decoded Response
+		if err := json.Unmarshal(content, &decoded); err != nil {
+			return nil, fmt.Errorf("the response of %s is not that of a Quorate gateway: %w", c.baseURL, err)
+		}
+		return &decoded, nil
+	case http.StatusAccepted:
+		return nil, client.ErrPending
+	}
+	return nil, decodeProblem(response, content)
+}
+
+func decodeProblem(response *http.Response, content []byte) error {
+	var problem Problem
+	if json.Unmarshal(content, &problem) != nil || problem.Code == "" {
+		err := fmt.Errorf("%s answered %q without a problem object", response.Request.URL.Host, response.Status)
+		if response.StatusCode >= http.StatusInternalServerError {
+			return unreachableError{err}
+		}
+		return err
+	}
+	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
+		problem.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return &problem
+}

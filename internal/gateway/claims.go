@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+// minAdmissionTimeout is the time that a submission has for its admission, however short its wait.
+const minAdmissionTimeout = 9 * time.Second
+
+func (h *handler) submitClaim(r *request) (any, error) {
+	wait, err := r.getWait(api.DefaultWait)
+	if err != nil {
+		return nil, err
+	}
+	subject, err := r.readClaim()
+	if err != nil {
+		return nil, err
+	}
+	start := time.Now()
+	h.metrics.waitingSubmissions.Inc()
+	defer h.metrics.waitingSubmissions.Dec()
+
+	admissionContext, cancelAdmission := context.WithTimeout(r.Context(), max(wait, minAdmissionTimeout))
+	defer cancelAdmission()
+	pending, err := h.client.Submit(admissionContext, subject)
+	if err != nil {
+		return nil, err
+	}
+	h.metrics.admissionDuration.Observe(time.Since(start).Seconds())
+
+	waitContext, cancelWait := h.limitWait(r.Context(), start.Add(wait))
+	defer cancelWait()
+	result, err := pending.Wait(waitContext)
+	if err != nil {
+		return newPendingResponse(subject.ID), nil //nolint:nilerr // The admission is proven, whatever ended the wait.
+	}
+	h.metrics.observeDecision(&result.Decision, time.Since(start))
+	return result, nil
+}
+
+func serveClaimRead[Body any](read func(ctx context.Context, claimID string) (Body, error)) func(*request) (any, error) {
+	return func(r *request) (any, error) {
+		claimID := r.PathValue("id")
+		body, err := read(r.Context(), claimID)
+		if errors.Is(err, client.ErrPending) {
+			return newPendingResponse(claimID), nil
+		}
+		return body, err
+	}
+}
+
+func (h *handler) readHistory(ctx context.Context, claimID string) (api.HistoryResponse, error) {
+	results, err := h.client.GetHistory(ctx, claimID)
+	return api.HistoryResponse{Results: results}, err
+}
+
+func newPendingResponse(claimID string) *api.PendingResponse {
+	return &api.PendingResponse{Status: "pending", ClaimID: claimID}
+}

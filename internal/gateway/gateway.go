@@ -1,0 +1,96 @@
+// Package gateway serves the HTTP API. It is stateless: every answer comes from package client,
+// which has verified it.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+const (
+	// drainTimeout is how long admissions and reads may continue after a shutdown begins.
+	drainTimeout   = 3 * time.Second
+	maxHeaderBytes = 16 << 10
+	// maxConcurrentStreams lets one HTTP/2 connection carry a burst of waiting submissions.
+	maxConcurrentStreams = 4096
+)
+
+// Options configures Run.
+type Options struct {
+	// ListenAddress defaults to api.DefaultAddress. Any but a loopback address requires TLS.
+	ListenAddress      string
+	TLSCertificateFile string
+	TLSKeyFile         string
+	Logger             *slog.Logger
+	// Client adjusts the limits of the gateway's cluster client.
+	Client client.Options
+}
+
+// Run serves the API until ctx ends. It then answers the waiting submissions with 202, gives the
+// other requests drainTimeout to finish, and returns nil.
+func Run(ctx context.Context, config *deployment.GatewayConfig, options Options) error {
+	options.ListenAddress = cmp.Or(options.ListenAddress, api.DefaultAddress)
+	logger := cmp.Or(options.Logger, slog.Default())
+	options.Client.Logger = logger
+
+	tlsConfig, err := loadTLSConfig(options.TLSCertificateFile, options.TLSKeyFile)
+	if err != nil {
+		return err
+	}
+	listener, err := openListener(options.ListenAddress, tlsConfig != nil)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	clusterClient, err := client.New(config.Cluster, config.Key, options.Client)
+	if err != nil {
+		return err
+	}
+	defer clusterClient.Close()
+
+	requestContext, cancelRequests := context.WithCancelCause(context.Background())
+	defer cancelRequests(nil)
+	server := &http.Server{
+		Handler:           newHandler(ctx, config, clusterClient, logger),
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    maxHeaderBytes,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: maxConcurrentStreams},
+		BaseContext:       func(net.Listener) context.Context { return requestContext },
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+	}
+	serveErrors := make(chan error, 1)
+	go func() {
+		if tlsConfig != nil {
+			serveErrors <- server.ServeTLS(listener, "", "")
+		} else {
+			serveErrors <- server.Serve(listener)
+		}
+	}()
+	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "cluster", config.Cluster.ID)
+	select {
+	case err := <-serveErrors:
+		return err
+	case <-ctx.Done():
+	}
+
+	logger.Info("gateway shutting down")
+	defer time.AfterFunc(drainTimeout, func() { cancelRequests(errors.New("the gateway is shutting down")) }).Stop()
+	// The extra second lets the cancelled requests write their 503 responses.
+	shutdownContext, cancel := context.WithTimeout(context.Background(), drainTimeout+time.Second)
+	defer cancel()
+	if server.Shutdown(shutdownContext) == nil {
+		return nil
+	}
+	return server.Close()
+}

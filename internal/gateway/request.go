@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+// transferTimeout bounds the upload of a claim and the download of a response.
+const transferTimeout = 30 * time.Second
+
+// request decodes and validates the inputs of one HTTP request.
+type request struct {
+	*http.Request
+	writer http.ResponseWriter
+	query  url.Values
+}
+
+func newParameterProblem(name, format string, arguments ...any) error {
+	problem := api.NewProblem(http.StatusBadRequest, api.CodeInvalidParameter, name+": "+fmt.Sprintf(format, arguments...))
+	problem.Field = name
+	return problem
+}
+
+func (r *request) parseQuery(knownNames []string) (err error) {
+	if r.query, err = url.ParseQuery(r.URL.RawQuery); err != nil {
+		return newParameterProblem("query", "%v", err)
+	}
+	for name, values := range r.query {
+		if !slices.Contains(knownNames, name) {
+			return newParameterProblem(name, "unknown query parameter; this path takes %q", knownNames)
+		}
+		if len(values) > 1 {
+			return newParameterProblem(name, "the parameter is given %d times", len(values))
+		}
+	}
+	return nil
+}
+
+func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {
+	if !r.query.Has("wait") {
+		return defaultWait, nil
+	}
+	text := r.query.Get("wait")
+	wait, err := time.ParseDuration(text)
+	if err != nil || wait < 0 || wait > api.MaxWait {
+		return 0, newParameterProblem("wait", "%q is not a duration from 0s to %s, such as 30s", text, api.MaxWait)
+	}
+	return wait, nil
+}
+
+func (r *request) getInteger(name string, defaultValue, minimum, maximum int) (int, error) {
+	if !r.query.Has(name) {
+		return defaultValue, nil
+	}
+	text := r.query.Get(name)
+	value, err := strconv.Atoi(text)
+	if err != nil || value < minimum || value > maximum {
+		return 0, newParameterProblem(name, "%q is not an integer from %d to %d", text, minimum, maximum)
+	}
+	return value, nil
+}
+
+// readClaim reads no more than claim.MaxBytes of the body, and none of it if the declared length
+// is larger.
+func (r *request) readClaim() (*claim.Claim, error) {
+	if r.ContentLength > claim.MaxBytes {
+		r.writer.Header().Set("Connection", "close")
+		return nil, claim.ErrTooLarge
+	}
+	controller := http.NewResponseController(r.writer)
+	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
+	body, err := io.ReadAll(http.MaxBytesReader(r.writer, r.Body, claim.MaxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, claim.ErrTooLarge
+	}
+	if err != nil {
+		return nil, api.NewProblem(http.StatusBadRequest, api.CodeInvalidClaim, "the request body is incomplete: "+err.Error())
+	}
+	// An expired read deadline would cancel the request while it waits for its decision.
+	_ = controller.SetReadDeadline(time.Time{})
+	return claim.Parse(body)
+}

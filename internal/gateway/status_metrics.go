@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/record"
+)
+
+const (
+	// statusMaxAge keeps scrapes, which need no token, from loading the nodes.
+	statusMaxAge        = time.Second
+	statusScrapeTimeout = 2 * time.Second
+)
+
+func describeCommitteeGauge(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc(name, help, append([]string{"committee"}, labels...), nil)
+}
+
+var (
+	reachableNodesGauge    = describeCommitteeGauge("quorate_gateway_reachable_nodes", "Nodes that currently serve this gateway.")
+	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reported its status. The other committee metrics are absent otherwise.")
+	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of replica replacements.")
+	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
+	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
+	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
+	faultLimitGauge        = describeCommitteeGauge("quorate_fault_budget_limit", "Faulty replicas that the committee tolerates.")
+	faultsGauge            = describeCommitteeGauge("quorate_fault_budget_used", "Faulty replicas by cause.", "cause")
+	faultsRemainingGauge   = describeCommitteeGauge("quorate_fault_budget_remaining", "Further faulty replicas that the committee tolerates.")
+	baselineGauge          = describeCommitteeGauge("quorate_family_baseline", "Expected fraction of divergent votes.", "family")
+	promptVersionGauge     = describeCommitteeGauge("quorate_family_prompt_version_info", "1 for each prompt version in use.", "family", "prompt_version")
+	standingGauge          = describeCommitteeGauge("quorate_replica_standing", "1 for the replica's standing and 0 for the others.", "replica", "family", "standing")
+	standingReasonGauge    = describeCommitteeGauge("quorate_replica_standing_reason_info", "1 for the cause of a standing other than active.", "replica", "family", "reason")
+	divergenceGauge        = describeCommitteeGauge("quorate_replica_divergence", "Recent fraction of divergent votes.", "replica", "family")
+	replicaResponsiveGauge = describeCommitteeGauge("quorate_replica_responsive", "1 if decisions wait for the replica's vote.", "replica", "family")
+)
+
+// statusCollector exports the merged status of each committee when it is scraped.
+type statusCollector struct {
+	client *client.Client
+
+	mutex sync.Mutex
+	// statuses has nil for a committee without a quorum.
+	statuses []*record.Status
+	readTime time.Time
+}
+
+// Describe sends nothing, which makes the collector unchecked: its series depend on the status.
+func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
+	reachableCounts := c.client.CountResponsiveNodes()
+	for committee, status := range c.readStatuses(len(reachableCounts)) {
+		setGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, slices.Concat([]string{strconv.Itoa(committee)}, labels)...)
+		}
+		setGauge(reachableNodesGauge, float64(reachableCounts[committee]))
+		setGauge(committeeUpGauge, convertBool(status != nil))
+		if status != nil {
+			exportStatus(status, setGauge)
+		}
+	}
+}
+
+func (c *statusCollector) readStatuses(committeeCount int) []*record.Status {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if time.Since(c.readTime) < statusMaxAge {
+		return c.statuses
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), statusScrapeTimeout)
+	defer cancel()
+	statuses := make([]*record.Status, committeeCount)
+	var reads sync.WaitGroup
+	for committee := range statuses {
+		reads.Go(func() {
+			if status, err := c.client.GetCommitteeStatus(ctx, committee); err == nil {
+				statuses[committee] = &status
+			}
+		})
+	}
+	reads.Wait()
+	c.statuses, c.readTime = statuses, time.Now()
+	return statuses
+}
+
+func exportStatus(status *record.Status, setGauge func(description *prometheus.Desc, value float64, labels ...string)) {
+	setGauge(epochGauge, float64(status.Epoch))
+	setGauge(logSizeGauge, float64(status.LogSize))
+	setGauge(undecidedGauge, float64(status.UndecidedCount))
+	setGauge(simulatedGauge, convertBool(status.Simulated))
+	budget := status.FaultBudget
+	setGauge(faultLimitGauge, float64(budget.Limit))
+	setGauge(faultsGauge, float64(budget.Excluded), "excluded")
+	setGauge(faultsGauge, float64(budget.Unresponsive), "unresponsive")
+	setGauge(faultsGauge, float64(budget.Abstaining), "abstaining")
+	setGauge(faultsRemainingGauge, float64(budget.Remaining))
+	for _, family := range status.Families {
+		setGauge(baselineGauge, family.Baseline, family.Name)
+		for _, version := range slices.Compact(slices.Sorted(slices.Values(family.PromptVersions))) {
+			setGauge(promptVersionGauge, 1, family.Name, version)
+		}
+	}
+	for _, replica := range status.Replicas {
+		index := strconv.Itoa(replica.Index)
+		for _, standing := range []record.Standing{record.Active, record.Abstaining, record.Excluded} {
+			setGauge(standingGauge, convertBool(replica.Standing == standing), index, replica.Family, standing.String())
+		}
+		if replica.Reason != "" {
+			setGauge(standingReasonGauge, 1, index, replica.Family, replica.Reason)
+		}
+		setGauge(divergenceGauge, replica.Divergence, index, replica.Family)
+		setGauge(replicaResponsiveGauge, convertBool(replica.Responsive), index, replica.Family)
+	}
+}
+
+func convertBool(value bool) float64 {
+	if value {
+		return 1
+	}
+	return 0
+}
