@@ -7,18 +7,24 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-func describeEntry(entry record.Entry) string {
+// DescribeEntry returns a one-line summary of a decoded record.
+func DescribeEntry(entry record.Entry) string {
 	switch {
 	case entry.Decision != nil:
 		return describeDecision(entry.Decision)
+	case entry.Recalibration != nil:
+		change := entry.Recalibration
+		return fmt.Sprintf("family %s has baseline %.1f%% after %.1f%% (%s)", change.Family, 100*change.Baseline, 100*change.PreviousBaseline, change.Cause)
+	case entry.Standing != nil:
+		return fmt.Sprintf("replica %d became %s", entry.Standing.Replica, entry.Standing.Standing)
 	case entry.Exclusion != nil:
-		return fmt.Sprintf("replica %d was excluded for %s, which its own signatures prove", entry.Exclusion.Replica, entry.Exclusion.Evidence.Kind)
+		return fmt.Sprintf("replica %d was excluded for %s", entry.Exclusion.Replica, entry.Exclusion.Evidence.Kind)
 	case entry.Epoch != nil:
 		return fmt.Sprintf("epoch %d gave replica %d a new key", entry.Epoch.Epoch, entry.Epoch.Replica)
-	case entry.Admin != nil:
-		return fmt.Sprintf("admin command %d, action %q, applied: %t", entry.Admin.Command.Sequence, entry.Admin.Command.Action, entry.Admin.Applied)
+	case entry.Admin.Applied:
+		return fmt.Sprintf("admin command %d, %q, was applied", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 	}
-	return entry.Kind + " record"
+	return fmt.Sprintf("admin command %d, %q, was refused", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 }
 
 func describeDecision(decided *claim.Decision) string {

@@ -67,7 +67,7 @@ func (v *Verifier) verifyEventDocument(event *Event) (string, error) {
 	if err := v.VerifyEvent(event); err != nil {
 		return "", err
 	}
-	return describeEntry(event.Record), nil
+	return DescribeEntry(event.Record), nil
 }
 
 func (v *Verifier) verifyCertificateDocument(certificate *Certificate) (string, error) {
@@ -75,7 +75,7 @@ func (v *Verifier) verifyCertificateDocument(certificate *Certificate) (string, 
 	if err != nil {
 		return "", err
 	}
-	return describeEntry(entry), nil
+	return DescribeEntry(entry), nil
 }
 
 // verifyEvidenceDocument checks evidence that comes without a certificate. Signatures cover the

@@ -123,9 +123,9 @@ func TestStreamAcceptsListsLinesAndByteOrderMarks(t *testing.T) {
 		require.NoError(t, f.verifier.VerifyStream(strings.NewReader(input), &output))
 		require.Equal(t, `valid result: claim CLM-1, attempt 1: abort, expired
 valid result: claim CLM-1, attempt 1: abort, expired
-valid event: replica 6 was excluded for block_equivocation, which its own signatures prove
+valid event: replica 6 was excluded for block_equivocation
 valid list of length 2; its order, completeness and cursor are not certified
-valid evidence: replica 6 was excluded for block_equivocation, which its own signatures prove
+valid evidence: replica 6 was excluded for block_equivocation
 valid list of length 1; its order, completeness and cursor are not certified
 `, output.String())
 	}

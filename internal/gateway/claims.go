@@ -40,6 +40,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 		return newPendingResponse(subject.ID), nil //nolint:nilerr // The admission is proven, whatever ended the wait.
 	}
 	h.metrics.observeDecision(&result.Decision, time.Since(start))
+	h.monitor.ObserveLatency(time.Since(start))
 	return result, nil
 }
 

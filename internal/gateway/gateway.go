@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/gateway/console"
 )
 
 const (
@@ -56,11 +57,13 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		return err
 	}
 	defer clusterClient.Close()
+	monitor, stopMonitor := console.StartMonitor(clusterClient)
+	defer stopMonitor()
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())
 	defer cancelRequests(nil)
 	server := &http.Server{
-		Handler:           newHandler(ctx, config, clusterClient, logger),
+		Handler:           newHandler(ctx, config, clusterClient, monitor, logger),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/gateway/console"
 )
 
 //go:embed openapi.json
@@ -29,6 +30,7 @@ type handler struct {
 	serving     context.Context
 	config      *cluster.Config
 	client      *client.Client
+	monitor     *console.Monitor
 	tokenDigest [sha256.Size]byte
 	logger      *slog.Logger
 	metrics     *metrics
@@ -57,6 +59,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/decisions", parameters: []string{"after", "limit", "wait", "outcome"}, serve: h.readFeed},
 		{method: http.MethodGet, path: "/v1/status", parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/evidence", serve: h.listEvidence},
+		{method: http.MethodGet, path: "/v1/activity", serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
 		{method: http.MethodGet, path: "/healthz", isPublic: true, serve: checkHealth},
 		{method: http.MethodGet, path: "/readyz", isPublic: true, serve: h.checkReadiness},
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
@@ -65,11 +68,12 @@ func (h *handler) listRoutes() []route {
 	}
 }
 
-func newHandler(serving context.Context, config *deployment.GatewayConfig, clusterClient *client.Client, logger *slog.Logger) http.Handler {
+func newHandler(serving context.Context, config *deployment.GatewayConfig, clusterClient *client.Client, monitor *console.Monitor, logger *slog.Logger) http.Handler {
 	h := &handler{
 		serving:     serving,
 		config:      config.Cluster,
 		client:      clusterClient,
+		monitor:     monitor,
 		tokenDigest: sha256.Sum256([]byte(config.Token)),
 		logger:      logger,
 		metrics:     newMetrics(clusterClient),
@@ -83,6 +87,8 @@ func newHandler(serving context.Context, config *deployment.GatewayConfig, clust
 			return nil, api.NewProblem(http.StatusMethodNotAllowed, api.CodeMethodNotAllowed, fmt.Sprintf("%s takes the method %s", current.path, current.method))
 		}}))
 	}
+	mux.Handle("GET "+console.PathPrefix, console.NewHandler())
+	mux.Handle("GET /{$}", http.RedirectHandler(console.PathPrefix, http.StatusFound))
 	mux.Handle("GET /metrics", h.metrics.newHandler())
 	mux.Handle("/", h.serveRoute(route{path: "unknown", isPublic: true, serve: func(*request) (any, error) {
 		return nil, api.NewProblem(http.StatusNotFound, api.CodeUnknownRoute, "the gateway has no such path; /openapi.json lists the paths")

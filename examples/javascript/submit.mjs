@@ -1,0 +1,24 @@
+// Submits one claim and prints its decision after verifying the certificate. Needs Node.js 20.
+//
+//   QUORATE_TOKEN=$(cat DIR/gateway/token) node submit.mjs DIR/cluster.json claim.json
+
+import { readFileSync } from "node:fs";
+import { computeClaimDigest, verifyCertificate } from "./verify.mjs";
+
+const [clusterPath, claimPath] = process.argv.slice(2);
+if (!claimPath) throw new Error("usage: node submit.mjs CLUSTER_JSON CLAIM_JSON");
+const cluster = JSON.parse(readFileSync(clusterPath, "utf8"));
+const claimText = new TextDecoder().decode(readFileSync(claimPath)); // TextDecoder drops a byte-order mark.
+
+const response = await fetch(`${process.env.QUORATE_GATEWAY ?? "http://127.0.0.1:8480"}/v1/claims`, {
+  method: "POST",
+  headers: { Authorization: `Bearer ${process.env.QUORATE_TOKEN}`, "Content-Type": "application/json" },
+  body: claimText,
+});
+// After 202, 429 or 503, sending the same claim again is safe.
+if (response.status !== 200) throw new Error(`the gateway answered ${response.status}: ${await response.text()}`);
+
+// Only the record inside the certificate is signed, so the response's "decision" is not read.
+const decision = verifyCertificate(cluster, (await response.json()).certificate);
+if (decision.claim_digest !== computeClaimDigest(JSON.parse(claimText))) throw new Error("the certificate is for another claim");
+console.log(JSON.stringify(decision, null, 2));

@@ -1,0 +1,105 @@
+package console
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/lorvane/quorate/client"
+)
+
+const (
+	// sampleInterval is the resolution of the console's charts.
+	sampleInterval = 5 * time.Second
+	// backfillRecordCount is how far back a starting gateway reads each log: an hour at
+	// 40,000 claims an hour.
+	backfillRecordCount = 40_000
+	feedPageSize        = 2000
+	// A busy log is never at its end, and following it closely would read tiny pages. The monitor
+	// waits for the next feedInterval after a page of fewer than shortPageSize records.
+	shortPageSize = 200
+	feedInterval  = 500 * time.Millisecond
+)
+
+// Monitor follows a cluster and aggregates its recent activity, so that an open console costs the
+// nodes nothing. Its memory is bounded, and it is safe for concurrent use.
+type Monitor struct {
+	source *client.Client
+	cursor string // used by readFeed only
+
+	mutex    sync.Mutex
+	activity *activity
+}
+
+// StartMonitor follows source, and retries after errors, until stop is called.
+func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
+	monitor = &Monitor{source: source, activity: newActivity(time.Now())}
+	ctx, cancel := context.WithCancel(context.Background())
+	var group sync.WaitGroup
+	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.takeSample) })
+	group.Go(func() { repeatUntilDone(ctx, feedInterval, monitor.readFeed) })
+	return monitor, func() {
+		cancel()
+		group.Wait()
+	}
+}
+
+func (m *Monitor) takeSample(ctx context.Context) {
+	statuses, err := m.source.GetStatus(ctx)
+	m.update(func(a *activity) { a.takeSample(time.Now(), statuses, err) })
+}
+
+func (m *Monitor) readFeed(ctx context.Context) {
+	err := m.startFeed(ctx)
+	for isBehind := true; isBehind && err == nil; {
+		var page client.Page
+		if page, err = m.source.ReadFeed(ctx, m.cursor, feedPageSize); err == nil {
+			m.cursor, isBehind = page.Cursor, len(page.Results)+len(page.Events) >= shortPageSize
+			m.update(func(a *activity) { a.addPage(time.Now(), page) })
+		}
+	}
+	m.update(func(a *activity) { a.feedErr = err })
+}
+
+// startFeed sets the cursor, unless an earlier call has.
+func (m *Monitor) startFeed(ctx context.Context) error {
+	if m.cursor != "" {
+		return nil
+	}
+	statuses, err := m.source.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	m.update(func(a *activity) { a.startLog(statuses) })
+	m.cursor, err = m.source.GetTailCursor(ctx, backfillRecordCount)
+	return err
+}
+
+// ObserveLatency records the time from one submission to its verified certificate.
+func (m *Monitor) ObserveLatency(latency time.Duration) {
+	m.update(func(a *activity) { a.addLatency(latency) })
+}
+
+// GetReport returns the recent activity. It holds claim IDs and payouts.
+func (m *Monitor) GetReport() (report Report) {
+	m.update(func(a *activity) { report = a.buildReport() })
+	return report
+}
+
+func (m *Monitor) update(modify func(*activity)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	modify(m.activity)
+}
+
+func repeatUntilDone(ctx context.Context, interval time.Duration, action func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		action(ctx)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
