@@ -3,7 +3,6 @@ package rationale
 import (
 	"bytes"
 	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -16,10 +15,9 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-// coder converts between replies and shards. A shard set is a slice indexed by holder, with nil
+// coder converts between segments and shards. A shard set is a slice indexed by holder, with nil
 // for a missing shard.
 type coder struct {
-	*compressor
 	code reedsolomon.Encoder
 	// Any dataShardCount of the shardCount shards rebuild a segment.
 	shardCount, dataShardCount int
@@ -28,15 +26,14 @@ type coder struct {
 func newCoder(replicaCount int) (*coder, error) {
 	dataShardCount := cluster.ComputeFaultLimit(replicaCount) + 1
 	// The inversion cache would grow with the number of distinct shard sets.
-	code, codeErr := reedsolomon.New(dataShardCount, replicaCount-dataShardCount,
+	code, err := reedsolomon.New(dataShardCount, replicaCount-dataShardCount,
 		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-	compressor, compressorErr := newCompressor()
-	return &coder{compressor, code, replicaCount, dataShardCount}, errors.Join(codeErr, compressorErr)
+	return &coder{code, replicaCount, dataShardCount}, err
 }
 
 // encodeTexts returns the shards of a segment that holds texts.
-func (c *coder) encodeTexts(id segmentID, texts [][]byte) (shards []*wire.Shard) {
-	c.packSegment(texts, func(segment []byte) { shards = c.encodeSegment(id, segment) })
+func (c *coder) encodeTexts(id segmentID, packer *packer, texts [][]byte) (shards []*wire.Shard) {
+	packer.packSegment(texts, func(segment []byte) { shards = c.encodeSegment(id, segment) })
 	return shards
 }
 
@@ -98,18 +95,13 @@ func (c *coder) checkShard(shard *wire.Shard, holder int) error {
 	return nil
 }
 
-// hashManifest returns the digest that an author signs.
-func hashManifest(shard *wire.Shard) [32]byte {
-	return sha256.Sum256(append(binary.BigEndian.AppendUint64(nil, shard.GetSegment()), shard.GetRoot()...))
-}
-
 // decodeText returns the reply with digest from a shard set.
-func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte) ([]byte, error) {
+func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte, loadDictionary dictionaryLoader) ([]byte, error) {
 	data := listShardData(shards)
 	if err := c.code.ReconstructData(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	return c.extractText(bytes.Join(data[:c.dataShardCount], nil), digest)
+	return extractText(bytes.Join(data[:c.dataShardCount], nil), digest, loadDictionary)
 }
 
 // rebuildShard returns the shard of holder from a shard set with one root. It fails if the author
@@ -129,7 +121,6 @@ func (c *coder) rebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, err
 	if !bytes.Equal(rebuilt.GetRoot(), source.GetRoot()) {
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
-	rebuilt.Signature = source.GetSignature()
 	return rebuilt, nil
 }
 

@@ -11,8 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
-
-	"github.com/lorvane/quorate/internal/signing"
 )
 
 // Segments that are not full are sealed at most once per sealInterval, after a burst. A reply on
@@ -151,11 +149,9 @@ func (s *Service) runBatcher() {
 }
 
 func (s *Service) sealSegment(segment *dispersal) {
-	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, segment.texts)
+	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, s.selectPacker(segment), segment.texts)
 	segment.texts = nil
-	signature := signing.Sign(s.config.Key, signing.DomainSegment, s.membership.Load().Origin, hashManifest(shards[0]))
 	for holder, shard := range shards {
-		shard.Signature = signature
 		s.peers[holder].outbox.add(delivery{segment, shard})
 	}
 }

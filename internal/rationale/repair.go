@@ -18,7 +18,7 @@ const repairBytesPerSecond = 8 << 20
 func (s *Service) runRepair(ctx context.Context, source int, client wire.ShardServiceClient) {
 	var position *segmentID
 	for ctx.Err() == nil {
-		hasMoreListed := client != nil && s.listMissingShards(ctx, source, client)
+		isListed := client == nil || s.listMissingShards(ctx, source, client)
 		// The pause lets a shard that its author is still delivering arrive, and bounds the cost
 		// of a source that never runs out of segments.
 		sleepUnlessDone(ctx, s.settings.pollInterval/100)
@@ -26,14 +26,14 @@ func (s *Service) runRepair(ctx context.Context, source int, client wire.ShardSe
 		for position, isProgressing = s.repairBatch(ctx, source, position); isProgressing; {
 			position, isProgressing = s.repairBatch(ctx, source, position)
 		}
-		if !hasMoreListed && position == nil {
+		if isListed && position == nil {
 			sleepUnlessDone(ctx, s.settings.pollInterval)
 		}
 	}
 }
 
 // listMissingShards queues the segments of source's next page that the node lacks, and reports
-// whether the page was full.
+// whether that page is the last.
 func (s *Service) listMissingShards(ctx context.Context, source int, client wire.ShardServiceClient) bool {
 	cursor, err := s.store.index.getPeerCursor(source)
 	if err != nil {
@@ -42,10 +42,13 @@ func (s *Service) listMissingShards(ctx context.Context, source int, client wire
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
 	page, err := client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
-	if err != nil || len(page.GetSegments()) == 0 || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes {
+	if err != nil || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes {
 		return false
 	}
-	return s.store.index.queueMissing(source, page) == nil && len(page.GetSegments()) == maxPageEntries
+	if len(page.GetSegments()) == 0 {
+		return true
+	}
+	return s.store.index.queueMissing(source, page) == nil && len(page.GetSegments()) < maxPageEntries
 }
 
 // repairBatch attempts the next batch of source's queue after position. It returns the position

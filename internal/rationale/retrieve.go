@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/lorvane/quorate/internal/wire"
@@ -19,11 +20,19 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 		return nil, err
 	}
 	defer s.retrievals.Release(1)
+	return s.rebuildText(ctx, author, locator, func(dictionary Locator) ([]byte, error) {
+		return s.rebuildText(ctx, author, dictionary, func(Locator) ([]byte, error) {
+			return nil, errors.New("a dictionary must not depend on another dictionary")
+		})
+	})
+}
+
+func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, loadDictionary dictionaryLoader) ([]byte, error) {
 	var text []byte
 	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
 	result := s.collectShards(ctx, segments, func(set []*wire.Shard) bool {
-		text, err = s.coder.decodeText(set, locator.Digest)
+		text, err = s.coder.decodeText(set, locator.Digest, loadDictionary)
 		return err == nil
 	})[0]
 	switch {

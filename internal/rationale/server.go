@@ -8,7 +8,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -53,16 +52,12 @@ func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
 	if len(shards) == 0 || len(shards) > maxBatchShards {
 		return fmt.Errorf("a batch has 1 to %d shards, not %d", maxBatchShards, len(shards))
 	}
-	membership := s.service.membership.Load()
 	for _, shard := range shards {
 		if shard.GetAuthor() != uint32(author) {
 			return fmt.Errorf("replica %d sent a shard of replica %d", author, shard.GetAuthor())
 		}
 		if err := s.service.coder.checkShard(shard, s.service.config.Self); err != nil {
 			return err
-		}
-		if !signing.Verify(membership.Keys[author], signing.DomainSegment, membership.Origin, hashManifest(shard), shard.GetSignature()) {
-			return fmt.Errorf("segment %d has an invalid signature", shard.GetSegment())
 		}
 	}
 	return nil

@@ -71,7 +71,7 @@ type settings struct {
 func newDefaultSettings() settings {
 	return settings{
 		fileBytes: 256 << 20, backlogBytes: 8 << 20,
-		pollInterval: 20 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
+		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
 	}
 }
 
@@ -93,6 +93,10 @@ type Service struct {
 	peers      []*peer
 
 	batcher batcher
+	// smallPacker is plainPacker until the first dictionary has been built from samples.
+	plainPacker *packer
+	smallPacker atomic.Pointer[packer]
+	samples     chan [][]byte
 	// retrievals and repairs bound the memory of the segments that are being rebuilt.
 	retrievals, repairs *semaphore.Weighted
 	repairLimiter       *rate.Limiter
@@ -120,10 +124,12 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	config.Logger = settings.environment.Logger
 	s := &Service{
 		config: config, settings: settings, batcher: newBatcher(),
+		plainPacker: newPlainPacker(), samples: make(chan [][]byte, sealerCount),
 		retrievals:    semaphore.NewWeighted(maxConcurrentRetrievals),
 		repairs:       semaphore.NewWeighted(1),
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 	}
+	s.smallPacker.Store(s.plainPacker)
 	var err error
 	if s.coder, err = newCoder(membership.GetSize()); err != nil {
 		return nil, err
@@ -146,6 +152,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	s.SetMembership(membership)
 	s.workers.Go(s.runBatcher)
 	s.workers.Go(s.runLocalDelivery)
+	s.workers.Go(s.runDictionaryBuilder)
 	s.workers.Go(s.runScrubber)
 	s.workers.Go(func() { s.runRepair(s.ctx, config.Self, nil) })
 	return s, nil

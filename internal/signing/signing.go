@@ -18,7 +18,6 @@ type Domain string
 const (
 	DomainBlock      Domain = "quorate block v1"
 	DomainSubmission Domain = "quorate submission v1"
-	DomainSegment    Domain = "quorate segment v1"
 	DomainAdmin      Domain = "quorate admin v1"
 )
 

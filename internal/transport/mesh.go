@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -43,6 +44,8 @@ type Mesh struct {
 	links  *Links
 	queues [cluster.MaxReplicaCount]*sendQueue
 	slots  [cluster.MaxReplicaCount]InboundSlot
+	// receiveMutex is read-locked during each call of Receive.
+	receiveMutex sync.RWMutex
 }
 
 // NewMesh returns a mesh that connects at the first call of SetMembership.
@@ -68,8 +71,22 @@ func (m *Mesh) Register(server *grpc.Server) {
 // catch-up responses. A message to the node itself is dropped.
 func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].push(message) }
 
-// Close ends all streams. It waits for calls of SetConnected, but not of Receive.
-func (m *Mesh) Close() { m.links.Close() }
+// Close ends all streams. No callback is running once it returns, and none follows.
+func (m *Mesh) Close() {
+	m.links.Close()
+	m.receiveMutex.Lock()
+	defer m.receiveMutex.Unlock()
+}
+
+func (m *Mesh) deliverEnvelope(link *Link, envelope *wire.Envelope) error {
+	m.receiveMutex.RLock()
+	defer m.receiveMutex.RUnlock()
+	if err := link.Context.Err(); err != nil {
+		return err
+	}
+	m.config.Receive(link.Peer, envelope.GetMessages())
+	return nil
+}
 
 func (m *Mesh) runLink(link *Link) {
 	for link.Context.Err() == nil {
@@ -140,10 +157,9 @@ func (s peerServer) Stream(stream wire.PeerService_StreamServer) error {
 			if err != nil {
 				return err
 			}
-			if err := link.Context.Err(); err != nil {
+			if err := s.mesh.deliverEnvelope(link, envelope); err != nil {
 				return err
 			}
-			s.mesh.config.Receive(link.Peer, envelope.GetMessages())
 		}
 	}
 	sendHeartbeat := func() error { return stream.Send(&wire.Heartbeat{}) }

@@ -28,12 +28,10 @@ type Shard struct {
 	Segment uint64                 `protobuf:"fixed64,2,opt,name=segment,proto3" json:"segment,omitempty"`
 	// RFC 6962 root of the SHA-256 hashes of the data of all shards.
 	Root []byte `protobuf:"bytes,3,opt,name=root,proto3" json:"root,omitempty"`
-	// The author's signature of the segment number and the root.
-	Signature []byte `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Inclusion proof of the hash of data.
-	Proof [][]byte `protobuf:"bytes,5,rep,name=proof,proto3" json:"proof,omitempty"`
+	Proof [][]byte `protobuf:"bytes,4,rep,name=proof,proto3" json:"proof,omitempty"`
 	// Empty in a reply of FetchShards if the node has no intact shard.
-	Data          []byte `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,13 +83,6 @@ func (x *Shard) GetSegment() uint64 {
 func (x *Shard) GetRoot() []byte {
 	if x != nil {
 		return x.Root
-	}
-	return nil
-}
-
-func (x *Shard) GetSignature() []byte {
-	if x != nil {
-		return x.Signature
 	}
 	return nil
 }
@@ -407,14 +398,13 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\"\x95\x01\n" +
+	"quorate.v1\"w\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\x12\x1c\n" +
-	"\tsignature\x18\x04 \x01(\fR\tsignature\x12\x14\n" +
-	"\x05proof\x18\x05 \x03(\fR\x05proof\x12\x12\n" +
-	"\x04data\x18\x06 \x01(\fR\x04data\"7\n" +
+	"\x04root\x18\x03 \x01(\fR\x04root\x12\x14\n" +
+	"\x05proof\x18\x04 \x03(\fR\x05proof\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"7\n" +
 	"\n" +
 	"ShardBatch\x12)\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardR\x06shards\".\n" +

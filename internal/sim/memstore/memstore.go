@@ -5,6 +5,7 @@ package memstore
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/google/btree"
@@ -90,9 +91,8 @@ func (s *Store) Crash(keepUnsynced int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := len(s.undoLogs) - 1; index >= keepUnsynced; index-- {
-		undoLog := s.undoLogs[index]
-		for position := len(undoLog) - 1; position >= 0; position-- {
-			s.applyRow(undoLog[position])
+		for _, replaced := range slices.Backward(s.undoLogs[index]) {
+			s.applyRow(replaced)
 		}
 	}
 	s.undoLogs = nil
