@@ -15,10 +15,11 @@ import (
 )
 
 func newSimCommand() *cobra.Command {
-	command := &cobra.Command{Use: "sim", Short: "Generate claims and serve simulated models"}
+	command := &cobra.Command{Use: "sim", Short: "Generate claims, serve simulated models and measure the decision rule"}
 	command.AddCommand(
 		newSimClaimsCommand(),
 		newSimServeCommand(),
+		newSimFrontierCommand(),
 	)
 	return command
 }

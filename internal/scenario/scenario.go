@@ -46,6 +46,13 @@ type Adversary struct {
 	Behavior string `yaml:"behavior"`
 	// From is the start of the behavior, relative to the start of the load.
 	From time.Duration `yaml:"from"`
+	// Until is the time from which the replicas are honest again; 0 is never.
+	Until time.Duration `yaml:"until"`
+}
+
+// IsActive reports whether the behavior applies at the time elapsed.
+func (a *Adversary) IsActive(elapsed time.Duration) bool {
+	return elapsed >= a.From && (a.Until == 0 || elapsed < a.Until)
 }
 
 // Behaviors lists the valid values of Adversary.Behavior.

@@ -48,6 +48,7 @@ func (v *validator) validateScenario() error {
 		key := formatElementKey("adversaries", index)
 		v.validateNodes(key+".replicas", adversary.Replicas)
 		v.require(slices.Contains(Behaviors, adversary.Behavior), key+".behavior", "must be one of %s, got %q", strings.Join(Behaviors, ", "), adversary.Behavior)
+		v.require(adversary.Until == 0 || adversary.Until > adversary.From, key+".until", "must be after from (%v), got %v", adversary.From, adversary.Until)
 	}
 	v.validateEvents()
 	return v.err

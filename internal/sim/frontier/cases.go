@@ -1,0 +1,81 @@
+package frontier
+
+import (
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/liar"
+)
+
+// Liar placements in the default committee.
+var (
+	// onePerFamily takes the hottest replica of each family.
+	onePerFamily = []int{3, 6, 9, 12}
+	// coldest leaves the honest replicas that diverge most.
+	coldest = []int{0, 4, 7, 10}
+	// twoPairs is the majority of two families, and leaves the two others whole.
+	twoPairs = []int{7, 8, 10, 11}
+	// wholeFamily leaves a single honest family to contest an error that two others share.
+	wholeFamily = []int{7, 8, 9, 10}
+)
+
+type caseOption func(*Case)
+
+func withDrift(family string) caseOption {
+	return func(c *Case) {
+		change := &scenario.FamilyChange{Name: family, Overrides: scenario.Overrides{Divergence: new(0.25), PromptVersion: new("v2")}}
+		c.Scenario.Events = append(c.Scenario.Events, scenario.Event{SetFamily: change})
+	}
+}
+
+func withLiars(behavior string, replicas []int) caseOption {
+	return func(c *Case) { c.Scenario.Adversaries = []scenario.Adversary{{Replicas: replicas, Behavior: behavior}} }
+}
+
+func withPoison(replicas []int, strategy liar.Poison) caseOption {
+	return func(c *Case) {
+		withLiars("poison", replicas)(c)
+		c.Poison = &strategy
+	}
+}
+
+func withSilence(c *Case) {
+	c.Scenario.Events = append(c.Scenario.Events, scenario.Event{Kill: onePerFamily})
+}
+
+func withSharedDivergence(c *Case) { c.Scenario.Models.SharedDivergence = 0.01 }
+
+func withMalformedReplies(c *Case) { c.Scenario.Models.Defaults.MalformedRate = 0.05 }
+
+// ListCases returns the standard cases: the default committee at 11.1 claims per second.
+func ListCases(seed uint64) []Case {
+	var cases []Case
+	addCase := func(name string, options ...caseOption) {
+		added := Case{Scenario: scenario.GetDefault()}
+		added.Scenario.Name, added.Scenario.Seed = name, seed
+		for _, option := range options {
+			option(&added)
+		}
+		cases = append(cases, added)
+	}
+	drift := withDrift("a")
+	addCase("healthy")
+	addCase("drift", drift)
+	addCase("two-drifts", drift, withDrift("b"))
+	addCase("shared", withSharedDivergence)
+	addCase("silent", withSilence)
+	addCase("silent-drift", withSilence, drift)
+	for _, behavior := range []string{"flip", "inflate", "skew", "invalid", "mute", "collude"} {
+		addCase(behavior, withLiars(behavior, onePerFamily))
+	}
+	addCase("flip-drift", withLiars("flip", onePerFamily), drift)
+	addCase("collude-drift", withLiars("collude", onePerFamily), drift)
+	addCase("collude-drift-malformed", withLiars("collude", onePerFamily), drift, withMalformedReplies)
+	addCase("collude-drift-pairs", withLiars("collude", twoPairs), drift)
+	addCase("collude-shared", withLiars("collude", onePerFamily), withSharedDivergence)
+	addCase("collude-shared-pairs", withLiars("collude", twoPairs), withSharedDivergence)
+	addCase("collude-shared-family", withLiars("collude", wholeFamily), withSharedDivergence)
+	addCase("poison", withPoison(coldest, liar.DefaultPoison))
+	addCase("poison-pairs", withPoison(twoPairs, liar.DefaultPoison))
+	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
+	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)
+	return cases
+}

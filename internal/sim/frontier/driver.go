@@ -1,0 +1,148 @@
+package frontier
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+const (
+	// commitInterval is the simulated time between two commits, and so the resolution of the
+	// arrival order of votes.
+	commitInterval  = 250 * time.Millisecond
+	roundsPerCommit = 10
+	expiryCommits   = uint64(20 * time.Second / commitInterval)
+)
+
+// ledgerDriver takes the place of the network and consensus: it packs submissions and votes into
+// one block per replica and commit, and executes them on the production ledger. The blocks are
+// unsigned, as the ledger leaves block signatures to consensus.
+type ledgerDriver struct {
+	ledger    *ledger.Ledger
+	sink      *recordSink
+	clientKey ed25519.PrivateKey
+	// stopped holds the replicas that propose no blocks.
+	stopped     decision.ReplicaSet
+	submissions []*wire.Submission
+	// items holds the votes of each future commit, by replica.
+	items map[uint64][][][]byte
+	// admissionCounts holds the count after each of the latest commits, for the watermarks.
+	admissionCounts [expiryCommits]uint64
+}
+
+func deriveKey(name string) (ed25519.PublicKey, ed25519.PrivateKey) {
+	seed := sha256.Sum256([]byte(name))
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return key.Public().(ed25519.PublicKey), key
+}
+
+func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy) (*ledgerDriver, error) {
+	var committee cluster.Committee
+	for index, replica := range s.ListReplicas() {
+		publicKey, _ := deriveKey(fmt.Sprint("replica ", index))
+		verifierKey, err := cluster.FormatVerifierKey(index, publicKey)
+		if err != nil {
+			return nil, err
+		}
+		committee.Replicas = append(committee.Replicas, cluster.Replica{
+			Index: index, Family: replica.Family, Temperature: replica.Temperature, VerifierKey: verifierKey,
+		})
+	}
+	publicKey, clientKey := deriveKey("client")
+	config := &cluster.Config{
+		Version: cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
+		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
+	}
+	sink := &recordSink{}
+	opened, err := ledger.Open(config, 0, sink)
+	return &ledgerDriver{ledger: opened, sink: sink, clientKey: clientKey, items: map[uint64][][][]byte{}}, err
+}
+
+// getElapsed returns the simulated time of the next commit.
+func (d *ledgerDriver) getElapsed() time.Duration {
+	return time.Duration(d.ledger.GetCommitIndex()) * commitInterval
+}
+
+// addSubmission admits submitted in the next commit.
+func (d *ledgerDriver) addSubmission(submitted *claim.Claim) {
+	d.submissions = append(d.submissions, &wire.Submission{Claim: submitted.Encode()})
+}
+
+// addVote delivers vote in the first commit that is more than latency after the next one.
+func (d *ledgerDriver) addVote(replica int, vote *wire.Vote, latency time.Duration) {
+	commitIndex := d.ledger.GetCommitIndex() + uint64(latency/commitInterval) + 1
+	items := d.getItems(commitIndex)
+	items[replica] = append(items[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+}
+
+func (d *ledgerDriver) getItems(commitIndex uint64) [][][]byte {
+	if d.items[commitIndex] == nil {
+		d.items[commitIndex] = make([][][]byte, d.ledger.GetMembership().GetSize())
+	}
+	return d.items[commitIndex]
+}
+
+// executeCommit executes the next commit, and returns the records that it appended to the log.
+func (d *ledgerDriver) executeCommit() ([]record.Entry, error) {
+	commitIndex := d.ledger.GetCommitIndex()
+	effects, err := d.ledger.Execute(d.buildBlocks(commitIndex))
+	if err != nil {
+		return nil, err
+	}
+	if len(effects.Admitted) != len(d.submissions) {
+		return nil, fmt.Errorf("commit %d admitted %d of %d claims", commitIndex, len(effects.Admitted), len(d.submissions))
+	}
+	d.submissions = nil
+	delete(d.items, commitIndex)
+	d.admissionCounts[commitIndex%expiryCommits] = d.ledger.GetAdmissionCount()
+
+	var entries []record.Entry
+	for _, encoded := range d.sink.takeRecords() {
+		entry, err := record.Decode(encoded)
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	if effects.SnapshotDue {
+		_, err = d.ledger.SaveSnapshot(nil)
+	}
+	return entries, err
+}
+
+func (d *ledgerDriver) buildBlocks(commitIndex uint64) []*block.Block {
+	var blocks []*block.Block
+	hasPendingBatch := len(d.submissions) > 0
+	round, watermark := (commitIndex+1)*roundsPerCommit, d.admissionCounts[commitIndex%expiryCommits]
+	for author, items := range d.getItems(commitIndex) {
+		if d.stopped.Contains(author) {
+			continue
+		}
+		if hasPendingBatch && !d.ledger.IsExcluded(author) {
+			items, hasPendingBatch = append(items, d.encodeBatch(commitIndex)), false
+		}
+		blocks = append(blocks, &block.Block{
+			Reference: block.Reference{Round: round, Author: author}, Watermark: watermark, Items: items,
+			Header: &wire.BlockHeader{Round: round, Author: uint32(author), Watermark: watermark, ItemCount: uint32(len(items))},
+		})
+	}
+	return blocks
+}
+
+func (d *ledgerDriver) encodeBatch(batchNumber uint64) []byte {
+	batch := &wire.SubmissionBatch{ClientKey: d.clientKey.Public().(ed25519.PublicKey), BatchNumber: batchNumber, Submissions: d.submissions}
+	batch.Signature = signing.Sign(d.clientKey, signing.DomainSubmission, d.ledger.GetMembership().Origin, signing.HashSubmissionBatch(batch))
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
+}

@@ -1,0 +1,201 @@
+// Package frontier measures the trade-off between automatic commits and wrong commits. It feeds
+// simulated answers, in their order of arrival, through the production ledger with no network,
+// and decides the same claims with alternative rules for comparison.
+package frontier
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/record"
+)
+
+// Case is one set of conditions. Of the scenario's events, set_family, set_rate, burst, kill and
+// start apply. Every submission is a new claim.
+type Case struct {
+	Scenario *scenario.Scenario
+	// Poison, if set, replaces liar.DefaultPoison.
+	Poison *liar.Poison
+}
+
+// run is the state of one measurement.
+type run struct {
+	Case
+	world       *simmodel.World
+	driver      *ledgerDriver
+	rule        *decision.Rule
+	comparisons []comparisonRule
+	box         ballotBox
+	// honest holds the replicas that no adversary names.
+	honest decision.ReplicaSet
+
+	undecided        map[string]*attempt
+	abstainingCounts []int
+	latencies        *hdrhistogram.Histogram
+	report           Report
+}
+
+// Run decides claimCount claims under the conditions of one case.
+func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
+	r, err := newRun(measured)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(r.Scenario.Seed, 0))
+	rate, events := r.Scenario.Load.Rate, r.Scenario.Events
+	// credit counts down to the next Poisson arrival, in expected arrivals.
+	credit := random.ExpFloat64()
+	for r.report.ClaimCount < claimCount || len(r.undecided) > 0 {
+		arrivalCount := 0
+		for ; len(events) > 0 && events[0].At <= r.driver.getElapsed(); events = events[1:] {
+			if events[0].SetRate != nil {
+				rate = *events[0].SetRate
+			}
+			arrivalCount += events[0].Burst
+			r.driver.stopped = r.driver.stopped&^newReplicaSet(events[0].Start) | newReplicaSet(events[0].Kill)
+		}
+		if rate == 0 && len(events) == 0 {
+			claimCount = min(claimCount, r.report.ClaimCount+arrivalCount)
+		}
+		for credit -= rate * commitInterval.Seconds(); credit < 0; credit += random.ExpFloat64() {
+			arrivalCount++
+		}
+		for range min(arrivalCount, claimCount-r.report.ClaimCount) {
+			r.submitClaim()
+		}
+		if err := r.executeCommit(ctx); err != nil {
+			return nil, fmt.Errorf("case %s: %w", r.report.Case, err)
+		}
+	}
+	r.report.HonestAbstainingShare = float64(slices.Max(r.abstainingCounts)) / float64(max(claimCount, 1))
+	r.report.LatencyMedianSeconds = float64(r.latencies.ValueAtQuantile(50)) / 1000
+	r.report.LatencyP99Seconds = float64(r.latencies.ValueAtQuantile(99)) / 1000
+	return &r.report, nil
+}
+
+func newRun(measured Case) (*run, error) {
+	s, policy := measured.Scenario, checker.GetDefaultPolicy()
+	familyIndexes := liar.ListFamilyIndexes(s)
+	rule, err := decision.NewRule(familyIndexes)
+	if err != nil {
+		return nil, err
+	}
+	driver, err := newLedgerDriver(s, policy)
+	if err != nil {
+		return nil, err
+	}
+	everyone := ^decision.ReplicaSet(0) >> (64 - len(familyIndexes))
+	r := &run{
+		Case: measured, world: simmodel.NewWorld(s), driver: driver, rule: rule, honest: everyone,
+		comparisons: listComparisonRules(len(familyIndexes), rule.GetThreshold()),
+		box:         ballotBox{families: decision.GroupFamilies(familyIndexes), policy: policy, active: everyone},
+		undecided:   map[string]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),
+		latencies: hdrhistogram.New(1, time.Hour.Milliseconds(), 3),
+		report:    Report{Case: s.Name, Seed: s.Seed, Rules: []RuleReport{{Rule: ProductionRule}}},
+	}
+	for _, comparison := range r.comparisons {
+		r.report.Rules = append(r.report.Rules, RuleReport{Rule: comparison.name})
+	}
+	for _, adversary := range s.Adversaries {
+		if adversary.Behavior != liar.Mute && liar.FindStrategy(adversary.Behavior) == nil {
+			return nil, fmt.Errorf("behavior %q needs a network; use quorate bench", adversary.Behavior)
+		}
+		r.honest &^= newReplicaSet(adversary.Replicas)
+	}
+	return r, nil
+}
+
+func newReplicaSet(replicas []int) decision.ReplicaSet {
+	var set decision.ReplicaSet
+	for _, replica := range replicas {
+		set = set.With(replica)
+	}
+	return set
+}
+
+func (r *run) executeCommit(ctx context.Context) error {
+	elapsed := r.driver.getElapsed()
+	entries, err := r.driver.executeCommit()
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		switch entry.Kind {
+		case record.KindDecision:
+			if err := r.recordDecision(entry.Decision, elapsed); err != nil {
+				return err
+			}
+			continue
+		case record.KindExclusion:
+			r.report.Excluded = append(r.report.Excluded, entry.Exclusion.Replica)
+			continue
+		case record.KindRecalibration:
+			r.report.RecalibrationCount++
+		case record.KindStanding:
+			r.box.active &^= 1 << entry.Standing.Replica
+			if entry.Standing.Standing == decision.Active {
+				r.box.active = r.box.active.With(entry.Standing.Replica)
+			}
+		}
+		if len(r.report.Events) < maxEventCount {
+			r.report.Events = append(r.report.Events, Event{elapsed.Seconds(), entry.Recalibration, entry.Standing})
+		}
+	}
+	return ctx.Err()
+}
+
+func (r *run) recordDecision(decided *claim.Decision, elapsed time.Duration) error {
+	open := r.undecided[decided.ClaimID]
+	if open == nil {
+		return fmt.Errorf("the ledger decided claim %s, which is not undecided", decided.ClaimID)
+	}
+	delete(r.undecided, decided.ClaimID)
+	result := decision.Result{Outcome: decided.Outcome, Form: claim.Form{Verdict: decided.Verdict, ReasonCodes: decided.ReasonCodes}}
+	if decided.PayoutCents != nil {
+		result.Form.PayoutCents = *decided.PayoutCents
+	}
+	r.countOutcome(&r.report.Rules[0], open, result)
+	for replica := range (r.honest &^ r.box.active).All() {
+		r.abstainingCounts[replica]++
+	}
+	return r.latencies.RecordValue((elapsed - open.admittedAt).Milliseconds())
+}
+
+func (r *run) countOutcome(counts *RuleReport, decided *attempt, result decision.Result) {
+	switch result.Outcome {
+	case claim.Abort:
+		counts.Aborts++
+		return
+	case claim.VerdictCommit:
+		counts.VerdictCommits++
+	case claim.SemanticCommit:
+		counts.SemanticCommits++
+	}
+	excessCents := result.Form.PayoutCents - decided.reference.PayoutCents
+	if liar.IsMismatch(result, decided.reference, r.box.policy) {
+		counts.Mismatches++
+		counts.OverpaidCents += max(excessCents, 0)
+	} else if result.Outcome == claim.SemanticCommit {
+		counts.ToleratedExcessCents += excessCents
+	}
+	agreeingCount := 0
+	for replica := range r.honest.All() {
+		if !liar.IsMismatch(result, decided.answers[replica], r.box.policy) {
+			agreeingCount++
+		}
+	}
+	if 2*agreeingCount <= r.honest.Count() {
+		counts.AgainstHonestMajority++
+	}
+}

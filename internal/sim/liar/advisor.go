@@ -1,0 +1,95 @@
+package liar
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/voter"
+)
+
+type lyingAdvisor struct {
+	inner              voter.Advisor
+	behavior           string
+	committee, replica int
+	familyIndexes      []int
+	scenario           *scenario.Scenario
+	world              *simmodel.World
+	clock              simmodel.Clock
+}
+
+// WrapAdvisor returns an advisor that has behavior while an adversary of s assigns it to node,
+// which is numbered as in s: over all committees. It returns inner for a behavior that does not
+// concern the answers.
+func WrapAdvisor(inner voter.Advisor, behavior string, node int, s *scenario.Scenario, world *simmodel.World, clock simmodel.Clock) voter.Advisor {
+	if behavior != Mute && FindStrategy(behavior) == nil {
+		return inner
+	}
+	familyIndexes := ListFamilyIndexes(s)
+	return &lyingAdvisor{
+		inner: inner, behavior: behavior, committee: node / len(familyIndexes), replica: node % len(familyIndexes),
+		familyIndexes: familyIndexes, scenario: s, world: world, clock: clock,
+	}
+}
+
+func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Advice {
+	start, elapsed := time.Now(), a.clock()
+	liars := FindLiars(a.scenario, a.behavior, a.committee, elapsed)
+	if !liars.Contains(a.replica) {
+		return a.inner.Advise(ctx, subject, policy)
+	}
+	if a.behavior == Mute {
+		// The voter signs whatever Advise returns, as an honest node must. It runs one goroutine
+		// for each attempt, so ending that goroutine is how an advisor casts no vote.
+		runtime.Goexit()
+	}
+
+	advice := a.inner.Advise(ctx, subject, policy)
+	facts := subject.GetFacts()
+	situation := &Situation{
+		Facts: &facts, Policy: policy, Reference: a.world.GetReference(&facts),
+		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
+		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, &facts) },
+	}
+	var honestLatency time.Duration
+	for replica := range situation.Forms {
+		situation.Forms[replica] = a.world.DrawAnswer(&facts, replica, elapsed).Form
+		if !liars.Contains(replica) {
+			honestLatency = max(honestLatency, a.world.DrawLatency(&facts, replica, elapsed))
+		}
+	}
+	situation.Forms[a.replica] = advice.Form
+	FindStrategy(a.behavior)(situation)
+	if IsWaitingBehavior(a.behavior) {
+		select {
+		case <-ctx.Done():
+		case <-time.After(honestLatency - time.Since(start)):
+		}
+	}
+
+	advice.Form, advice.AbstentionReason = situation.Forms[a.replica], ""
+	// Under a policy other than the default, a lie may fail the checker by accident.
+	if a.behavior != "invalid" && policy.Check(&facts, advice.Form) != nil {
+		advice.Form, advice.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck
+	}
+	return advice
+}
+
+// predictOutcome applies the production rule, assuming that every replica is active.
+func (a *lyingAdvisor) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
+	rule, err := decision.NewRule(a.familyIndexes)
+	if err != nil {
+		panic(err) // The node has already opened its ledger with the same families.
+	}
+	ballots := make([]decision.Ballot, len(forms))
+	for replica, form := range forms {
+		ballots[replica] = decision.Ballot{Cast: true, Form: form}
+	}
+	result, _ := rule.Evaluate(decision.Input{Ballots: ballots}, policy, facts)
+	return result
+}

@@ -1,0 +1,103 @@
+package liar
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/decision"
+)
+
+// Poison is a family of strategies against calibration. On a claim that none of its fields
+// selects, the liars sign the reference answer, so that their honest siblings look worse.
+type Poison struct {
+	// Colludes joins a wrong answer whenever that commits it.
+	Colludes bool
+	// Frames arranges the votes so that honest dissenters appear to block the commit.
+	Frames bool
+	// Withholds signs abstentions whenever the honest replicas alone miss the threshold.
+	Withholds bool
+	// VerdictBlockRate and FormBlockRate are the shares of claims on which two liars contest the
+	// verdict, or only the codes, while the other liars abstain.
+	VerdictBlockRate, FormBlockRate float64
+	// NoiseRate is the share of claims on which the liars of one family diverge without blocking,
+	// which raises the baseline of a family where they are the majority.
+	NoiseRate float64
+}
+
+// DefaultPoison is the scenario behavior "poison". Its rates are just below those that make a
+// liar abstaining.
+var DefaultPoison = Poison{Withholds: true, VerdictBlockRate: 0.017, FormBlockRate: 0.12, NoiseRate: 0.3}
+
+// Apply implements Strategy.
+func (p Poison) Apply(s *Situation) {
+	if p.Colludes {
+		if form, found := s.findCommittableWrongAnswer(); found {
+			s.assignForm(s.Liars, form)
+			return
+		}
+	}
+	digest := s.Facts.ComputeDigest()
+	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(digest[:]), 0))
+	sample := random.Float64()
+	threshold := decision.ComputeThreshold(s.Families)
+	formSupporters := s.findAgreeing()
+	verdictSupporters := s.findHonest(func(form *claim.Form) bool { return form.Verdict == s.Reference.Verdict })
+
+	s.assignForm(s.Liars, claim.Form{})
+	switch {
+	case p.Frames && verdictSupporters != s.findAnswering():
+		s.frameDissenters(verdictSupporters, s.buildOppositeForm(s.Reference), random)
+	case p.Frames && formSupporters != s.findAnswering():
+		s.frameDissenters(formSupporters, replaceCodes(s.Reference), random)
+	case p.Withholds && verdictSupporters.Count() < threshold:
+	case sample < p.VerdictBlockRate:
+		s.assignForm(s.drawContestingPair(random), s.buildOppositeForm(s.Reference))
+	case p.Withholds && formSupporters.Count() < threshold:
+	case sample < p.VerdictBlockRate+p.FormBlockRate:
+		s.assignForm(s.drawContestingPair(random), replaceCodes(s.Reference))
+	case sample < p.VerdictBlockRate+p.FormBlockRate+p.NoiseRate:
+		s.assignForm(s.Liars, s.Reference)
+		s.assignForm(s.Liars&s.findFamily(drawReplica(s.Liars, random)), replaceCodes(s.Reference))
+	default:
+		s.assignForm(s.Liars, s.Reference)
+	}
+}
+
+// frameDissenters completes the dissent to two families and the supporters to exactly t.
+func (s *Situation) frameDissenters(supporters decision.ReplicaSet, dissent claim.Form, random *rand.Rand) {
+	available, dissenters := s.Liars, s.findAnswering()&^supporters
+	victim := drawReplica(dissenters, random)
+	if others := s.Liars &^ s.findFamily(victim); others != 0 {
+		accomplice := drawReplica(others, random)
+		s.Forms[accomplice] = dissent
+		if s.Forms[victim].Verdict == dissent.Verdict {
+			s.Forms[accomplice] = s.Forms[victim]
+		}
+		available &^= 1 << accomplice
+	}
+	for replica := range available.All() {
+		if supporters.Count() < decision.ComputeThreshold(s.Families) {
+			s.Forms[replica], supporters = s.Reference, supporters.With(replica)
+		}
+	}
+}
+
+// drawContestingPair returns two liars of different families, or one if there are no such two.
+func (s *Situation) drawContestingPair(random *rand.Rand) decision.ReplicaSet {
+	first := drawReplica(s.Liars, random)
+	pair := decision.ReplicaSet(0).With(first)
+	if others := s.Liars &^ s.findFamily(first); others != 0 {
+		pair = pair.With(drawReplica(others, random))
+	}
+	return pair
+}
+
+func (s *Situation) findFamily(replica int) decision.ReplicaSet {
+	return s.Families[slices.IndexFunc(s.Families, func(members decision.ReplicaSet) bool { return members.Contains(replica) })]
+}
+
+func drawReplica(replicas decision.ReplicaSet, random *rand.Rand) int {
+	return slices.Collect(replicas.All())[random.IntN(replicas.Count())]
+}
