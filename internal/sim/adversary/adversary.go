@@ -1,0 +1,113 @@
+// Package adversary turns the nodes that a scenario names into Byzantine replicas. Each runs the
+// production node, and changes what it answers, sends and serves through node.Hooks.
+package adversary
+
+import (
+	"context"
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/voter"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// behavior changes the traffic of a node. Every function is optional, is called only while the
+// behavior is active, and may be called concurrently.
+type behavior struct {
+	// send replaces the sending of message to peer. It must not modify message.
+	send func(next transport.Sender, peer int, message *wire.PeerMessage)
+	// receive may edit a message that arrived on a stream, before the node sees it.
+	receive func(ctx context.Context, message any)
+	// reply returns the message to send on a stream in place of message.
+	reply func(message any) any
+	// intercept replaces a unary call.
+	intercept func(request any, handle func() (any, error)) (any, error)
+	// disperser replaces the rationale service.
+	disperser voter.Disperser
+}
+
+// NewHooks returns the hooks of the node of config. They are empty if s names it as no adversary.
+// Each behavior is inactive until clock reaches its start.
+func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmodel.World, clock simmodel.Clock) node.Hooks {
+	var hooks node.Hooks
+	self := identity{config}
+	for _, adversary := range s.Adversaries {
+		if !slices.Contains(adversary.Replicas, self.getNodeNumber(config.Replica)) {
+			continue
+		}
+		isActive := func() bool { return clock() >= adversary.From }
+		switch adversary.Behavior {
+		case "equivocate":
+			newEquivocator(self).install(&hooks, isActive)
+		case "stall":
+			newStaller(self, s).install(&hooks, isActive)
+		case "withhold":
+			newWithholder(self).install(&hooks, isActive)
+		case "forge":
+			newPeerForger(self).install(&hooks, isActive)
+			newClientForger().install(&hooks, isActive)
+		default:
+			hooks.WrapAdvisor = chainWrappers(hooks.WrapAdvisor, func(inner voter.Advisor) voter.Advisor {
+				return liar.WrapAdvisor(inner, adversary.Behavior, self.getNodeNumber(config.Replica), s, world, clock)
+			})
+		}
+	}
+	return hooks
+}
+
+// identity is the adversary's own replica.
+type identity struct{ *deployment.NodeConfig }
+
+func (i identity) getReplicaCount() int { return len(i.Cluster.Committees[i.Committee].Replicas) }
+
+// getNodeNumber returns the number that a scenario uses for a replica of this committee.
+func (i identity) getNodeNumber(replica int) int { return i.Committee*i.getReplicaCount() + replica }
+
+// decodeOwnBlock returns nil unless message is a block of this replica.
+func (i identity) decodeOwnBlock(message *wire.PeerMessage) *block.Block {
+	decoded, err := block.Decode(message.GetBlock())
+	if err != nil || decoded.Author != i.Replica {
+		return nil
+	}
+	return decoded
+}
+
+// signVariant returns a message with original as changed by edit and signed with the own key.
+func (i identity) signVariant(original *block.Block, edit func(*block.Draft)) *wire.PeerMessage {
+	draft := block.Draft{
+		Round: original.Round, Author: original.Author, Incarnation: original.Incarnation, Watermark: original.Watermark,
+		Parents: slices.Clone(original.Parents), Items: slices.Clone(original.Items),
+	}
+	edit(&draft)
+	membership := &cluster.Membership{Origin: i.Cluster.GetOrigin(i.Committee), Epoch: original.Epoch}
+	return wrapBlock(block.Sign(draft, membership, i.Key).Encoded)
+}
+
+func wrapBlock(encoded []byte) *wire.PeerMessage {
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: encoded}}
+}
+
+// decodeItem returns an empty item if encoded is malformed.
+func decodeItem(encoded []byte) *wire.Item {
+	item := &wire.Item{}
+	if item.UnmarshalVT(encoded) != nil {
+		return &wire.Item{}
+	}
+	return item
+}
+
+// corruptBytes returns a copy of data with one bit changed.
+func corruptBytes(data []byte) []byte {
+	corrupt := slices.Clone(data)
+	if len(corrupt) > 0 {
+		corrupt[len(corrupt)/2] ^= 1
+	}
+	return corrupt
+}

@@ -1,0 +1,55 @@
+package adversary
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/consensus"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// newStaller holds its blocks and checkpoint signatures for 90% of the leader timeout. It also
+// discards the blocks that the first f/2 honest replicas send, at least one, so that it neither
+// supports nor references them until another replica has.
+func newStaller(self identity, s *scenario.Scenario) behavior {
+	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinLeaderTimeout * 9 / 10
+	omittedKeys := selectOmittedKeys(self, s)
+	return behavior{
+		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
+			if message.GetBlock() == nil && message.GetCheckpointSignature() == nil {
+				next.Send(peer, message)
+				return
+			}
+			time.AfterFunc(delay, func() { next.Send(peer, message) })
+		},
+		receive: func(ctx context.Context, message any) {
+			envelope, isEnvelope := message.(*wire.Envelope)
+			callerKey := transport.GetCallerKey(ctx)
+			if isEnvelope && slices.ContainsFunc(omittedKeys, func(key ed25519.PublicKey) bool { return key.Equal(callerKey) }) {
+				envelope.Messages = slices.DeleteFunc(envelope.Messages, func(received *wire.PeerMessage) bool { return received.GetBlock() != nil })
+			}
+		},
+	}
+}
+
+func selectOmittedKeys(self identity, s *scenario.Scenario) (keys []ed25519.PublicKey) {
+	membership, err := self.Cluster.NewMembership(self.Committee)
+	if err != nil {
+		panic(err) // Loading the node's configuration has validated the committee.
+	}
+	omittedCount := max(cluster.ComputeFaultLimit(membership.GetSize())/2, 1)
+	for replica, key := range membership.Keys {
+		isAdversary := slices.ContainsFunc(s.Adversaries, func(adversary scenario.Adversary) bool {
+			return slices.Contains(adversary.Replicas, self.getNodeNumber(replica))
+		})
+		if !isAdversary && len(keys) < omittedCount {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
