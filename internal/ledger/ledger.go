@@ -73,6 +73,7 @@ type Ledger struct {
 	// conditions is what the open tallies were last evaluated under.
 	conditions conditions
 	ballots    []decision.Ballot
+	interner   interner
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.

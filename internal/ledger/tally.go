@@ -20,6 +20,7 @@ type tally struct {
 	subject     claim.Digest
 	// votedMask includes the discarded votes.
 	votedMask uint64
+	freeSlots []voteSlot
 
 	// element is nil once the tally has closed.
 	element       *list.Element

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/block"
@@ -13,12 +12,8 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-const (
-	// MaxVoteBytes bounds the item of a vote. The ledger ignores a larger one.
-	MaxVoteBytes = 4096
-	// maxPromptVersionBytes bounds the prefix of a prompt version that reaches calibration.
-	maxPromptVersionBytes = 64
-)
+// MaxVoteBytes bounds the item of a vote. The ledger ignores a larger one.
+const MaxVoteBytes = 4096
 
 // executeVote adds a vote to its tally, and reports whether it was the author's first.
 func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
@@ -40,26 +35,16 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 		}
 		return false
 	}
-	form, isValid := open.checkForm(verify.ParseVoteForm(vote))
-	if !isValid {
+	form := verify.ParseVoteForm(vote)
+	if !open.isValidForm(form) {
 		e.excludeForFailedCheck(open, delivered, itemIndex)
 		return false
 	}
-	// One allocation holds the vote and its digest.
-	stored := &struct {
-		wire.TallyVote
-		digest [sha256.Size]byte
-	}{digest: itemDigest}
-	stored.TallyVote = wire.TallyVote{
-		Replica: uint32(delivered.Author), ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(itemIndex),
-		Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
-		PromptVersion: open.copyPromptVersion(vote.PromptVersion), ItemDigest: stored.digest[:],
-	}
-	if open.Votes == nil {
-		open.Votes = make([]*wire.TallyVote, 0, e.membership.GetSize())
-	}
-	open.Votes = append(open.Votes, &stored.TallyVote)
-	open.votedMask |= 1 << delivered.Author
+	stored := open.appendVote(delivered.Author, e.membership.GetSize(), itemDigest)
+	stored.ArchiveIndex, stored.ItemIndex = e.state.ArchiveSize, uint32(itemIndex)
+	stored.Verdict, stored.PayoutCents = uint32(form.Verdict), form.PayoutCents
+	stored.ReasonCodes = e.interner.internCodes(form.ReasonCodes)
+	stored.PromptVersion = e.interner.internPromptVersion(vote.PromptVersion)
 	if bits.OnesCount64(open.votedMask) == e.membership.GetQuorum() {
 		e.observeQuorum(open)
 	}
@@ -70,39 +55,34 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 	return true
 }
 
-// checkForm runs the checker unless an earlier vote has the same form. It returns a form that
-// does not point into the block, so that an open tally retains no block.
-func (t *tally) checkForm(form claim.Form) (claim.Form, bool) {
-	if form.Verdict == claim.NoVerdict {
-		return claim.Form{}, true
-	}
-	var sharedCodes []string
+// isValidForm runs the checker unless an earlier vote has the same form.
+func (t *tally) isValidForm(form claim.Form) bool {
 	for _, other := range t.Votes {
-		if slices.Equal(other.ReasonCodes, form.ReasonCodes) {
-			if other.Verdict == uint32(form.Verdict) && other.PayoutCents == form.PayoutCents {
-				return getForm(other), true
-			}
-			sharedCodes = other.ReasonCodes
+		if other.PayoutCents == form.PayoutCents && other.Verdict == uint32(form.Verdict) && slices.Equal(other.ReasonCodes, form.ReasonCodes) {
+			return true
 		}
 	}
-	if t.policy.Check(&t.facts, form) != nil {
-		return claim.Form{}, false
-	}
-	if sharedCodes == nil {
-		for _, code := range form.ReasonCodes {
-			sharedCodes = append(sharedCodes, strings.Clone(code))
-		}
-	}
-	form.ReasonCodes = sharedCodes
-	return form, true
+	return form.Verdict == claim.NoVerdict || t.policy.Check(&t.facts, form) == nil
 }
 
-// copyPromptVersion returns a bounded, valid UTF-8 string that does not point into the block.
-func (t *tally) copyPromptVersion(version string) string {
-	for _, other := range t.Votes {
-		if other.PromptVersion == version {
-			return other.PromptVersion
-		}
+// voteSlot is the memory of one vote.
+type voteSlot struct {
+	vote       wire.TallyVote
+	itemDigest [sha256.Size]byte
+}
+
+// appendVote returns a new vote of replica. The first call allocates all remaining votes at once,
+// so that each evaluation reads consecutive memory.
+func (t *tally) appendVote(replica, replicaCount int, itemDigest [sha256.Size]byte) *wire.TallyVote {
+	if len(t.freeSlots) == 0 {
+		t.freeSlots = make([]voteSlot, replicaCount-len(t.Votes))
+		t.Votes = slices.Grow(t.Votes, len(t.freeSlots))
 	}
-	return strings.Clone(strings.ToValidUTF8(version[:min(len(version), maxPromptVersionBytes)], "?"))
+	slot := &t.freeSlots[0]
+	t.freeSlots = t.freeSlots[1:]
+	slot.itemDigest = itemDigest
+	slot.vote.Replica, slot.vote.ItemDigest = uint32(replica), slot.itemDigest[:]
+	t.Votes = append(t.Votes, &slot.vote)
+	t.votedMask |= 1 << replica
+	return &slot.vote
 }
