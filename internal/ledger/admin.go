@@ -77,15 +77,17 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 	return errors.New("action is unknown")
 }
 
-func (l *Ledger) reinstateReplica(index int) error {
-	replica := l.state.Replicas[index]
+func (e *execution) reinstateReplica(index int) error {
+	replica := e.state.Replicas[index]
 	if !replica.Excluded {
 		return fmt.Errorf("replica %d is not excluded", index)
 	}
 	replica.Excluded = false
-	replica.FirstAccountableRound = l.state.HighestRound + 1
-	l.observeVote(index)
-	l.calibration.ResetReplica(index)
+	replica.FirstAccountableRound = e.state.HighestRound + 1
+	// The replica did not ask its model about the attempts admitted while it was excluded.
+	e.discardVotes(index)
+	e.observeVote(index)
+	e.calibration.ResetReplica(index)
 	return nil
 }
 

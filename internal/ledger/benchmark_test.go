@@ -118,3 +118,16 @@ func BenchmarkImportRecords(b *testing.B) {
 		require.NoError(b, node.ImportRecords(records))
 	}
 }
+
+// BenchmarkOpen reports the time to load a snapshot with 32,000 open tallies.
+func BenchmarkOpen(b *testing.B) {
+	f := newDiskFixture(b)
+	for _, blocks := range f.buildCommits(loadProfile{claimsPerCommit: 80, openCommitCount: 400}, 32_000)[:400] {
+		f.executeCommit(blocks...)
+	}
+	_, err := f.SaveSnapshot(nil)
+	require.NoError(b, err)
+	for b.Loop() {
+		f.restartLedger()
+	}
+}

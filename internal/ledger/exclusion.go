@@ -63,9 +63,14 @@ func (e *execution) excludeReplica(offense verify.Offense, evidence *record.Evid
 		Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: offense.Replica, Evidence: *evidence},
 	})
 	e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
-	// The mark outlives a reinstatement or replacement, which must not revive these votes.
+	e.discardVotes(offense.Replica)
+}
+
+// discardVotes makes the open tallies neither count nor await a vote of replica, even after a
+// reinstatement or replacement.
+func (e *execution) discardVotes(replica int) {
 	for open := range e.iterateTallies {
-		open.DiscardedMask |= 1 << offense.Replica
+		open.DiscardedMask |= 1 << replica
 	}
 	e.isReevaluationDue = true
 }

@@ -12,7 +12,8 @@ import (
 )
 
 // FuzzExecute gives one Byzantine replica arbitrary items. They must not stop the ledger, exclude
-// another replica, prevent a commit, or make a restarted node differ.
+// another replica, prevent a commit, or make a restarted node differ. Fuzz with
+// -fuzzminimizetime 1x: one input takes milliseconds, so minimizing it would use the whole run.
 func FuzzExecute(fuzzer *testing.F) {
 	const byzantine = 12
 	base := newFixture(fuzzer, Options{SnapshotInterval: 1})

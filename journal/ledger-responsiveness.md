@@ -1,0 +1,34 @@
+# Whom a tally waits for
+
+## Problem
+
+Nine supporters must wait while an outstanding vote could still contest them, and a tally stays
+open until the late votes have reached calibration. A dead or mute replica would hold both until
+expiry, 20 s later. The ledger has no clock, and every node must reach the same judgement.
+
+## Options
+
+These were compared by reasoning and with the scripted cases in `settle_test.go`, not by measurement.
+
+| signal | failure |
+|---|---|
+| No vote on recently expired tallies | Takes 20 s to notice anything. Kept for very low rates. |
+| No vote for some rounds | Marks everybody on an idle committee. |
+| Missed k tallies that reached a quorum of votes | At 4,000 claims/s, 32 tallies are 8 ms. |
+| Close every tally without a mute replica | A node cancels its model call when the tally closes, so a slow replica would never vote again. |
+
+## Choice
+
+- **Silent**: no delivered block for 40 rounds, which is at least 0.8 s. Any block restores it.
+- **Mute**: since its last vote, 32 tallies reached a quorum without it and 200 rounds (at least
+  4 s) passed, or 2 such tallies expired. Any vote restores it, and every eighth tally stays open
+  for it.
+- A decision always waits for at least a quorum of replicas. Without this, five late replicas would
+  abort every claim at its first vote.
+- The watermark of an excluded replica counts. Consensus still uses its blocks, so ignoring it could
+  stop expiry while commits continue.
+- Tallies are evaluated once per commit instead of once per vote. No client sees the middle of a
+  commit, so this decides no later and counts more votes.
+
+A Byzantine replica that votes on only some claims stays responsive. It can delay the claims whose
+outcome depends on it until they expire, and no longer.
