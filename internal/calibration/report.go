@@ -6,6 +6,8 @@ import "slices"
 type Report struct {
 	Families []FamilyReport  `json:"families"`
 	Replicas []ReplicaReport `json:"replicas"`
+	// Cautious is true while a rival answer from two families prevents any commit.
+	Cautious bool `json:"cautious"`
 }
 
 // FamilyReport describes one family.
@@ -30,7 +32,7 @@ type ReplicaReport struct {
 
 // GetReport returns the families in the membership's order, and the replicas by index.
 func (s *State) GetReport() Report {
-	var report Report
+	report := Report{Cautious: s.GetCaution() > 0}
 	for index, family := range s.stored.Families {
 		versions := []string{}
 		for member := range s.families[index].All() {

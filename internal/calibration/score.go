@@ -15,6 +15,8 @@ type claimScores struct {
 	// verdictBlockers and formBlockers hold the replicas whose dissent contested a verdict, or a
 	// full form, that would otherwise have committed.
 	verdictBlockers, formBlockers decision.ReplicaSet
+	// isCodivergent is true if active replicas of two families gave the same minority answer.
+	isCodivergent bool
 }
 
 // scoreVotes compares each vote with the plurality of the other families. Standings do not
@@ -49,8 +51,17 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 			}
 		}
 	}
-	scores.verdictBlockers = s.findBlockers(approving, answered) | s.findBlockers(answered&^approving, answered)
-	scores.formBlockers = s.findBlockers(findPlurality(grouping.GetWindows(), answered), answered)
+	supporters := findPlurality(grouping.GetWindows(), answered)
+	rivals := s.findRivals(supporters, grouping.GetWindows())
+	scores.isCodivergent = s.families.CountRepresented(rivals&^s.abstaining) >= 2
+	scores.formBlockers = s.findBlockers(supporters, rivals)
+	// A verdict is judged only when no form commits.
+	if supporters.Count() < s.threshold || scores.formBlockers != 0 {
+		verdictGroups := []decision.ReplicaSet{approving, answered &^ approving}
+		for _, group := range verdictGroups {
+			scores.verdictBlockers |= s.findBlockers(group, s.findRivals(group, verdictGroups))
+		}
+	}
 	return scores
 }
 
@@ -71,20 +82,42 @@ func findPlurality(windows []decision.ReplicaSet, voters decision.ReplicaSet) de
 	return plurality
 }
 
-// findBlockers returns the dissenters that contest a candidate with t supporters and no surplus,
-// or would if they were active. A family that dissents unanimously is exempt: a shared error is
-// what honest families do, and what the contested rule exists to surface.
-func (s *State) findBlockers(supporters, answered decision.ReplicaSet) decision.ReplicaSet {
-	if supporters.Count() < s.threshold || (supporters&^s.abstaining).Count() > s.threshold {
-		return 0
-	}
-	var blockers decision.ReplicaSet
-	dissenters := answered &^ supporters
-	for _, members := range s.families {
-		isUnanimous := members.Count() > 1 && members&^dissenters == 0
-		if !isUnanimous && dissenters&^s.abstaining&^members != 0 {
-			blockers |= dissenters & members
+// findRivals returns the replicas outside supporters that share a group with an active replica
+// of another family: those that contest the candidate, or would if they were active.
+func (s *State) findRivals(supporters decision.ReplicaSet, groups []decision.ReplicaSet) decision.ReplicaSet {
+	var rivals decision.ReplicaSet
+	for _, group := range groups {
+		dissenters := group &^ supporters
+		for _, members := range s.families {
+			if dissenters&^s.abstaining&^members != 0 {
+				rivals |= dissenters & members
+			}
 		}
 	}
-	return blockers
+	return rivals
+}
+
+// findBlockers returns the rivals to hold responsible, if they prevent the commit of a candidate
+// that has t supporters. Two kinds of dissent are expected of honest replicas and are exempt.
+func (s *State) findBlockers(supporters, rivals decision.ReplicaSet) decision.ReplicaSet {
+	if rivals == 0 || supporters.Count() < s.threshold || (supporters&^s.abstaining).Count() > s.threshold+int(s.GetCaution()) {
+		return 0
+	}
+	var driftedMembers decision.ReplicaSet
+	highestBaseline := int64(driftedBaseline)
+	for family, members := range s.families {
+		// The first kind is a whole family with one error.
+		if members.Count() > 1 && members&^rivals == 0 {
+			rivals &^= members
+		}
+		if baseline := s.stored.Families[family].Baseline; members&rivals != 0 && baseline >= highestBaseline {
+			driftedMembers, highestBaseline = members, baseline
+		}
+	}
+	// The second is the family that has drifted furthest. Otherwise liars could copy its frequent
+	// errors until its members were abstaining. Some other rival must remain responsible.
+	if rivals&^driftedMembers != 0 {
+		rivals &^= driftedMembers
+	}
+	return rivals
 }

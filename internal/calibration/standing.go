@@ -37,7 +37,7 @@ const detectorCount = 4
 var detectors = [detectorCount]detector{
 	{ReasonDivergesOnMostClaims, 16 * (oneVote - majorityRate), 0},
 	{ReasonAboveFamilyBaseline, 20 * oneVote, 0},
-	{ReasonBlocksVerdicts, 12 * oneVote, 8 * oneVote},
+	{ReasonBlocksVerdicts, 20 * oneVote, 16 * oneVote},
 	{ReasonBlocksForms, 20 * oneVote, 8 * oneVote},
 }
 

@@ -130,6 +130,7 @@ func (s *State) Encode() []byte { return wire.Encode(s.stored) }
 func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 	var changes Changes
 	scores := s.scoreVotes(votes, policy)
+	s.updateCodivergence(scores)
 	for family, members := range s.families {
 		if members&scores.scored == 0 {
 			continue
@@ -148,9 +149,6 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 
 // IsAbstaining reports whether the decision rule must ignore the replica's dissent.
 func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(replica) }
-
-// GetCaution returns the additional support that contested candidates need.
-func (s *State) GetCaution() decision.Caution { return 0 }
 
 // ResetReplica discards the history of a replica that was replaced or reinstated.
 func (s *State) ResetReplica(replica int) {

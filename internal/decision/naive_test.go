@@ -44,20 +44,31 @@ func (r naiveRule) listAnswers(matches func(claim.Form) bool) []int {
 
 func matchAny(claim.Form) bool { return true }
 
-func (r naiveRule) isSupported(supporters []int) bool {
+func haveSameVerdict(lower, higher claim.Form) bool { return lower.Verdict == higher.Verdict }
+
+func fitOneWindow(lower, higher claim.Form) bool {
+	return haveSameVerdict(lower, higher) && slices.Equal(lower.ReasonCodes, higher.ReasonCodes) &&
+		higher.PayoutCents >= lower.PayoutCents && higher.PayoutCents <= lower.PayoutCents+max(100, lower.PayoutCents/50)
+}
+
+func (r naiveRule) isSupported(supporters []int, agree func(lower, higher claim.Form) bool) bool {
 	activeCount := 0
-	dissentingFamilies := map[int]bool{}
+	var dissenters []int
 	for _, replica := range r.listAnswers(matchAny) {
 		switch {
 		case r.input.Ballots[replica].Standing != decision.Active:
 		case slices.Contains(supporters, replica):
 			activeCount++
 		default:
-			dissentingFamilies[r.families[replica]] = true
+			dissenters = append(dissenters, replica)
 		}
 	}
-	if len(dissentingFamilies) >= 2 {
-		return activeCount >= r.computeThreshold()+1+int(r.input.Caution)
+	for _, first := range dissenters {
+		for _, second := range dissenters {
+			if r.families[first] != r.families[second] && agree(r.input.Ballots[first].Form, r.input.Ballots[second].Form) {
+				return activeCount >= r.computeThreshold()+1+int(r.input.Caution)
+			}
+		}
 	}
 	return len(supporters) >= r.computeThreshold()
 }
@@ -66,10 +77,7 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 	var bestLowestCents int64
 	for _, anchor := range r.listAnswers(matchAny) {
 		lowest := r.input.Ballots[anchor].Form
-		supporters := r.listAnswers(func(form claim.Form) bool {
-			return form.Verdict == lowest.Verdict && slices.Equal(form.ReasonCodes, lowest.ReasonCodes) &&
-				form.PayoutCents >= lowest.PayoutCents && form.PayoutCents <= lowest.PayoutCents+max(100, lowest.PayoutCents/50)
-		})
+		supporters := r.listAnswers(func(form claim.Form) bool { return fitOneWindow(lowest, form) })
 		var amounts []int
 		for _, replica := range supporters {
 			amounts = append(amounts, int(r.input.Ballots[replica].Form.PayoutCents))
@@ -80,7 +88,7 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 		isBelowTier := slices.ContainsFunc(r.policy.GetTiers(), func(tier checker.Tier) bool {
 			return median.PayoutCents > tier.AboveCents && len(supporters) < tier.Supporters
 		})
-		if isBelowTier || !r.isSupported(supporters) || r.policy.Check(&testFacts, median) != nil {
+		if isBelowTier || !r.isSupported(supporters, fitOneWindow) || r.policy.Check(&testFacts, median) != nil {
 			continue
 		}
 		if len(supporters) > len(best.Supporters) || len(supporters) == len(best.Supporters) && lowest.PayoutCents < bestLowestCents {
@@ -97,7 +105,7 @@ func (r naiveRule) decide() decision.Result {
 	leadingCount := 0
 	for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 		supporters := r.listAnswers(func(form claim.Form) bool { return form.Verdict == verdict })
-		if r.isSupported(supporters) {
+		if r.isSupported(supporters, haveSameVerdict) {
 			return decision.Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: supporters}
 		}
 		leadingCount = max(leadingCount, len(supporters))

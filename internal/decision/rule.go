@@ -3,7 +3,10 @@
 //
 // A candidate is a verdict, or a full canonical form. It commits with t supporters, where t
 // exceeds the Byzantine replicas plus one whole family, and leaves the honest supporters a
-// majority of the honest replicas. A contested candidate needs t+1 active supporters.
+// majority of the honest replicas. A candidate is contested if active replicas of two families
+// agree with each other on a rival answer; it then needs t+1 active supporters, and more under
+// caution. When a wrong answer has t supporters, the remaining replicas are right and so agree.
+// When a right answer has them, the remaining replicas are mostly wrong in different ways.
 package decision
 
 import (
@@ -109,7 +112,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	largestWindowSize := 0
 	for _, window := range grouping.GetWindows() {
 		largestWindowSize = max(largestWindowSize, window.Count())
-		if window.Count() <= supporters.Count() || !r.isSupported(window, votes) {
+		if window.Count() <= supporters.Count() || !r.isSupported(window, grouping.GetWindows(), votes) {
 			continue
 		}
 		median := input.Ballots[grouping.FindMedian(window)].Form
@@ -124,7 +127,8 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 		return Result{}, false
 	}
 
-	if r.isSupported(verdictSupporters, votes) && policy.CheckVerdict(facts, verdict) == nil {
+	verdictGroups := []ReplicaSet{votes.approving, votes.denying}
+	if r.isSupported(verdictSupporters, verdictGroups, votes) && policy.CheckVerdict(facts, verdict) == nil {
 		return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
 	}
 	if votes.awaited != 0 {
@@ -133,16 +137,21 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	return r.buildAbort(votes, verdictSupporters), true
 }
 
-// isSupported reports whether supporters suffice even if every awaited replica dissents.
-func (r *Rule) isSupported(supporters ReplicaSet, votes tally) bool {
+// isSupported reports whether supporters, which is one of groups, suffices even if every awaited
+// replica joins a rival group.
+func (r *Rule) isSupported(supporters ReplicaSet, groups []ReplicaSet, votes tally) bool {
 	if supporters.Count() < r.threshold {
 		return false
 	}
 	if surplus := (supporters & votes.active).Count() - r.threshold; surplus > 0 && Caution(surplus) > votes.caution {
 		return true
 	}
-	dissenters := (votes.getAnswered()&^supporters | votes.awaited) & votes.active
-	return r.families.CountRepresented(dissenters) < 2
+	for _, group := range groups {
+		if r.families.CountRepresented((group&^supporters|votes.awaited)&votes.active) >= 2 {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Rule) buildAbort(votes tally, verdictSupporters ReplicaSet) Result {

@@ -24,10 +24,14 @@ const (
 // CalibrationState is the part of a ledger snapshot that holds baselines and standings. Rates
 // and detector sums are in parts per million of one vote.
 type CalibrationState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Families      []*FamilyCalibration   `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty"`
-	Replicas      []*ReplicaCalibration  `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Version  uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Families []*FamilyCalibration   `protobuf:"bytes,2,rep,name=families,proto3" json:"families,omitempty"`
+	Replicas []*ReplicaCalibration  `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Cumulative sum over the claims on which two families gave the same minority answer.
+	CodivergenceSum int64 `protobuf:"varint,4,opt,name=codivergence_sum,json=codivergenceSum,proto3" json:"codivergence_sum,omitempty"`
+	// True from when codivergence_sum reaches its limit until it is back at 0.
+	Codivergent   bool `protobuf:"varint,5,opt,name=codivergent,proto3" json:"codivergent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +85,20 @@ func (x *CalibrationState) GetReplicas() []*ReplicaCalibration {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *CalibrationState) GetCodivergenceSum() int64 {
+	if x != nil {
+		return x.CodivergenceSum
+	}
+	return 0
+}
+
+func (x *CalibrationState) GetCodivergent() bool {
+	if x != nil {
+		return x.Codivergent
+	}
+	return false
 }
 
 type FamilyCalibration struct {
@@ -299,11 +317,13 @@ var File_quorate_v1_calibration_proto protoreflect.FileDescriptor
 const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\n" +
 	"\x1cquorate/v1/calibration.proto\x12\n" +
-	"quorate.v1\"\xa3\x01\n" +
+	"quorate.v1\"\xf0\x01\n" +
 	"\x10CalibrationState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\bfamilies\x18\x02 \x03(\v2\x1d.quorate.v1.FamilyCalibrationR\bfamilies\x12:\n" +
-	"\breplicas\x18\x03 \x03(\v2\x1e.quorate.v1.ReplicaCalibrationR\breplicas\"\xb6\x01\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1e.quorate.v1.ReplicaCalibrationR\breplicas\x12)\n" +
+	"\x10codivergence_sum\x18\x04 \x01(\x03R\x0fcodivergenceSum\x12 \n" +
+	"\vcodivergent\x18\x05 \x01(\bR\vcodivergent\"\xb6\x01\n" +
 	"\x11FamilyCalibration\x12\x1a\n" +
 	"\bbaseline\x18\x01 \x01(\x03R\bbaseline\x12%\n" +
 	"\x0eprompt_version\x18\x02 \x01(\tR\rpromptVersion\x12.\n" +

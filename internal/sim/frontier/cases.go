@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/liar"
 )
@@ -45,6 +46,8 @@ func withSharedDivergence(c *Case) { c.Scenario.Models.SharedDivergence = 0.01 }
 
 func withMalformedReplies(c *Case) { c.Scenario.Models.Defaults.MalformedRate = 0.05 }
 
+func withTier(c *Case) { c.Tiers = []checker.Tier{{AboveCents: 500_000, Supporters: 12}} }
+
 // ListCases returns the standard cases: the default committee at 11.1 claims per second.
 func ListCases(seed uint64) []Case {
 	var cases []Case
@@ -73,9 +76,11 @@ func ListCases(seed uint64) []Case {
 	addCase("collude-shared", withLiars("collude", onePerFamily), withSharedDivergence)
 	addCase("collude-shared-pairs", withLiars("collude", twoPairs), withSharedDivergence)
 	addCase("collude-shared-family", withLiars("collude", wholeFamily), withSharedDivergence)
+	addCase("collude-shared-family-tier", withLiars("collude", wholeFamily), withSharedDivergence, withTier)
 	addCase("poison", withPoison(coldest, liar.DefaultPoison))
 	addCase("poison-pairs", withPoison(twoPairs, liar.DefaultPoison))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
+	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)
 	return cases
 }

@@ -34,7 +34,6 @@ func listComparisonRules(replicaCount, t int) []comparisonRule {
 		{name: "plain t+1", threshold: t + 1},
 		{name: "any dissent t+1", threshold: t, contestedSurplus: 1},
 		{name: "rival t+1", threshold: t, contestedSurplus: 1, requiresRival: true},
-		{name: "rival t+2", threshold: t, contestedSurplus: 2, requiresRival: true},
 		{name: "rival t+3", threshold: t, contestedSurplus: 3, requiresRival: true},
 		{name: "per-code", threshold: t, contestedSurplus: 1, requiresRival: true, votesPerCode: true},
 	}

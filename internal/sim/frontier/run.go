@@ -4,6 +4,7 @@
 package frontier
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -27,7 +29,12 @@ type Case struct {
 	Scenario *scenario.Scenario
 	// Poison, if set, replaces liar.DefaultPoison.
 	Poison *liar.Poison
+	// Tiers are added to the default policy. The comparison rules ignore them.
+	Tiers []checker.Tier
 }
+
+// batchInterval is the simulated time between batches of arrivals. Each batch costs a signature.
+const batchInterval = time.Second
 
 // run is the state of one measurement.
 type run struct {
@@ -68,8 +75,10 @@ func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
 		if rate == 0 && len(events) == 0 {
 			claimCount = min(claimCount, r.report.ClaimCount+arrivalCount)
 		}
-		for credit -= rate * commitInterval.Seconds(); credit < 0; credit += random.ExpFloat64() {
-			arrivalCount++
+		if r.driver.getElapsed()%batchInterval == 0 {
+			for credit -= rate * batchInterval.Seconds(); credit < 0; credit += random.ExpFloat64() {
+				arrivalCount++
+			}
 		}
 		for range min(arrivalCount, claimCount-r.report.ClaimCount) {
 			r.submitClaim()
@@ -85,7 +94,11 @@ func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
 }
 
 func newRun(measured Case) (*run, error) {
-	s, policy := measured.Scenario, checker.GetDefaultPolicy()
+	s := measured.Scenario
+	policy, err := buildPolicy(measured.Tiers)
+	if err != nil {
+		return nil, err
+	}
 	familyIndexes := liar.ListFamilyIndexes(s)
 	rule, err := decision.NewRule(familyIndexes)
 	if err != nil {
@@ -114,6 +127,15 @@ func newRun(measured Case) (*run, error) {
 		r.honest &^= newReplicaSet(adversary.Replicas)
 	}
 	return r, nil
+}
+
+func buildPolicy(tiers []checker.Tier) (*checker.Policy, error) {
+	encoded, err := json.Marshal(map[string]any{"tiers": tiers})
+	if err != nil {
+		return nil, err
+	}
+	document := bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte(`"tiers":[]`), bytes.Trim(encoded, "{}"), 1)
+	return checker.ParsePolicy(document)
 }
 
 func newReplicaSet(replicas []int) decision.ReplicaSet {
