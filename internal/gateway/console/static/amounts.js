@@ -1,10 +1,35 @@
 // The payouts of one claim's approvals on a number line.
 
+import { roundUpAxis } from "./chart.js";
 import { createElement, createLegend, createPanel, createSVG } from "./dom.js";
 import { formatCents, formatIdentifier } from "./format.js";
 
-const [width, margin, radius] = [1280, 56, 11];
-const tickCount = 6;
+const [width, margin, markerY, axisY] = [1280, 56, 14, 62];
+const [radius, markerSpacing] = [11, 24];
+const maxTickCount = 10;
+
+/**
+ * Returns positions at least markerSpacing apart. Markers that would overlap form a group that is
+ * centered on the mean of their targets and stays inside the chart.
+ * @type {(sortedTargets: number[]) => number[]}
+ */
+const separateMarkers = (sortedTargets) => {
+  /** @typedef {{count: number, targetSum: number}} Group */
+  /** @type {(group: Group) => number} */
+  const findStart = ({ count, targetSum }) =>
+    Math.max(radius, Math.min(targetSum / count - (count - 1) * markerSpacing / 2, width - radius - (count - 1) * markerSpacing));
+  /** @type {Group[]} */
+  const groups = [];
+  for (const target of sortedTargets) {
+    let group = { count: 1, targetSum: target };
+    for (let last = groups.at(-1); last && findStart(last) + last.count * markerSpacing > findStart(group); last = groups.at(-1)) {
+      group = { count: last.count + group.count, targetSum: last.targetSum + group.targetSum };
+      groups.pop();
+    }
+    groups.push(group);
+  }
+  return groups.flatMap((group) => Array.from({ length: group.count }, (_, index) => findStart(group) + index * markerSpacing));
+};
 
 /** @type {(participants: Participant[], decision: Decision) => HTMLElement} */
 export const renderAmounts = (participants, decision) => {
@@ -19,31 +44,26 @@ export const renderAmounts = (participants, decision) => {
   /** @type {(cents: number) => number} */
   const scaleCents = (cents) => margin + (width - 2 * margin) * (cents - start) / (end - start);
 
-  // Each marker takes the lowest row in which it does not overlap the previous marker.
-  /** @type {number[]} */
-  const rowEnds = [];
-  const markers = approvals.map((approval) => {
-    const x = scaleCents(approval.cents);
-    const freeRow = rowEnds.findIndex((rowEnd) => x - rowEnd > 2 * radius);
-    const row = freeRow < 0 ? rowEnds.length : freeRow;
-    rowEnds[row] = x;
-    return { ...approval, x, row };
-  });
-  const axisY = 30 + rowEnds.length * (2 * radius + 1);
-  const ticks = Array.from({ length: tickCount }, (_, index) => start + (end - start) * index / (tickCount - 1));
+  const tickStep = roundUpAxis((end - start) / maxTickCount);
+  const ticks = Array.from({ length: maxTickCount + 1 }, (_, index) => (Math.ceil(start / tickStep) + index) * tickStep).filter((cents) => cents <= end);
+  const positions = separateMarkers(approvals.map(({ cents }) => scaleCents(cents)));
   const roles = [...new Set(approvals.map(({ role }) => role))];
+  const committed = decision.payout_cents;
 
   return createPanel("amounts", "Amounts", createLegend(roles.map((role) => [role, formatIdentifier(role)])),
-    createSVG("svg", { class: "chart", viewBox: `0 0 ${width} ${axisY + 24}`, role: "img", "aria-label": `Approved amounts from ${formatCents(lowest)} to ${formatCents(highest)}` },
-      createSVG("path", { class: "axis", d: `M${margin} ${axisY}H${width - margin}${ticks.map((cents) => `M${scaleCents(cents)} ${axisY}v5`).join("")}` }),
-      ticks.map((cents) => createSVG("text", { x: scaleCents(cents), y: axisY + 19, "text-anchor": "middle" }, formatCents(cents))),
-      decision.payout_cents ? [
-        createSVG("path", { class: "series thin baseline", d: `M${scaleCents(decision.payout_cents)} 18V${axisY}` }),
-        createSVG("text", { class: "emphasis", x: scaleCents(decision.payout_cents), y: 12, "text-anchor": "middle" }, `Committed ${formatCents(decision.payout_cents)}`),
-      ] : null,
-      markers.map(({ index, cents, role, x, row }) =>
-        createSVG("g", { class: `marker ${role}`, transform: `translate(${x} ${axisY - radius - 3 - row * (2 * radius + 1)})` },
-          createSVG("title", {}, `Replica ${index}: ${formatCents(cents)}`),
-          createSVG("circle", { r: radius }),
-          createSVG("text", { y: 4, "text-anchor": "middle" }, index)))));
+    createSVG("svg", {
+      class: "chart", viewBox: `0 0 ${width} ${axisY + (committed ? 44 : 24)}`,
+      role: "img", "aria-label": `Approved amounts from ${formatCents(lowest)} to ${formatCents(highest)}`,
+    },
+    createSVG("path", { class: "axis", d: `M${margin} ${axisY}H${width - margin}${ticks.map((cents) => `M${scaleCents(cents)} ${axisY}v5`).join("")}` }),
+    ticks.map((cents) => createSVG("text", { x: scaleCents(cents), y: axisY + 22, "text-anchor": "middle" }, formatCents(cents))),
+    approvals.map(({ index, cents, role }, position) => createSVG("g", { class: `marker ${role}` },
+      createSVG("title", {}, `Replica ${index}: ${formatCents(cents)}`),
+      createSVG("path", { d: `M${positions[position]} ${markerY}v${radius + 4}L${scaleCents(cents)} ${axisY - 8}V${axisY}` }),
+      createSVG("circle", { cx: positions[position], cy: markerY, r: radius }),
+      createSVG("text", { x: positions[position], y: markerY + 4, "text-anchor": "middle" }, index))),
+    committed ? [
+      createSVG("path", { class: "emphasis", d: `M${scaleCents(committed)} ${axisY}l6 10h-12Z` }),
+      createSVG("text", { class: "emphasis", x: scaleCents(committed), y: axisY + 40, "text-anchor": "middle" }, `Committed ${formatCents(committed)}`),
+    ] : null));
 };

@@ -27,9 +27,10 @@ export const renderAnswers = (participants, bundle) => {
   /** @type {(text: string | undefined) => Child} */
   const renderClipped = (text) => text && createElement("bdi", { class: "clipped", title: text }, text);
   const codes = [...new Set(participants.flatMap(({ vote }) => vote?.answer.reason_codes ?? []))].sort();
+  const hasLateVote = participants.some(({ role }) => role === "late");
   const hasAbstention = participants.some(({ vote }) => vote?.answer.abstention_reason);
 
-  return createPanel("answers", "Answers", "A late vote was ordered after the decision and did not count.",
+  return createPanel("answers", "Answers", hasLateVote && "A late vote was ordered after the decision and did not count.",
     createElement("div", { class: "scroll" }, createElement("table", { class: "answers" },
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>
         createElement("th", { scope: "col" }, createElement("strong", {}, replica.index), renderClipped(`${replica.family} · T ${replica.temperature}`))))),
@@ -43,8 +44,24 @@ export const renderAnswers = (participants, bundle) => {
         renderRow("Standing", ({ replica }) => bundle.inputs.standings[replica.index])))));
 };
 
+/**
+ * Returns the "rationale" member of a reply that is a JSON object, possibly inside a code fence.
+ * @type {(reply: string) => string | undefined}
+ */
+const extractProse = (reply) => {
+  try {
+    const { rationale } = JSON.parse(reply.slice(reply.indexOf("{"), reply.lastIndexOf("}") + 1));
+    return typeof rationale === "string" ? rationale : undefined;
+  } catch {
+    return undefined;
+  }
+};
+
 /** @type {(vote: AuditVote | undefined) => HTMLElement} */
 const renderReply = (vote) => {
+  // The reply behind an abstention is shown whole, because its form is often the cause.
+  const prose = vote?.rationale && vote.answer.verdict !== "abstain" && extractProse(vote.rationale);
+  if (prose) return createElement("p", { class: "quoted", tabindex: 0 }, prose);
   if (vote?.rationale !== undefined) return createElement("pre", { class: "quoted", tabindex: 0 }, vote.rationale);
   if (vote?.rationale_base64 !== undefined) {
     const bytes = Uint8Array.from(atob(vote.rationale_base64), (character) => character.charCodeAt(0));
@@ -80,6 +97,6 @@ export const renderRationales = (participants) => {
   const first = voters.find(({ role }) => role === "supporter") ?? voters[0] ?? participants[0];
   const second = voters.find(({ role }) => role === "dissenter")
     ?? voters.find(({ vote }) => vote?.answer.verdict !== first.vote?.answer.verdict) ?? voters.at(-1) ?? participants[1];
-  return createPanel("rationales", "Rationales", "The models' raw replies. Select two replicas to compare.",
+  return createPanel("rationales", "Rationales", "Select two replicas to compare. The audit bundle has the raw replies.",
     createElement("div", { class: "columns two" }, renderRationalePane(participants, first), renderRationalePane(participants, second)));
 };

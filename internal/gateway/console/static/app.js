@@ -33,7 +33,8 @@ async function refreshPage(signal) {
   const main = findElement("main");
   try {
     // Replacing the page would discard the user's selection or keyboard focus.
-    const isInUse = main.hasChildNodes() && (document.hidden || !getSelection()?.isCollapsed || main.querySelector(":focus-visible"));
+    const isInUse = main.hasChildNodes() && (document.hidden || getSelection()?.isCollapsed === false || main.matches(":has(:focus-visible)"));
+    findElement("#paused").hidden = !isInUse;
     if (!isInUse) {
       const { content, isFinal } = await loadPage(signal);
       signal.throwIfAborted();
@@ -54,6 +55,7 @@ function openPage() {
   pageController = new AbortController();
   showError("");
   findElement("main").replaceChildren();
+  findElement("#paused").hidden = true;
   findElement("#sign-in").hidden = hasToken();
   document.body.classList.toggle("signed-in", hasToken());
   for (const link of document.querySelectorAll("nav a")) {

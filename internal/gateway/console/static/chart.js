@@ -13,7 +13,7 @@ import { formatTime } from "./format.js";
  * Returns the smallest of 1, 2, 3, 4, 6, 8 or 10 times a power of ten that is at least value.
  * @type {(value: number) => number}
  */
-const roundUpAxis = (value) => {
+export const roundUpAxis = (value) => {
   const magnitude = 10 ** Math.floor(Math.log10(value));
   return magnitude * ([1, 2, 3, 4, 6, 8].find((step) => step * magnitude >= value) ?? 10);
 };
@@ -28,7 +28,7 @@ const roundUpAxis = (value) => {
 export function renderChart(label, samples, seriesList, { width, height, minimumTop, formatValue }) {
   const values = seriesList.flatMap((series) => samples.map(series.getValue)).filter((value) => value !== undefined);
   if (samples.length < 2 || values.length === 0) return createElement("p", { class: "empty" }, "No samples yet.");
-  const [left, right, top, bottom] = [46, width - 4, 8, height - 20];
+  const [left, right, top, bottom] = [54, width - 4, 8, height - 20];
   const [startTime, endTime] = [samples[0].time_ms, samples[samples.length - 1].time_ms];
   const topValue = roundUpAxis(Math.max(minimumTop, ...values));
   /** @type {(time: number) => number} */

@@ -55,7 +55,7 @@ const renderHeading = ({ decision, superseded_by: successor }) => [
   createElement("div", { class: "claim-heading" },
     createElement("div", {},
       createElement("h1", {}, decision.claim_id, " ", renderOutcome(decision)),
-      createElement("p", { class: "muted" }, `Attempt ${decision.attempt}. ${explainDecision(decision)}`)),
+      createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${explainDecision(decision)}`)),
     createElement("strong", { id: "decision" }, summarizeDecision(decision))),
 ];
 
@@ -76,7 +76,7 @@ export const loadClaimPage = async (claimID, signal) => {
   }
   /** @type {[{results: Result[]}, {evidence: ExclusionEvent[]}, Activity]} */
   const [history, { evidence }, activity] =
-    await Promise.all([`${path}/history`, "evidence", "activity"].map((resource) => fetchJSON(resource, signal)));
+    await Promise.all([fetchJSON(`${path}/history`, signal), fetchJSON("evidence", signal), fetchJSON("activity", signal)]);
   /** @type {AuditBundle} */
   const bundle = JSON.parse(bundleText);
   const origin = getOrigin(bundle.result.certificate);
