@@ -1,0 +1,56 @@
+# Example Prometheus alert rules. docs/runbooks.md has a section for each alert.
+groups:
+  - name: quorate
+    rules:
+      - alert: QuorateNoQuorum
+        expr: quorate_committee_up == 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "Committee {{ $labels.committee }} cannot decide or answer reads."}
+      - alert: QuorateFaultBudgetSpent
+        expr: quorate_fault_budget_remaining <= 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "One more faulty replica can stop committee {{ $labels.committee }}."}
+      - alert: QuorateReplicaExcluded
+        expr: quorate_replica_standing{standing="excluded"} == 1
+        labels: {severity: page}
+        annotations: {summary: "Replica {{ $labels.replica }} signed evidence of misbehavior."}
+      - alert: QuorateReplicaAbstaining
+        expr: quorate_replica_standing{standing="abstaining"} == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Replica {{ $labels.replica }} diverges far more than its family."}
+      - alert: QuorateFamilyDrifted
+        expr: quorate_family_baseline > 0.15
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Family {{ $labels.family }} diverges on more than 15% of claims."}
+      - alert: QuoratePayableShareLow
+        expr: >-
+          sum(rate(quorate_gateway_decisions_total{outcome="semantic_commit"}[15m]))
+          / sum(rate(quorate_gateway_decisions_total[15m])) < 0.9
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "More than 10% of claims need an adjuster."}
+      - alert: QuorateModelFailing
+        expr: >-
+          sum by (instance) (rate(quorate_votes_total{result!="answer"}[5m]))
+          / sum by (instance) (rate(quorate_votes_total[5m])) > 0.2
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} abstains on more than 20% of claims."}
+      - alert: QuorateNodeNotReady
+        expr: quorate_ready == 0 or up{job="quorate-node"} == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} is down or has not finished recovering."}
+      - alert: QuorateIncarnationConflict
+        expr: increase(quorate_incarnation_conflicts_total[10m]) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Two processes signed conflicting messages with one replica key."}
+      - alert: QuorateOverloaded
+        expr: quorate_load >= 1
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} asks gateways to refuse new claims."}
