@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"cel.dev/cel-go/cel"
-	"cel.dev/cel-go/common/ast"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/ext"
 
@@ -70,20 +69,11 @@ func newRuleCompiler() *ruleCompiler { return &ruleCompiler{remainingCost: maxPo
 
 func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, expression string) (*compiledRule, error) {
 	environment := getEnvironment()
-	checked, issues := environment.Compile(expression)
-	if issues.Err() != nil {
-		first := issues.Errors()[0]
-		return nil, fmt.Errorf("invalid expression at column %d: %.200s", first.Location.Column()+1, first.Message)
-	}
-	if !checked.OutputType().IsExactType(cel.BoolType) {
-		return nil, fmt.Errorf("expression must have type bool, got %s", checked.OutputType())
+	checked, err := checkExpression(environment, expression)
+	if err != nil {
+		return nil, err
 	}
 	compiled := &compiledRule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
-	for _, node := range ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.AllMatcher()) {
-		if err := checkDeterminism(node, checked.NativeRep()); err != nil {
-			return nil, err
-		}
-	}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.needsFullForm = compiled.needsFullForm || variables[reference.Name].needsFullForm
 	}
@@ -97,19 +87,4 @@ func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, ex
 	c.remainingCost -= cost.Max
 	compiled.program, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
-}
-
-// checkDeterminism rejects the CEL constructs whose result can differ between
-// hosts. Such a rule could turn an honest vote into evidence.
-func checkDeterminism(node ast.NavigableExpr, tree *ast.AST) error {
-	switch node.Type().Kind() {
-	case types.DoubleKind:
-		return errors.New("expression uses the type double; use integer cents")
-	case types.TimestampKind:
-		return errors.New("expression uses the type timestamp, which depends on the host's time zone database; use day_number")
-	}
-	if node.Kind() == ast.ComprehensionKind && tree.GetType(node.AsComprehension().IterRange().ID()).Kind() != types.ListKind {
-		return errors.New("expression iterates over a value that is not a list; the iteration order of a map is undefined")
-	}
-	return nil
 }

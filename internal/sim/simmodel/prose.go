@@ -21,14 +21,14 @@ type wordClass [classSize][cellBytes]byte
 
 // sentencePatterns lists the word classes of each sentence; see newWordClasses.
 var sentencePatterns = []string{
-	"O a n v d n p d a n m # .",
-	"O n v d a n p $ c d n v $ .",
-	"O a n p d n v d n # m @ .",
-	"O n # v d n c d a n v d n p $ .",
-	"O n m v d a n p d n # .",
+	"O a n v d n p d a n m # 9 .",
+	"O n # 9 v d a n p $ c d n v $ .",
+	"O a n p d n v d n # 9 m @ .",
+	"O n # 9 v d n c d a n v d n p $ .",
+	"O n # 9 m v $ p d a n # 9 @ .",
 	"O a n v $ p d n c d n v $ p d n @ .",
-	"O n p d n v d n @ c d n # m v $ .",
-	"O n v d n p d n # p d a n @ .",
+	"O n p d n v d n @ c d n # 9 m v $ .",
+	"O n v d n p d n # 9 p d a n @ .",
 }
 
 var getGrammar = sync.OnceValue(func() [][]*wordClass {

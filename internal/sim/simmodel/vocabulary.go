@@ -32,11 +32,12 @@ const (
 // Amounts, dates and identifiers raise the entropy to that of real prose.
 func newWordClasses() map[string]*wordClass {
 	var random stream
-	var amounts, dates, identifiers []string
+	var amounts, dates, identifiers, suffixes []string
 	for range classSize {
 		amounts = append(amounts, formatDollars(int64(random.drawIndex(300_000))))
 		dates = append(dates, firstLossDate.AddDate(0, 0, random.drawIndex(365)).Format("on Jan 2"))
-		identifiers = append(identifiers, fmt.Sprintf("%c-%d", 'A'+random.drawIndex(26), random.drawIndex(1000)))
+		identifiers = append(identifiers, fmt.Sprintf("%c-%d", 'A'+random.drawIndex(26), random.drawIndex(100)))
+		suffixes = append(suffixes, fmt.Sprintf("%03d", random.drawIndex(1000)))
 	}
 	return map[string]*wordClass{
 		"O": newWordClass("", strings.Fields(openers)),
@@ -50,6 +51,7 @@ func newWordClasses() map[string]*wordClass {
 		"$": newWordClass(" ", amounts),
 		"@": newWordClass(" ", dates),
 		"#": newWordClass(" ", identifiers),
+		"9": newWordClass("", suffixes),
 		".": newWordClass("", []string{". "}),
 	}
 }
