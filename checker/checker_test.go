@@ -123,7 +123,7 @@ func TestUnboundedOrNondeterministicRulesAreRejected(t *testing.T) {
 		`payout_cents >`:                    "column",
 		`double(payout_cents) < 1.5`:        "double",
 		`{"a": 1, "b": 2}.all(k, k != "")`:  "not a list",
-		`dyn({"a": 1}).map(k, k) == ["a"]`:  "not a list",
+		`dyn({"a": 1}).all(k, k != "")`:     "not a list",
 		`timestamp(0).getHours("CET") == 1`: "timestamp",
 		`reason_codes.all(a, reason_codes.all(b, reason_codes.all(c, a + b != c)))`:     "cost",
 		`[claim_id]` + strings.Repeat(`.map(x, x + x + x + x)`, 7) + `.size() == 1`:     "cost",

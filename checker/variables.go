@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"cel.dev/cel-go/cel"
-	celchecker "cel.dev/cel-go/checker"
+	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
@@ -73,18 +73,18 @@ func (*ruleInput) Parent() cel.Activation { return nil }
 // sizeEstimator gives CEL's static cost analysis the maximum sizes of the variables.
 type sizeEstimator struct{}
 
-func (sizeEstimator) EstimateSize(node celchecker.AstNode) *celchecker.SizeEstimate {
+func (sizeEstimator) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
 	path := node.Path()
 	if len(path) == 0 || variables[path[0]].maxSize == 0 {
 		return nil
 	}
 	if len(path) > 1 { // An element of reason_codes, the only container.
-		return &celchecker.SizeEstimate{Max: maxCodeLength}
+		return &cost.SizeEstimate{Max: maxCodeLength}
 	}
-	return &celchecker.SizeEstimate{Max: variables[path[0]].maxSize}
+	return &cost.SizeEstimate{Max: variables[path[0]].maxSize}
 }
 
-func (sizeEstimator) EstimateCallCost(string, string, *celchecker.AstNode, []celchecker.AstNode) *celchecker.CallEstimate {
+func (sizeEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstNode) *cost.CallEstimate {
 	return nil
 }
 

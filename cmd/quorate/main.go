@@ -44,6 +44,7 @@ func newRootCommand() *cobra.Command {
 	root.PersistentFlags().StringVar(&logLevel, "log-level", "info", "lowest level logged to standard error: debug, info, warn or error")
 	root.AddCommand(
 		newSimCommand(),
+		newSubmitCommand(),
 		newVerifyCommand(),
 		newVersionCommand(),
 	)

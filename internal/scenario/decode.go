@@ -132,7 +132,7 @@ func (lines keyLines) decodeScalar(node ast.Node, key string, target reflect.Val
 		return lines.newError(key, "must be a scalar")
 	}
 	text := node.GetToken().Value
-	if duration, ok := target.Addr().Interface().(*time.Duration); ok {
+	if duration, ok := reflect.TypeAssert[*time.Duration](target.Addr()); ok {
 		var err error
 		if *duration, err = time.ParseDuration(text); err != nil || *duration < 0 {
 			return lines.newError(key, "must be a non-negative duration such as 500ms or 2s, got %q", text)

@@ -1,0 +1,86 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/batch"
+)
+
+const maxSubmitConcurrency = 100_000
+
+type submitFlags struct {
+	gateway          *gatewayFlags
+	read             batch.ReadOptions
+	submit           batch.SubmitOptions
+	useCSV, isDryRun bool
+}
+
+func newSubmitCommand() *cobra.Command {
+	var flags submitFlags
+	command := &cobra.Command{
+		Use:   "submit FILE",
+		Short: "Submit claims from JSON, JSON Lines or CSV and print their results",
+		Long: "Submit the claims in FILE (- is standard input) and print one result per line, in file order.\n" +
+			"An invalid row is reported on standard error and the other rows proceed; the exit status is then 1.\n" +
+			"Submission is idempotent: after an interruption, run the same command again.",
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if arguments[0] == "-" {
+				return flags.submitInput(command, command.InOrStdin())
+			}
+			file, err := os.Open(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			return flags.submitInput(command, file)
+		},
+	}
+	flags.gateway = addGatewayFlags(command)
+	set := command.Flags()
+	set.Bool("json", false, "print results with certificates as JSON Lines (the default)")
+	set.BoolVar(&flags.useCSV, "csv", false, "print decisions and row errors as CSV, without certificates")
+	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the parsed claims as JSON Lines and submit nothing")
+	set.IntVar(&flags.submit.Concurrency, "concurrency", 1000, "maximum number of claims that await a decision")
+	set.DurationVar(&flags.submit.RetryTimeout, "retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
+	set.StringVar(&flags.read.Encoding, "encoding", "utf-8", "encoding of a file without a byte-order mark, such as windows-1252")
+	set.StringVar(&flags.read.DateOrder, "date-order", "", "order of CSV dates such as 01/02/2027: dmy or mdy")
+	set.StringVar(&flags.read.ThousandsSeparator, "thousands-separator", "", `thousands separator of CSV amounts: "," or "."`)
+	set.BoolVar(&flags.read.IgnoreUnknownColumns, "ignore-unknown-columns", false, "skip CSV columns that are not claim fields")
+	command.MarkFlagsMutuallyExclusive("json", "csv")
+	command.MarkFlagsMutuallyExclusive("dry-run", "csv")
+	return command
+}
+
+func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error {
+	if f.submit.Concurrency < 1 || f.submit.Concurrency > maxSubmitConcurrency {
+		return fmt.Errorf("--concurrency must be between 1 and %d, got %d", maxSubmitConcurrency, f.submit.Concurrency)
+	}
+	if f.isDryRun {
+		return batch.PrintClaims(batch.ReadRows(input, f.read), command.OutOrStdout(), command.ErrOrStderr())
+	}
+	gateway, err := f.gateway.newClient()
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
+	writeOutcome := batch.NewJSONWriter(command.OutOrStdout())
+	if f.useCSV {
+		writeOutcome = batch.NewCSVWriter(command.OutOrStdout())
+	}
+	progress := batch.NewProgress(command.OutOrStdout(), command.ErrOrStderr(), batch.CountRows(input, f.read))
+	err = batch.Submit(command.Context(), gateway, batch.ReadRows(input, f.read), f.submit, func(outcome batch.Outcome) error {
+		return progress.ReportOutcome(outcome, writeOutcome)
+	})
+	rowErr := progress.Finish()
+	if err != nil {
+		return errors.Join(fmt.Errorf("stopped before the end of the input, which is safe to submit again: %w", err), rowErr)
+	}
+	return rowErr
+}

@@ -1,0 +1,151 @@
+package batch
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/verify"
+)
+
+// windowFactor times Concurrency bounds the rows that are read and not yet
+// reported. A slow row delays the output, and this window keeps it from also
+// delaying the submissions behind it.
+const windowFactor = 8
+
+// Gateway is the part of api.Client that Submit uses.
+type Gateway interface {
+	PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error)
+}
+
+// SubmitOptions configures Submit.
+type SubmitOptions struct {
+	// Concurrency is the maximum number of claims that await a decision.
+	Concurrency int
+	// RetryTimeout ends the run once a request has failed transiently and no
+	// request has succeeded for this long.
+	RetryTimeout time.Duration
+}
+
+// Outcome is a row with either its result or Row.Err.
+type Outcome struct {
+	Row
+	Result *verify.Result
+}
+
+// task is a row in the window. Its goroutine closes admitted and then done.
+type task struct {
+	Outcome
+	admitted, done chan struct{}
+	// failedLocation, valid after admitted, locates the first row of the history that was not admitted.
+	failedLocation string
+}
+
+type submitter struct {
+	poster  *poster
+	limiter *semaphore.Weighted
+	cancel  context.CancelCauseFunc
+	history historyTable
+}
+
+// Submit submits rows concurrently and calls report for each, in input order.
+// The rows of one history are admitted in input order. After one of them fails
+// the rest are skipped: if it were corrected and submitted later, it would
+// replace the payout of the amendments that follow it in the file.
+//
+// Submission is idempotent, so the same input can be submitted again after any
+// error. A row error does not stop the run; an error of rows is returned after
+// the preceding rows were reported.
+func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], options SubmitOptions, report func(Outcome) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	s := &submitter{
+		poster:  &poster{gateway: gateway, retryTimeout: options.RetryTimeout},
+		limiter: semaphore.NewWeighted(int64(options.Concurrency)),
+		cancel:  cancel,
+		history: historyTable{tails: make(map[string]*task)},
+	}
+	window := make(chan *task, windowFactor*options.Concurrency)
+	var readErr error
+	// Submit does not wait for this goroutine, because a read of standard input cannot be interrupted.
+	go func() {
+		defer close(window)
+		readErr = s.startTasks(ctx, rows, window)
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case next, isOpen := <-window:
+			if !isOpen {
+				return readErr
+			}
+			if <-next.done; next.Result == nil && ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
+			s.history.releaseTask(next)
+			if err := report(next.Outcome); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], window chan<- *task) error {
+	for row, err := range rows {
+		if err != nil {
+			return err
+		}
+		// Acquiring in input order guarantees that a task's predecessor is running.
+		if s.limiter.Acquire(ctx, 1) != nil {
+			break
+		}
+		next := &task{Outcome: Outcome{Row: row}, admitted: make(chan struct{}), done: make(chan struct{})}
+		go s.runTask(ctx, next, s.history.appendTask(next))
+		select {
+		case window <- next:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (s *submitter) runTask(ctx context.Context, current, predecessor *task) {
+	defer s.limiter.Release(1)
+	defer close(current.done)
+	if predecessor != nil {
+		<-predecessor.admitted
+		current.failedLocation = predecessor.failedLocation
+	}
+	if current.Err == nil && current.failedLocation != "" {
+		current.Err = fmt.Errorf("skipped to keep the order of its history, because %s failed", current.failedLocation)
+	}
+	if current.Err == nil {
+		if predecessor != nil && current.Claim.Attempt > 1 {
+			<-predecessor.done // The ledger admits an attempt only after the previous one has aborted.
+		}
+		// An amendment returns at admission, so that a long history is decided
+		// concurrently. Other rows, the common case, need only one request.
+		isAmendment := claim.GetOriginalID(current.ClaimID) != current.ClaimID
+		s.postTask(ctx, current, isAmendment)
+	}
+	if current.Err != nil && current.failedLocation == "" {
+		current.failedLocation = current.Location
+	}
+	close(current.admitted)
+	if current.Err == nil && current.Result == nil {
+		s.postTask(ctx, current, false)
+	}
+	current.Claim = nil // The window and the history table must not retain narratives.
+}
+
+func (s *submitter) postTask(ctx context.Context, current *task, returnAtAdmission bool) {
+	current.Result, current.Err = s.poster.postWithRetries(ctx, current.Claim, returnAtAdmission)
+	if current.Err != nil && !isRowError(current.Err) {
+		s.cancel(fmt.Errorf("%s: %w", current.Location, current.Err))
+	}
+}

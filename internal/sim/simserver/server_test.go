@@ -1,0 +1,65 @@
+package simserver
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+func TestAdapterAgainstTheServer(t *testing.T) {
+	models, err := scenario.Parse([]byte(`
+models: {defaults: {divergence: 0.5, amount_jitter: 0, latency: {min: 0s, median: 0s}}}
+events: [{at: 0s, set_family: {name: d, outage: true}}]`))
+	require.NoError(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	served := make(chan error)
+	go func() { served <- Serve(ctx, listener, models) }()
+	defer func() {
+		cancel()
+		require.NoError(t, <-served)
+	}()
+
+	policy, world := checker.GetDefaultPolicy(), simmodel.NewWorld(models)
+	askServer := func(name string, allowSimulator bool, subject *claim.Claim) (model.Reply, error) {
+		path := filepath.Join(t.TempDir(), "model.json")
+		settings := fmt.Appendf(nil, `{"version":1,"base_url":"http://%s/v1","model":%q,"prompt_version":"v1","max_retries":0}`, listener.Addr(), name)
+		require.NoError(t, os.WriteFile(path, settings, 0o600))
+		adapter, err := model.OpenReloadable(path, allowSimulator)
+		require.NoError(t, err)
+		return adapter.Ask(ctx, subject, policy)
+	}
+	for index := range 30 {
+		subject, replica := simmodel.GenerateClaim(1, uint64(index), 500), index%10
+		subject.Narrative += strings.Repeat("<", 2000*index) // Escaping extends the longer ones beyond claim.MaxBytes.
+		reply, err := askServer(fmt.Sprint("replica-", replica), true, subject)
+		require.NoError(t, err)
+		form, err := claim.Canonicalize(reply.Text, policy)
+		require.NoError(t, err)
+		require.Equal(t, world.DrawAnswer(new(subject.GetFacts()), replica, 0).Form, form)
+	}
+
+	subject := simmodel.GenerateClaim(1, 0, 500)
+	reply, err := askServer("replica-0", false, subject)
+	require.ErrorIs(t, err, model.ErrSimulator)
+	require.Empty(t, reply.Text)
+	_, err = askServer("replica-12", true, subject)
+	require.ErrorContains(t, err, "HTTP 503")
+	_, err = askServer("replica-13", true, subject)
+	require.ErrorContains(t, err, "HTTP 404")
+	_, err = askServer("replica-0", true, &claim.Claim{})
+	require.ErrorContains(t, err, "HTTP 400")
+}
