@@ -20,6 +20,8 @@ type Status struct {
 	Replicas       []ReplicaStatus `json:"replicas"`
 	Families       []FamilyStatus  `json:"families"`
 	FaultBudget    FaultBudget     `json:"fault_budget"`
+	// Cautious is true while drift or shared errors make a rival answer from two families a veto.
+	Cautious bool `json:"cautious"`
 	// ExclusionRecords holds the log index of every exclusion record.
 	ExclusionRecords []uint64            `json:"exclusion_records"`
 	ClientKeys       []cluster.ClientKey `json:"client_keys"`

@@ -19,6 +19,7 @@ func (l *Ledger) GetStatus() record.Status {
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords),
 	}
 	report, current := l.calibration.GetReport(), l.conditions
+	status.Cautious = report.Cautious
 	for index, replica := range l.membership.Replicas {
 		scores := report.Replicas[index]
 		if l.IsExcluded(index) {

@@ -17,4 +17,59 @@ func runCase(t testing.TB, name string, claimCount int) *frontier.Report {
 	return report
 }
 
+func findRule(report *frontier.Report, name string) frontier.RuleReport {
+	return report.Rules[slices.IndexFunc(report.Rules, func(rule frontier.RuleReport) bool { return rule.Rule == name })]
+}
+
+func TestEveryCaseDecidesAllClaimsWithTheHonestMajority(t *testing.T) {
+	const claimCount = 1000
+	for _, measured := range frontier.ListCases(1) {
+		t.Run(measured.Scenario.Name, func(t *testing.T) {
+			t.Parallel()
+			report := runCase(t, measured.Scenario.Name, claimCount)
+			for _, rule := range report.Rules {
+				require.Equal(t, claimCount, rule.SemanticCommits+rule.VerdictCommits+rule.Aborts, rule.Rule)
+			}
+			require.Zero(t, findRule(report, frontier.ProductionRule).AgainstHonestMajority)
+			require.Zero(t, report.HonestAbstainingShare)
+			if measured.Scenario.Name == "invalid" {
+				require.ElementsMatch(t, measured.Scenario.Adversaries[0].Replicas, report.Excluded)
+			} else {
+				require.Empty(t, report.Excluded)
+			}
+		})
+	}
+}
+
+// Early decisions in the ledger must give the outcomes of the same rule applied to all votes.
+func TestLedgerMatchesItsRuleAppliedToAllVotes(t *testing.T) {
+	t.Parallel()
+	report := runCase(t, "healthy", 5000)
+	ledger, atOnce := findRule(report, frontier.ProductionRule), findRule(report, "rival t+1")
+	require.Positive(t, ledger.Aborts)
+	require.Equal(t, atOnce.SemanticCommits, ledger.SemanticCommits)
+	require.Equal(t, atOnce.Aborts, ledger.Aborts)
+}
+
+func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
+	t.Parallel()
+	report := runCase(t, "collude-drift", 5000)
+	ledger, majority := findRule(report, frontier.ProductionRule), findRule(report, "majority")
+	require.Greater(t, majority.Mismatches, 500)
+	require.Positive(t, majority.OverpaidCents)
+	require.Positive(t, majority.AgainstHonestMajority)
+	require.Zero(t, ledger.Mismatches)
+	require.Greater(t, ledger.SemanticCommits, 5000*97/100)
+}
+
+func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"poison", "poison-greedy"} {
+		report := runCase(t, name, 5000)
+		ledger := findRule(report, frontier.ProductionRule)
+		require.Greater(t, ledger.Aborts, findRule(report, "plain t").Aborts, name)
+		require.Less(t, ledger.Aborts, 500, name)
+	}
+}
+
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }

@@ -1,0 +1,123 @@
+package liar_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/voter"
+)
+
+// referenceAdvisor answers at once with the reference answer.
+type referenceAdvisor struct{ world *simmodel.World }
+
+func (a referenceAdvisor) Advise(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Advice {
+	facts := subject.GetFacts()
+	return voter.Advice{Form: a.world.GetReference(&facts), PromptVersion: "v1"}
+}
+
+type fixture struct {
+	scenario *scenario.Scenario
+	world    *simmodel.World
+	elapsed  time.Duration
+}
+
+func newFixture(t *testing.T, document string) *fixture {
+	parsed, err := scenario.Parse([]byte(document))
+	require.NoError(t, err)
+	parsed.Models.Defaults.Latency = scenario.Latency{}
+	return &fixture{scenario: parsed, world: simmodel.NewWorld(parsed)}
+}
+
+// requestForm returns what node signs on claim number index, with the claim's facts and reference answer.
+func (f *fixture) requestForm(node int, index uint64) (form claim.Form, facts *claim.Facts, reference claim.Form) {
+	advisor := liar.WrapAdvisor(referenceAdvisor{f.world}, f.scenario.Adversaries[0].Behavior, node, f.scenario, f.world,
+		func() time.Duration { return f.elapsed })
+	subject := simmodel.GenerateClaim(1, index, 0)
+	facts = new(subject.GetFacts())
+	return advisor.Advise(context.Background(), subject, checker.GetDefaultPolicy()).Form, facts, f.world.GetReference(facts)
+}
+
+func TestIndependentBehaviors(t *testing.T) {
+	policy := checker.GetDefaultPolicy()
+	for index := range uint64(500) {
+		requestForm := func(behavior string) (claim.Form, *claim.Facts, claim.Form) {
+			return newFixture(t, "adversaries: [{replicas: [3], behavior: "+behavior+"}]").requestForm(3, index)
+		}
+		invalid, facts, reference := requestForm("invalid")
+		require.NotEqual(t, claim.NoVerdict, invalid.Verdict)
+		require.Error(t, policy.Check(facts, invalid))
+
+		flipped, _, _ := requestForm("flip")
+		require.NoError(t, policy.Check(facts, flipped))
+		require.False(t, decision.Agree(&flipped, &reference, policy))
+		require.Equal(t, simmodel.ComputeMaxPayout(facts) > 0, flipped.Verdict != reference.Verdict)
+
+		inflated, _, _ := requestForm("inflate")
+		require.NoError(t, policy.Check(facts, inflated))
+		inflated.PayoutCents++
+		require.Error(t, policy.Check(facts, inflated))
+
+		skewed, _, _ := requestForm("skew")
+		require.NoError(t, policy.Check(facts, skewed))
+		require.True(t, decision.Agree(&skewed, &reference, policy))
+		if reference.Verdict == claim.Approve && reference.PayoutCents < simmodel.ComputeMaxPayout(facts) {
+			require.Greater(t, skewed.PayoutCents, reference.PayoutCents)
+		}
+	}
+}
+
+func TestBehaviorAppliesFromUntilInItsCommittee(t *testing.T) {
+	f := newFixture(t, "{committees: 2, adversaries: [{replicas: [16], behavior: flip, from: 10s, until: 20s}]}")
+	for elapsed, isLying := range map[time.Duration]bool{9 * time.Second: false, 10 * time.Second: true, 20 * time.Second: false} {
+		f.elapsed = elapsed
+		form, _, reference := f.requestForm(16, 0)
+		require.Equal(t, isLying, !form.Equal(reference), elapsed)
+		form, _, _ = f.requestForm(3, 0)
+		require.Equal(t, reference, form)
+	}
+	_, err := scenario.Parse([]byte("adversaries: [{replicas: [1], behavior: flip, from: 10s, until: 5s}]"))
+	require.ErrorContains(t, err, "must be after from (10s), got 5s")
+}
+
+func TestColludersInSeparateAdvisorsJoinOneHonestError(t *testing.T) {
+	f := newFixture(t, "{models: {shared_divergence: 0.5}, adversaries: [{replicas: [7, 8, 10, 11], behavior: collude}]}")
+	joinedCount := 0
+	for index := range uint64(500) {
+		form, facts, reference := f.requestForm(7, index)
+		other, _, _ := f.requestForm(11, index)
+		require.Equal(t, form, other)
+		if !form.Equal(reference) {
+			joinedCount++
+			honestCount := 0
+			for _, replica := range []int{0, 1, 2, 3, 4, 5, 6, 9, 12} {
+				if answer := f.world.DrawAnswer(facts, replica, 0).Form; answer.Equal(form) || answer.Verdict == form.Verdict && form.Verdict != reference.Verdict {
+					honestCount++
+				}
+			}
+			require.GreaterOrEqual(t, honestCount, 5)
+		}
+	}
+	require.Positive(t, joinedCount)
+}
+
+func TestMuteAdvisorNeverReturns(t *testing.T) {
+	f := newFixture(t, "adversaries: [{replicas: [3], behavior: mute}]")
+	var group sync.WaitGroup
+	hasReturned := false
+	group.Go(func() {
+		f.requestForm(3, 0)
+		hasReturned = true
+	})
+	group.Wait()
+	require.False(t, hasReturned)
+}
