@@ -51,11 +51,18 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 	signature := signing.Sign(c.client.key, signing.DomainAdmin, c.origin, sha256.Sum256(encoded))
 	item := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: encoded, Signature: signature}}}
 
-	var sendTime time.Time
-	for {
+	c.broadcastItem(item)
+	for sendTime, isSequenceTaken := time.Now(), false; ; {
 		if time.Since(sendTime) >= adminResendInterval {
-			sendTime = time.Now()
+			// A status from before the previous command yields a number that the ledger ignores.
+			if isSequenceTaken && position >= status.LogSize {
+				return nil, newUnavailableError(fmt.Errorf("sequence number %d is already used; repeat the command", command.Sequence))
+			}
 			c.broadcastItem(item)
+			if current, err := c.readStatus(ctx); err == nil && !isSequenceTaken {
+				status, isSequenceTaken = current, current.AdminSequence >= command.Sequence
+			}
+			sendTime = time.Now()
 		}
 		for position < c.getCertifiedSize() {
 			records, err := c.readCertifiedLog(ctx, position, maxLogReadCount)

@@ -62,6 +62,9 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 		session:      rand.Uint64(),
 	}
 	c.epochs.Store(newEpochChain(membership))
+	if client.options.EpochDirectory != "" {
+		c.loadEpochs(client.options.EpochDirectory)
+	}
 	if c.checkpoints, err = lru.New[string, checkpoint.Checkpoint](checkpointCacheSize); err != nil {
 		return nil, err
 	}
@@ -83,7 +86,7 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
 	for _, node := range c.nodes {
-		if err := node.connect(membership); err != nil {
+		if err := node.connect(c.getMembership()); err != nil {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -39,36 +41,89 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 	}
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
+	previous := c.getMembership()
 	// A concurrent reply may have delivered some of the certificates since the request left.
-	learnedCount := min(int(c.getEpoch()-knownEpoch), len(encodedCertificates))
-	for _, encoded := range encodedCertificates[learnedCount:] {
+	learnedCount := min(int(previous.Epoch-knownEpoch), len(encodedCertificates))
+	err := c.appendEpochs(encodedCertificates[learnedCount:])
+	next := c.getMembership()
+	if next == previous {
+		return err
+	}
+	options := c.client.options
+	logger := options.Logger.With("committee", c.index, "epoch", next.Epoch)
+	for _, node := range c.nodes {
+		if next.Replicas[node.index] == previous.Replicas[node.index] {
+			continue
+		}
+		logger.Info("replica replaced", "replica", node.index)
+		if err := node.connect(next); err != nil {
+			logger.Error("cannot connect to the new replica", "error", err)
+		}
+	}
+	if options.EpochDirectory != "" {
+		if err := c.saveEpochs(options.EpochDirectory); err != nil {
+			logger.Warn("cannot save the epoch certificates", "error", err)
+		}
+	}
+	return err
+}
+
+// appendEpochs adopts the certificates that follow the current epoch, up to the first invalid one.
+func (c *committee) appendEpochs(encodedCertificates [][]byte) error {
+	for _, encoded := range encodedCertificates {
 		var certificate verify.Certificate
 		if err := json.Unmarshal(encoded, &certificate); err != nil {
-			return fmt.Errorf("epoch certificate: %w", err)
+			return fmt.Errorf("certificate of epoch %d: %w", c.getEpoch()+1, err)
 		}
 		certificate.Epochs = nil
-		previous := c.getMembership()
-		next, err := verify.AdvanceEpoch(previous, &certificate)
+		next, err := verify.AdvanceEpoch(c.getMembership(), &certificate)
 		if err != nil {
-			return fmt.Errorf("certificate of epoch %d: %w", previous.Epoch+1, err)
+			return fmt.Errorf("certificate of epoch %d: %w", c.getEpoch()+1, err)
 		}
 		chain := c.epochs.Load()
 		c.epochs.Store(&epochChain{
 			memberships:  append(slices.Clip(chain.memberships), next),
 			certificates: append(slices.Clip(chain.certificates), certificate),
 		})
-		for _, node := range c.nodes {
-			if next.Replicas[node.index] == previous.Replicas[node.index] {
-				continue
-			}
-			logger := c.client.options.Logger.With("committee", c.index, "epoch", next.Epoch, "replica", node.index)
-			logger.Info("replica replaced")
-			if err := node.connect(next); err != nil {
-				logger.Error("cannot connect to the new replica", "error", err)
-			}
-		}
 	}
 	return nil
+}
+
+// loadEpochs adopts the saved certificates. The nodes supply any that are missing or damaged.
+func (c *committee) loadEpochs(directory string) {
+	encodedCertificates, err := deployment.ReadEpochs(directory, c.index)
+	if err = cmp.Or(err, c.appendEpochs(encodedCertificates)); err != nil {
+		c.client.options.Logger.Warn("cannot load the epoch certificates", "committee", c.index, "error", err)
+	}
+}
+
+func (c *committee) saveEpochs(directory string) error {
+	var encodedCertificates [][]byte
+	for _, certificate := range c.epochs.Load().certificates {
+		encoded, err := json.Marshal(certificate)
+		if err != nil {
+			return err
+		}
+		encodedCertificates = append(encodedCertificates, encoded)
+	}
+	if len(encodedCertificates) == 0 {
+		return nil
+	}
+	return deployment.WriteEpochs(directory, c.index, encodedCertificates)
+}
+
+// ExportEpochs waits until the client has verified minEpoch of committee, and then writes the
+// committee's epoch certificates to directory, as Options.EpochDirectory would hold them.
+func (c *Client) ExportEpochs(ctx context.Context, committee int, minEpoch uint32, directory string) error {
+	if err := c.checkCommittee(committee); err != nil {
+		return err
+	}
+	for c.committees[committee].getEpoch() < minEpoch {
+		if err := c.sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return c.committees[committee].saveEpochs(directory)
 }
 
 // fetchEpochs asks a node that has announced a later epoch for the certificates. Each node gets

@@ -47,8 +47,9 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 
 // Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
 // one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
-// amendments. ctx governs the submission until it is admitted.
+// amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	subject = subject.WithDefaultAttempt()
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}

@@ -46,6 +46,10 @@ func newRootCommand() *cobra.Command {
 		newSimCommand(),
 		newSubmitCommand(),
 		newVerifyCommand(),
+		newGetCommand(),
+		newStatusCommand(),
+		newAuditCommand(),
+		newAdminCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -41,7 +41,7 @@ type Options struct {
 func Run(ctx context.Context, config *deployment.GatewayConfig, options Options) error {
 	options.ListenAddress = cmp.Or(options.ListenAddress, api.DefaultAddress)
 	logger := cmp.Or(options.Logger, slog.Default())
-	options.Client.Logger = logger
+	options.Client.Logger, options.Client.EpochDirectory = logger, config.Directory
 
 	tlsConfig, err := loadTLSConfig(options.TLSCertificateFile, options.TLSKeyFile)
 	if err != nil {

@@ -117,7 +117,7 @@ func Run(ctx context.Context, options Options) (err error) {
 }
 
 func (n *node) openReplica() error {
-	epochCertificates, err := readEpochFile(n.config.Directory)
+	epochCertificates, err := deployment.ReadEpochs(n.config.Directory, n.config.Committee)
 	if err != nil {
 		return err
 	}

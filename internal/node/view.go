@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/replica"
 )
 
@@ -62,7 +63,7 @@ func (n *node) publishView(current *view) {
 		return
 	}
 	n.logger.Info("epoch changed", "epoch", current.membership.Epoch)
-	if err := writeEpochFile(n.config.Directory, n.replica.GetEpochCertificates()); err != nil {
+	if err := deployment.WriteEpochs(n.config.Directory, n.config.Committee, n.replica.GetEpochCertificates()); err != nil {
 		n.logger.Warn("cannot save the epoch certificates beside the node's key", "error", err)
 	}
 	n.connect(current.membership)

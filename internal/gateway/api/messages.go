@@ -15,9 +15,10 @@ const (
 	DefaultWait = time.Minute
 	// MaxWait is the maximum of every wait parameter.
 	MaxWait = 10 * time.Minute
-	// DefaultFeedLimit and MaxFeedLimit apply to the limit parameter of the feed.
+	// DefaultFeedLimit is the default of the limit parameter of the feed.
 	DefaultFeedLimit = 100
-	MaxFeedLimit     = 2000
+	// MaxFeedLimit is its maximum.
+	MaxFeedLimit = 2000
 	// CursorNow is the value of the after parameter that starts the feed at its current end.
 	CursorNow = "now"
 )

@@ -25,6 +25,7 @@ type Pending struct {
 // PostClaim makes one submission request. It returns client.ErrPending if the claim is admitted
 // and wait passes before its decision.
 func (c *Client) PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error) {
+	subject = subject.WithDefaultAttempt()
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/admin"
+	"github.com/lorvane/quorate/internal/display"
+)
+
+// adminOperation receives the arguments that follow the admin directory.
+type adminOperation func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error)
+
+func newAdminCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "admin",
+		Short: "Replace or reinstate a replica, change the policy, or manage client keys",
+		Long: `Change a running cluster with the key in DIR/admin. These commands connect to the nodes, not to
+a gateway. Each returns once its change is certified, and can be repeated after an interruption.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
+	return command
+}
+
+func newAdminSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
+	var (
+		timeout time.Duration
+		isJSON  bool
+	)
+	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(argumentCount)}
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time limit of the whole command")
+	command.Flags().BoolVar(&isJSON, "json", false, "print each committee's certified record as one line of JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		session, err := admin.Open(arguments[0], slog.Default())
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		outcomes, operationError := operation(ctx, session, arguments[1:])
+		for _, outcome := range outcomes {
+			switch {
+			case outcome.Event == nil:
+				slog.Info("no change is needed", "committee", outcome.Committee)
+			case isJSON:
+				err = display.WriteJSON(command.OutOrStdout(), outcome.Event)
+			default:
+				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %s is certified at log index %d\n",
+					outcome.Committee, outcome.Event.Record.Admin.Command.Action, outcome.Event.Certificate.Index)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return operationError
+	}
+	return command
+}
+
+func addReplicaFlags(command *cobra.Command, committee, replica *int) {
+	command.Flags().IntVar(committee, "committee", 0, "`index` of the committee")
+	command.Flags().IntVar(replica, "replica", 0, "`index` of the replica in its committee (required)")
+	cobra.CheckErr(command.MarkFlagRequired("replica"))
+}
+
+func addOutputFlag(command *cobra.Command, directory *string, usage string) {
+	command.Flags().StringVar(directory, "output", "", usage+" (required)")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+}
+
+func newReplaceReplicaCommand() *cobra.Command {
+	var (
+		replacement admin.Replacement
+		modelPath   string
+	)
+	command := newAdminSubcommand("replace-replica DIR/admin --replica N --output NODE_DIR", "Give a replica a new key and write its node directory", 1,
+		func(ctx context.Context, session *admin.Session, _ []string) (outcomes []admin.Outcome, err error) {
+			if modelPath != "" {
+				if replacement.ModelSettings, err = os.ReadFile(modelPath); err != nil {
+					return nil, fmt.Errorf("--model: %w", err)
+				}
+			}
+			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil {
+				slog.Info("stop the old node and run quorate node on the new directory", "directory", replacement.OutputDirectory)
+			}
+			return outcomes, err
+		})
+	addReplicaFlags(command, &replacement.Committee, &replacement.Replica)
+	addOutputFlag(command, &replacement.OutputDirectory, "node `directory` to create")
+	command.Flags().StringVar(&replacement.Address, "address", "", "`HOST:PORT` at which peers reach the new node (default: the replica's current address)")
+	command.Flags().StringVar(&replacement.ListenAddress, "listen", "", "`address` on which the new node listens (default: the port of --address)")
+	command.Flags().StringVar(&replacement.MetricsAddress, "metrics-address", "", "loopback `address` of the new node's metrics (default: the one from init)")
+	command.Flags().StringVar(&modelPath, "model", "", "model.json `file` of the new node (required unless the cluster is simulated)")
+	return command
+}
+
+func newReinstateReplicaCommand() *cobra.Command {
+	var committee, replica int
+	command := newAdminSubcommand("reinstate-replica DIR/admin --replica N", "End the exclusion of a replica", 1,
+		func(ctx context.Context, session *admin.Session, _ []string) ([]admin.Outcome, error) {
+			return session.ReinstateReplica(ctx, committee, replica)
+		})
+	addReplicaFlags(command, &committee, &replica)
+	return command
+}
+
+func newSetPolicyCommand() *cobra.Command {
+	return newAdminSubcommand("set-policy DIR/admin POLICY_FILE", "Change the policy for claims admitted from now on", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			document, err := os.ReadFile(arguments[0])
+			if err != nil {
+				return nil, err
+			}
+			return session.SetPolicy(ctx, document)
+		})
+}
+
+func newAddClientKeyCommand() *cobra.Command {
+	var outputDirectory string
+	command := newAdminSubcommand("add-client-key DIR/admin NAME --output GATEWAY_DIR", "Authorize a new client key and write its gateway directory", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			return session.AddClientKey(ctx, arguments[0], outputDirectory)
+		})
+	addOutputFlag(command, &outputDirectory, "gateway `directory` to create")
+	return command
+}
+
+func newRevokeClientKeyCommand() *cobra.Command {
+	return newAdminSubcommand("revoke-client-key DIR/admin NAME", "Revoke a client key", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			return session.RevokeClientKey(ctx, arguments[0])
+		})
+}

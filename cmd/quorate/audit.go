@@ -1,0 +1,37 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/display"
+)
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit CLAIM_ID",
+		Short: "Write the audit bundle of a claim",
+		Long: `Write the claim, the signed votes, the rationales, the policy and the certificate to standard
+output as JSON. "quorate verify" recomputes the decision from them offline.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addGatewayFlags(command)
+	command.Flags().Bool("json", true, "the bundle is always JSON")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		gateway, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		bundle, err := gateway.GetAudit(command.Context(), arguments[0])
+		if err != nil {
+			return fmt.Errorf("audit %q: %w", arguments[0], err)
+		}
+		if replicas := bundle.ListMissingRationales(); len(replicas) > 0 {
+			slog.Warn("the bundle lacks rationales that no node supplied in time", "replicas", replicas)
+		}
+		return display.WriteJSON(command.OutOrStdout(), bundle)
+	}
+	return command
+}
