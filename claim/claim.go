@@ -152,3 +152,13 @@ func (c *Claim) Encode() []byte {
 	}
 	return data
 }
+
+// WithDefaultAttempt returns c, or a copy with attempt 1 if Attempt is unset.
+func (c *Claim) WithDefaultAttempt() *Claim {
+	if c.Attempt != 0 {
+		return c
+	}
+	first := *c
+	first.Attempt = 1
+	return &first
+}

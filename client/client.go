@@ -89,14 +89,18 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// CountResponsiveNodes returns, for each committee, the number of nodes that currently serve
-// this client.
-func (c *Client) CountResponsiveNodes() []int {
-	counts := make([]int, len(c.committees))
+// ListResponsiveNodes returns, for each committee, the indexes of the replicas that currently
+// serve this client.
+func (c *Client) ListResponsiveNodes() [][]int {
+	replicas := make([][]int, len(c.committees))
 	for index, committee := range c.committees {
-		counts[index] = committee.countNodes((*node).isResponsive)
+		for _, node := range committee.nodes {
+			if node.isResponsive() {
+				replicas[index] = append(replicas[index], node.index)
+			}
+		}
 	}
-	return counts
+	return replicas
 }
 
 // IsReady reports whether a quorum of every committee currently serves this client.

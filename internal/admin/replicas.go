@@ -9,12 +9,17 @@ import (
 	"io/fs"
 	"net"
 	"os"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/record"
 )
+
+// connectTimeout is how long a new session may take to reach every running node.
+const connectTimeout = 2 * time.Second
 
 // Replacement describes the node that takes over one replica index.
 type Replacement struct {
@@ -90,17 +95,17 @@ func (s *Session) readReplica(ctx context.Context, committee, replica int) (reco
 // checkQuorumSurvives refuses to retire a running replica that the quorum needs. Its successor
 // could never join, because joining takes a quorum.
 func (s *Session) checkQuorumSurvives(status record.Status, retiredReplica int) error {
-	remainingCount := 0
-	for _, replica := range status.Replicas {
-		if replica.Index != retiredReplica && (replica.Responsive || replica.Standing == record.Excluded) {
-			remainingCount++
+	quorum := cluster.ComputeQuorum(len(status.Replicas))
+	for start := time.Now(); ; time.Sleep(connectTimeout / 100) {
+		remaining := slices.DeleteFunc(s.client.ListResponsiveNodes()[status.Committee], func(replica int) bool { return replica == retiredReplica })
+		if len(remaining) >= quorum {
+			return nil
+		}
+		if time.Since(start) > connectTimeout {
+			return fmt.Errorf("without replica %d only replicas %v would be running, and the quorum is %d; start or replace a stopped replica first",
+				retiredReplica, remaining, quorum)
 		}
 	}
-	if quorum := cluster.ComputeQuorum(len(status.Replicas)); remainingCount < quorum {
-		return fmt.Errorf("without replica %d only %d replicas would be running, and the quorum is %d; replace or start an unresponsive replica first",
-			retiredReplica, remainingCount, quorum)
-	}
-	return nil
 }
 
 // prepareNodeDirectory creates the node directory unless it exists, and returns its verifier key.

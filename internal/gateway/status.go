@@ -23,7 +23,7 @@ func (h *handler) readStatus(r *request) (any, error) {
 		Status:         status,
 		ClusterID:      h.config.ID,
 		CommitteeCount: committeeCount,
-		ReachableNodes: h.client.CountResponsiveNodes()[committee],
+		ReachableNodes: len(h.client.ListResponsiveNodes()[committee]),
 	}, nil
 }
 

@@ -55,12 +55,12 @@ type statusCollector struct {
 func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
-	reachableCounts := c.client.CountResponsiveNodes()
-	for committee, status := range c.readStatuses(len(reachableCounts)) {
+	reachable := c.client.ListResponsiveNodes()
+	for committee, status := range c.readStatuses(len(reachable)) {
 		setGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, slices.Concat([]string{strconv.Itoa(committee)}, labels)...)
 		}
-		setGauge(reachableNodesGauge, float64(reachableCounts[committee]))
+		setGauge(reachableNodesGauge, float64(len(reachable[committee])))
 		setGauge(committeeUpGauge, convertBool(status != nil))
 		if status != nil {
 			exportStatus(status, setGauge)
