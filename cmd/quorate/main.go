@@ -51,6 +51,11 @@ func newRootCommand() *cobra.Command {
 		newAuditCommand(),
 		newAdminCommand(),
 		newVersionCommand(),
+		newInitCommand(),
+		newUpCommand(),
+		newNodeCommand(),
+		newGatewayCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

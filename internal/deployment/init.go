@@ -50,8 +50,8 @@ type InitOptions struct {
 	Hosts  []string
 	Policy *checker.Policy
 	Expiry time.Duration
-	// GetPeerAddress, if set, overrides the address at which one node dials another.
-	GetPeerAddress func(sourceNode, targetNode int) string
+	// RoutePeer, if set, returns the address that sourceNode dials instead of targetAddress.
+	RoutePeer func(sourceNode, targetNode int, targetAddress string) (string, error)
 }
 
 // Init creates a cluster with new keys in directory. It never overwrites a file, and it leaves
@@ -94,7 +94,9 @@ func Init(directory string, options InitOptions) error {
 	writer.createAdminDirectory(GetAdminDirectory(directory), config, adminKey)
 	writer.createGatewayDirectory(GetGatewayDirectory(directory), config, clientKey)
 	for node, key := range nodeKeys {
-		writer.createNodeDirectory(GetNodeDirectory(directory, node), config, key, options.describeNode(node))
+		nodeOptions, err := options.describeNode(node, config)
+		writer.recordError(err)
+		writer.createNodeDirectory(GetNodeDirectory(directory, node), config, key, nodeOptions)
 	}
 	// cluster.json is written last, so that it marks a complete deployment.
 	writer.createClusterFile(directory, config)
@@ -154,7 +156,7 @@ func (o *InitOptions) describeReplica(node int, key ed25519.PublicKey) (cluster.
 	}, err
 }
 
-func (o *InitOptions) describeNode(node int) NodeOptions {
+func (o *InitOptions) describeNode(node int, config *cluster.Config) (NodeOptions, error) {
 	listenHost := loopbackHost
 	if len(o.Hosts) > 0 {
 		listenHost = ""
@@ -168,10 +170,14 @@ func (o *InitOptions) describeNode(node int) NodeOptions {
 		Expiry:         o.Expiry,
 	}
 	options.ModelSettings = o.Replicas[options.Replica].ModelSettings
-	for peer := range o.Replicas {
-		if o.GetPeerAddress != nil && peer != options.Replica {
-			options.PeerAddresses[peer] = o.GetPeerAddress(node, node-options.Replica+peer)
+	for _, peer := range config.Committees[options.Committee].Replicas {
+		if o.RoutePeer != nil && peer.Index != options.Replica {
+			address, err := o.RoutePeer(node, node-options.Replica+peer.Index, peer.Address)
+			if err != nil {
+				return options, err
+			}
+			options.PeerAddresses[peer.Index] = address
 		}
 	}
-	return options
+	return options, nil
 }

@@ -64,19 +64,22 @@ type configuration struct {
 	apiKey         string
 }
 
+// ParseSettings decodes and validates the content of model.json. It reads no file.
+func ParseSettings(data []byte) (Settings, error) {
+	settings := Settings{MaxConcurrency: defaultMaxConcurrency, MaxRetries: new(defaultMaxRetries)}
+	if err := json.Unmarshal(data, &settings, json.RejectUnknownMembers(true)); err != nil {
+		return settings, err
+	}
+	return settings, settings.validate()
+}
+
 func loadConfiguration(path string) (*configuration, error) {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	config := &configuration{
-		Settings:       Settings{MaxConcurrency: defaultMaxConcurrency, MaxRetries: new(defaultMaxRetries)},
-		promptTemplate: defaultPromptTemplate,
-	}
-	if err := json.Unmarshal(data, &config.Settings, json.RejectUnknownMembers(true)); err != nil {
-		return nil, err
-	}
-	if err := config.validate(); err != nil {
+	config := &configuration{promptTemplate: defaultPromptTemplate}
+	if config.Settings, err = ParseSettings(data); err != nil {
 		return nil, err
 	}
 	if config.PromptFile != "" {

@@ -32,74 +32,62 @@ type Options struct {
 // concurrent.
 type Cluster struct {
 	options Options
-	// Nodes holds the configuration of every node, by node index.
-	Nodes   []*deployment.NodeConfig
+	configs []*deployment.NodeConfig
 	nodes   []*process
 	gateway *process
 }
 
-// Open loads the deployment and starts nothing.
-func Open(options Options) (*Cluster, error) {
-	configs, err := deployment.LoadNodes(options.Directory)
-	if err != nil {
-		return nil, err
-	}
-	if options.LogDirectory != "" {
-		if err := os.MkdirAll(options.LogDirectory, 0o700); err != nil {
-			return nil, err
-		}
-	}
-	return &Cluster{options: options, Nodes: configs, nodes: make([]*process, len(configs))}, nil
-}
+// New starts nothing. The caller calls Stop or Kill, also after a failed start.
+func New(options Options) *Cluster { return &Cluster{options: options} }
 
-// Start starts every node and, if gatewayAddress is not empty, a gateway on that address. It
-// returns once all of them are ready. The caller calls Stop or Kill, also after an error.
-func (c *Cluster) Start(ctx context.Context, gatewayAddress string) error {
-	if err := c.checkAddresses(gatewayAddress); err != nil {
+// StartNodes starts every node of the deployment and returns once all are ready.
+func (c *Cluster) StartNodes(ctx context.Context) (err error) {
+	if c.configs, err = deployment.LoadNodes(c.options.Directory); err != nil {
 		return err
 	}
-	for node := range c.Nodes {
-		if err := c.StartNode(node); err != nil {
-			return err
-		}
-	}
-	for node, config := range c.Nodes {
-		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, c.nodes); err != nil {
-			return err
-		}
-	}
-	if gatewayAddress == "" {
-		return nil
-	}
-	var err error
-	c.gateway, err = c.startChild("gateway", "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", gatewayAddress)
-	if err != nil {
-		return err
-	}
-	return waitUntilReady(ctx, gatewayAddress, "gateway", append([]*process{c.gateway}, c.nodes...))
-}
-
-// checkAddresses reports a port in use before any child starts. It also ensures that no other
-// program answers the readiness probes.
-func (c *Cluster) checkAddresses(gatewayAddress string) error {
-	for node, config := range c.Nodes {
+	// Checking first also ensures that no other program answers the readiness probes.
+	for node, config := range c.configs {
 		for _, address := range []string{config.ListenAddress, config.MetricsAddress} {
 			if err := portlease.CheckAddress(address); err != nil {
 				return fmt.Errorf("node %d cannot start: %w", node, err)
 			}
 		}
 	}
-	if gatewayAddress != "" {
-		if err := portlease.CheckAddress(gatewayAddress); err != nil {
-			return fmt.Errorf("the gateway cannot start: %w", err)
+	c.nodes = make([]*process, len(c.configs))
+	for node := range c.nodes {
+		if err := c.StartNode(node); err != nil {
+			return err
+		}
+	}
+	for node, config := range c.configs {
+		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, c.nodes); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
+// StartGateway starts a gateway on address and returns once it is ready.
+func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) {
+	if err := portlease.CheckAddress(address); err != nil {
+		return fmt.Errorf("the gateway cannot start: %w", err)
+	}
+	c.gateway, err = c.startChild("gateway", "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
+	if err != nil {
+		return err
+	}
+	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+}
+
+// CountNodes returns the number of nodes that StartNodes found.
+func (c *Cluster) CountNodes() int { return len(c.nodes) }
+
 func (c *Cluster) startChild(name string, arguments ...string) (*process, error) {
 	var logPath string
 	if c.options.LogDirectory != "" {
+		if err := os.MkdirAll(c.options.LogDirectory, 0o700); err != nil {
+			return nil, err
+		}
 		logPath = filepath.Join(c.options.LogDirectory, name+".log")
 	}
 	command := exec.Command(c.options.Executable, append(arguments, c.options.CommonArguments...)...)
@@ -111,7 +99,7 @@ func (c *Cluster) StartNode(node int) error {
 	if c.IsRunning(node) {
 		return fmt.Errorf("node %d is already running", node)
 	}
-	arguments := append([]string{"node", c.Nodes[node].Directory}, c.options.NodeArguments...)
+	arguments := append([]string{"node", c.configs[node].Directory}, c.options.NodeArguments...)
 	var err error
 	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), arguments...)
 	return err

@@ -10,7 +10,7 @@ import (
 
 // GetDataDirectory returns the directory that holds the node's state.
 func (c *Cluster) GetDataDirectory(node int) string {
-	return deployment.GetDataDirectory(c.Nodes[node].Directory)
+	return deployment.GetDataDirectory(c.configs[node].Directory)
 }
 
 func (c *Cluster) getBackupDirectory(node int) string { return c.GetDataDirectory(node) + ".backup" }

@@ -79,11 +79,11 @@ const (
 type Read struct {
 	ClaimID string
 	// IsLatest selects the newest result in the history of ClaimID instead of its own result.
-	IsLatest           bool
-	Status             ReadStatus
-	SentAt, ReturnedAt time.Duration
-	Decision           *Decision
-	SupersededBy       string
+	IsLatest                        bool
+	Status                          ReadStatus
+	ScheduledAt, SentAt, ReturnedAt time.Duration
+	Decision                        *Decision
+	SupersededBy                    string
 }
 
 func (r *Read) String() string {

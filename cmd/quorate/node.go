@@ -1,0 +1,52 @@
+package main
+
+import (
+	"cmp"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/launch"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/scenario"
+)
+
+func newNodeCommand() *cobra.Command {
+	var (
+		scenarioPath, dataDirectory, loadStartPath string
+		seed                                       uint64
+	)
+	command := &cobra.Command{
+		Use:   "node DIR/node-N",
+		Short: "Run one node",
+		Long: `Run one node until interrupted. It asks the endpoint in its model.json. A node of a
+simulated cluster that has no model.json uses the simulator.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			config, err := deployment.LoadNode(arguments[0])
+			if err != nil {
+				return err
+			}
+			var s *scenario.Scenario
+			if scenarioPath != "" {
+				if s, err = scenario.Load(scenarioPath); err != nil {
+					return err
+				}
+				if command.Flags().Changed("seed") {
+					s.Seed = seed
+				}
+			}
+			options, err := launch.NewNodeOptions(config, s, launch.NewClock(command.Context(), loadStartPath))
+			if err != nil {
+				return err
+			}
+			options.DataDirectory = cmp.Or(dataDirectory, options.DataDirectory)
+			return node.Run(command.Context(), options)
+		},
+	}
+	command.Flags().StringVar(&dataDirectory, "data", "", "directory of the node's state (default DIR/node-N/data)")
+	command.Flags().StringVar(&scenarioPath, "scenario", "", "scenario file for the simulated model and adversary")
+	command.Flags().Uint64Var(&seed, "seed", 0, "replace the seed of --scenario")
+	command.Flags().StringVar(&loadStartPath, "load-start-file", "", "file that will hold the RFC 3339 time from which --scenario counts (default: process start)")
+	return command
+}

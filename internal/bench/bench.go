@@ -1,0 +1,196 @@
+// Package bench plays a scenario against real node processes, checks every answer and reports
+// what it measured.
+package bench
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/internal/scenario"
+)
+
+// The values of Options.Via.
+const (
+	ViaClient = "client"
+	ViaHTTP   = "http"
+)
+
+const (
+	// drainTimeout ends a run in which nothing has happened for longer than promise 5 allows.
+	drainTimeout     = history.DecisionDeadline + 5*time.Second
+	progressInterval = 10 * time.Second
+)
+
+// Options configures Run.
+type Options struct {
+	// Scenario is the content of ScenarioPath, possibly with another seed, rate or duration.
+	Scenario     *scenario.Scenario
+	ScenarioPath string
+	// Executable is the path of the quorate binary.
+	Executable string
+	Via        string
+	// ClusterDirectory selects a running cluster instead of a temporary one.
+	ClusterDirectory string
+	// DataDirectory is the parent of the temporary cluster.
+	DataDirectory string
+	KeepData      bool
+	// Logger receives progress. The default is slog.Default().
+	Logger *slog.Logger
+	// ObserveDecision, if set, is called concurrently for each submission that gets a decision.
+	ObserveDecision func(*history.Submission)
+	// ObserveFault, if set, is called after each fault event.
+	ObserveFault func(description string)
+}
+
+// run is the state of one benchmark.
+type run struct {
+	Options
+	target        *target
+	recorder      *history.Recorder
+	claimIDPrefix string
+	loadStart     time.Time
+
+	// originalCount is the number of original claims that have arrived.
+	originalCount atomic.Uint64
+	endedCount    atomic.Int64
+	inFlightCount atomic.Int64
+	// lastEndedAt is the offset of the last decision or refusal.
+	lastEndedAt atomic.Int64
+}
+
+// Run plays the scenario. A broken promise is not an error; see Report.Violations.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	if options.Logger == nil {
+		options.Logger = slog.Default()
+	}
+	r := &run{Options: options, claimIDPrefix: fmt.Sprintf("CLM-%d-", options.Scenario.Seed)}
+	if options.ClusterDirectory != "" {
+		// The cluster may hold the claims of an earlier run with this seed.
+		r.claimIDPrefix += rand.Text()[:8] + "-"
+	}
+	var err error
+	if r.target, err = openTarget(ctx, options); err != nil {
+		return nil, err
+	}
+	defer r.target.close()
+	r.recorder, err = history.NewRecorder(r.target.config, history.Assumptions{Byzantine: r.listByzantine(), ClaimIDPrefix: r.claimIDPrefix})
+	if err != nil {
+		return nil, err
+	}
+	return r.measure(ctx)
+}
+
+func (r *run) measure(ctx context.Context) (*Report, error) {
+	feedCursor, err := r.target.client.GetTailCursor(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	monitor := startMonitor(ctx, r.target.nodes)
+	defer monitor.stop()
+	r.loadStart = time.Now()
+	if err := r.target.announceLoadStart(r.loadStart); err != nil {
+		return nil, err
+	}
+	r.Logger.Info("load started", "scenario", r.Scenario.Name, "rate", r.Scenario.Load.Rate, "duration", r.Scenario.Duration)
+	faults := newFaultPlayer(r)
+	if err := r.playScenario(ctx, faults); err != nil {
+		return nil, err
+	}
+	timeline := history.Timeline{Outages: faults.outages, End: r.getOffset()}
+	usage := monitor.stop()
+
+	r.Logger.Info("reading back and checking", "drained_after", timeline.End.Round(time.Millisecond))
+	if err := faults.endOutage(); err != nil {
+		return nil, err
+	}
+	final := r.readBack(ctx, feedCursor)
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	for _, exit := range r.target.getUnexpectedExits() {
+		r.recorder.RecordUnexpectedError(exit)
+	}
+	return r.buildReport(r.recorder.Check(timeline), usage, faults.recoveries, final), nil
+}
+
+// playScenario returns once the load has drained. Events after that are not played.
+func (r *run) playScenario(ctx context.Context, faults *faultPlayer) error {
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	var (
+		background sync.WaitGroup
+		faultError error
+	)
+	background.Go(func() {
+		if faultError = faults.play(loadContext); faultError != nil {
+			stopLoad()
+		}
+	})
+	background.Go(func() {
+		r.watchProgress(loadContext)
+		stopLoad()
+	})
+	r.generateLoad(ctx, loadContext)
+	stopLoad()
+	background.Wait()
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return faultError
+}
+
+// watchProgress logs progress, and returns when ctx ends or the drain has timed out.
+func (r *run) watchProgress(ctx context.Context) {
+	lastScheduledAt := r.Scenario.Duration
+	if events := r.Scenario.Events; len(events) > 0 {
+		lastScheduledAt = max(lastScheduledAt, events[len(events)-1].At)
+	}
+	for offset := time.Second; r.sleepUntil(ctx, offset); offset += time.Second {
+		if offset%progressInterval == 0 {
+			r.Logger.Info("progress", "at", offset, "ended", r.endedCount.Load(), "in_flight", r.inFlightCount.Load())
+		}
+		if offset > max(lastScheduledAt, time.Duration(r.lastEndedAt.Load()))+drainTimeout {
+			return
+		}
+	}
+}
+
+// getOffset returns the time since the start of the load.
+func (r *run) getOffset() time.Duration { return time.Since(r.loadStart) }
+
+// sleepUntil reports whether offset was reached before ctx ended.
+func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
+	if remaining := offset - r.getOffset(); remaining > 0 {
+		select {
+		case <-time.After(remaining):
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err() == nil
+}
+
+// Scenarios and reports number the nodes across committees.
+
+func (r *run) getCommitteeSize() int { return len(r.target.config.Committees[0].Replicas) }
+
+func (r *run) toReplica(node int) history.Replica {
+	return history.Replica{Committee: node / r.getCommitteeSize(), Index: node % r.getCommitteeSize()}
+}
+
+func (r *run) toNode(committee, replica int) int { return committee*r.getCommitteeSize() + replica }
+
+func (r *run) listByzantine() map[history.Replica]bool {
+	byzantine := map[history.Replica]bool{}
+	for _, adversary := range r.Scenario.Adversaries {
+		for _, node := range adversary.Replicas {
+			byzantine[r.toReplica(node)] = true
+		}
+	}
+	return byzantine
+}

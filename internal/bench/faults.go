@@ -1,0 +1,204 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/supervisor"
+)
+
+func isNetworkFault(event scenario.Event) bool {
+	return event.Partition != nil || event.Heal || event.SetNetwork != nil
+}
+
+// isFault reports whether the fault player applies event. The load generator applies burst and
+// set_rate, and the nodes apply set_family.
+func isFault(event scenario.Event) bool {
+	return event.Burst == 0 && event.SetRate == nil && event.SetFamily == nil
+}
+
+// recovery is a start, resume or heal event.
+type recovery struct {
+	description string
+	at          time.Duration
+	// readyAt is when all started nodes were ready, or history.Never.
+	readyAt time.Duration
+}
+
+// faultPlayer applies the fault events of a scenario in order.
+type faultPlayer struct {
+	*run
+	stopped, paused map[int]bool
+	partition       [][]int
+	outages         []history.Outage
+	recoveries      []*recovery
+	readinessProbes sync.WaitGroup
+}
+
+func newFaultPlayer(r *run) *faultPlayer {
+	player := &faultPlayer{run: r, stopped: map[int]bool{}, paused: map[int]bool{}}
+	player.updateOutages(0)
+	return player
+}
+
+// play returns when ctx ends or an event fails.
+func (p *faultPlayer) play(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer p.readinessProbes.Wait()
+	defer cancel()
+	for _, event := range p.Scenario.Events {
+		if !isFault(event) {
+			continue
+		}
+		if !p.sleepUntil(ctx, event.At) {
+			break
+		}
+		appliedAt := p.getOffset()
+		description, err := p.applyEvent(event)
+		if err != nil {
+			return fmt.Errorf("%s at %s: %w", description, event.At, err)
+		}
+		p.updateOutages(appliedAt)
+		if event.Heal || event.Start != nil || event.Resume != nil {
+			p.trackRecovery(ctx, &recovery{description, appliedAt, history.Never}, event.Start)
+		}
+		p.Logger.Info("event", "at", event.At, "action", description)
+		if p.ObserveFault != nil {
+			p.ObserveFault(description)
+		}
+	}
+	<-ctx.Done()
+	return nil
+}
+
+func (p *faultPlayer) applyEvent(event scenario.Event) (description string, err error) {
+	children := p.target.children
+	switch {
+	case event.Kill != nil:
+		setMembers(p.stopped, event.Kill, true)
+		setMembers(p.paused, event.Kill, false)
+		return applyToNodes("kill", event.Kill, children.KillNode)
+	case event.Start != nil:
+		setMembers(p.stopped, event.Start, false)
+		return applyToNodes("start", event.Start, children.StartNode)
+	case event.Pause != nil:
+		setMembers(p.paused, event.Pause, true)
+		return applyToNodes("pause", event.Pause, children.PauseNode)
+	case event.Resume != nil:
+		setMembers(p.paused, event.Resume, false)
+		return applyToNodes("resume", event.Resume, children.ResumeNode)
+	case event.Wipe != nil:
+		return applyToNodes("wipe", event.Wipe, children.WipeNode)
+	case event.Backup != nil:
+		return applyToNodes("backup", event.Backup, children.BackUpNode)
+	case event.Restore != nil:
+		return applyToNodes("restore", event.Restore, children.RestoreNode)
+	case event.SetNetwork != nil:
+		p.target.network.SetConditions(faultproxy.Conditions(*event.SetNetwork))
+		return fmt.Sprintf("set_network %+v", *event.SetNetwork), nil
+	}
+	p.partition = event.Partition
+	p.target.network.SetPartition(event.Partition)
+	if event.Heal {
+		return "heal", nil
+	}
+	return fmt.Sprint("partition ", event.Partition), nil
+}
+
+func setMembers(set map[int]bool, nodes []int, isMember bool) {
+	for _, node := range nodes {
+		if isMember {
+			set[node] = true
+		} else {
+			delete(set, node)
+		}
+	}
+}
+
+func applyToNodes(name string, nodes []int, apply func(node int) error) (description string, err error) {
+	var group errgroup.Group
+	for _, node := range nodes {
+		group.Go(func() error { return apply(node) })
+	}
+	return fmt.Sprint(name, " ", nodes), group.Wait()
+}
+
+func (p *faultPlayer) trackRecovery(ctx context.Context, event *recovery, startedNodes []int) {
+	p.recoveries = append(p.recoveries, event)
+	if len(startedNodes) == 0 {
+		return
+	}
+	p.readinessProbes.Go(func() {
+		for _, node := range startedNodes {
+			if supervisor.WaitUntilReady(ctx, p.target.nodes[node].metricsAddress) != nil {
+				return
+			}
+		}
+		event.readyAt = p.getOffset()
+	})
+}
+
+// isInOutage reports whether some committee has more than f replicas that are Byzantine,
+// stopped, paused or outside the best side of the partition.
+func (p *faultPlayer) isInOutage() bool {
+	byzantine, size := p.listByzantine(), p.getCommitteeSize()
+	sides := p.partition
+	if sides == nil {
+		sides = [][]int{nil}
+	}
+	partitioned := slices.Concat(sides...)
+	for committee := range p.target.config.Committees {
+		hasQuorum := func(side []int) bool {
+			correctCount := 0
+			for node := p.toNode(committee, 0); node < p.toNode(committee, size); node++ {
+				isReachable := slices.Contains(side, node) || !slices.Contains(partitioned, node)
+				if isReachable && !p.stopped[node] && !p.paused[node] && !byzantine[p.toReplica(node)] {
+					correctCount++
+				}
+			}
+			return correctCount >= cluster.ComputeQuorum(size)
+		}
+		if !slices.ContainsFunc(sides, hasQuorum) {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *faultPlayer) updateOutages(offset time.Duration) {
+	wasInOutage := len(p.outages) > 0 && p.outages[len(p.outages)-1].End == history.Never
+	switch isInOutage := p.isInOutage(); {
+	case isInOutage && !wasInOutage:
+		p.outages = append(p.outages, history.Outage{Start: offset, End: history.Never})
+	case !isInOutage && wasInOutage:
+		p.outages[len(p.outages)-1].End = offset
+	}
+}
+
+// endOutage reverts the faults of a run that ended in an outage, so that it can be read back.
+// Faults within the limit stay, because the data must be readable despite them.
+func (p *faultPlayer) endOutage() error {
+	if !p.isInOutage() {
+		return nil
+	}
+	events := []scenario.Event{{Resume: slices.AppendSeq([]int{}, maps.Keys(p.paused))}, {Start: slices.AppendSeq([]int{}, maps.Keys(p.stopped))}}
+	if p.partition != nil {
+		events = append(events, scenario.Event{Heal: true})
+	}
+	for _, event := range events {
+		if _, err := p.applyEvent(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}

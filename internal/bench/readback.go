@@ -1,0 +1,164 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	feedPageSize        = 4096
+	maxReadBackCount    = 20_000
+	maxAuditCount       = 32
+	readBackConcurrency = 256
+	auditConcurrency    = 4
+)
+
+// Checked counts the checks that followed the load.
+type Checked struct {
+	FeedDecisions int `json:"feed_decisions"`
+	FinalReads    int `json:"final_reads"`
+	AuditBundles  int `json:"audit_bundles"`
+	Evidence      int `json:"evidence"`
+}
+
+// finalState is what the cluster reports after the run.
+type finalState struct {
+	checked  Checked
+	statuses []record.Status
+	// loadReadCount is the number of recorded reads that precede the final ones.
+	loadReadCount int
+}
+
+// readBack asks the cluster for what the clients saved: the whole feed, and a sample by quorum
+// reads and as audit bundles. It also fetches the standings and the evidence.
+func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
+	final := finalState{loadReadCount: len(r.recorder.GetReads())}
+	// One unreadable item ends the read-back, because every further one could take as long.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	fetch := func(description string, call func() error) {
+		if err := r.retryUnavailable(ctx, call); err != nil && ctx.Err() == nil {
+			r.recorder.RecordUnreadable(description, err)
+			cancel()
+		}
+	}
+	fetch("the status", func() (err error) {
+		final.statuses, err = r.target.client.GetStatus(ctx)
+		return err
+	})
+	for _, status := range final.statuses {
+		for _, replica := range status.Replicas {
+			if replica.Standing == record.Excluded {
+				r.recorder.RecordExcluded(history.Replica{Committee: status.Committee, Index: replica.Index})
+			}
+		}
+	}
+	fetch("the evidence", func() error {
+		events, err := r.target.client.ListEvidence(ctx)
+		for index := range events {
+			r.recorder.RecordEvent(&events[index])
+		}
+		final.checked.Evidence = len(events)
+		return err
+	})
+
+	saved := r.sampleSavedDecisions()
+	final.checked.FinalReads = forEach(ctx, saved, readBackConcurrency, func(decision *history.Decision) {
+		fetch(decision.String(), func() error {
+			read := r.performRead(ctx, r.target.service, decision.ClaimID, false)
+			if r.recorder.RecordRead(read); read.Status == history.ReadRefused {
+				return client.ErrUnavailable
+			}
+			return nil
+		})
+	})
+	// An audit returns the newest result of a claim ID, which only a commit is certain to be.
+	commits := slices.DeleteFunc(saved, func(decision *history.Decision) bool { return !decision.IsCommit() })
+	final.checked.AuditBundles = forEach(ctx, commits[:min(len(commits), maxAuditCount)], auditConcurrency, func(decision *history.Decision) {
+		fetch("the audit bundle of "+decision.ClaimID, func() error {
+			bundle, err := r.target.client.GetAudit(ctx, decision.ClaimID)
+			if err == nil {
+				r.recorder.RecordAudit(decision, bundle)
+			}
+			return err
+		})
+	})
+	// The feed is last, because it must hold every decision that the reads above have seen.
+	fetch("the feed", func() error { return r.readFeed(ctx, &feedCursor, &final.checked.FeedDecisions) })
+	return final
+}
+
+// retryUnavailable repeats call until it has an answer, for as long as promise 5 allows.
+func (r *run) retryUnavailable(ctx context.Context, call func() error) error {
+	for deadline := time.Now().Add(history.DecisionDeadline); ; {
+		if err := call(); !errors.Is(err, client.ErrUnavailable) || time.Now().After(deadline) || !r.sleepUntil(ctx, r.getOffset()+retryDelay) {
+			return err
+		}
+	}
+}
+
+// sampleSavedDecisions returns up to maxReadBackCount saved decisions in random order.
+func (r *run) sampleSavedDecisions() []*history.Decision {
+	var saved []*history.Decision
+	for _, attempt := range r.recorder.GetAttempts() {
+		if attempt.Decision != nil {
+			saved = append(saved, attempt.Decision)
+		}
+	}
+	rand.Shuffle(len(saved), func(i, j int) { saved[i], saved[j] = saved[j], saved[i] })
+	return saved[:min(len(saved), maxReadBackCount)]
+}
+
+// readFeed records the feed from *cursor to its end, and advances *cursor.
+func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) error {
+	// The feed ends at the size that nodes have announced, which can trail the newest result.
+	const announcementDelay = 500 * time.Millisecond
+	r.sleepUntil(ctx, r.getOffset()+announcementDelay)
+	for {
+		page, err := r.target.client.ReadFeed(ctx, *cursor, feedPageSize)
+		if err != nil {
+			return err
+		}
+		if page.Cursor == *cursor {
+			r.recorder.RecordFeedEnd()
+			return nil
+		}
+		*cursor = page.Cursor
+		*decisionCount += forEach(ctx, page.Results, runtime.GOMAXPROCS(0), func(result verify.Result) { r.recorder.RecordFeedResult(&result) })
+		for index := range page.Events {
+			r.recorder.RecordEvent(&page.Events[index])
+		}
+	}
+}
+
+// forEach calls visit for the items until ctx ends, and returns the number of calls.
+func forEach[T any](ctx context.Context, items []T, concurrency int, visit func(T)) int {
+	var (
+		workers   sync.WaitGroup
+		nextIndex atomic.Int64
+	)
+	for range concurrency {
+		workers.Go(func() {
+			for ctx.Err() == nil {
+				index := int(nextIndex.Add(1)) - 1
+				if index >= len(items) {
+					return
+				}
+				visit(items[index])
+			}
+		})
+	}
+	workers.Wait()
+	return min(int(nextIndex.Load()), len(items))
+}
