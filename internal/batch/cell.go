@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -48,8 +47,6 @@ func parseAttempt(cell string, _ *ReadOptions) (int, error) {
 func parseCents(cell string, options *ReadOptions) (int64, error) {
 	var digits string
 	switch match := integerPattern.FindStringSubmatch(cell); {
-	case cell == "":
-		return 0, errors.New("is empty")
 	case match != nil:
 		digits = match[1]
 	case !groupedPattern.MatchString(cell):

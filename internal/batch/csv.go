@@ -106,6 +106,9 @@ func (r *csvReader) parseCell(target *claim.Claim, cells []string, index int) er
 		if !utf8.ValidString(cells[index]) {
 			return errors.New("is not valid UTF-8; save the file as CSV UTF-8, or pass --encoding (such as windows-1252)")
 		}
+		if !isNonBlank(cells[index]) && !r.columns[index].isOptional {
+			return errors.New("is empty")
+		}
 		return r.columns[index].parse(target, strings.TrimSpace(cells[index]), &r.options)
 	case !isNonBlank(cells[index]) || (isInHeader && r.options.IgnoreUnknownColumns):
 		return nil

@@ -3,6 +3,7 @@ package batch
 import (
 	"bufio"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -86,7 +87,7 @@ func readHeader(input *bufio.Reader, options *ReadOptions) (*header, error) {
 			return nil, err
 		}
 		if line == "" && titleBytes == 0 {
-			return nil, io.EOF
+			return nil, errors.New("input is empty")
 		}
 		for _, delimiter := range delimiters {
 			if candidate := splitHeader(line, delimiter); candidate != nil {

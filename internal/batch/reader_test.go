@@ -86,7 +86,7 @@ func TestEveryFormatYieldsTheSameClaims(t *testing.T) {
 		}
 		require.Equal(t, []*claim.Claim{newClaim("A"), newClaim("B")}, claims, name)
 	}
-	for _, input := range []string{"", "[ ]", csvHeader} {
+	for _, input := range []string{"[ ]", csvHeader} {
 		require.Empty(t, describeRows(input, ReadOptions{}))
 	}
 }
@@ -98,7 +98,7 @@ func TestCSVErrorsNameSpreadsheetRowAndColumn(t *testing.T) {
 	input := "Title\n\n" + csvHeader + formatCSVRow("A") + "\n" +
 		editRow("B", "2027-01-03", "01/03/2027") + editRow("C", "482500", "4825.00") + editRow("D", "2027-05-31", "2025-05-31") +
 		editRow("E", "é", "\xe9") + editRow("F", "leak", strings.Repeat("x", claim.MaxBytes)) + editRow("G", "leak\"", "leak\",rest") +
-		"H,2027-01-03\n" + "I,2027-01-03,5\" pipe\n" + formatCSVRow("=J") + formatCSVRow("K")
+		"H,2027-01-03\n" + "I,2027-01-03,5\" pipe\n" + formatCSVRow("=J") + formatCSVRow("K") + editRow("L", "home", " ")
 	requirePrefixes(t, describeRows(input, ReadOptions{}),
 		"row 4 A: <nil>",
 		`row 6 B: column B (loss_date): "01/03/2027" is ambiguous`,
@@ -110,11 +110,13 @@ func TestCSVErrorsNameSpreadsheetRowAndColumn(t *testing.T) {
 		"row 12 H: column C (claimed_cents): is missing",
 		`row 13 I: column C (claimed_cents): bare "`,
 		"row 14 : column A (claim_id): must start",
-		"row 15 K: <nil>")
+		"row 15 K: <nil>",
+		"row 16 L: column D (coverage.type): is empty")
 }
 
 func TestCSVErrorsThatEndTheInput(t *testing.T) {
 	for input, expected := range map[string]string{
+		"\ufeff":              "fatal: input is empty",
 		"PK\x03\x04 workbook": "fatal: input is not JSON",
 		strings.Replace(csvHeader, "claimed_cents", "claimed", 1): "fatal: row 1: header lacks the required columns claimed_cents",
 		"Attempts," + csvHeader:                                   `fatal: row 1: column A: "Attempts" is not a claim field`,
@@ -207,4 +209,22 @@ func FuzzReadRows(f *testing.F) {
 			}
 		}
 	})
+}
+
+func BenchmarkReadRows(b *testing.B) {
+	extendNarrative := strings.NewReplacer("leak", strings.Repeat("leak ", 200)).Replace
+	for name, input := range map[string]string{
+		"csv":   csvHeader + strings.Repeat(extendNarrative(formatCSVRow("A")), 1000),
+		"jsonl": strings.Repeat(extendNarrative(formatJSON("A"))+"\n", 1000),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				for row, err := range ReadRows(strings.NewReader(input), ReadOptions{}) {
+					if err != nil || row.Err != nil {
+						b.Fatal(err, row.Err)
+					}
+				}
+			}
+		})
+	}
 }
