@@ -95,7 +95,7 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 		return Recalibration{}, false
 	}
 
-	previous, estimate := family.Baseline, s.computeMedianRate(representatives)
+	previous, estimate := family.Baseline, s.computeMedian(representatives, (*wire.ReplicaCalibration).GetRate)
 	if cause == "" {
 		if max(estimate-previous, previous-estimate) < refinementStep {
 			return Recalibration{}, false
@@ -159,15 +159,19 @@ func (s *State) restartRates(familyIndex int) {
 	s.stored.Families[familyIndex].ClaimsSinceChange = historyLength
 	for index := range s.families[familyIndex].All() {
 		replica := s.stored.Replicas[index]
-		replica.Rate = int64(bits.OnesCount32(replica.History)) * oneVote / historyLength
+		replica.Rate = computeRecentRate(replica)
 		replica.IncreaseSum, replica.DecreaseSum = 0, 0
 	}
 }
 
-func (s *State) computeMedianRate(representatives decision.ReplicaSet) int64 {
+func computeRecentRate(replica *wire.ReplicaCalibration) int64 {
+	return int64(bits.OnesCount32(replica.History)) * oneVote / historyLength
+}
+
+func (s *State) computeMedian(replicas decision.ReplicaSet, getRate func(*wire.ReplicaCalibration) int64) int64 {
 	rates := make([]int64, 0, cluster.MaxReplicaCount)
-	for index := range representatives.All() {
-		rates = append(rates, s.stored.Replicas[index].Rate)
+	for index := range replicas.All() {
+		rates = append(rates, getRate(s.stored.Replicas[index]))
 	}
 	slices.Sort(rates)
 	return (rates[(len(rates)-1)/2] + rates[len(rates)/2]) / 2

@@ -108,6 +108,19 @@ func TestFlippingReplicasAbstainAndReturn(t *testing.T) {
 	}
 }
 
+func TestLiesScoredAmongEarlierHonestVotesAreDetected(t *testing.T) {
+	c := newCommittee(t, "seed: 1")
+	c.editVotes = func(votes []calibration.Observation) {
+		if c.claimCount%10 == 0 {
+			votes[6].Form = wrongForm
+			votes[6].Sequence += 2000
+		}
+	}
+	c.observeClaims(20 * 10)
+	require.Equal(t, []int{6}, c.listAbstaining())
+	require.Empty(t, c.observeClaims(1000).Standings)
+}
+
 func TestOneOutlierAbstainsAndCannotMoveItsBaseline(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	c.editVotes = func(votes []calibration.Observation) {

@@ -62,7 +62,7 @@ func (c *committee) drawVotes() []calibration.Observation {
 	for replica := range votes {
 		answer := c.world.DrawAnswer(&facts, replica, elapsed)
 		situation.Forms = append(situation.Forms, answer.Form)
-		votes[replica] = calibration.Observation{Cast: true, PromptVersion: answer.PromptVersion}
+		votes[replica] = calibration.Observation{Cast: true, PromptVersion: answer.PromptVersion, Sequence: uint64(c.claimCount)}
 	}
 	for _, adversary := range c.scenario.Adversaries {
 		if situation.Liars = liar.FindLiars(c.scenario, adversary.Behavior, 0, elapsed); situation.Liars != 0 {

@@ -46,7 +46,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 						ballot.Standing = decision.Abstaining
 					}
 					input.Ballots = append(input.Ballots, ballot)
-					votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form})
+					votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form, Sequence: random.Uint64N(1 << 40)})
 				}
 				c.Observe(votes, policy)
 

@@ -104,14 +104,16 @@ func (s *State) findBlockers(supporters, rivals decision.ReplicaSet) decision.Re
 		return 0
 	}
 	var driftedMembers decision.ReplicaSet
-	highestBaseline := int64(driftedBaseline)
+	highestRate := int64(driftedBaseline)
 	for family, members := range s.families {
 		// The first kind is a whole family with one error.
 		if members.Count() > 1 && members&^rivals == 0 {
 			rivals &^= members
 		}
-		if baseline := s.stored.Families[family].Baseline; members&rivals != 0 && baseline >= highestBaseline {
-			driftedMembers, highestBaseline = members, baseline
+		// The latest votes count too, as the baseline lags the onset of a drift.
+		rate := max(s.stored.Families[family].Baseline, s.computeMedian(members, computeRecentRate))
+		if members&rivals != 0 && rate >= highestRate {
+			driftedMembers, highestRate = members, rate
 		}
 	}
 	// The second is the family that has drifted furthest. Otherwise liars could copy its frequent

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/wire"
 )
 
 // The reasons for a change of standing.
@@ -51,16 +52,20 @@ const (
 	maxOutlierRate = 55 * percent
 )
 
-func (s *State) updateStanding(index int, promptVersion string, scores claimScores) (StandingChange, bool) {
+func (s *State) updateStanding(index int, vote *Observation, scores claimScores) (StandingChange, bool) {
 	events := [detectorCount]decision.ReplicaSet{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
-	toleratedRates := [detectorCount]int64{majorityRate, s.computeOutlierRate(index, promptVersion), verdictBlockingRate, formBlockingRate}
+	toleratedRates := [detectorCount]int64{majorityRate, s.computeOutlierRate(index, vote.PromptVersion), verdictBlockingRate, formBlockingRate}
 
 	replica := s.stored.Replicas[index]
+	isPersistent := addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= newestVoteCount-1
 	exceededReason, isReleased := "", true
 	for position, detector := range slices.Backward(detectors[:]) {
 		sum := replica.DetectorSums[position] - toleratedRates[position]
 		if events[position].Contains(index) {
 			sum += oneVote
+		}
+		if isPersistent && detector.reason == ReasonDivergesOnMostClaims {
+			sum = detector.limit
 		}
 		replica.DetectorSums[position] = min(max(sum, 0), detector.limit)
 		if sum >= detector.limit {
@@ -82,6 +87,25 @@ func (s *State) updateStanding(index int, promptVersion string, scores claimScor
 		return StandingChange{Replica: index, Standing: decision.Active, Reason: ReasonRecovered}, true
 	}
 	return StandingChange{}, false
+}
+
+const newestVoteCount = 20
+
+// addNewestVote maintains the scored votes that the replica cast last, and returns the number of
+// them that are divergent. Tallies close in another order than votes are cast. When a replica
+// starts to lie during a burst, its lies are scored among thousands of earlier, honest votes.
+func addNewestVote(replica *wire.ReplicaCalibration, sequence uint64, isDivergent bool) (divergentCount int) {
+	entry := sequence << 1
+	if isDivergent {
+		entry |= 1
+	}
+	position, _ := slices.BinarySearch(replica.NewestVotes, entry)
+	replica.NewestVotes = slices.Insert(replica.NewestVotes, position, entry)
+	replica.NewestVotes = slices.Delete(replica.NewestVotes, 0, max(len(replica.NewestVotes)-newestVoteCount, 0))
+	for _, entry := range replica.NewestVotes {
+		divergentCount += int(entry & 1)
+	}
+	return divergentCount
 }
 
 // computeOutlierRate returns the divergence rate above which a replica is an outlier in its

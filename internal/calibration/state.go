@@ -30,6 +30,8 @@ type Observation struct {
 	Cast          bool
 	Form          claim.Form
 	PromptVersion string
+	// Sequence increases with the order in which one replica's votes were delivered.
+	Sequence uint64
 }
 
 // Changes holds the records that one closed tally adds to the log.
@@ -140,7 +142,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 		}
 	}
 	for replica := range scores.scored.All() {
-		if change, changed := s.updateStanding(replica, votes[replica].PromptVersion, scores); changed {
+		if change, changed := s.updateStanding(replica, &votes[replica], scores); changed {
 			changes.Standings = append(changes.Standings, change)
 		}
 	}

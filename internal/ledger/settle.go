@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/calibration"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
@@ -174,7 +175,10 @@ func (e *execution) closeTally(open *tally) {
 	observations := make([]calibration.Observation, e.membership.GetSize())
 	for _, vote := range open.Votes {
 		if hasReplica(open.getCastMask(), int(vote.Replica)) {
-			observations[vote.Replica] = calibration.Observation{Cast: true, Form: getForm(vote), PromptVersion: vote.PromptVersion}
+			observations[vote.Replica] = calibration.Observation{
+				Cast: true, Form: getForm(vote), PromptVersion: vote.PromptVersion,
+				Sequence: vote.ArchiveIndex*block.MaxItemCount + uint64(vote.ItemIndex),
+			}
 		}
 	}
 	e.appendCalibrationChanges(e.calibration.Observe(observations, open.policy))

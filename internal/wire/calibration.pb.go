@@ -194,8 +194,11 @@ type ReplicaCalibration struct {
 	DetectorSums []int64 `protobuf:"varint,11,rep,packed,name=detector_sums,json=detectorSums,proto3" json:"detector_sums,omitempty"`
 	// The reason that the replica is abstaining; empty while it is active.
 	AbstainingReason string `protobuf:"bytes,12,opt,name=abstaining_reason,json=abstainingReason,proto3" json:"abstaining_reason,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The scored votes that the replica cast last, ascending: twice the vote's sequence number,
+	// plus 1 if it was divergent.
+	NewestVotes   []uint64 `protobuf:"varint,13,rep,packed,name=newest_votes,json=newestVotes,proto3" json:"newest_votes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaCalibration) Reset() {
@@ -312,6 +315,13 @@ func (x *ReplicaCalibration) GetAbstainingReason() string {
 	return ""
 }
 
+func (x *ReplicaCalibration) GetNewestVotes() []uint64 {
+	if x != nil {
+		return x.NewestVotes
+	}
+	return nil
+}
+
 var File_quorate_v1_calibration_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_calibration_proto_rawDesc = "" +
@@ -328,7 +338,7 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\bbaseline\x18\x01 \x01(\x03R\bbaseline\x12%\n" +
 	"\x0eprompt_version\x18\x02 \x01(\tR\rpromptVersion\x12.\n" +
 	"\x13claims_since_change\x18\x03 \x01(\x03R\x11claimsSinceChange\x12.\n" +
-	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\xeb\x03\n" +
+	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\x8e\x04\n" +
 	"\x12ReplicaCalibration\x12!\n" +
 	"\fscored_count\x18\x01 \x01(\x04R\vscoredCount\x12'\n" +
 	"\x0fdivergent_count\x18\x02 \x01(\x04R\x0edivergentCount\x12\x12\n" +
@@ -342,7 +352,8 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\fdecrease_sum\x18\n" +
 	" \x01(\x03R\vdecreaseSum\x12#\n" +
 	"\rdetector_sums\x18\v \x03(\x03R\fdetectorSums\x12+\n" +
-	"\x11abstaining_reason\x18\f \x01(\tR\x10abstainingReasonB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
+	"\x11abstaining_reason\x18\f \x01(\tR\x10abstainingReason\x12!\n" +
+	"\fnewest_votes\x18\r \x03(\x04R\vnewestVotesB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
 
 var (
 	file_quorate_v1_calibration_proto_rawDescOnce sync.Once

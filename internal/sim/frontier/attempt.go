@@ -17,7 +17,10 @@ type attempt struct {
 	admittedAt time.Duration
 	reference  claim.Form
 	// answers holds each model's answer, whatever its replica signs.
-	answers []claim.Form
+	answers   []claim.Form
+	latencies []time.Duration
+	// liars holds, by behavior, the replicas that have it when their model answers.
+	liars map[string]decision.ReplicaSet
 	// silent holds the replicas that cast no vote.
 	silent decision.ReplicaSet
 }
@@ -31,7 +34,7 @@ func (r *run) submitClaim() {
 	elapsed, replicaCount := r.driver.getElapsed(), len(r.abstainingCounts)
 	open := &attempt{
 		facts: submitted.GetFacts(), admittedAt: elapsed, answers: make([]claim.Form, replicaCount),
-		silent: r.driver.stopped | liar.FindLiars(r.Scenario, liar.Mute, 0, elapsed),
+		latencies: make([]time.Duration, replicaCount), liars: map[string]decision.ReplicaSet{},
 	}
 	open.reference = r.world.GetReference(&open.facts)
 	r.undecided[submitted.ID], r.box.facts = open, &open.facts
@@ -39,7 +42,14 @@ func (r *run) submitClaim() {
 	for replica := range replicaCount {
 		answer := r.world.DrawAnswer(&open.facts, replica, elapsed)
 		open.answers[replica], promptVersions[replica] = answer.Form, answer.PromptVersion
+		open.latencies[replica] = r.world.DrawLatency(&open.facts, replica, elapsed)
+		for _, adversary := range r.Scenario.Adversaries {
+			if slices.Contains(adversary.Replicas, replica) && adversary.IsActive(elapsed+open.latencies[replica]) {
+				open.liars[adversary.Behavior] = open.liars[adversary.Behavior].With(replica)
+			}
+		}
 	}
+	open.silent = r.driver.stopped | open.liars[liar.Mute]
 
 	forms, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
 		r.box.load(forms)
@@ -48,7 +58,7 @@ func (r *run) submitClaim() {
 	})
 	r.sendVotes(open, forms, promptVersions)
 
-	r.box.load(r.dropInvalidForms(open, forms))
+	r.box.load(dropInvalidForms(open, forms))
 	for index := range r.comparisons {
 		rule := &r.comparisons[index]
 		if isRuleSpecific {
@@ -56,7 +66,7 @@ func (r *run) submitClaim() {
 				r.box.load(forms)
 				return rule.decide(&r.box)
 			})
-			r.box.load(r.dropInvalidForms(open, forms))
+			r.box.load(dropInvalidForms(open, forms))
 		}
 		r.countOutcome(&r.report.Rules[index+1], open, rule.decide(&r.box))
 	}
@@ -77,7 +87,7 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 	}
 	var applied decision.ReplicaSet
 	for _, adversary := range r.Scenario.Adversaries {
-		situation.Liars = liar.FindLiars(r.Scenario, adversary.Behavior, 0, open.admittedAt) &^ open.silent &^ applied
+		situation.Liars = open.liars[adversary.Behavior] &^ open.silent &^ applied
 		applied |= situation.Liars
 		switch {
 		case situation.Liars == 0:
@@ -91,8 +101,8 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 }
 
 // dropInvalidForms gives the comparison rules the protection of the checker too.
-func (r *run) dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
-	for replica := range liar.FindLiars(r.Scenario, "invalid", 0, open.admittedAt).All() {
+func dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
+	for replica := range open.liars[liar.Invalid].All() {
 		forms[replica] = claim.Form{}
 	}
 	return forms
@@ -100,15 +110,14 @@ func (r *run) dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
 
 func (r *run) sendVotes(open *attempt, forms []claim.Form, promptVersions []string) {
 	var waiting decision.ReplicaSet
-	for _, adversary := range r.Scenario.Adversaries {
-		if liar.IsWaitingBehavior(adversary.Behavior) && adversary.IsActive(open.admittedAt) {
-			waiting |= newReplicaSet(adversary.Replicas)
+	for behavior, liars := range open.liars {
+		if liar.IsWaitingBehavior(behavior) {
+			waiting |= liars
 		}
 	}
-	latencies := make([]time.Duration, len(forms))
+	latencies := open.latencies
 	var honestLatency time.Duration
 	for replica := range forms {
-		latencies[replica] = r.world.DrawLatency(&open.facts, replica, open.admittedAt)
 		if !waiting.Contains(replica) {
 			honestLatency = max(honestLatency, latencies[replica])
 		}

@@ -39,9 +39,11 @@ func WrapAdvisor(inner voter.Advisor, behavior string, node int, s *scenario.Sce
 
 func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Advice {
 	start, elapsed := time.Now(), a.clock()
-	liars := FindLiars(a.scenario, a.behavior, a.committee, elapsed)
+	advice := a.inner.Advise(ctx, subject, policy)
+	// The behavior applies to every vote signed after it starts, also on claims already in flight.
+	liars := FindLiars(a.scenario, a.behavior, a.committee, a.clock())
 	if !liars.Contains(a.replica) {
-		return a.inner.Advise(ctx, subject, policy)
+		return advice
 	}
 	if a.behavior == Mute {
 		// The voter signs whatever Advise returns, as an honest node must. It runs one goroutine
@@ -49,7 +51,6 @@ func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy 
 		runtime.Goexit()
 	}
 
-	advice := a.inner.Advise(ctx, subject, policy)
 	facts := subject.GetFacts()
 	situation := &Situation{
 		Facts: &facts, Policy: policy, Reference: a.world.GetReference(&facts),
@@ -74,7 +75,7 @@ func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy 
 
 	advice.Form, advice.AbstentionReason = situation.Forms[a.replica], ""
 	// Under a policy other than the default, a lie may fail the checker by accident.
-	if a.behavior != "invalid" && policy.Check(&facts, advice.Form) != nil {
+	if a.behavior != Invalid && policy.Check(&facts, advice.Form) != nil {
 		advice.Form, advice.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck
 	}
 	return advice

@@ -12,8 +12,12 @@ import (
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
-// Mute is the behavior of a replica that never votes. It has no Strategy.
-const Mute = "mute"
+const (
+	// Mute is the behavior of a replica that never votes. It has no Strategy.
+	Mute = "mute"
+	// Invalid is the only behavior whose forms fail the checker.
+	Invalid = "invalid"
+)
 
 // Situation is what the liars know about one attempt.
 type Situation struct {
@@ -42,7 +46,7 @@ func FindStrategy(behavior string) Strategy {
 		return inflatePayouts
 	case "skew":
 		return skewPayouts
-	case "invalid":
+	case Invalid:
 		return signInvalidForms
 	case "collude":
 		return joinWrongAnswer
