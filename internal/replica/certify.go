@@ -25,7 +25,8 @@ type Certified struct {
 }
 
 // certifier gathers signatures on checkpoints. Every replica makes a checkpoint after the same
-// commits, namely those that extend the log or take a snapshot, so the signatures match.
+// commits, namely those that extend the log, take a snapshot or begin an epoch, so the
+// signatures match.
 type certifier struct {
 	pending []*pendingCheckpoint
 	early   [][]*wire.CheckpointSignature

@@ -75,7 +75,7 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 }
 
 func (r *Replica) executeCommit(commit consensus.Commit) {
-	logSize := r.ledger.GetLogSize()
+	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.leaderRound == 0
 	effects, err := r.ledger.Execute(commit.Blocks)
 	if !r.succeed(err) {
 		return
@@ -90,7 +90,10 @@ func (r *Replica) executeCommit(commit consensus.Commit) {
 		}
 	}
 	for _, collected := range commit.Collected {
-		r.requeueBlock(collected)
+		// A replacement replays the epochs of its predecessor, whose votes it must not sign.
+		if r.isMember(r.epochs.Load().findMembership(collected.Epoch)) {
+			r.requeueBlock(collected)
+		}
 	}
 	if !r.ready && r.proposer.hasDeliveredBlock {
 		r.becomeReady()
@@ -102,7 +105,8 @@ func (r *Replica) executeCommit(commit consensus.Commit) {
 		r.saveSnapshot(nil)
 	case effects.SnapshotDue:
 		r.saveSnapshot(r.core.GetPosition())
-	case r.ledger.GetLogSize() > logSize:
+	case r.ledger.GetLogSize() > logSize || isFirstOfEpoch:
+		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
 		r.addCheckpoint(r.buildCheckpoint())
 	}
 }

@@ -112,11 +112,15 @@ func (r *Replica) noteOwnHeader(header *wire.BlockHeader) {
 }
 
 func (r *Replica) advanceRecovery() {
-	if r.recovery.isComplete || r.core == nil {
+	if r.recovery.isComplete || r.ledger.IsImporting() {
 		return
 	}
-	membership := r.getActiveMembership()
-	local := epochRound{membership.Epoch, r.core.GetHighestRound()}
+	// A replica that has executed the last commit of an epoch is past all rounds of that epoch.
+	// It must recover there too, because the next epoch cannot start without its signature.
+	membership, local := r.getActiveMembership(), epochRound{epoch: r.ledger.GetMembership().Epoch}
+	if r.core != nil {
+		local.round = r.core.GetHighestRound()
+	}
 	reportCount, reached := 1, epochRound{}
 	for _, report := range r.recovery.reports {
 		if reported := getReportRound(report); report != nil && !local.isBefore(reported) {
@@ -150,7 +154,7 @@ func (r *Replica) startProposing() {
 		return position.round
 	}
 	firstRound := getRound(r.recovery.ownHighest) + 1
-	if r.recovery.hasLostState && r.recovery.reached.epoch == epoch && !r.hasAllReports() {
+	if r.recovery.hasLostState && !r.hasAllReports() {
 		firstRound = max(firstRound, getRound(r.recovery.reached)+2)
 	}
 	r.core.StartProposing(firstRound, !r.recovery.hasLostState)

@@ -106,6 +106,7 @@ type Replica struct {
 
 // Open loads the replica's last snapshot and blocks from store. Advance replays the blocks.
 func Open(config Config, store storage.Store, now time.Duration) (*Replica, error) {
+	store = &failStopStore{Store: store}
 	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
 	if err != nil {
 		return nil, err
@@ -144,6 +145,9 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 	r.startEpoch()
 	r.advanceTransfer()
 	hasMoreCommits := r.advanceConsensus()
+	if r.core == nil {
+		r.advanceRecovery()
+	}
 	r.signCheckpoints()
 	r.advanceCatchUp()
 	r.advanceArchiveBackfill()
