@@ -1,0 +1,120 @@
+package clustersim
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// admin is the operator. It has at most one command outstanding.
+type admin struct {
+	sequence      uint64
+	isOutstanding bool
+	// replacement is set from a replace command until its epoch is certified.
+	replacement        *replacement
+	policies           map[claim.Digest]*checker.Policy
+	maxPayoutsByPolicy map[claim.Digest]int64
+}
+
+type replacement struct {
+	index int
+	key   ed25519.PrivateKey
+}
+
+func newAdmin() admin {
+	a := admin{policies: map[claim.Digest]*checker.Policy{}, maxPayoutsByPolicy: map[claim.Digest]int64{}}
+	a.registerPolicy(initialMaxPayoutCents)
+	return a
+}
+
+func (a *admin) registerPolicy(maxPayoutCents int64) *checker.Policy {
+	policy := requireValue(checker.ParsePolicy(buildPolicy(maxPayoutCents)))
+	a.policies[policy.GetDigest()], a.maxPayoutsByPolicy[policy.GetDigest()] = policy, maxPayoutCents
+	return policy
+}
+
+func (s *simulation) requestPolicyChange() {
+	if !s.admin.isOutstanding {
+		policy := s.admin.registerPolicy(initialMaxPayoutCents / int64(1+s.random.IntN(4)))
+		s.issueCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: policy.GetDocument()})
+	}
+}
+
+func (s *simulation) requestReinstatement() {
+	if m := s.drawMachine(func(m *machine) bool { return m.adversary != nil }); m != nil && !s.admin.isOutstanding {
+		s.issueCommand(record.AdminCommand{Action: record.ActionReinstateReplica, Replica: m.index})
+	}
+}
+
+// requestReplacement replaces at most f keys in a run. A replica that has missed more replacements
+// than that may know too few current keys, and needs the operator's epoch certificates.
+func (s *simulation) requestReplacement() {
+	if m := s.drawDiskLossVictim(); m != nil && !s.admin.isOutstanding && len(s.log.memberships) <= s.getFaultLimit() {
+		s.replaceReplica(m.index)
+	}
+}
+
+func (s *simulation) replaceReplica(index int) {
+	s.admin.replacement = &replacement{index: index, key: s.generateKey()}
+	s.issueCommand(record.AdminCommand{
+		Action: record.ActionReplaceReplica, Replica: index, VerifierKey: formatVerifierKey(index, s.admin.replacement.key),
+	})
+}
+
+// issueCommand resends the command until its record is certified.
+func (s *simulation) issueCommand(command record.AdminCommand) {
+	s.admin.sequence++
+	command.Sequence, s.admin.isOutstanding = s.admin.sequence, true
+	s.traceEvent("admin command %d: %s, replica %d", command.Sequence, command.Action, command.Replica)
+	encoded := requireValue(json.Marshal(command))
+	item := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{
+		Command: encoded, Signature: signing.Sign(s.adminKey, signing.DomainAdmin, s.config.GetOrigin(0), sha256.Sum256(encoded)),
+	}}}
+	var resend func()
+	resend = func() {
+		if s.admin.isOutstanding && s.admin.sequence == command.Sequence {
+			s.submitItem(item)
+			s.scheduleAfter(time.Second, resend)
+		}
+	}
+	resend()
+}
+
+// handleCertifiedAdminRecord and handleCertifiedEpoch are the operator's reactions to the log.
+func (s *simulation) handleCertifiedAdminRecord(result *record.Admin) {
+	s.admin.isOutstanding = false
+	switch {
+	case result.Command.Action == record.ActionSetPolicy && result.Applied:
+		s.countSituation(SituationPolicyChange, 1)
+	case result.Command.Action == record.ActionReinstateReplica && result.Applied:
+		s.countSituation(SituationReinstatement, 1)
+	}
+}
+
+// handleCertifiedEpoch starts the new machine. Half of the old ones keep running.
+func (s *simulation) handleCertifiedEpoch(source *process) {
+	s.countSituation(SituationEpoch, 1)
+	index, key := s.admin.replacement.index, s.admin.replacement.key
+	s.admin.replacement = nil
+	for _, old := range s.listMachines(func(m *machine) bool { return m.index == index }) {
+		old.isRetired = true
+		if s.drawChance(0.5) {
+			s.scheduleAfter(s.drawOutage(), func() { s.crashMachine(old) })
+		}
+	}
+	added := s.addMachine(index, key)
+	added.isUnrecovered = true
+	if s.drawChance(0.5) {
+		added.epochCertificates = source.GetEpochCertificates()
+	}
+	s.traceEvent("%v replaces the old key", added)
+	s.scheduleAfter(s.drawOutage(), func() { s.startMachine(added) })
+}

@@ -1,0 +1,82 @@
+package clustersim
+
+import (
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+func (s *simulation) checkDecision(decision *claim.Decision) {
+	decided := s.client.submissions[decision.ClaimDigest]
+	switch {
+	case decided == nil || decided.claim.ID != decision.ClaimID || decided.claim.Attempt != decision.Attempt:
+		s.failCheck(CheckDecision, "%s, attempt %d, was never submitted", decision.ClaimID, decision.Attempt)
+	case decided.decision != nil || s.log.committedIDs[decision.ClaimID]:
+		s.failCheck(CheckDecision, "%s, attempt %d, is decided again", decision.ClaimID, decision.Attempt)
+	}
+	h := decided.history
+	if h.lastDecided != nil && h.lastDecided.order > decided.order {
+		s.failCheck(CheckOrder, "%s is decided after %s, which was signed later", decision.ClaimID, h.lastDecided.claim.ID)
+	}
+	if h.decidedCount++; decision.Sequence != h.decidedCount {
+		s.failCheck(CheckOrder, "%s has sequence %d; expected %d", decision.ClaimID, decision.Sequence, h.decidedCount)
+	}
+	decided.decision, h.lastDecided = decision, decided
+
+	for situation, isReached := range map[Situation]bool{
+		SituationCommit:         decision.IsCommit(),
+		SituationAbort:          !decision.IsCommit(),
+		SituationExpiry:         decision.AbortReason == claim.Expired,
+		SituationAmendment:      decision.ClaimID != h.originalID,
+		SituationRetriedAttempt: decision.Attempt > 1,
+	} {
+		if isReached {
+			s.countSituation(situation, 1)
+		}
+	}
+	if decision.IsCommit() {
+		s.log.committedIDs[decision.ClaimID] = true
+		s.checkCommitValidity(decided, decision)
+	}
+}
+
+func (s *simulation) checkCommitValidity(decided *submission, decision *claim.Decision) {
+	facts, policy := decided.claim.GetFacts(), s.admin.policies[decision.PolicyDigest]
+	err := policy.CheckVerdict(&facts, decision.Verdict)
+	if decision.Outcome == claim.SemanticCommit {
+		err = policy.Check(&facts, claim.Form{Verdict: decision.Verdict, PayoutCents: *decision.PayoutCents, ReasonCodes: decision.ReasonCodes})
+	}
+	if err != nil {
+		s.failCheck(CheckValidity, "the commit of %s fails the checker: %v", decision.ClaimID, err)
+	}
+	verdicts, _ := s.computeVerdicts(decision.ClaimDigest)
+	var honestCount, agreeingCount int
+	for index, verdict := range verdicts {
+		// The first machine of an index shows whether it was ever Byzantine.
+		if s.machines[index].adversary == nil {
+			honestCount++
+			if verdict == decision.Verdict {
+				agreeingCount++
+			}
+		}
+	}
+	if 2*agreeingCount <= honestCount {
+		s.failCheck(CheckValidity, "%s commits %v, the verdict of %d of %d honest replicas", decision.ClaimID, decision.Verdict, agreeingCount, honestCount)
+	}
+}
+
+func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
+	s.traceEvent("replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
+	s.countSituation(SituationExclusion, 1)
+	membership := s.log.memberships[exclusion.Evidence.GetEpoch()]
+	if _, err := verify.CheckEvidence(&exclusion.Evidence, membership); err != nil {
+		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)
+	}
+	if !slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.adversary != nil && getPublicKey(m.key).Equal(membership.Keys[exclusion.Replica])
+	}) {
+		s.failCheck(CheckExclusion, "honest replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
+	}
+}

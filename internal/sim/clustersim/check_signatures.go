@@ -1,0 +1,159 @@
+package clustersim
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// epochRound orders rounds across epochs.
+type epochRound struct {
+	epoch uint32
+	round uint64
+}
+
+func (e epochRound) isBefore(other epochRound) bool {
+	return e.epoch < other.epoch || e.epoch == other.epoch && e.round < other.round
+}
+
+// signatureHistory holds everything that honest machines have signed and sent.
+type signatureHistory struct {
+	blocks map[[32]byte]*signedBlock
+	// lastBySlot holds the last block that each machine has sent for each round.
+	lastBySlot  map[signedSlot]*signedBlock
+	checkpoints map[signedCheckpoint]bool
+	// answers holds the votes that each machine's model has given.
+	answers map[modelAnswer]bool
+	votes   map[signedVote]string
+	// conflicts holds the pairs of honest blocks of one round, which are no evidence.
+	conflicts [][2]*wire.BlockHeader
+}
+
+type signedSlot struct {
+	machine *machine
+	epochRound
+}
+
+type signedCheckpoint struct {
+	process     *process
+	commitIndex uint64
+}
+
+type modelAnswer struct {
+	machine *machine
+	vote    string
+}
+
+type signedVote struct {
+	process *process
+	subject string
+}
+
+type signedBlock struct {
+	header   *wire.BlockHeader
+	process  *process
+	sendTime time.Duration
+	// holders have sent a block that references this one, so they held it durably at that time.
+	holders []holder
+}
+
+type holder struct {
+	machine *machine
+	time    time.Duration
+}
+
+func newSignatureHistory() signatureHistory {
+	return signatureHistory{
+		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
+		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{},
+	}
+}
+
+// observeMessage checks the first transmission of each signature of an honest process.
+func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
+	if p.machine.adversary != nil {
+		return
+	}
+	if signature := content.GetCheckpointSignature(); signature != nil {
+		if key := (signedCheckpoint{p, signature.CommitIndex}); !s.signed.checkpoints[key] {
+			s.signed.checkpoints[key] = true
+			s.checkDurability(p, "checkpoint signature")
+		}
+	}
+	if encoded := content.GetBlock(); encoded != nil {
+		sent := s.network.decoded[string(encoded)].Block
+		if sent == nil {
+			sent = requireValue(block.Decode(encoded))
+		}
+		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
+			s.checkDurability(p, "block")
+			s.checkVotes(p, sent)
+			s.recordSignedBlock(p, sent)
+		}
+	}
+}
+
+func (s *simulation) checkDurability(p *process, kind string) {
+	if count := p.machine.store.GetUnsyncedCount(); count > 0 {
+		s.failCheck(CheckDurability, "%v sends a %s while a crash would lose %d batches", p.machine, kind, count)
+	}
+}
+
+func (s *simulation) checkVotes(p *process, sent *block.Block) {
+	for _, encoded := range sent.Items {
+		var item wire.Item
+		if item.UnmarshalVT(encoded) != nil || item.GetVote() == nil {
+			continue
+		}
+		vote, key := string(wire.Encode(item.GetVote())), signedVote{p, string(item.GetVote().Subject)}
+		if item.GetVote().Verdict != 0 && !s.signed.answers[modelAnswer{p.machine, vote}] {
+			s.failCheck(CheckVote, "%v signs a vote that its model did not give: %v", p.machine, item.GetVote())
+		}
+		if first, found := s.signed.votes[key]; found && first != vote {
+			s.failCheck(CheckVote, "%v signs two votes on subject %x", p.machine, key.subject)
+		}
+		s.signed.votes[key] = vote
+	}
+}
+
+func (s *simulation) recordSignedBlock(p *process, sent *block.Block) {
+	m, round := p.machine, epochRound{sent.Epoch, sent.Round}
+	if earlier := s.signed.lastBySlot[signedSlot{m, round}]; earlier != nil {
+		s.checkConflict(p, round, earlier)
+		s.signed.conflicts = append(s.signed.conflicts, [2]*wire.BlockHeader{earlier.header, sent.Header})
+	}
+	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now}
+	s.signed.blocks[sent.Digest], s.signed.lastBySlot[signedSlot{m, round}] = signed, signed
+	for _, reference := range sent.Parents {
+		if parent := s.signed.blocks[reference.Digest]; parent != nil && reference.Author != m.index {
+			parent.holders = append(parent.holders, holder{m, s.now})
+		}
+	}
+	if m.highestSigned.isBefore(round) {
+		m.highestSigned, p.hasNewHighestRound = round, true
+	}
+}
+
+// checkConflict fails unless the block earlier was lost in a way that recovery cannot detect. A
+// quorum of reports omits at most f peers, so it includes one of any f+1 holders. After it has
+// detected a loss, a replica may rely on the reports only if it has one from every holder.
+func (s *simulation) checkConflict(p *process, round epochRound, earlier *signedBlock) {
+	m := p.machine
+	isHolder := map[*machine]bool{}
+	for _, h := range earlier.holders {
+		if h.time < p.startTime && h.machine.lossTime < h.time && !h.machine.isRetired {
+			isHolder[h.machine] = true
+		}
+	}
+	switch {
+	case earlier.process == p || m.lossTime < earlier.sendTime:
+		s.failCheck(CheckBlockConflict, "%v signs %+v twice without a disk loss", m, round)
+	case len(isHolder) > s.getFaultLimit():
+		s.failCheck(CheckBlockConflict, "%v signs %+v again although %d honest peers hold its first block", m, round, len(isHolder))
+	case len(isHolder) > 0 && p.hasDetectedLoss:
+		s.failCheck(CheckBlockConflict, "%v signs %+v again after it has detected its loss", m, round)
+	}
+	s.traceEvent("%v signs %+v again after an undetected loss", m, round)
+	s.countSituation(SituationHonestConflict, 1)
+}

@@ -1,0 +1,236 @@
+package clustersim
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/consensus"
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+)
+
+// machine is a key and a disk. Twins are two machines with one key.
+type machine struct {
+	// id is the index in simulation.machines, and index the replica index.
+	id, index int
+	key       ed25519.PrivateKey
+	store     *memstore.Store
+	// adversary is nil on an honest machine.
+	adversary *adversary
+	// process is nil while the machine is down.
+	process *process
+	// isRetired is set once a certified epoch has replaced the key.
+	isRetired bool
+	// epochCertificates is the operator's input to Config.EpochCertificates.
+	epochCertificates [][]byte
+
+	// isUnrecovered holds from a disk loss until the machine is ready, has its archive, and has
+	// signed a round above every round that it signed before.
+	isUnrecovered bool
+	lossTime      time.Duration
+	highestSigned epochRound
+}
+
+// process is one incarnation. It does what the host of a replica must do.
+type process struct {
+	*replica.Replica
+	machine     *machine
+	incarnation uint64
+	startTime   time.Duration
+	// clockOffset makes the monotonic clocks of processes unrelated.
+	clockOffset time.Duration
+	resumeTime  time.Duration
+	connected   []bool
+
+	isSyncing bool
+	// timerTime is the time of the earliest scheduled Advance, or 0.
+	timerTime time.Duration
+	// hasNewHighestRound is set once this process has signed above all earlier ones.
+	hasNewHighestRound bool
+	hasDetectedLoss    bool
+	observed           observation
+}
+
+func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)", m.index, m.id) }
+
+func (s *simulation) addMachine(index int, key ed25519.PrivateKey) *machine {
+	added := &machine{id: len(s.machines), index: index, key: key, store: memstore.New()}
+	s.machines = append(s.machines, added)
+	return added
+}
+
+func (s *simulation) listMachines(matches func(*machine) bool) []*machine {
+	var machines []*machine
+	for _, m := range s.machines {
+		if matches(m) {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+func isHonestMember(m *machine) bool { return m.adversary == nil && !m.isRetired }
+
+func isRunning(m *machine) bool { return m.process != nil }
+
+func (s *simulation) getClock(p *process) time.Duration { return s.now + p.clockOffset }
+
+func (s *simulation) startMachine(m *machine) {
+	if m.process != nil || m.isRetired {
+		return
+	}
+	p := &process{
+		machine: m, incarnation: s.random.Uint64(), startTime: s.now,
+		clockOffset: s.drawDuration(0, time.Hour) - s.now, connected: make([]bool, s.parameters.replicaCount),
+	}
+	if m.adversary != nil && m.adversary.incarnation != 0 {
+		p.incarnation = m.adversary.incarnation
+	}
+	consensusConfig := consensus.NewConfig(s.parameters.replicaCount, m.index)
+	consensusConfig.GarbageDepth, consensusConfig.MinRoundInterval = s.parameters.garbageDepth, s.parameters.minRoundInterval
+	consensusConfig.MinLeaderTimeout = s.parameters.leaderTimeout
+	var err error
+	p.Replica, err = replica.Open(replica.Config{
+		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
+		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval}, EpochCertificates: m.epochCertificates,
+	}, m.store, s.getClock(p))
+	if err != nil {
+		s.failCheck(CheckNoPanic, "%v cannot open its store: %v", m, err)
+	}
+	s.traceEvent("%v starts at commit %d", m, p.GetLedger().GetCommitIndex())
+	if p.GetLedger().IsImporting() {
+		s.countSituation(SituationCrashInTransfer, 1)
+	}
+	m.process = p
+	s.advanceProcess(p)
+	s.scheduleConnectionUpdate(50 * time.Millisecond)
+}
+
+// crashMachine ends the process, and keeps a random prefix of its unsynced writes.
+func (s *simulation) crashMachine(m *machine) {
+	p := m.process
+	if p == nil {
+		return
+	}
+	unsyncedCount := m.store.GetUnsyncedCount()
+	keptCount := drawElement(s.random, []int{0, s.random.IntN(unsyncedCount + 1), unsyncedCount})
+	s.traceEvent("%v crashes and keeps %d of %d unsynced batches", m, keptCount, unsyncedCount)
+	if keptCount < unsyncedCount {
+		s.countSituation(SituationLostWrites, 1)
+	}
+	s.countReplicaEvents(p)
+	m.store.SetInjector(nil)
+	m.store.Crash(keptCount)
+	m.process = nil
+	s.scheduleConnectionUpdate(drawElement(s.random, []time.Duration{10 * time.Millisecond, maxDetectionDelay}))
+}
+
+// replaceDisk gives a stopped machine an older or empty disk.
+func (s *simulation) replaceDisk(m *machine, store *memstore.Store) {
+	m.store, m.isUnrecovered, m.lossTime = store, true, s.now
+}
+
+func (s *simulation) countReplicaEvents(p *process) {
+	counters := p.GetCounters()
+	s.countSituation(SituationStateTransfer, int(counters.StateTransfers))
+	s.countSituation(SituationRejectedResponse, int(counters.RejectedResponses))
+	s.countSituation(SituationIncarnationConflict, int(counters.IncarnationConflicts))
+	s.countSituation(SituationLeaderTimeout, int(counters.LeaderTimeouts))
+}
+
+// scheduleOnProcess runs run after delay and after any pause of p, unless p has ended.
+func (s *simulation) scheduleOnProcess(p *process, delay time.Duration, run func()) {
+	s.scheduleAfter(delay, func() { s.runOnProcess(p, run) })
+}
+
+func (s *simulation) runOnProcess(p *process, run func()) {
+	switch {
+	case p == nil || p.machine.process != p:
+	case p.resumeTime > s.now:
+		s.scheduleOnProcess(p, p.resumeTime-s.now, run)
+	default:
+		run()
+	}
+}
+
+// scheduleAdvance ensures an Advance within delay.
+func (s *simulation) scheduleAdvance(p *process, delay time.Duration) {
+	timerTime := s.now + max(delay, 10*time.Microsecond)
+	if p.isSyncing || p.timerTime != 0 && p.timerTime <= timerTime {
+		return
+	}
+	p.timerTime = timerTime
+	s.scheduleOnProcess(p, timerTime-s.now, func() {
+		if p.timerTime == timerTime {
+			s.advanceProcess(p)
+		}
+	})
+}
+
+// notifyInput schedules the Advance that follows an input. The delay batches some inputs.
+func (s *simulation) notifyInput(p *process) {
+	s.scheduleAdvance(p, s.drawDuration(0, s.parameters.maxNetworkDelay/4))
+}
+
+func (s *simulation) advanceProcess(p *process) {
+	p.timerTime = 0
+	output, err := p.Advance(s.getClock(p))
+	if err != nil {
+		s.handleFailure(p.machine, err)
+		return
+	}
+	if p.HasLostState() && !p.hasDetectedLoss {
+		p.hasDetectedLoss = true
+		s.countSituation(SituationDetectedLoss, 1)
+		s.traceEvent("%v detects lost state", p.machine)
+	}
+	if !output.Sync {
+		s.performOutput(p, output)
+		s.scheduleAdvance(p, output.Deadline-s.getClock(p))
+		return
+	}
+	p.isSyncing = true
+	delay := s.drawDuration(0, s.parameters.maxSyncDelay)
+	if !s.isHealed && s.drawChance(0.005) {
+		delay = s.drawDuration(0, 500*time.Millisecond)
+	}
+	s.scheduleOnProcess(p, delay, func() {
+		if err := p.machine.store.Sync(); err != nil {
+			s.handleFailure(p.machine, err)
+			return
+		}
+		p.isSyncing = false
+		s.performOutput(p, output)
+		s.scheduleAdvance(p, 0)
+	})
+}
+
+func (s *simulation) handleFailure(m *machine, err error) {
+	if !errors.Is(err, memstore.ErrInjected) {
+		s.failCheck(CheckNoPanic, "%v failed: %v", m, err)
+	}
+	s.countSituation(SituationStorageFailure, 1)
+	s.restartMachine(m, s.drawOutage())
+}
+
+func (s *simulation) restartMachine(m *machine, outage time.Duration) {
+	s.crashMachine(m)
+	s.scheduleAfter(outage, func() { s.startMachine(m) })
+}
+
+func (s *simulation) performOutput(p *process, output replica.Output) {
+	s.observeProcess(p)
+	for _, message := range output.Messages {
+		s.observeMessage(p, message.Content)
+		s.sendMessage(p, message)
+	}
+	for _, attempt := range output.Attempts {
+		s.scheduleVote(p, attempt)
+	}
+	for _, receipt := range output.Receipts {
+		s.receiveReceipt(p.machine, receipt)
+	}
+}

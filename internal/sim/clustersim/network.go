@@ -1,0 +1,141 @@
+package clustersim
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// maxDetectionDelay is the longest that a process takes to notice a silent peer.
+const maxDetectionDelay = 3 * time.Second
+
+// link is a direction between two machine IDs.
+type link struct{ sender, receiver int }
+
+// network holds the current network faults.
+type network struct {
+	blocked      map[link]bool
+	lossRate     float64
+	extraDelay   time.Duration
+	isReordering bool
+	// lastArrival keeps each link in order while isReordering is false.
+	lastArrival map[link]time.Duration
+	// intercept, if set by a scripted test, takes over the deliveries for which it returns true.
+	intercept func(receiver *machine, content *wire.PeerMessage, deliver func()) bool
+	// decoded memoizes Replica.Decode for valid blocks, whose signature check would otherwise
+	// dominate the run time.
+	decoded map[string]replica.Inbound
+}
+
+// isLinked reports whether messages pass from sender to receiver: each must accept the other's key.
+func (s *simulation) isLinked(sender, receiver *process) bool {
+	return sender.machine.index != receiver.machine.index &&
+		!s.network.blocked[link{sender.machine.id, receiver.machine.id}] &&
+		acceptsKey(sender, receiver.machine) && acceptsKey(receiver, sender.machine)
+}
+
+func acceptsKey(p *process, peer *machine) bool {
+	return bytes.Equal(p.GetMembership().Keys[peer.index], getPublicKey(peer.key))
+}
+
+// shortenRecords halves a response, as the size limit does in a log far longer than a simulated one.
+func shortenRecords(sender *process, response *wire.LogResponse) {
+	if count := uint64(len(response.GetRange().GetRecords())); count > 4 {
+		response.Range = requireValue(sender.GetLedger().ReadRange(response.Range.FirstIndex, count/2, response.TreeSize))
+	}
+}
+
+func (s *simulation) sendMessage(sender *process, message replica.Message) {
+	shortenRecords(sender, message.Content.GetLogResponse())
+	for _, m := range s.machines {
+		isAddressed := message.Peer == replica.Broadcast || message.Peer == m.index
+		if !isAddressed || m.process == nil || !s.isLinked(sender, m.process) || s.drawChance(s.network.lossRate) {
+			continue
+		}
+		content, delay := message.Content, s.drawNetworkDelay()
+		if sender.machine.adversary != nil {
+			if sender.machine.adversary.forgesBlocks && message.Peer == replica.Broadcast && content.GetBlock() != nil && s.drawChance(0.3) {
+				content = s.forgeBlock(sender.machine, content.GetBlock())
+			}
+			var addedDelay time.Duration
+			if content, addedDelay = s.alterMessage(sender.machine.adversary, m.index, content); content == nil {
+				continue
+			}
+			delay += addedDelay
+		}
+		if route := (link{sender.machine.id, m.id}); !s.network.isReordering {
+			delay = max(delay, s.network.lastArrival[route]-s.now)
+			s.network.lastArrival[route] = s.now + delay
+		}
+		receiver := m.process
+		deliver := func() { s.runOnProcess(receiver, func() { s.receiveMessage(receiver, sender.machine, content) }) }
+		if s.network.intercept == nil || !s.network.intercept(m, content, deliver) {
+			s.scheduleAfter(delay, deliver)
+		}
+	}
+}
+
+func (s *simulation) drawNetworkDelay() time.Duration {
+	return s.drawDuration(100*time.Microsecond, s.parameters.maxNetworkDelay+s.network.extraDelay)
+}
+
+func (s *simulation) receiveMessage(receiver *process, sender *machine, content *wire.PeerMessage) {
+	if !acceptsKey(receiver, sender) {
+		return
+	}
+	inbound, isValid := s.network.decoded[string(content.GetBlock())]
+	if !isValid || inbound.Block.Epoch > receiver.GetMembership().Epoch {
+		if inbound, isValid = receiver.Decode(content); !isValid {
+			return
+		}
+		if inbound.Block != nil {
+			s.network.decoded[string(content.GetBlock())] = inbound
+		}
+	}
+	receiver.Receive(s.getClock(receiver), sender.index, inbound)
+	s.notifyInput(receiver)
+}
+
+// scheduleConnectionUpdate tells each process within maxDelay which peers it can reach.
+func (s *simulation) scheduleConnectionUpdate(maxDelay time.Duration) {
+	for _, m := range s.listMachines(isRunning) {
+		p := m.process
+		s.scheduleOnProcess(p, s.drawDuration(0, maxDelay), func() { s.updateConnections(p) })
+	}
+}
+
+func (s *simulation) updateConnections(p *process) {
+	connected := make([]bool, len(p.connected))
+	for _, m := range s.listMachines(isRunning) {
+		connected[m.index] = connected[m.index] || s.isLinked(p, m.process) && s.isLinked(m.process, p)
+	}
+	for peer := range connected {
+		if connected[peer] != p.connected[peer] {
+			p.SetConnected(peer, connected[peer])
+			s.notifyInput(p)
+		}
+	}
+	p.connected = connected
+}
+
+// partitionNetwork blocks the links from the machines of isOnFirstSide to the others, and the
+// reverse links unless isOneWay.
+func (s *simulation) partitionNetwork(isOnFirstSide func(*machine) bool, isOneWay bool) {
+	s.traceEvent("partition of %v, one way: %v", s.listMachines(isOnFirstSide), isOneWay)
+	s.network.blocked = map[link]bool{}
+	for _, sender := range s.listMachines(isOnFirstSide) {
+		for _, receiver := range s.listMachines(func(m *machine) bool { return !isOnFirstSide(m) }) {
+			s.network.blocked[link{sender.id, receiver.id}] = true
+			s.network.blocked[link{receiver.id, sender.id}] = !isOneWay
+		}
+	}
+	s.scheduleConnectionUpdate(drawElement(s.random, []time.Duration{10 * time.Millisecond, maxDetectionDelay}))
+}
+
+func (s *simulation) healPartition() {
+	s.traceEvent("partition heals")
+	s.network.blocked = nil
+	s.scheduleConnectionUpdate(500 * time.Millisecond)
+}

@@ -1,0 +1,65 @@
+package clustersim
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// familyCount gives families of 4, 3, 3 and 3 replicas in a committee of 13.
+const familyCount = 4
+
+// parameters is the configuration of one run. Snapshot intervals and garbage depths are far
+// below production values, so that an outage of seconds needs a state transfer.
+type parameters struct {
+	replicaCount     int
+	byzantineCount   int
+	garbageDepth     uint64
+	snapshotInterval uint64
+	minRoundInterval time.Duration
+	leaderTimeout    time.Duration
+	expiry           time.Duration
+
+	maxNetworkDelay time.Duration
+	maxSyncDelay    time.Duration
+	// historyCount is the number of claim histories that the client extends concurrently.
+	historyCount int
+
+	faultDuration     time.Duration
+	meanFaultInterval time.Duration
+	// faultMask selects entries of faultKinds. A run with few kinds reaches their rare sequences.
+	faultMask uint64
+}
+
+func drawParameters(random *rand.Rand, replicaCount int) parameters {
+	drawMilliseconds := func(choices ...time.Duration) time.Duration {
+		return drawElement(random, choices) * time.Millisecond
+	}
+	if drawn := drawElement(random, []int{4, 4, 4, 4, 4, 7, 7, 7, 13, 13}); replicaCount == 0 {
+		replicaCount = drawn
+	}
+	return parameters{
+		replicaCount:      replicaCount,
+		byzantineCount:    random.IntN((replicaCount-1)/3 + 1),
+		garbageDepth:      drawElement(random, []uint64{4, 6, 10, 20}),
+		snapshotInterval:  drawElement(random, []uint64{2, 3, 5, 12}),
+		minRoundInterval:  drawMilliseconds(10, 20, 20) * time.Duration(replicaCount),
+		leaderTimeout:     drawMilliseconds(200, 500, 1000),
+		expiry:            drawMilliseconds(2000, 5000),
+		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
+		maxSyncDelay:      drawMilliseconds(1, 10, 40),
+		historyCount:      1 + random.IntN(4),
+		faultDuration:     drawMilliseconds(8000, 15000, 25000),
+		meanFaultInterval: drawMilliseconds(300, 800, 2000),
+		faultMask:         random.Uint64() | random.Uint64()&random.Uint64(),
+	}
+}
+
+func drawElement[Element any](random *rand.Rand, elements []Element) Element {
+	return elements[random.IntN(len(elements))]
+}
+
+func (s *simulation) drawDuration(lowest, highest time.Duration) time.Duration {
+	return lowest + time.Duration(s.random.Int64N(int64(highest-lowest)+1))
+}
+
+func (s *simulation) drawChance(probability float64) bool { return s.random.Float64() < probability }

@@ -1,0 +1,215 @@
+package clustersim
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// All times in this file are virtual. Every script runs under all the checks of a random run.
+
+// runScripted runs script on a loaded, honest committee, then heals it and checks liveness.
+func runScripted(t *testing.T, seed uint64, replicaCount int, script func(*simulation)) Report {
+	t.Helper()
+	s := newSimulation(buildOptions(seed, replicaCount), rand.New(rand.NewPCG(seed, 0)), parameters{
+		replicaCount: replicaCount, garbageDepth: 6, snapshotInterval: 4, minRoundInterval: 50 * time.Millisecond,
+		leaderTimeout: time.Second, expiry: 5 * time.Second,
+		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, historyCount: 3,
+	})
+	require.NoError(t, s.runScript(func() {
+		s.runFor(2 * time.Second)
+		script(s)
+		s.network.intercept = nil
+		s.healAndCheckLiveness()
+	}), "seed %d", seed)
+	return s.report
+}
+
+func waitUntil(t *testing.T, s *simulation, timeout time.Duration, isDone func() bool) {
+	t.Helper()
+	require.True(t, s.runUntil(isDone, 200*time.Microsecond, timeout), "timeout at %v\n%s", s.now, s.describeMachines())
+}
+
+func requireNewCertificate(t *testing.T, s *simulation, timeout time.Duration) {
+	t.Helper()
+	size := uint64(len(s.log.records))
+	waitUntil(t, s, timeout, func() bool { return s.log.certifiedSize > size })
+}
+
+// TestCatchUpRacesLiveCommit delays a replica's blocks until it has downloaded a snapshot, and
+// releases them before the snapshot's records arrive. The replica then executes up to a commit
+// before, at or after the snapshot's, depending on how many rounds stay delayed.
+func TestCatchUpRacesLiveCommit(t *testing.T) {
+	t.Parallel()
+	comparisons := map[int]bool{}
+	for delayedRoundCount := range uint64(14) {
+		runScripted(t, 1, 4, func(s *simulation) {
+			lagging := s.machines[3]
+			var records []func()
+			blocksByRound := map[uint64][]func(){}
+			var snapshotIndex uint64
+			s.network.intercept = func(receiver *machine, content *wire.PeerMessage, deliver func()) bool {
+				switch {
+				case receiver != lagging:
+					return false
+				case content.GetBlock() != nil:
+					round := requireValue(block.Decode(content.GetBlock())).Round
+					blocksByRound[round] = append(blocksByRound[round], deliver)
+				case content.GetLogResponse() != nil:
+					records = append(records, deliver)
+				case content.GetSnapshotChunk() != nil:
+					snapshotIndex = content.GetSnapshotChunk().CommitIndex
+					return false
+				default:
+					return false
+				}
+				return true
+			}
+			waitUntil(t, s, 20*time.Second, func() bool { return len(records) > 0 })
+			s.runFor(100 * time.Millisecond)
+			for round := range s.machines[0].process.GetRound() - delayedRoundCount {
+				for _, deliver := range blocksByRound[round] {
+					deliver()
+				}
+			}
+			s.advanceProcess(lagging.process)
+			state := lagging.process.GetLedger()
+			executedIndex := state.GetCommitIndex()
+			comparisons[cmp.Compare(executedIndex, snapshotIndex)] = true
+			s.network.intercept = nil
+			for _, deliver := range records {
+				deliver()
+			}
+			s.runFor(time.Second)
+			require.GreaterOrEqual(t, state.GetCommitIndex(), max(executedIndex, snapshotIndex))
+		})
+	}
+	require.Len(t, comparisons, 3)
+}
+
+func TestDecisionsResumeAfterLongOutage(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 7, func(s *simulation) {
+		s.partitionNetwork(func(m *machine) bool { return m.index < 3 }, false)
+		s.runFor(5 * time.Second)
+		size := len(s.log.records)
+		s.runFor(10 * time.Minute)
+		require.Len(t, s.log.records, size)
+		s.healPartition()
+		requireNewCertificate(t, s, 3*time.Second)
+
+		// A backed-off timeout would show in the pause that a silent leader causes.
+		s.machines[0].process.resumeTime = s.now + 10*time.Second
+		for range 40 {
+			commitCount := len(s.log.commits)
+			waitUntil(t, s, 1500*time.Millisecond, func() bool { return len(s.log.commits) > commitCount })
+		}
+	})
+}
+
+func TestFetchOfPrunedRoundsBecomesStateTransfer(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 4, func(s *simulation) {
+		lagging := s.machines[0].process
+		s.network.intercept = func(receiver *machine, _ *wire.PeerMessage, _ func()) bool { return receiver == lagging.machine }
+		s.runFor(8 * time.Second)
+
+		// A status from before the pruning makes the replica request rounds that its peers lack.
+		missingRound, requestCount := lagging.GetRound()+1, 0
+		s.network.intercept = func(receiver *machine, content *wire.PeerMessage, _ func()) bool {
+			if request := content.GetRoundRequest(); request != nil && request.FirstRound <= missingRound {
+				requestCount++
+			}
+			if status := content.GetStatus(); status != nil && receiver == lagging.machine {
+				status.RetainedRound = 0
+			}
+			return false
+		}
+		s.runFor(5 * time.Second)
+		require.Positive(t, requestCount)
+		require.Less(t, lagging.GetRound(), missingRound)
+
+		s.network.intercept = nil
+		commitCount := uint64(len(s.log.commits))
+		waitUntil(t, s, 3*time.Second, func() bool { return lagging.IsReady() && lagging.GetLedger().GetCommitIndex() > commitCount })
+		require.Positive(t, lagging.GetCounters().StateTransfers)
+	})
+}
+
+// TestCrashDuringStateTransfer fails each write of an empty replica in turn.
+func TestCrashDuringStateTransfer(t *testing.T) {
+	t.Parallel()
+	counts := map[Situation]int{}
+	for writeIndex := range 30 {
+		report := runScripted(t, uint64(writeIndex), 4, func(s *simulation) {
+			s.runFor(time.Second)
+			m := s.machines[1]
+			s.wipeMachine(m, 0)
+			s.failWrite(m, writeIndex/2, func() bool { return true })
+			waitUntil(t, s, 10*time.Second, func() bool { return s.report.Counts[SituationStorageFailure] > 0 })
+		})
+		for situation, count := range report.Counts {
+			counts[situation] += count
+		}
+	}
+	requireReached(t, counts, SituationStateTransfer, SituationCrashInTransfer)
+}
+
+func restartAllMachines(s *simulation) {
+	for _, m := range s.listMachines(isRunning) {
+		s.restartMachine(m, s.drawDuration(0, 500*time.Millisecond))
+	}
+}
+
+func TestFullRestart(t *testing.T) {
+	t.Parallel()
+	report := runScripted(t, 1, 13, func(s *simulation) {
+		for range 3 {
+			restartAllMachines(s)
+			requireNewCertificate(t, s, 4*time.Second)
+		}
+	})
+	requireReached(t, report.Counts, SituationLostWrites)
+	require.Zero(t, report.Counts[SituationDetectedLoss])
+}
+
+// TestFullRestartAtEpochBoundary restarts every replica after it has stored the last commit of an
+// epoch and before that commit is certified.
+func TestFullRestartAtEpochBoundary(t *testing.T) {
+	t.Parallel()
+	report := runScripted(t, 1, 4, func(s *simulation) {
+		s.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			return content.GetCheckpointSignature() != nil
+		}
+		s.replaceReplica(2)
+		waitUntil(t, s, 10*time.Second, func() bool { return len(s.log.memberships) > 1 })
+		s.runFor(time.Second)
+		restartAllMachines(s)
+	})
+	requireReached(t, report.Counts, SituationEpoch)
+}
+
+// TestRestoreOfHalfTheDisks exceeds the fault bound. Every peer answers, so
+// recovery must still detect each loss and resume.
+func TestRestoreOfHalfTheDisks(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(5) {
+		report := runScripted(t, seed, 4, func(s *simulation) {
+			backups := []*memstore.Store{s.machines[0].store.Clone(), s.machines[1].store.Clone()}
+			s.runFor(500 * time.Millisecond)
+			for index, backup := range backups {
+				s.restartMachine(s.machines[index], time.Second)
+				s.replaceDisk(s.machines[index], backup)
+			}
+			s.runFor(time.Second)
+		})
+		require.Equal(t, 2, report.Counts[SituationDetectedLoss])
+	}
+}

@@ -1,0 +1,167 @@
+package clustersim
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/replica"
+)
+
+// Options selects one run.
+type Options struct {
+	Seed uint64
+	// ReplicaCount is 4, 7 or 13; 0 derives it from the seed.
+	ReplicaCount int
+	// Trace, if not nil, receives a line for each fault and each change of a replica's stage.
+	Trace io.Writer
+}
+
+// Report describes a run.
+type Report struct {
+	ReplicaCount int
+	// Counts shows which situations the run reached.
+	Counts map[Situation]int
+	// RecoveryTime is the virtual time from the heal until all liveness conditions held.
+	RecoveryTime time.Duration
+	// Fingerprint covers the time of every event and the final log.
+	Fingerprint uint64
+}
+
+// Violation is a failed check.
+type Violation struct {
+	Check  Check
+	Time   time.Duration
+	Detail string
+}
+
+func (v *Violation) Error() string {
+	return fmt.Sprintf("violation of %s at %v: %s", v.Check, v.Time, v.Detail)
+}
+
+// simulation is the state of one run.
+type simulation struct {
+	scheduler
+	options    Options
+	parameters parameters
+	random     *rand.Rand
+	config     *cluster.Config
+	clientKey  ed25519.PrivateKey
+	adminKey   ed25519.PrivateKey
+
+	// machines holds the first machine of each replica, then twins and replacements.
+	machines []*machine
+	network  network
+	log      canonicalLog
+	signed   signatureHistory
+	client   client
+	admin    admin
+
+	isHealed bool
+	report   Report
+}
+
+// Run simulates one seed. The error is a *Violation.
+func Run(options Options) (Report, error) {
+	random := rand.New(rand.NewPCG(options.Seed, 0))
+	s := newSimulation(options, random, drawParameters(random, options.ReplicaCount))
+	err := s.runScript(func() {
+		s.scheduleFault()
+		s.runFor(s.parameters.faultDuration)
+		s.healAndCheckLiveness()
+	})
+	return s.report, err
+}
+
+func newSimulation(options Options, random *rand.Rand, parameters parameters) *simulation {
+	s := &simulation{options: options, parameters: parameters, random: random}
+	s.report = Report{ReplicaCount: parameters.replicaCount, Counts: map[Situation]int{}}
+	s.clientKey, s.adminKey = s.generateKey(), s.generateKey()
+	s.config = &cluster.Config{
+		Version: cluster.FormatVersion, ID: "simulation", Simulated: true,
+		AdminKey:   getPublicKey(s.adminKey),
+		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: getPublicKey(s.clientKey)}},
+		Committees: make([]cluster.Committee, 1),
+		Policy:     buildPolicy(initialMaxPayoutCents),
+	}
+	for index := range parameters.replicaCount {
+		key := s.addMachine(index, s.generateKey()).key
+		s.config.Committees[0].Replicas = append(s.config.Committees[0].Replicas, cluster.Replica{
+			Index: index, Family: string(rune('a' + index%familyCount)), VerifierKey: formatVerifierKey(index, key),
+		})
+	}
+	s.network = network{lastArrival: map[link]time.Duration{}, decoded: map[string]replica.Inbound{}}
+	s.log, s.signed, s.admin = newCanonicalLog(s.config), newSignatureHistory(), newAdmin()
+	s.assignAdversaries()
+	return s
+}
+
+// runScript starts the cluster and its clients, runs script, and returns the first violation.
+func (s *simulation) runScript(script func()) (err error) {
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case *Violation:
+			err = failure
+		default:
+			err = &Violation{Check: CheckNoPanic, Time: s.now, Detail: fmt.Sprintf("%v\n%s", failure, debug.Stack())}
+		}
+		s.report.Fingerprint = s.timeDigest ^ binary.BigEndian.Uint64(s.log.lastRoot[:])
+	}()
+	s.traceEvent("%+v", s.parameters)
+	for _, m := range s.machines {
+		s.scheduleAfter(s.drawDuration(0, 200*time.Millisecond), func() { s.startMachine(m) })
+	}
+	s.startClient()
+	script()
+	return nil
+}
+
+// failCheck ends the run.
+func (s *simulation) failCheck(check Check, format string, arguments ...any) {
+	panic(&Violation{Check: check, Time: s.now, Detail: fmt.Sprintf(format, arguments...)})
+}
+
+func (s *simulation) countSituation(situation Situation, count int) {
+	s.report.Counts[situation] += count
+}
+
+func (s *simulation) traceEvent(format string, arguments ...any) {
+	if s.options.Trace != nil {
+		fmt.Fprintf(s.options.Trace, "%8.3f %s\n", s.now.Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// getFaultLimit and getQuorum do not call the production formulas, which they check.
+func (s *simulation) getFaultLimit() int { return (s.parameters.replicaCount - 1) / 3 }
+
+func (s *simulation) getQuorum() int { return s.parameters.replicaCount - s.getFaultLimit() }
+
+func (s *simulation) generateKey() ed25519.PrivateKey {
+	var seed []byte
+	for len(seed) < ed25519.SeedSize {
+		seed = binary.BigEndian.AppendUint64(seed, s.random.Uint64())
+	}
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
+	return ed25519.PublicKey(key[ed25519.SeedSize:])
+}
+
+func formatVerifierKey(index int, key ed25519.PrivateKey) string {
+	return requireValue(cluster.FormatVerifierKey(index, getPublicKey(key)))
+}
+
+// requireValue unwraps a result that only a bug can make fail.
+func requireValue[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
