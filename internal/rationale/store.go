@@ -196,7 +196,7 @@ func (s *shardStore) commitGroup(group []appendRequest) (err error) {
 func (s *shardStore) finishFile() error {
 	if writer := s.writer; writer != nil {
 		s.writer = nil
-		if err := writer.file.Close(); err != nil {
+		if err := errors.Join(writer.file.Close(), s.index.addEntries(nil, position{file: writer.end.file + 1})); err != nil {
 			return err
 		}
 	}

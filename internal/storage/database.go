@@ -4,42 +4,16 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"log/slog"
-	"os"
+	"io/fs"
+	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
 var ErrCorrupt = errors.New("stored data is corrupt")
-
-// Environment is the operating system as a database sees it. The zero value is the real one.
-type Environment struct {
-	FileSystem vfs.FS
-	Logger     *slog.Logger
-	// Abort receives an error that Pebble cannot continue from, such as a failed fsync of the
-	// write-ahead log. It must not return. The default logs the error and exits with status 1.
-	Abort func(error)
-}
-
-// WithDefaults returns e with every unset field replaced by its default.
-func (e Environment) WithDefaults() Environment {
-	if e.FileSystem == nil {
-		e.FileSystem = vfs.Default
-	}
-	if e.Logger == nil {
-		e.Logger = slog.Default()
-	}
-	if e.Abort == nil {
-		e.Abort = func(err error) {
-			e.Logger.Error("stopping after a storage failure", "error", err)
-			os.Exit(1)
-		}
-	}
-	return e
-}
 
 // DatabaseOptions configures OpenDatabase.
 type DatabaseOptions struct {
@@ -59,6 +33,9 @@ type Database struct {
 	engine  *pebble.DB
 	path    string
 	options DatabaseOptions
+
+	commitMutex sync.Mutex
+	batchCount  uint64
 }
 
 // OpenDatabase opens or creates the database in the directory path.
@@ -66,7 +43,8 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	options.Environment = options.WithDefaults()
 	database := &Database{path: path, options: options}
 	engineOptions := &pebble.Options{
-		FS:     options.FileSystem,
+		FS:     markerOrderingFS{options.FileSystem},
+		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
 		// corruption of synced data from a torn tail.
@@ -89,10 +67,16 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	engineOptions.TargetFileSizes[0] = int64(options.MemtableBytes) / 4
 	engineOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	engine, err := pebble.Open(path, engineOptions)
-	if err != nil {
+	// Pebble does not mark a missing, truncated or unparsable file as corruption.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+		return nil, database.describeCorruption("open", err)
+	} else if err != nil {
 		return nil, database.describeError("open", err)
 	}
 	database.engine = engine
+	if err := database.checkContinuity(); err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
 	return database, nil
 }
 
@@ -111,7 +95,7 @@ func (d *Database) Get(key []byte) ([]byte, error) {
 
 // Scan implements Store.
 func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
-	if upper != nil && bytes.Compare(lower, upper) >= 0 {
+	if lower = excludeReservedKeys(lower); upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
 	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
@@ -146,10 +130,14 @@ func (d *Database) describeError(operation string, err error) error {
 	case err == nil:
 		return nil
 	case pebble.IsCorruptionError(err):
-		return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
+		return d.describeCorruption(operation, err)
 	default:
 		return fmt.Errorf("%s %s: %w", operation, d.path, err)
 	}
+}
+
+func (d *Database) describeCorruption(operation string, err error) error {
+	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
 }
 
 // handleBackgroundError aborts because Pebble would retry a failed flush or compaction forever,
@@ -169,26 +157,12 @@ func (b databaseBatch) Put(key, value []byte) { _ = b.batch.Set(key, value, nil)
 func (b databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
 
 func (b databaseBatch) DeleteRange(lower, upper []byte) {
-	if bytes.Compare(lower, upper) < 0 {
+	if lower = excludeReservedKeys(lower); bytes.Compare(lower, upper) < 0 {
 		_ = b.batch.DeleteRange(lower, upper, nil)
 	}
 }
 
 func (b databaseBatch) Commit() error {
 	defer b.batch.Close()
-	return b.database.describeError("write", b.batch.Commit(pebble.NoSync))
-}
-
-type engineLogger struct{ database *Database }
-
-func (l engineLogger) Infof(format string, arguments ...any) {
-	l.database.options.Logger.Debug(fmt.Sprintf(format, arguments...), "database", l.database.path)
-}
-
-func (l engineLogger) Errorf(format string, arguments ...any) {
-	l.database.options.Logger.Error(fmt.Sprintf(format, arguments...), "database", l.database.path)
-}
-
-func (l engineLogger) Fatalf(format string, arguments ...any) {
-	l.database.options.Abort(fmt.Errorf("%s: %s", l.database.path, fmt.Sprintf(format, arguments...)))
+	return b.database.describeError("write", b.database.commitNumbered(b.batch))
 }

@@ -3,7 +3,8 @@ package storage
 
 // Store is an ordered key-value store. Batches are atomic, are visible once committed, and
 // become durable in commit order: a crash loses a suffix of the batches committed since the last
-// Sync. After any error the caller must stop using the store.
+// Sync. After any error the caller must stop using the store. A key is not empty and does not
+// start with a zero byte.
 type Store interface {
 	// Get returns the value of key, or nil if key is absent. The caller owns the result.
 	Get(key []byte) ([]byte, error)

@@ -44,6 +44,7 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
 		grpc.WithContextDialer(dialWithSilenceTimeout),
+		// The cap is low because ClientConn.ResetConnectBackoff races with idling and Close.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: silenceTimeout,

@@ -35,8 +35,6 @@ func (s *InboundSlot) Serve(ctx context.Context, link *Link, receive, sendHeartb
 	}
 	s.cancel = cancel
 	s.mutex.Unlock()
-	// The peer is reachable again, so the outbound connection need not wait for its backoff.
-	link.Connection.ResetConnectBackoff()
 
 	result := make(chan error, 1)
 	go func() {

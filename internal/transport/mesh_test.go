@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/wire"
@@ -117,5 +119,126 @@ func TestMeshDeliversInOrder(t *testing.T) {
 		next := receiver.receiveMessage(t)
 		require.Equal(t, expectedSequences[next.peer], next.message.GetCheckpointSignature().GetCommitIndex())
 		expectedSequences[next.peer]++
+	}
+}
+
+func TestMeshFollowsKeyReplacement(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	replaced := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	replaced.waitUntilConnected(t, 0, true)
+	receiver.waitUntilConnected(t, 1, true)
+
+	verifierKey, err := cluster.FormatVerifierKey(1, getPublicKey(newKey(9)))
+	require.NoError(t, err)
+	listener := listenOnLoopback(t)
+	next, err := membership.WithReplacement(1, verifierKey, listener.Addr().String())
+	require.NoError(t, err)
+	receiver.SetMembership(next)
+	replaced.Send(0, newSignatureMessage(1))
+	replaced.waitUntilConnected(t, 0, false)
+	receiver.waitUntilConnected(t, 1, false)
+
+	replacement := startNode(t, 1, newKey(9), next, listener, nil)
+	replacement.waitUntilConnected(t, 0, true)
+	receiver.waitUntilConnected(t, 1, true)
+	replacement.Send(0, newSignatureMessage(2))
+	require.EqualValues(t, 2, receiver.receiveMessage(t).message.GetCheckpointSignature().GetCommitIndex())
+	require.False(t, replaced.connected[0].Load())
+}
+
+// startSilencingProxy forwards connections to address, and discards all bytes while isSilent.
+func startSilencingProxy(t *testing.T, address string, isSilent *atomic.Bool) string {
+	listener := listenOnLoopback(t)
+	forward := func(destination, source net.Conn) {
+		defer source.Close()
+		buffer := make([]byte, 64<<10)
+		for count, err := source.Read(buffer); err == nil; count, err = source.Read(buffer) {
+			if !isSilent.Load() {
+				_, _ = destination.Write(buffer[:count])
+			}
+		}
+	}
+	go func() {
+		for client, err := listener.Accept(); err == nil; client, err = listener.Accept() {
+			if server, err := net.Dial("tcp", address); err == nil {
+				go forward(client, server)
+				go forward(server, client)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestMeshDetectsSilentPeerAndReconnects(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	var isSilent atomic.Bool
+	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, newKey(1), membership, listeners[1], map[int]string{0: startSilencingProxy(t, listeners[0].Addr().String(), &isSilent)})
+	sender.waitUntilConnected(t, 0, true)
+	isSilent.Store(true)
+	sender.waitUntilConnected(t, 0, false)
+	isSilent.Store(false)
+	sender.waitUntilConnected(t, 0, true)
+	sender.Send(0, newSignatureMessage(7))
+	require.EqualValues(t, 7, receiver.receiveMessage(t).message.GetCheckpointSignature().GetCommitIndex())
+}
+
+// A server does not ping a client that keeps sending, so the heartbeats alone prove it alive.
+func TestOneWayTrafficKeepsStreamOpen(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	sender.waitUntilConnected(t, 0, true)
+	for start := time.Now(); time.Since(start) < silenceTimeout+time.Second; time.Sleep(10 * time.Millisecond) {
+		require.True(t, sender.connected[0].Load())
+		sender.Send(0, newSignatureMessage(0))
+		receiver.receiveMessage(t)
+	}
+}
+
+func TestCatchUpResponsesDoNotDisplaceBlocks(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	sender.waitUntilConnected(t, 0, true)
+	chunk := &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: &wire.SnapshotChunk{Data: make([]byte, 1<<20)}}}
+	const blockCount = 200
+	for index := range blockCount {
+		sender.Send(0, chunk)
+		sender.Send(0, &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: []byte{byte(index)}}})
+	}
+	chunkCount := 0
+	for index := 0; index < blockCount; {
+		if encoded := receiver.receiveMessage(t).message.GetBlock(); encoded == nil {
+			chunkCount++
+		} else {
+			require.Equal(t, []byte{byte(index)}, encoded)
+			index++
+		}
+	}
+	require.Less(t, chunkCount, laneBytes>>20, "the blocks must overtake the queued chunks")
+}
+
+func TestNewStreamReplacesOldOne(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	client := wire.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), newKey(1)))
+	var previous wire.PeerService_StreamClient
+	for sequence := range uint64(3 * MaxReplicaStreams) {
+		stream, err := client.Stream(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&wire.Envelope{Messages: []*wire.PeerMessage{newSignatureMessage(sequence)}}))
+		require.Equal(t, sequence, receiver.receiveMessage(t).message.GetCheckpointSignature().GetCommitIndex())
+		for previous != nil && err == nil {
+			_, err = previous.Recv()
+		}
+		require.True(t, previous == nil || status.Code(err) == codes.Aborted, "error: %v", err)
+		previous = stream
 	}
 }

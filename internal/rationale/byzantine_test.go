@@ -1,0 +1,177 @@
+package rationale
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+func editResponses(edit func(response any)) []grpc.ServerOption {
+	return []grpc.ServerOption{grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := handler(ctx, request)
+		if err == nil {
+			edit(response)
+		}
+		return response, err
+	})}
+}
+
+// dialHolder connects to holder with the key that has seed.
+func (c *testCommittee) dialHolder(keySeed, holder int) wire.ShardServiceClient {
+	connection, err := transport.Dial(c.membership.Replicas[holder].Address, newTestKey(keySeed), c.membership.Keys[holder])
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	return wire.NewShardServiceClient(connection)
+}
+
+func (c *testCommittee) sendShards(keySeed, holder int, shards ...*wire.Shard) ([]bool, error) {
+	stream, err := c.dialHolder(keySeed, holder).StoreShards(c.newContext())
+	require.NoError(c.t, err)
+	_ = stream.Send(&wire.ShardBatch{Shards: shards}) // Recv reports the failure of a Send.
+	for {
+		if acknowledgement, err := stream.Recv(); err != nil || len(acknowledgement.GetStored()) > 0 {
+			return acknowledgement.GetStored(), err
+		}
+	}
+}
+
+func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
+	t.Parallel()
+	coder, err := newCoder(7)
+	require.NoError(t, err)
+	editShards := func(edit func(*wire.Shard)) func(any) {
+		return func(response any) {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
+				for _, shard := range batch.GetShards() {
+					edit(shard)
+				}
+			}
+		}
+	}
+	lies := map[string]func(holder int) func(response any){
+		"corrupt data": func(int) func(any) { return editShards(func(shard *wire.Shard) { shard.Data = append(shard.Data, 0) }) },
+		"valid shards of another segment": func(holder int) func(any) {
+			return editShards(func(shard *wire.Shard) {
+				other := coder.encodeSegment(getSegmentID(shard), []byte("another segment"))[holder]
+				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
+			})
+		},
+		"no answer": func(int) func(any) { return func(any) { <-t.Context().Done() } },
+		"endless list of false segments": func(int) func(any) {
+			return func(response any) {
+				if page, isPage := response.(*wire.ListShardsResponse); isPage {
+					for len(page.Segments) < maxPageEntries {
+						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32(), Segment: rand.Uint64()})
+					}
+				}
+			}
+		},
+	}
+	for name, newLie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			committee := newTestCommittee(t, 7)
+			for _, liar := range []int{1, 2} {
+				committee.replicas[liar].serverOptions = editResponses(newLie(liar))
+			}
+			committee.startReplicas(listRange(0, 7)...)
+			saved := committee.disperseTexts(2, 0, 3)
+			committee.waitForShards(saved, 0, 3, 4, 5, 6)
+			committee.stopReplicas(0)
+			committee.wipeReplicas(3)
+			committee.requireRetrievable(3, saved)
+			committee.waitForShards(saved, 3)
+		})
+	}
+}
+
+func TestHolderRefusesInvalidShards(t *testing.T) {
+	t.Parallel()
+	const sender, holder = 3, 1
+	committee := newTestCommittee(t, 4)
+	committee.startReplicas(0, 1, 2)
+	saved := committee.disperseTexts(1, 0)
+	coder := committee.replicas[holder].coder
+	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
+	own, segment := segmentID{1, sender}, []byte("segment")
+	padded := newShard(own, segment)
+	require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
+
+	for expectedMessage, shards := range map[string][]*wire.Shard{
+		"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
+		"is not shard 1":                      {coder.encodeSegment(own, segment)[2]},
+		"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
+		"of which 4 are data":                 {padded},
+		"not 257":                             make([]*wire.Shard, maxBatchShards+1),
+	} {
+		_, err := committee.sendShards(sender, holder, shards...)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	stored, err := committee.sendShards(sender, holder, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
+	require.NoError(t, err)
+	require.Equal(t, []bool{true, false, true}, stored, "a segment must keep its first root")
+
+	const clientKeySeed = 50
+	_, err = committee.sendShards(clientKeySeed, holder, newShard(own, segment))
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	_, err = committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	committee.stopReplicas(2)
+	committee.requireRetrievable(holder, saved)
+}
+
+func TestRetrieveRefusesInvalidSegments(t *testing.T) {
+	t.Parallel()
+	const author = 3
+	committee := newTestCommittee(t, 4)
+	committee.startReplicas(0, 1, 2)
+	reader, text := committee.replicas[0], []byte("text")
+	digest := sha256.Sum256(text)
+	encodeTexts := func(number uint64, packer *packer, texts ...[]byte) []*wire.Shard {
+		return reader.coder.encodeTexts(segmentID{number, author}, packer, texts)
+	}
+	for expectedMessage, shards := range map[string][]*wire.Shard{
+		"size exceeds":                 encodeTexts(1, reader.plainPacker, text, make([]byte, 4*maxSegmentBytes)),
+		"no reply with the digest":     encodeTexts(2, reader.plainPacker, []byte("another text")),
+		"depend on another dictionary": encodeTexts(3, newDictionaryPacker(Locator{3, digest}, text), text),
+		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
+		"decode the segment":           buildShards(segmentID{5, author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
+	} {
+		for holder := range 3 {
+			_, err := committee.sendShards(author, holder, shards[holder])
+			require.NoError(t, err)
+		}
+		_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
+	require.ErrorContains(t, err, "0 matching shards")
+}
+
+func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
+	coder, err := newCoder(4)
+	require.NoError(t, err)
+	shards := buildShards(segmentID{}, [][]byte{{1}, {2}, {3}, {4}})
+	_, err = coder.rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
+	require.ErrorContains(t, err, "do not match the root")
+}
+
+func FuzzExtractText(f *testing.F) {
+	text := generateText(1, 300)
+	newDictionaryPacker(Locator{Segment: 1}, text).packSegment([][]byte{text[:9], text}, func(segment []byte) { f.Add(append([]byte{}, segment...)) })
+	f.Fuzz(func(t *testing.T, segment []byte) {
+		if extracted, err := extractText(segment, sha256.Sum256(text), func(Locator) ([]byte, error) { return text, nil }); err == nil {
+			require.Equal(t, text, extracted)
+		}
+	})
+}

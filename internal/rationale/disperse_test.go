@@ -1,0 +1,186 @@
+package rationale
+
+import (
+	"context"
+	"crypto/sha256"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/sim/faultfs"
+)
+
+// Only a quorum runs, all of it loses power, and f of its disks never return.
+func TestSavedRepliesSurviveAnyFaultLimitOfDisks(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 7)
+	quorum := []int{0, 2, 3, 5, 6}
+	committee.startReplicas(quorum...)
+	saved := committee.disperseTexts(2, quorum...)
+	disks := map[int]*vfs.MemFS{}
+	for _, index := range quorum {
+		disks[index] = committee.replicas[index].disk.CrashClone(vfs.CrashCloneCfg{})
+	}
+	committee.stopReplicas(quorum...)
+	for firstLost := range quorum {
+		for secondLost := range firstLost {
+			var survivors []int
+			for position, index := range quorum {
+				if position != firstLost && position != secondLost {
+					survivors = append(survivors, index)
+					committee.replicas[index].setDisk(disks[index].CrashClone(vfs.CrashCloneCfg{}))
+				}
+			}
+			committee.startReplicas(survivors...)
+			committee.requireRetrievable(survivors[2], saved)
+			committee.stopReplicas(survivors...)
+		}
+	}
+}
+
+func TestDisperseWaitsForQuorum(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 4)
+	committee.startReplicas(0, 1)
+	author, text := committee.replicas[0].Service, generateText(1, 1000)
+	result := make(chan savedText)
+	go func() {
+		locator, _ := author.Disperse(committee.newContext(), text)
+		result <- savedText{0, locator, text}
+	}()
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	defer cancel()
+	_, err := author.Disperse(ctx, generateText(2, 1000))
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	committee.startReplicas(2)
+	committee.requireRetrievable(2, []savedText{<-result})
+	committee.stopReplicas(0)
+	_, err = author.Disperse(t.Context(), text)
+	require.ErrorIs(t, err, ErrClosed)
+}
+
+func TestConcurrentRepliesShareSegments(t *testing.T) {
+	t.Parallel()
+	committee := startTestCommittee(t, 4)
+	saved := make([]savedText, 400)
+	for index := range saved {
+		saved[index].text = generateText(index, 20_000)
+	}
+	saved[1].text, saved[2].text = []byte{}, make([]byte, MaxTextBytes)
+	var group sync.WaitGroup
+	for index := range saved {
+		group.Go(func() {
+			saved[index].locator, _ = committee.replicas[0].Disperse(committee.newContext(), saved[index].text)
+		})
+	}
+	group.Wait()
+	segments := map[uint64]savedText{}
+	for _, reply := range saved {
+		require.Equal(t, sha256.Sum256(reply.text), reply.locator.Digest)
+		segments[reply.locator.Segment] = reply
+	}
+	require.Less(t, len(segments), len(saved)/2)
+	committee.requireRetrievable(1, saved[:4])
+	for _, reply := range segments {
+		committee.requireRetrievable(2, []savedText{reply})
+	}
+	_, err := committee.replicas[0].Disperse(t.Context(), make([]byte, MaxTextBytes+1))
+	require.ErrorContains(t, err, "the limit is")
+}
+
+func TestDictionarySurvivesItsAuthor(t *testing.T) {
+	t.Parallel()
+	committee := startTestCommittee(t, 4)
+	author, text := committee.replicas[0], generateText(1, 20_000)
+	disperseText := func() (savedText, uint32) {
+		locator, err := author.Disperse(committee.newContext(), text)
+		require.NoError(t, err)
+		saved := savedText{0, locator, text}
+		committee.waitForShards([]savedText{saved}, 0)
+		stored, _, err := author.store.index.findEntry(segmentID{locator.Segment, 0})
+		require.NoError(t, err)
+		return saved, stored.length
+	}
+	_, plainLength := disperseText()
+	for author.smallPacker.Load() == author.plainPacker {
+		disperseText()
+	}
+	saved, length := disperseText()
+	require.Less(t, length, plainLength/10)
+	committee.stopReplicas(0)
+	committee.requireRetrievable(1, []savedText{saved})
+}
+
+func TestRepeatedSegmentNumberOverwritesNothing(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 4)
+	committee.replicas[0].settings.readClock = func() time.Time { return time.Unix(1, 0) }
+	committee.startReplicas(0, 1, 2, 3)
+	saved := committee.disperseTexts(3, 0)
+	committee.waitForShards(saved, 1, 2, 3)
+	committee.wipeReplicas(0)
+	committee.requireRetrievable(1, append(saved, committee.disperseTexts(3, 0)...))
+}
+
+func TestSlowHolderGetsBoundedBacklog(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 4)
+	committee.replicas[0].settings.backlogBytes = 8 << 10
+	// Without repair, the holder gets only what the author has kept.
+	committee.replicas[3].settings.pollInterval = 1000 * time.Hour
+	committee.startReplicas(0, 1, 2)
+	saved := committee.disperseTexts(20, 0)
+	committee.startReplicas(3)
+	committee.waitForShards(saved[len(saved)-3:], 3)
+	require.False(t, committee.hasShards(3, saved[:1]))
+}
+
+func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
+	outbox := newOutbox(4 * deliveryOverheadBytes)
+	awaited, abandoned := &dispersal{done: make(chan struct{})}, &dispersal{done: make(chan struct{})}
+	awaited.waiterCount.Store(1)
+	for range 10 {
+		outbox.add(delivery{segment: abandoned})
+		outbox.add(delivery{segment: awaited})
+	}
+	batch := outbox.takeBatch()
+	require.Len(t, batch, 10)
+	require.NotContains(t, batch, delivery{segment: abandoned})
+}
+
+func TestDiskFailureStopsHolderWithoutAcknowledgement(t *testing.T) {
+	t.Parallel()
+	for _, failure := range []faultfs.Failure{faultfs.FullDisk, faultfs.FailedSync} {
+		t.Run(failure.Name, func(t *testing.T) {
+			t.Parallel()
+			committee := newTestCommittee(t, 4)
+			holder := committee.replicas[2]
+			faulty, enable := failure.Inject(holder.disk, fileSuffix)
+			holder.settings.environment.FileSystem = faulty
+			committee.startReplicas(0, 1, 2)
+			saved := committee.disperseTexts(2, 0)
+
+			enable()
+			ctx, cancel := context.WithCancel(t.Context())
+			result := make(chan error)
+			go func() {
+				_, err := committee.replicas[0].Disperse(ctx, generateText(9, 1000))
+				result <- err
+			}()
+			require.ErrorIs(t, <-holder.failures, failure.Err)
+			_, err := holder.Disperse(t.Context(), []byte("text"))
+			require.ErrorIs(t, err, ErrClosed)
+			time.AfterFunc(500*time.Millisecond, cancel)
+			require.ErrorIs(t, <-result, context.Canceled, "the failed holder is needed for a quorum")
+
+			committee.stopReplicas(2)
+			holder.setDisk(holder.disk.CrashClone(vfs.CrashCloneCfg{}))
+			committee.startReplicas(2)
+			require.True(t, committee.hasShards(2, saved))
+		})
+	}
+}

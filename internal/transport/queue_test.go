@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+func drainQueue(t *testing.T, queue *sendQueue) (messageCount int) {
+	for envelope := queue.takeEnvelope(); envelope != nil; envelope = queue.takeEnvelope() {
+		require.LessOrEqual(t, envelope.SizeVT(), MaxMessageBytes)
+		messageCount += len(envelope.GetMessages())
+	}
+	return messageCount
+}
+
+func TestQueueDropsWhatItCannotSend(t *testing.T) {
+	newBlockMessage := func(byteCount int) *wire.PeerMessage {
+		return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, byteCount)}}
+	}
+	queue, message := newSendQueue(), newBlockMessage(1<<20-100)
+	queue.push(message)
+	require.Zero(t, drainQueue(t, queue), "disconnected")
+
+	queue.addStreams(1)
+	for range 100 {
+		queue.push(message)
+	}
+	require.Equal(t, laneBytes>>20, drainQueue(t, queue), "full")
+
+	queue.push(message)
+	queue.push(newBlockMessage(MaxMessageBytes))
+	queue.push(newBlockMessage(MaxMessageBytes - 100))
+	require.Equal(t, 2, drainQueue(t, queue), "oversized")
+
+	queue.push(message)
+	queue.addStreams(-1)
+	require.Zero(t, drainQueue(t, queue), "queued before a disconnection")
+}

@@ -1,0 +1,188 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/connectivity"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// echoService returns the caller's key as the status, and keeps every Watch open.
+type echoService struct {
+	wire.UnimplementedClientServiceServer
+}
+
+func (echoService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
+	return &wire.StatusResponse{Status: GetCallerKey(ctx)}, nil
+}
+
+func (echoService) Submit(context.Context, *wire.Item) (*wire.SubmitResponse, error) {
+	return &wire.SubmitResponse{}, nil
+}
+
+func (echoService) Watch(_ *wire.WatchRequest, stream wire.ClientService_WatchServer) error {
+	if err := stream.Send(&wire.Notification{}); err != nil {
+		return err
+	}
+	<-stream.Context().Done()
+	return nil
+}
+
+func acceptAnyKey(ed25519.PublicKey) bool { return true }
+
+// startEchoServer serves with key 0.
+func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, options ...grpc.ServerOption) (address string) {
+	server, err := NewServer(newKey(0), isAuthorized, options...)
+	require.NoError(t, err)
+	wire.RegisterClientServiceServer(server, echoService{})
+	listener := listenOnLoopback(t)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func dialServer(t *testing.T, address string, key ed25519.PrivateKey) *grpc.ClientConn {
+	connection, err := Dial(address, key, getPublicKey(newKey(0)))
+	require.NoError(t, err)
+	t.Cleanup(func() { connection.Close() })
+	return connection
+}
+
+func requestStatus(t *testing.T, connection *grpc.ClientConn) (*wire.StatusResponse, error) {
+	return wire.NewClientServiceClient(connection).GetStatus(t.Context(), &wire.StatusRequest{})
+}
+
+func TestBothKeysArePinned(t *testing.T) {
+	t.Parallel()
+	var isRevoked atomic.Bool
+	address := startEchoServer(t, func(key ed25519.PublicKey) bool { return key.Equal(getPublicKey(newKey(1))) && !isRevoked.Load() })
+	authorized := dialServer(t, address, newKey(1))
+	response, err := requestStatus(t, authorized)
+	require.NoError(t, err)
+	require.EqualValues(t, getPublicKey(newKey(1)), response.GetStatus())
+
+	_, err = requestStatus(t, dialServer(t, address, newKey(2)))
+	require.Equal(t, codes.Unavailable, status.Code(err), "the handshake must refuse an unknown client key")
+
+	mispinned, err := Dial(address, newKey(1), getPublicKey(newKey(3)))
+	require.NoError(t, err)
+	defer mispinned.Close()
+	_, err = requestStatus(t, mispinned)
+	require.ErrorContains(t, err, "has key")
+
+	isRevoked.Store(true)
+	_, err = requestStatus(t, authorized)
+	require.Equal(t, codes.PermissionDenied, status.Code(err), "a revocation must apply to an open connection")
+}
+
+func performHandshake(t *testing.T, editClient, editServer func(*tls.Config)) error {
+	var configs [2]*tls.Config
+	for index, edit := range []func(*tls.Config){editClient, editServer} {
+		config, err := newTLSConfig(newKey(byte(index)), func(ed25519.PublicKey) error { return nil })
+		require.NoError(t, err)
+		edit(config)
+		configs[index] = config
+	}
+	listener := listenOnLoopback(t)
+	client, err := net.Dial("tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer client.Close()
+	server, err := listener.Accept()
+	require.NoError(t, err)
+	defer server.Close()
+	go func() { _ = tls.Client(client, configs[0]).Handshake() }()
+	return tls.Server(server, configs[1]).Handshake()
+}
+
+func TestHandshakeDependsOnKeyAlone(t *testing.T) {
+	t.Parallel()
+	setYear := func(year int) func(*tls.Config) {
+		return func(config *tls.Config) {
+			config.Time = func() time.Time { return time.Date(year, time.January, 1, 0, 0, 0, 0, time.UTC) }
+		}
+	}
+	require.NoError(t, performHandshake(t, setYear(1960), setYear(12000)))
+	require.ErrorContains(t, performHandshake(t, func(config *tls.Config) {
+		config.Certificates[0].PrivateKey, config.Certificates[0].Leaf = newKey(5), &x509.Certificate{}
+		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
+	}, setYear(2027)), "invalid signature", "a copied certificate must not authenticate")
+	require.ErrorContains(t, performHandshake(t, func(config *tls.Config) {
+		config.MinVersion, config.MaxVersion = tls.VersionTLS12, tls.VersionTLS12
+	}, setYear(2027)), "unsupported versions")
+}
+
+func TestReplicaKeyHasBoundedStreams(t *testing.T) {
+	t.Parallel()
+	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
+	connections := []*grpc.ClientConn{dialServer(t, address, newKey(1)), dialServer(t, address, newKey(1))}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for index := range MaxReplicaStreams {
+		stream, err := wire.NewClientServiceClient(connections[index%2]).Watch(ctx, &wire.WatchRequest{})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+	}
+	_, err := requestStatus(t, connections[0])
+	require.Equal(t, codes.ResourceExhausted, status.Code(err))
+	_, err = requestStatus(t, dialServer(t, address, newKey(2)))
+	require.NoError(t, err, "another key has its own limit")
+	cancel()
+	require.Eventually(t, func() bool { _, err := requestStatus(t, connections[0]); return err == nil }, testTimeout, 5*time.Millisecond)
+}
+
+func TestReplicaKeyHasBoundedConnections(t *testing.T) {
+	t.Parallel()
+	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
+	var accepted *grpc.ClientConn
+	for range maxReplicaConnections {
+		accepted = dialServer(t, address, newKey(1))
+		_, err := requestStatus(t, accepted)
+		require.NoError(t, err)
+	}
+	refused := dialServer(t, address, newKey(1))
+	_, err := requestStatus(t, refused)
+	require.Equal(t, codes.Unavailable, status.Code(err))
+	require.NoError(t, accepted.Close())
+	require.Eventually(t, func() bool { _, err := requestStatus(t, refused); return err == nil }, testTimeout, 5*time.Millisecond)
+}
+
+func TestIdleConnectionStaysOpen(t *testing.T) {
+	t.Parallel()
+	connection := dialServer(t, startEchoServer(t, acceptAnyKey), newKey(1))
+	_, err := requestStatus(t, connection)
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout+time.Second)
+	defer cancel()
+	require.False(t, connection.WaitForStateChange(ctx, connectivity.Ready))
+}
+
+func TestServerBoundsMessages(t *testing.T) {
+	t.Parallel()
+	client := wire.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), newKey(1)))
+	submit := func(item *wire.Item) error {
+		_, err := client.Submit(t.Context(), item, grpc.MaxCallSendMsgSize(2*MaxMessageBytes))
+		return err
+	}
+	newAccusation := func(byteCount int) *wire.Item {
+		// The bytes look like fields, which must not count as elements.
+		return &wire.Item{Kind: &wire.Item_Accusation{Accusation: bytes.Repeat([]byte{0x0a, 0}, byteCount/2)}}
+	}
+	require.NoError(t, submit(newAccusation(MaxMessageBytes-100)))
+	require.Equal(t, codes.ResourceExhausted, status.Code(submit(newAccusation(MaxMessageBytes))))
+	err := submit(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ReasonCodes: make([]string, maxElementCount)}}})
+	require.ErrorContains(t, err, "elements")
+}
