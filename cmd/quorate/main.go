@@ -56,6 +56,7 @@ func newRootCommand() *cobra.Command {
 		newNodeCommand(),
 		newGatewayCommand(),
 		newBenchCommand(),
+		newDemoCommand(),
 	)
 	return root
 }

@@ -144,11 +144,11 @@ func (r *Recorder) checkExclusions() {
 			continue
 		}
 		replica := Replica{event.Position.Committee, event.Exclusion.Replica}
-		proven[replica] = true
-		if !r.assumptions.Byzantine[replica] {
+		if !proven[replica] && !r.assumptions.Byzantine[replica] {
 			r.addViolation(4, "honest_replica_excluded", "replica %d of committee %d was excluded for %s",
 				replica.Index, replica.Committee, event.Exclusion.Evidence.Kind)
 		}
+		proven[replica] = true
 	}
 	for _, replica := range r.excluded {
 		if !proven[replica] {
