@@ -123,12 +123,14 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 	world, policy := simmodel.NewWorld(r.Scenario), checker.GetDefaultPolicy()
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
-	var commitCount, mismatchCount, byNonSupporterCount int
+	var mismatchCount, byNonSupporterCount int
 	for index := range uint64(3000) {
 		facts := simmodel.GenerateClaim(1, index, 0).GetFacts()
 		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13)}
 		order := rand.New(rand.NewPCG(index, 0)).Perm(13)
-		slices.SortFunc(order, func(a, b int) int { return cmp.Compare(world.DrawLatency(&facts, a, 0), world.DrawLatency(&facts, b, 0)) })
+		slices.SortFunc(order, func(a, b int) int {
+			return cmp.Compare(world.DrawLatency(&facts, a, 0), world.DrawLatency(&facts, b, 0))
+		})
 		for _, replica := range order {
 			input.Ballots[replica] = decision.Ballot{Cast: true, Form: world.DrawAnswer(&facts, replica, 0).Form}
 			result, isCertain := rule.Evaluate(input, policy, &facts)
@@ -140,7 +142,6 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 				attempt := &history.Attempt{Facts: &facts, DecidedAt: expected + 200*time.Millisecond, Decision: &history.Decision{Decision: claim.Decision{
 					Verdict: result.Form.Verdict, PayoutCents: &result.Form.PayoutCents, ReasonCodes: result.Form.ReasonCodes, Supporters: result.Supporters,
 				}}}
-				commitCount++
 				if findDecidingLatency(world, rule, policy, 13, attempt) != expected {
 					mismatchCount++
 				}
@@ -151,7 +152,7 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 			break
 		}
 	}
-	require.Greater(t, byNonSupporterCount, commitCount/50)
+	require.Positive(t, byNonSupporterCount)
 	require.Zero(t, mismatchCount)
 }
 

@@ -59,7 +59,6 @@ type usage struct {
 
 // nodeSeries accumulates the samples of one node.
 type nodeSeries struct {
-	monitoredNode
 	first, last *sample
 	increase    counters
 	peak        Resources

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// dialEchoServer connects node source to an echo server that represents node target.
-func dialEchoServer(t *testing.T, network *Network, source, target int) net.Conn {
+// dialEchoServer connects node 0 to an echo server that represents node target.
+func dialEchoServer(t *testing.T, network *Network, target int) net.Conn {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { listener.Close() })
@@ -21,7 +21,7 @@ func dialEchoServer(t *testing.T, network *Network, source, target int) net.Conn
 			_, _ = io.Copy(connection, connection)
 		}
 	}()
-	address, err := network.AddRoute(source, target, listener.Addr().String())
+	address, err := network.AddRoute(0, target, listener.Addr().String())
 	require.NoError(t, err)
 	connection, err := net.Dial("tcp", address)
 	require.NoError(t, err)
@@ -46,7 +46,7 @@ func measureEcho(t *testing.T, connection net.Conn, byteCount int) time.Duration
 func TestPartitionHoldsBytesUntilHeal(t *testing.T) {
 	network := New(4)
 	defer network.Close()
-	sameSide, otherSide, noSide := dialEchoServer(t, network, 0, 1), dialEchoServer(t, network, 0, 2), dialEchoServer(t, network, 0, 3)
+	sameSide, otherSide, noSide := dialEchoServer(t, network, 1), dialEchoServer(t, network, 2), dialEchoServer(t, network, 3)
 	measureEcho(t, otherSide, 1)
 
 	network.SetPartition([][]int{{0, 1}, {2}})
@@ -70,7 +70,7 @@ func TestDelayAppliesInEachDirectionAndPreservesOrder(t *testing.T) {
 	network := New(2)
 	defer network.Close()
 	network.SetConditions(Conditions{Delay: 40 * time.Millisecond, Jitter: 20 * time.Millisecond})
-	connection := dialEchoServer(t, network, 0, 1)
+	connection := dialEchoServer(t, network, 1)
 	require.GreaterOrEqual(t, measureEcho(t, connection, 1), 80*time.Millisecond)
 	measureEcho(t, connection, 1<<20)
 }
@@ -79,5 +79,5 @@ func TestBandwidthLimit(t *testing.T) {
 	network := New(2)
 	defer network.Close()
 	network.SetConditions(Conditions{NodeMbitPerSecond: 8})
-	require.GreaterOrEqual(t, measureEcho(t, dialEchoServer(t, network, 0, 1), 200_000+chunkBytes), 200*time.Millisecond)
+	require.GreaterOrEqual(t, measureEcho(t, dialEchoServer(t, network, 1), 200_000+chunkBytes), 200*time.Millisecond)
 }

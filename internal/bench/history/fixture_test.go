@@ -103,8 +103,8 @@ func setAborted(decided *claim.Decision) {
 }
 
 // recordDecided records a submission that is admitted after 1 s and decided after 5 s.
-func (f *fixture) recordDecided(subject *claim.Claim, sentSeconds time.Duration, result *verify.Result) *Decision {
-	sentAt := sentSeconds * time.Second
+func (f *fixture) recordDecided(subject *claim.Claim, sentSeconds int, result *verify.Result) *Decision {
+	sentAt := time.Duration(sentSeconds) * time.Second
 	submission := &Submission{
 		Facts: subject.GetFacts(), ScheduledAt: sentAt, SentAt: sentAt, AdmittedAt: sentAt + time.Second,
 		EndedAt: sentAt + 5*time.Second, Decision: f.RecordResult(result),
@@ -113,18 +113,19 @@ func (f *fixture) recordDecided(subject *claim.Claim, sentSeconds time.Duration,
 	return submission.Decision
 }
 
-func (f *fixture) decideClaim(claimID string, attempt int, sequence uint64, sentSeconds time.Duration, edits ...func(*claim.Decision)) *Decision {
+func (f *fixture) decideClaim(claimID string, attempt int, sequence uint64, sentSeconds int, edits ...func(*claim.Decision)) *Decision {
 	subject := newClaim(claimID, attempt)
 	return f.recordDecided(subject, sentSeconds, f.certifyDecision(subject, sequence, edits...))
 }
 
-func (f *fixture) recordConflict(subject *claim.Claim, seconds time.Duration) {
-	offset := seconds * time.Second
+func (f *fixture) recordConflict(subject *claim.Claim, seconds int) {
+	offset := time.Duration(seconds) * time.Second
 	f.RecordSubmission(&Submission{Facts: subject.GetFacts(), SentAt: offset, AdmittedAt: Never, EndedAt: offset + 1, Refusal: &Refusal{"conflict", true}})
 }
 
-func (f *fixture) recordReadAt(seconds time.Duration, read Read) {
-	read.SentAt, read.ReturnedAt = seconds*time.Second+1, seconds*time.Second+2
+func (f *fixture) recordReadAt(seconds int, read Read) {
+	offset := time.Duration(seconds) * time.Second
+	read.SentAt, read.ReturnedAt = offset+1, offset+2
 	if read.Decision != nil {
 		read.Status = ReadFound
 	}
