@@ -1,0 +1,208 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"path"
+	"sync/atomic"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// script is the behavior of a fakeNode. Its zero value is honest.
+type script struct {
+	// intercept wraps every unary call. serve computes the honest reply.
+	intercept func(call scriptedCall) (any, error)
+	// editNotification may change a notification before it is sent.
+	editNotification func(*wire.Notification)
+	isWatchSilent    bool
+}
+
+type scriptedCall struct {
+	ctx     context.Context
+	node    *fakeNode
+	method  string
+	request any
+	serve   func() (any, error)
+}
+
+func (call scriptedCall) stall() (any, error) {
+	<-call.ctx.Done()
+	return nil, call.ctx.Err()
+}
+
+// interceptMethod returns a script that is honest in all calls but those of method.
+func interceptMethod(method string, intercept func(scriptedCall) (any, error)) script {
+	return script{intercept: func(call scriptedCall) (any, error) {
+		if call.method != method {
+			return call.serve()
+		}
+		return intercept(call)
+	}}
+}
+
+// editReplies returns a script that changes each honest reply of type Reply.
+func editReplies[Reply any](edit func(Reply)) script {
+	return script{intercept: func(call scriptedCall) (any, error) {
+		reply, err := call.serve()
+		if typed, matches := reply.(Reply); matches && err == nil {
+			edit(typed)
+		}
+		return reply, err
+	}}
+}
+
+type fakeNode struct {
+	wire.UnimplementedClientServiceServer
+	committee *fakeCommittee
+	index     int
+	address   string
+	server    *grpc.Server
+	script    atomic.Pointer[script]
+	// The committee's mutex guards sessions.
+	sessions map[uint64]chan *wire.BatchReceipt
+}
+
+func (n *fakeNode) getScript() script {
+	if current := n.script.Load(); current != nil {
+		return *current
+	}
+	return script{}
+}
+
+func (n *fakeNode) newServer(key ed25519.PrivateKey) *grpc.Server {
+	intercept := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		call := scriptedCall{ctx, n, path.Base(info.FullMethod), request, func() (any, error) { return handler(ctx, request) }}
+		if behavior := n.getScript(); behavior.intercept != nil {
+			return behavior.intercept(call)
+		}
+		return call.serve()
+	}
+	server := mustGet(transport.NewServer(key, func(ed25519.PublicKey) bool { return true }, grpc.ChainUnaryInterceptor(intercept)))
+	wire.RegisterClientServiceServer(server, n)
+	return server
+}
+
+func (n *fakeNode) queueReceiptLocked(receipt *wire.BatchReceipt) {
+	select {
+	case n.sessions[receipt.Session] <- receipt:
+	default:
+	}
+}
+
+// copyMessage keeps the edits of a script away from the ledger and the other nodes.
+func copyMessage[Message any, Pointer interface {
+	*Message
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}](message Pointer) Pointer {
+	copied := Pointer(new(Message))
+	return mustGet(copied, copied.UnmarshalVT(wire.Encode(message)))
+}
+
+func (n *fakeNode) Submit(_ context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
+	n.committee.orderItem(item)
+	return &wire.SubmitResponse{}, nil
+}
+
+func (n *fakeNode) Watch(request *wire.WatchRequest, stream grpc.ServerStreamingServer[wire.Notification]) error {
+	c := n.committee
+	receipts := make(chan *wire.BatchReceipt, 4096)
+	c.mutex.Lock()
+	n.sessions[request.Session] = receipts
+	c.mutex.Unlock()
+	for notification := (&wire.Notification{}); ; {
+		c.mutex.Lock()
+		notification.CertifiedLogSize, notification.Epoch = c.ledger.GetLogSize(), c.ledger.GetMembership().Epoch
+		c.mutex.Unlock()
+		behavior := n.getScript()
+		if behavior.editNotification != nil {
+			behavior.editNotification(notification)
+		}
+		if !behavior.isWatchSilent {
+			if err := stream.Send(notification); err != nil {
+				return err
+			}
+		}
+		notification = &wire.Notification{}
+		select {
+		case receipt := <-receipts:
+			notification.Receipts = []*wire.BatchReceipt{copyMessage(receipt)}
+		case <-time.After(50 * time.Millisecond):
+		case <-stream.Context().Done():
+			return nil
+		}
+	}
+}
+
+func (n *fakeNode) Lookup(_ context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {
+	response := &wire.LookupResponse{}
+	for _, claimID := range request.ClaimIds {
+		response.States = append(response.States, n.committee.getState(claimID))
+	}
+	return copyMessage(response), nil
+}
+
+func (n *fakeNode) ListHistory(_ context.Context, request *wire.HistoryRequest) (*wire.HistoryResponse, error) {
+	n.committee.mutex.Lock()
+	defer n.committee.mutex.Unlock()
+	indexes, err := n.committee.ledger.ListHistory(request.OriginalId, request.FirstSequence, int(request.MaxCount))
+	return &wire.HistoryResponse{RecordIndexes: indexes}, err
+}
+
+func (n *fakeNode) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
+	c := n.committee
+	for {
+		c.mutex.Lock()
+		size, logGrew := c.ledger.GetLogSize(), c.logGrew
+		c.mutex.Unlock()
+		if size > request.FirstIndex {
+			return c.readRanges(request.KnownEpoch, min(uint64(request.MaxCount), size-request.FirstIndex), request.FirstIndex)
+		}
+		select {
+		case <-logGrew:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (n *fakeNode) GetRecords(_ context.Context, request *wire.RecordsRequest) (*wire.CertifiedRecords, error) {
+	return n.committee.readRanges(request.KnownEpoch, 1, request.Indexes...)
+}
+
+func (c *fakeCommittee) readRanges(knownEpoch uint32, count uint64, firstIndexes ...uint64) (*wire.CertifiedRecords, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response := &wire.CertifiedRecords{Checkpoint: c.signedNote, EpochCertificates: c.epochCertificates[knownEpoch:]}
+	for _, index := range firstIndexes {
+		if index >= c.ledger.GetLogSize() {
+			return nil, status.Errorf(codes.NotFound, "record %d is not executed", index)
+		}
+		response.Ranges = append(response.Ranges, mustGet(c.ledger.ReadRange(index, count, c.ledger.GetLogSize())))
+	}
+	return copyMessage(response), nil
+}
+
+func (n *fakeNode) GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error) {
+	n.committee.mutex.Lock()
+	defer n.committee.mutex.Unlock()
+	return &wire.StatusResponse{Status: mustGet(json.Marshal(n.committee.ledger.GetStatus()))}, nil
+}
+
+func (n *fakeNode) GetAudit(_ context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
+	n.committee.mutex.Lock()
+	defer n.committee.mutex.Unlock()
+	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(mustGet(n.committee.ledger.BuildAudit(request.RecordIndex))))}, nil
+}
+
+func (n *fakeNode) GetRationale(_ context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {
+	return &wire.RationaleResponse{Text: getRationale(int(request.Author))}, nil
+}

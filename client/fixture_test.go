@@ -1,0 +1,325 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/portlease"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// The tests use n = 7, so f = 2 and the quorum is 5.
+	replicaCount = 7
+	faultLimit   = 2
+	quorum       = replicaCount - faultLimit
+	testTimeout  = 30 * time.Second
+	// abortNarrative makes every replica abstain.
+	abortNarrative = "abort"
+)
+
+var (
+	adminKey  = deriveKey("admin")
+	clientKey = deriveKey("client")
+)
+
+func deriveKey(name string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte(name))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// deriveReplacementKey returns the key that a test must name when it replaces replica.
+func deriveReplacementKey(replica int) ed25519.PrivateKey {
+	return deriveKey(fmt.Sprint("replacement", replica))
+}
+
+func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+// mustGet panics on an error of the fixture itself, which may occur outside the test's goroutine.
+func mustGet[Value any](value Value, err error) Value {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func newClaim(claimID string) *claim.Claim {
+	return &claim.Claim{
+		Terms: claim.Terms{
+			ID: claimID, Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482_500,
+			Coverage: claim.Coverage{Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31"},
+		},
+		Narrative: strings.Repeat("Rear-ended at a red light. ", 37),
+	}
+}
+
+func newAbortingClaim(claimID string, attempt int) *claim.Claim {
+	subject := newClaim(claimID)
+	subject.Attempt, subject.Narrative = attempt, abortNarrative
+	return subject
+}
+
+// fakeCommittee replaces consensus with one production ledger, which scripted nodes serve over
+// the production transport.
+type fakeCommittee struct {
+	mutex  sync.Mutex
+	ledger *ledger.Ledger
+	round  uint64
+	keys   []ed25519.PrivateKey
+	nodes  []*fakeNode
+
+	signedNote        []byte
+	epochCertificates [][]byte
+	// logGrew is closed and replaced at each commit.
+	logGrew chan struct{}
+
+	// areVotesHeld keeps admitted attempts in unvoted until releaseVotes.
+	areVotesHeld bool
+	unvoted      []*ledger.Attempt
+	// admittedIDs and statusCounts record what the ledger did with the submissions.
+	admittedIDs  []string
+	statusCounts map[wire.AdmissionStatus]int
+}
+
+type fixture struct {
+	// fakeCommittee is committee 0.
+	*fakeCommittee
+	t          testing.TB
+	ctx        context.Context
+	config     *cluster.Config
+	committees []*fakeCommittee
+	verifier   *verify.Verifier
+}
+
+func newFixture(t testing.TB) *fixture { return newCustomFixture(t, 1, ledger.Options{}) }
+
+func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) *fixture {
+	lease, err := portlease.Acquire(committeeCount * replicaCount)
+	require.NoError(t, err)
+	t.Cleanup(lease.Release)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	f := &fixture{t: t, ctx: ctx, config: &cluster.Config{
+		Version: cluster.FormatVersion, ID: "test", AdminKey: getPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
+		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: getPublicKey(clientKey)}},
+	}}
+	for committee := range committeeCount {
+		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
+		var replicas []cluster.Replica
+		for index := range replicaCount {
+			key, address := deriveKey(fmt.Sprint("replica", committee, index)), lease.GetAddress(committee*replicaCount+index)
+			replicas = append(replicas, cluster.Replica{
+				Index: index, Family: fmt.Sprint("family", index), Address: address,
+				VerifierKey: mustGet(cluster.FormatVerifierKey(index, getPublicKey(key))),
+			})
+			c.keys = append(c.keys, key)
+			c.nodes = append(c.nodes, &fakeNode{committee: c, index: index, address: address, sessions: map[uint64]chan *wire.BatchReceipt{}})
+		}
+		f.committees = append(f.committees, c)
+		f.config.Committees = append(f.config.Committees, cluster.Committee{Replicas: replicas})
+	}
+	for index, c := range f.committees {
+		c.ledger = mustGet(options.Open(f.config, index, memstore.New()))
+		for _, n := range c.nodes {
+			n.start()
+			t.Cleanup(n.stop)
+		}
+	}
+	f.fakeCommittee, f.verifier = f.committees[0], mustGet(verify.New(f.config))
+	return f
+}
+
+// newClient returns a client that reaches every running node. It prefers the replicas with the
+// lowest indexes in every role, which is where the tests put the faulty ones.
+func (f *fixture) newClient(key ed25519.PrivateKey, options Options) *Client {
+	options.Logger = slog.New(slog.DiscardHandler)
+	c, err := New(f.config, key, options)
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
+	for index, committee := range c.committees {
+		for _, ranking := range []*ranking{committee.entryRanking, committee.logRanking, committee.readRanking, committee.rationaleRanking} {
+			for _, n := range committee.nodes {
+				ranking.scores[n.index] += time.Duration(n.index)
+			}
+		}
+		f.waitUntil(func() bool {
+			for _, n := range f.committees[index].nodes {
+				if n.server != nil && n.getScript().isWatchSilent == committee.nodes[n.index].isResponsive() {
+					return false
+				}
+			}
+			return true
+		})
+	}
+	return c
+}
+
+func (f *fixture) waitUntil(condition func() bool) {
+	f.t.Helper()
+	require.Eventually(f.t, condition, testTimeout, 2*time.Millisecond)
+}
+
+func (f *fixture) decideClaim(c *Client, subject *claim.Claim) *verify.Result {
+	f.t.Helper()
+	result, err := c.Decide(f.ctx, subject)
+	require.NoError(f.t, err)
+	require.NoError(f.t, f.verifier.VerifyResult(result))
+	facts := subject.GetFacts()
+	require.Equal(f.t, facts.ComputeDigest(), result.Decision.ClaimDigest)
+	return result
+}
+
+// setScript gives the replicas in [first, end) of committee 0 a behavior.
+func (f *fixture) setScript(first, end int, behavior script) {
+	for _, n := range f.nodes[first:end] {
+		n.script.Store(&behavior)
+	}
+}
+
+func (c *fakeCommittee) listAdmittedIDs() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return append([]string(nil), c.admittedIDs...)
+}
+
+func (c *fakeCommittee) countStatus(status wire.AdmissionStatus) int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.statusCounts[status]
+}
+
+func (c *fakeCommittee) getState(claimID string) *wire.ClaimState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return mustGet(c.ledger.Lookup(claimID))
+}
+
+func (c *fakeCommittee) holdVotes() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.areVotesHeld = true
+}
+
+func (c *fakeCommittee) releaseVotes() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.areVotesHeld = false
+	c.castVotesLocked()
+}
+
+// orderItem executes item in a commit of its own, and then the votes on what it admits.
+func (c *fakeCommittee) orderItem(item *wire.Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.commitLocked([][][]byte{{wire.Encode(item)}})
+	if !c.areVotesHeld {
+		c.castVotesLocked()
+	}
+}
+
+func getRationale(replica int) []byte {
+	return fmt.Appendf(nil, "the rationale of replica %d", replica)
+}
+
+func (c *fakeCommittee) castVotesLocked() {
+	if len(c.unvoted) == 0 {
+		return
+	}
+	payloads := make([][][]byte, replicaCount)
+	for replica := range payloads {
+		rationaleDigest := sha256.Sum256(getRationale(replica))
+		for _, attempt := range c.unvoted {
+			vote := &wire.Vote{Subject: attempt.Subject[:], PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
+			if attempt.Claim.Narrative != abortNarrative {
+				vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(claim.Approve), 400_000, []string{"COVERED_LOSS"}
+			}
+			payloads[replica] = append(payloads[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+		}
+	}
+	c.unvoted = nil
+	c.commitLocked(payloads)
+}
+
+// commitLocked executes and certifies one block for each payload, by the author of its index.
+func (c *fakeCommittee) commitLocked(payloads [][][]byte) {
+	membership := c.ledger.GetMembership()
+	var blocks []*block.Block
+	for author, items := range payloads {
+		blocks = append(blocks, block.Sign(block.Draft{Round: c.round, Author: author, Items: items}, membership, c.keys[author]))
+	}
+	c.round++
+	effects := mustGet(c.ledger.Execute(blocks))
+	if effects.SnapshotDue {
+		mustGet(c.ledger.SaveSnapshot(nil))
+	}
+
+	certified := checkpoint.Checkpoint{
+		Origin: membership.Origin, Size: c.ledger.GetLogSize(), Root: c.ledger.GetLogRoot(), Epoch: membership.Epoch, CommitIndex: c.ledger.GetCommitIndex(),
+	}
+	signatures := map[int][]byte{}
+	for replica := range quorum {
+		signatures[replica] = ed25519.Sign(c.keys[replica], certified.FormatText())
+	}
+	c.signedNote = checkpoint.Assemble(certified, membership, signatures)
+	if effects.EpochEnded {
+		index := certified.Size - 1
+		proven := mustGet(merklelog.VerifyRange(mustGet(c.ledger.ReadRange(index, 1, certified.Size)), certified.Size, certified.Root))
+		c.epochCertificates = append(c.epochCertificates, mustGet(json.Marshal(verify.Certificate{
+			Version: verify.CertificateVersion, Record: proven.Records[0], Index: index, InclusionProof: proven.ProveInclusion(index), Checkpoint: string(c.signedNote),
+		})))
+		c.round = 1
+		replaced := mustGet(record.Decode(proven.Records[0])).Epoch.Replica
+		c.keys[replaced] = deriveReplacementKey(replaced)
+	}
+	close(c.logGrew)
+	c.logGrew = make(chan struct{})
+
+	c.unvoted = append(c.unvoted, effects.Admitted...)
+	for _, attempt := range effects.Admitted {
+		c.admittedIDs = append(c.admittedIDs, attempt.Claim.ID)
+	}
+	for _, receipt := range effects.Receipts {
+		for _, single := range receipt.Receipts {
+			c.statusCounts[single.Status]++
+		}
+		for _, n := range c.nodes {
+			n.queueReceiptLocked(receipt.BatchReceipt)
+		}
+	}
+}
+
+func (n *fakeNode) start() {
+	n.committee.mutex.Lock()
+	key := n.committee.keys[n.index]
+	n.committee.mutex.Unlock()
+	n.server = n.newServer(key)
+	go n.server.Serve(mustGet(net.Listen("tcp", n.address))) //nolint:errcheck // Serve returns at stop.
+}
+
+func (n *fakeNode) stop() {
+	if n.server != nil {
+		n.server.Stop()
+		n.server = nil
+	}
+}
