@@ -134,7 +134,7 @@ func TestEarlyAttemptIsRefusedBeforeItIsSigned(t *testing.T) {
 	_, err := c.Submit(f.ctx, newAbortingClaim("A", 1))
 	require.NoError(t, err)
 	_, err = c.Submit(f.ctx, newAbortingClaim("A", 2))
-	requireConflict(t, CodePreviousAttemptNotAborted, err)
+	require.Nil(t, requireConflict(t, CodePreviousAttemptNotAborted, err).Standing)
 	require.Zero(t, f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_PREVIOUS_ATTEMPT_NOT_ABORTED))
 }
 

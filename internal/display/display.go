@@ -67,6 +67,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	budget := status.FaultBudget
 	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d abstaining)\n",
 		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Abstaining)
+	if status.Cautious {
+		fmt.Fprint(table, "caution\tdrift or shared errors have raised the threshold of contested claims\n")
+	}
 	fmt.Fprintf(table, "nodes\t%d of %d reachable from the gateway\n", status.ReachableNodes, len(status.Replicas))
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
 	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)

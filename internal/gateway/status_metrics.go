@@ -30,6 +30,7 @@ var (
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
+	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while drift or shared errors raise the threshold of contested claims.")
 	faultLimitGauge        = describeCommitteeGauge("quorate_fault_budget_limit", "Faulty replicas that the committee tolerates.")
 	faultsGauge            = describeCommitteeGauge("quorate_fault_budget_used", "Faulty replicas by cause.", "cause")
 	faultsRemainingGauge   = describeCommitteeGauge("quorate_fault_budget_remaining", "Further faulty replicas that the committee tolerates.")
@@ -95,6 +96,7 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	setGauge(logSizeGauge, float64(status.LogSize))
 	setGauge(undecidedGauge, float64(status.UndecidedCount))
 	setGauge(simulatedGauge, convertBool(status.Simulated))
+	setGauge(cautiousGauge, convertBool(status.Cautious))
 	budget := status.FaultBudget
 	setGauge(faultLimitGauge, float64(budget.Limit))
 	setGauge(faultsGauge, float64(budget.Excluded), "excluded")

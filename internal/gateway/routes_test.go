@@ -1,0 +1,33 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/stretchr/testify/require"
+)
+
+// The integration tests validate every response against the same document.
+func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
+	document, err := openapi3.NewLoader().LoadFromData(openAPIDocument)
+	require.NoError(t, err)
+	require.NoError(t, document.Validate(t.Context()))
+
+	var documented []route
+	for path, item := range document.Paths.Map() {
+		for method, operation := range item.Operations() {
+			described := route{method: method, path: path, isPublic: operation.Security != nil}
+			for _, parameter := range operation.Parameters {
+				if parameter.Value.In == openapi3.ParameterInQuery {
+					described.parameters = append(described.parameters, parameter.Value.Name)
+				}
+			}
+			documented = append(documented, described)
+		}
+	}
+	served := append((&handler{}).listRoutes(), route{method: "GET", path: "/metrics", isPublic: true})
+	for index := range served {
+		served[index].serve = nil
+	}
+	require.ElementsMatch(t, served, documented)
+}
