@@ -14,7 +14,7 @@ func DescribeEntry(entry record.Entry) string {
 		return describeDecision(entry.Decision)
 	case entry.Recalibration != nil:
 		change := entry.Recalibration
-		return fmt.Sprintf("family %s has baseline %.1f%% after %.1f%% (%s)", change.Family, 100*change.Baseline, 100*change.PreviousBaseline, change.Cause)
+		return fmt.Sprintf("family %s: baseline from %.1f%% to %.1f%% (%s)", change.Family, 100*change.PreviousBaseline, 100*change.Baseline, change.Cause)
 	case entry.Standing != nil:
 		return fmt.Sprintf("replica %d became %s", entry.Standing.Replica, entry.Standing.Standing)
 	case entry.Exclusion != nil:

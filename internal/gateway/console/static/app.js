@@ -45,7 +45,7 @@ async function refreshPage(signal) {
   } catch (error) {
     if (signal.aborted) return;
     if (error instanceof GatewayError && error.status === 401) return signOut("The gateway refused that token.");
-    showError(`${error instanceof GatewayError ? error.message : error}. Retrying; any data below is out of date.`);
+    showError(`${error instanceof Error ? error.message : error}. Retrying; any data below is out of date.`);
   }
   setTimeout(() => signal.aborted || refreshPage(signal), refreshIntervalMilliseconds);
 }

@@ -24,9 +24,9 @@ export const renderReplicas = (status) => createPanel("replicas", "Replicas", re
     createElement("li", { class: getCondition(replica), title: replica.reason },
       createElement("div", {}, createElement("strong", {}, replica.index), createElement("bdi", { class: "muted" }, `${replica.family} · T ${replica.temperature}`)),
       createElement("div", { class: "condition" }, formatIdentifier(getCondition(replica))),
-      createElement("div", { class: "muted" }, replica.standing === "excluded" ? "not scored" : `${formatPercent(replica.divergence)} diverge`)))),
+      createElement("div", { class: "muted" }, replica.standing === "excluded" ? "not scored" : `diverges ${Math.round(100 * replica.divergence)}%`)))),
   createElement("ul", { class: "reasons muted" }, status.replicas.filter((replica) => replica.reason).map((replica) =>
-    createElement("li", {}, `Replica ${replica.index} is ${replica.standing}: `, createElement("bdi", {}, replica.reason)))));
+    createElement("li", {}, `Replica ${replica.index} is ${replica.standing} (${replica.reason?.replaceAll("_", " ")}).`))));
 
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",

@@ -19,8 +19,10 @@ export const explainDecision = (decision) => ({
 })[decision.outcome];
 
 /** @type {(decision: Decision) => string} */
-export const summarizeDecision = (decision) =>
-  formatIdentifier(decision.verdict ?? decision.abort_reason ?? "") + (decision.payout_cents ? ` ${formatCents(decision.payout_cents)}` : "");
+export const summarizeDecision = ({ verdict, payout_cents: payoutCents, abort_reason: abortReason }) => {
+  if (verdict !== "approve") return formatIdentifier(verdict ?? abortReason ?? "");
+  return payoutCents === undefined ? "Approve, no amount" : `Approve ${formatCents(payoutCents)}`;
+};
 
 /** @type {(decision: Decision) => HTMLElement} */
 export const renderOutcome = (decision) => createBadge(decision.outcome, formatIdentifier(decision.outcome));

@@ -1,0 +1,98 @@
+package javascript_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// replaceReplicaKey starts epoch 1 of committee. The remaining three replicas are a quorum.
+func replaceReplicaKey(t *testing.T, running *testcluster.Cluster, committee int) {
+	admin, err := deployment.LoadAdmin(deployment.GetAdminDirectory(running.Directory))
+	require.NoError(t, err)
+	adminClient, err := client.New(running.Config, admin.Key, client.Options{})
+	require.NoError(t, err)
+	defer adminClient.Close()
+	publicKey, _, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	verifierKey, err := cluster.FormatVerifierKey(3, publicKey)
+	require.NoError(t, err)
+	running.StopNode(4*committee + 3)
+	_, err = adminClient.Administer(t.Context(), committee, record.AdminCommand{Action: record.ActionReplaceReplica, Replica: 3, VerifierKey: verifierKey})
+	require.NoError(t, err)
+}
+
+func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
+	if _, err := exec.LookPath("node"); err != nil {
+		t.Skip("node is not on PATH")
+	}
+	running := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})
+	gateway := api.NewClient(running.GatewayURL, running.Token)
+	runExample := func(gatewayURL string) (string, error) {
+		command := exec.CommandContext(t.Context(), "node", "submit.mjs", running.ClusterPath, "claim.json")
+		command.Env = append(os.Environ(), "QUORATE_GATEWAY="+gatewayURL, "QUORATE_TOKEN="+running.Token)
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	runExampleOn := func(certificate verify.Certificate) (string, error) {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_ = json.MarshalWrite(writer, verify.Result{Certificate: certificate})
+		}))
+		defer server.Close()
+		return runExample(server.URL)
+	}
+
+	const claimID = "CLM-EXAMPLE-1"
+	replaceReplicaKey(t, running, running.Config.FindCommittee(claimID))
+	output, err := runExample(running.GatewayURL)
+	require.NoError(t, err, output)
+	var printed claim.Decision
+	require.NoError(t, json.Unmarshal([]byte(output), &printed))
+	result, err := gateway.Get(t.Context(), claimID)
+	require.NoError(t, err)
+	require.Equal(t, result.Decision, printed)
+	require.Len(t, result.Certificate.Epochs, 1)
+
+	otherResult, err := gateway.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	lines := strings.SplitAfter(result.Certificate.Checkpoint, "\n")
+	belowQuorum, remainingSignature := strings.Join(lines[:len(lines)-2], ""), lines[len(lines)-3]
+	for _, forgery := range []struct {
+		forge    func(*verify.Certificate)
+		expected string
+	}{
+		{func(c *verify.Certificate) { c.Checkpoint = belowQuorum }, "2 replicas signed the checkpoint; a quorum is 3"},
+		{func(c *verify.Certificate) { c.Checkpoint = belowQuorum + remainingSignature }, "2 replicas signed the checkpoint; a quorum is 3"},
+		{func(c *verify.Certificate) { c.Checkpoint = strings.Replace(c.Checkpoint, "commit ", "commit 1", 1) }, "0 replicas signed the checkpoint"},
+		{func(c *verify.Certificate) {
+			c.Record = bytes.Replace(c.Record, []byte(`"sequence":1`), []byte(`"sequence":2`), 1)
+		}, "the record is not in the signed tree"},
+		{func(c *verify.Certificate) { c.InclusionProof = nil }, "the inclusion proof does not fit"},
+		{func(c *verify.Certificate) { c.Epochs = nil }, "the checkpoint is not of quorate/"},
+		{func(c *verify.Certificate) { *c = otherResult.Certificate }, "the certificate is for another claim"},
+	} {
+		forged := result.Certificate
+		forgery.forge(&forged)
+		output, err := runExampleOn(forged)
+		require.Error(t, err, output)
+		require.Contains(t, output, "\nError: "+forgery.expected)
+	}
+}
