@@ -56,5 +56,6 @@ A signed vote can hold any bytes, and it ends up in an honest node's JSON.
   their place, and the signed bytes stay in base64.
 - Its verdict is 32 bits on the wire and 8 bits in a canonical form. A plain conversion would read
   257 as an approval, so the conversion saturates.
-- A false accusation could make every node compile a policy. The policy's digest is compared with
-  the signed subject first.
+- A false accusation can make every node compile a policy, which takes 1.2 ms. Comparing the
+  policy's digest with the signed subject first was meant to prevent that, and does not: the accuser
+  can cite an honest vote with its real policy. The ledger therefore also limits false accusations.

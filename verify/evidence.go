@@ -97,7 +97,7 @@ func checkFailedCheck(evidence *record.Evidence, membership *cluster.Membership)
 	if form.Verdict == claim.NoVerdict {
 		return errors.New("the vote is an abstention")
 	}
-	// The digests are compared first, so that a false accusation never reaches the CEL compiler.
+	// The digests are compared first, so that only a policy that the accused signed is compiled.
 	policyDigest, err := hashPolicy(evidence.Policy)
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ export const renderReplicas = (status) => createPanel("replicas", "Replicas", re
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",
   createLegend([["accent", "Replica"], ["abstaining", "Abstaining replica"], ["baseline", "Baseline"]]),
+  status.cautious && createElement("p", { class: "banner warning" }, "Divergence is high or correlated, so a contested claim needs more supporters."),
   createElement("div", { class: "columns four" }, status.families.map((family, familyIndex) => {
     const members = status.replicas.filter((replica) => replica.family === family.name && replica.standing !== "excluded");
     return createElement("figure", {},

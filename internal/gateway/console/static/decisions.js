@@ -6,7 +6,7 @@ import { formatCents, formatIdentifier, formatNumber, formatTime } from "./forma
 /** @type {Record<string, string>} */
 const abortExplanations = {
   split_verdict: "The replicas disagree on the verdict.",
-  contested: "Two or more families dissent, and the support is too small to overrule them.",
+  contested: "Replicas of two or more families agree on another answer, and the support is too small to overrule them.",
   insufficient_votes: "Too many replicas abstained or were unresponsive.",
   expired: "Too few votes arrived before the attempt expired.",
 };

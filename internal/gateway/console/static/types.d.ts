@@ -17,7 +17,7 @@ interface ReplicaStatus {
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
-  committee: number; epoch: number; simulated: boolean; log_size: number; undecided_count: number;
+  committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number;
   replicas: ReplicaStatus[]; families: FamilyStatus[];
   fault_budget: { limit: number; excluded: number; unresponsive: number; abstaining: number; remaining: number };
 }
