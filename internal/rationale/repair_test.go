@@ -84,8 +84,10 @@ func TestRepairRetriesAfterOutage(t *testing.T) {
 	committee := startTestCommittee(t, 4)
 	saved := committee.disperseTexts(3, 0)
 	committee.waitForShards(saved, 0, 1)
-	committee.stopReplicas(1, 2)
+	// The restart of the author empties its outbox.
+	committee.stopReplicas(0, 1, 2)
 	committee.wipeReplicas(3)
+	committee.startReplicas(0)
 	require.Eventually(t, func() bool {
 		queued, _, _ := committee.replicas[3].store.index.listRepairs(0, nil)
 		return len(queued) == len(saved)
