@@ -1,0 +1,59 @@
+package adversary_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/testcluster"
+)
+
+const adversaryIndex = 3
+
+// Three honest replicas of four are a quorum and reach the support threshold, so every claim must
+// commit, whatever the fourth does.
+func TestClaimsCommitBesideAdversary(t *testing.T) {
+	t.Parallel()
+	for behavior, expectedExclusions := range map[string][]int{
+		"equivocate": {adversaryIndex}, "invalid": {adversaryIndex}, "stall": nil, "withhold": nil, "forge": nil,
+	} {
+		t.Run(behavior, func(t *testing.T) {
+			t.Parallel()
+			caller := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) {
+				s.Adversaries = []scenario.Adversary{{Replicas: []int{adversaryIndex}, Behavior: behavior}}
+			}}).NewClient()
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			var exclusions []int
+			for index := 0; index < 5 || len(exclusions) < len(expectedExclusions); index++ {
+				decideAndAudit(ctx, t, caller, testcluster.NewClaim(index), behavior == "withhold")
+				evidence, err := caller.ListEvidence(ctx)
+				require.NoError(t, err)
+				exclusions = nil
+				for _, event := range evidence {
+					exclusions = append(exclusions, event.Record.Exclusion.Replica)
+				}
+			}
+			require.Equal(t, expectedExclusions, exclusions)
+		})
+	}
+}
+
+func decideAndAudit(ctx context.Context, t *testing.T, caller *client.Client, subject *claim.Claim, isWithheld bool) {
+	decided, err := caller.Decide(ctx, subject)
+	require.NoError(t, err)
+	require.Equal(t, claim.SemanticCommit, decided.Decision.Outcome)
+	read, err := caller.Get(ctx, subject.ID)
+	require.NoError(t, err)
+	require.Equal(t, decided.Decision, read.Decision)
+	bundle, err := caller.GetAudit(ctx, subject.ID)
+	require.NoError(t, err)
+	for _, vote := range bundle.Votes {
+		require.Equal(t, isWithheld && vote.Replica == adversaryIndex, vote.Rationale == nil, "rationale of replica %d", vote.Replica)
+	}
+}
