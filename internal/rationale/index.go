@@ -60,7 +60,7 @@ func (x *index) close() error {
 }
 
 // useStore calls operation unless the index is closed.
-func (x *index) useStore(operation func(storage.Store) error) error {
+func (x *index) useStore(operation func(*storage.Database) error) error {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	if x.database == nil {
@@ -74,7 +74,7 @@ func (x *index) useStore(operation func(storage.Store) error) error {
 }
 
 func (x *index) getValue(key []byte) (value []byte, err error) {
-	err = x.useStore(func(store storage.Store) error {
+	err = x.useStore(func(store *storage.Database) error {
 		value, err = store.Get(key)
 		return err
 	})
@@ -82,18 +82,18 @@ func (x *index) getValue(key []byte) (value []byte, err error) {
 }
 
 func (x *index) scanRows(lower, upper []byte, visit func(key, value []byte) bool) error {
-	return x.useStore(func(store storage.Store) error { return store.Scan(lower, upper, visit) })
+	return x.useStore(func(store *storage.Database) error { return store.Scan(lower, upper, visit) })
 }
 
 func (x *index) writeRows(write func(storage.Batch)) error {
-	return x.useStore(func(store storage.Store) error {
+	return x.useStore(func(store *storage.Database) error {
 		batch := store.NewBatch()
 		write(batch)
 		return batch.Commit()
 	})
 }
 
-func (x *index) syncRows() error { return x.useStore(storage.Store.Sync) }
+func (x *index) syncRows() error { return x.useStore((*storage.Database).Sync) }
 
 func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
 	value, err := x.getValue(newShardKey(id))

@@ -1,7 +1,9 @@
 package rationale
 
 import (
+	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/wire"
@@ -29,14 +31,24 @@ func (x *index) setScrubCursor(cursor *segmentID) error {
 	})
 }
 
-// partitionSegments splits segments by whether the index has an entry for them.
+// partitionSegments sorts segments, and splits them by whether the index has an entry for them.
 func (x *index) partitionSegments(segments []*wire.ShardSummary) (indexed []segmentID, missing []*wire.ShardSummary, err error) {
-	for _, segment := range segments {
-		id := getSegmentID(segment)
-		if _, exists, err := x.findEntry(id); err != nil {
-			return nil, nil, err
-		} else if exists {
-			indexed = append(indexed, id)
+	slices.SortFunc(segments, func(a, b *wire.ShardSummary) int { return cmp.Compare(a.GetSegment(), b.GetSegment()) })
+	keys := make([][]byte, len(segments))
+	for position, segment := range segments {
+		keys[position] = newShardKey(getSegmentID(segment))
+	}
+	var isIndexed []bool
+	err = x.useStore(func(store *storage.Database) error {
+		isIndexed, err = store.ContainsKeys(keys)
+		return err
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	for position, segment := range segments {
+		if isIndexed[position] {
+			indexed = append(indexed, getSegmentID(segment))
 		} else {
 			missing = append(missing, segment)
 		}

@@ -111,6 +111,20 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	return d.describeError("scan", errors.Join(err, iterator.Close()))
 }
 
+// ContainsKeys reports for each key whether it is present. It shares one iterator, so for keys in
+// ascending order it is many times cheaper than Get.
+func (d *Database) ContainsKeys(keys [][]byte) ([]bool, error) {
+	iterator, err := d.engine.NewIter(nil)
+	if err != nil {
+		return nil, d.describeError("read", err)
+	}
+	isPresent := make([]bool, len(keys))
+	for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
+		isPresent[index] = iterator.SeekGE(keys[index]) && bytes.Equal(iterator.Key(), keys[index])
+	}
+	return isPresent, d.describeError("read", iterator.Close())
+}
+
 // NewBatch implements Store.
 func (d *Database) NewBatch() Batch { return databaseBatch{d, d.engine.NewBatch()} }
 

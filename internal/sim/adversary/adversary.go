@@ -34,7 +34,7 @@ type behavior struct {
 }
 
 // NewHooks returns the hooks of the node of config. They are empty if s names it as no adversary.
-// Each behavior is inactive until clock reaches its start.
+// Each behavior is active only while clock is within its period.
 func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmodel.World, clock simmodel.Clock) node.Hooks {
 	var hooks node.Hooks
 	self := identity{config}
@@ -42,7 +42,7 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmod
 		if !slices.Contains(adversary.Replicas, self.getNodeNumber(config.Replica)) {
 			continue
 		}
-		isActive := func() bool { return clock() >= adversary.From }
+		isActive := func() bool { return adversary.IsActive(clock()) }
 		switch adversary.Behavior {
 		case "equivocate":
 			newEquivocator(self).install(&hooks, isActive)

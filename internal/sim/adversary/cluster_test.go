@@ -31,7 +31,7 @@ func TestClaimsCommitBesideAdversary(t *testing.T) {
 			defer cancel()
 			var exclusions []int
 			for index := 0; index < 5 || len(exclusions) < len(expectedExclusions); index++ {
-				decideAndAudit(ctx, t, caller, testcluster.NewClaim(index), behavior == "withhold")
+				requireCommit(ctx, t, caller, testcluster.NewClaim(index))
 				evidence, err := caller.ListEvidence(ctx)
 				require.NoError(t, err)
 				exclusions = nil
@@ -40,20 +40,22 @@ func TestClaimsCommitBesideAdversary(t *testing.T) {
 				}
 			}
 			require.Equal(t, expectedExclusions, exclusions)
+
+			bundle, err := caller.GetAudit(ctx, testcluster.NewClaim(0).ID)
+			require.NoError(t, err)
+			for _, vote := range bundle.Votes {
+				isWithheld := behavior == "withhold" && vote.Replica == adversaryIndex
+				require.Equal(t, isWithheld, vote.Rationale == nil, "rationale of replica %d", vote.Replica)
+			}
 		})
 	}
 }
 
-func decideAndAudit(ctx context.Context, t *testing.T, caller *client.Client, subject *claim.Claim, isWithheld bool) {
+func requireCommit(ctx context.Context, t *testing.T, caller *client.Client, subject *claim.Claim) {
 	decided, err := caller.Decide(ctx, subject)
 	require.NoError(t, err)
 	require.Equal(t, claim.SemanticCommit, decided.Decision.Outcome)
 	read, err := caller.Get(ctx, subject.ID)
 	require.NoError(t, err)
 	require.Equal(t, decided.Decision, read.Decision)
-	bundle, err := caller.GetAudit(ctx, subject.ID)
-	require.NoError(t, err)
-	for _, vote := range bundle.Votes {
-		require.Equal(t, isWithheld && vote.Replica == adversaryIndex, vote.Rationale == nil, "rationale of replica %d", vote.Replica)
-	}
 }
