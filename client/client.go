@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -82,9 +83,26 @@ func New(config *cluster.Config, key ed25519.PrivateKey, options Options) (*Clie
 	return c, nil
 }
 
+// Open is New with the cluster.json and the client key of a gateway directory, which also becomes
+// the default of Options.EpochDirectory.
+func Open(gatewayDirectory string, options Options) (*Client, error) {
+	gateway, err := deployment.LoadGateway(gatewayDirectory)
+	if err != nil {
+		return nil, err
+	}
+	options.EpochDirectory = cmp.Or(options.EpochDirectory, gatewayDirectory)
+	return New(gateway.Cluster, gateway.Key, options)
+}
+
 // Close ends all calls with ErrUnavailable and closes the connections.
 func (c *Client) Close() error {
 	c.stop(errors.New("the client is closed"))
+	// An epoch change, which may run on a caller's goroutine, starts workers.
+	for _, committee := range c.committees {
+		committee.epochsMutex.Lock()
+		committee.isClosed = true
+		committee.epochsMutex.Unlock()
+	}
 	c.workers.Wait()
 	return nil
 }

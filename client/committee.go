@@ -33,8 +33,10 @@ type committee struct {
 	session uint64
 	nodes   []*node
 
-	epochs      atomic.Pointer[epochChain]
+	epochs atomic.Pointer[epochChain]
+	// epochsMutex serializes the changes of epochs and of connections, and guards isClosed.
 	epochsMutex sync.Mutex
+	isClosed    bool
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]

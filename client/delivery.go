@@ -27,6 +27,7 @@ const (
 type delivery struct {
 	batches   []*batch
 	byteCount int
+	sendCount int
 	// wake is signalled when a batch is resolved.
 	wake chan struct{}
 }
@@ -119,6 +120,7 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 	b.mutex.Unlock()
 
 	// A transfer outlives the resend timeout, because a slow link would otherwise never finish one.
+	d.sendCount++
 	start := time.Now()
 	refused := make(chan struct{})
 	isStarted := entry.startCall(func(ctx context.Context) {
@@ -141,7 +143,8 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			if len(unresolved) > 0 {
 				continue
 			}
-			if isOrdered {
+			// After a resend, the admission may be the work of an earlier entry node.
+			if isOrdered && d.sendCount == 1 {
 				c.entryRanking.recordLatency(entry, time.Since(start))
 			}
 			return true

@@ -46,7 +46,7 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 	learnedCount := min(int(previous.Epoch-knownEpoch), len(encodedCertificates))
 	err := c.appendEpochs(encodedCertificates[learnedCount:])
 	next := c.getMembership()
-	if next == previous {
+	if next == previous || c.isClosed {
 		return err
 	}
 	options := c.client.options

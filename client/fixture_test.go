@@ -159,9 +159,7 @@ func (f *fixture) newClient(key ed25519.PrivateKey, options Options) *Client {
 	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
 	for index, committee := range c.committees {
 		for _, ranking := range []*ranking{committee.entryRanking, committee.logRanking, committee.readRanking, committee.rationaleRanking} {
-			for _, n := range committee.nodes {
-				ranking.scores[n.index] += time.Duration(n.index)
-			}
+			ranking.nodes = committee.nodes
 		}
 		f.waitUntil(func() bool {
 			for _, n := range f.committees[index].nodes {

@@ -44,6 +44,7 @@ func (f *follower) addWaiter(digest claim.Digest) *waiter {
 	defer f.mutex.Unlock()
 	if len(f.waiters) == 0 {
 		f.position = max(f.position, f.committee.getCertifiedSize())
+		f.updateTargetLocked()
 		signal(f.wake)
 	}
 	w := f.waiters[digest]
@@ -120,7 +121,11 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
 			records, err := n.readLog(ctx, position, maxLogReadCount)
 			return reply{n, records, time.Since(start)}, err
 		},
-		isOverdue: func() bool { return f.measureLateness(position) > hedgeDelay },
+		isOverdue: func() bool {
+			f.mutex.Lock()
+			defer f.mutex.Unlock()
+			return f.measureLatenessLocked(position) > hedgeDelay
+		},
 	}.run(ctx, c)
 	if err != nil {
 		return err
@@ -128,24 +133,36 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
 	f.deliverRecords(received.records...)
 	end := position + uint64(len(received.records))
 
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	// A source answers for the lateness that preceded its call only if its reply is short.
-	lateness := f.measureLateness(position)
+	lateness := f.measureLatenessLocked(position)
 	if end >= f.targetSize || len(received.records) >= minFullReplyCount {
 		lateness = min(lateness, received.latency)
 	}
 	c.logRanking.recordLatency(received.source, lateness)
-
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
 	f.position = max(f.position, end)
+	f.updateTargetLocked()
 	return nil
 }
 
-// measureLateness returns for how long records at or after position have been known to be
-// certified. Only the goroutine of followLog calls it.
-func (f *follower) measureLateness(position uint64) time.Duration {
-	if position >= f.targetSize {
+// updateTarget must follow each change of a node's reported log size.
+func (f *follower) updateTarget() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.updateTargetLocked()
+}
+
+func (f *follower) updateTargetLocked() {
+	if f.position >= f.targetSize {
 		f.targetSize, f.targetTime = f.committee.getCertifiedSize(), time.Now()
+	}
+}
+
+// measureLatenessLocked returns for how long the record at index has been known to be certified.
+func (f *follower) measureLatenessLocked(index uint64) time.Duration {
+	if index >= f.targetSize {
+		return 0
 	}
 	return time.Since(f.targetTime)
 }

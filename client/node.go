@@ -90,7 +90,9 @@ func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServ
 		if err != nil {
 			return err
 		}
-		n.certifiedSize.Store(notification.CertifiedLogSize)
+		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
+			c.follower.updateTarget()
+		}
 		n.overloaded.Store(notification.Overloaded)
 		n.responsiveUntil.Store(int64(time.Since(clockOrigin) + notificationTimeout))
 		if notification.Epoch > c.getEpoch() {

@@ -8,6 +8,9 @@ import (
 	"time"
 )
 
+// latencyTolerance is a difference between two nodes that is too small to act on.
+const latencyTolerance = 15 * time.Millisecond
+
 // ranking orders the nodes of a committee by their latency in one role.
 //
 // A demoted node moves behind all others and gets no probe traffic. At least n-f nodes are
@@ -17,12 +20,12 @@ type ranking struct {
 	mutex  sync.Mutex
 	nodes  []*node
 	scores []time.Duration
-	// measured holds the nodes whose score is an average of samples, not a demotion or the prior.
-	measured nodeSet
+	// measured holds the nodes whose score is an average of samples. used also holds the demoted.
+	measured, used nodeSet
 }
 
 // newRanking starts every node at the prior score, in a random order that spreads clients over
-// the nodes. A node that proves faster than the prior keeps the unmeasured nodes unused.
+// the nodes.
 func newRanking(nodes []*node, prior time.Duration) *ranking {
 	r := &ranking{nodes: slices.Clone(nodes), scores: slices.Repeat([]time.Duration{prior}, len(nodes))}
 	rand.Shuffle(len(r.nodes), func(i, j int) { r.nodes[i], r.nodes[j] = r.nodes[j], r.nodes[i] })
@@ -37,6 +40,13 @@ func (r *ranking) recordLatency(n *node, latency time.Duration) {
 	}
 	r.scores[n.index] = latency
 	r.measured.add(n)
+	r.used.add(n)
+	// An unused node replaces one that is much slower than the fastest, even within the timeouts.
+	for _, other := range r.nodes {
+		if !r.used.contains(other) {
+			r.scores[other.index] = min(r.scores[other.index], 2*latency+latencyTolerance)
+		}
+	}
 }
 
 func (r *ranking) demote(n *node) {
@@ -44,6 +54,7 @@ func (r *ranking) demote(n *node) {
 	defer r.mutex.Unlock()
 	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond
 	r.measured.remove(n)
+	r.used.add(n)
 }
 
 // chooseNode returns a random one of the best choiceCount nodes outside excluded, or nil if

@@ -382,6 +382,10 @@ func TestFaultyLogSourcesAreReplaced(t *testing.T) {
 			call.request.(*wire.ReadLogRequest).FirstIndex++
 			return call.serve()
 		},
+		"delay each reply below the hedge delay": func(call scriptedCall) (any, error) {
+			defer time.Sleep(hedgeDelay * 3 / 4)
+			return call.serve()
+		},
 		"send one record at a time": func(call scriptedCall) (any, error) {
 			time.Sleep(hedgeDelay / 2)
 			call.request.(*wire.ReadLogRequest).MaxCount = 1

@@ -241,9 +241,7 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	_, err = f.session.AddClientKey(f.ctx, f.Config.ClientKeys[0].Name, directory)
 	require.ErrorContains(t, err, "already named")
 	require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "branch", directory)))
-	branch, err := deployment.LoadGateway(directory)
-	require.NoError(t, err)
-	branchClient, err := client.New(branch.Cluster, branch.Key, client.Options{})
+	branchClient, err := client.Open(directory, client.Options{})
 	require.NoError(t, err)
 	defer branchClient.Close()
 	claimID := f.waitForResult(func(claim.Decision) bool { return true }).Decision.ClaimID
