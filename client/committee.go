@@ -45,7 +45,10 @@ type committee struct {
 
 	entryRanking, logRanking, readRanking, rationaleRanking *ranking
 
-	lookups   *batcher[*query]
+	lookups *batcher[*query]
+	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.
+	lookupLatency atomic.Int64
+
 	follower  *follower
 	submitter *submitter
 }

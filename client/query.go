@@ -2,19 +2,25 @@ package client
 
 import (
 	"context"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
 const (
 	lookupInterval = 2 * time.Millisecond
 	maxLookupCount = 1024
+	// maxStateBytes bounds the encoding of an honest node's state of one claim ID.
+	maxStateBytes = 128 + 64*claim.MaxAttempt
 	// An unresolved query asks the nodes again after an interval that doubles between these bounds.
+	// It starts at twice the usual latency of a quorum, so that retries do not add to an overload.
 	minQueryRetryInterval = 100 * time.Millisecond
-	maxQueryRetryInterval = 800 * time.Millisecond
+	maxQueryRetryInterval = time.Second
 )
 
 // query collects what every node reports about one claim ID. All replies answer requests that
@@ -56,11 +62,12 @@ type queryProgress struct {
 func (c *committee) runQuery(ctx context.Context, claimID string, isResolved func(*query, queryProgress) bool) error {
 	q := &query{claimID: claimID, quorum: c.quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.nodes))}
 	c.lookups.add(q)
-	retryInterval := minQueryRetryInterval
+	retryInterval := min(max(2*time.Duration(c.lookupLatency.Load()), minQueryRetryInterval), maxQueryRetryInterval)
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
+	states := make([]*wire.ClaimState, len(c.nodes))
 	for {
-		var progress queryProgress
+		progress := queryProgress{states: states}
 		select {
 		case <-q.wake:
 		case <-timer.C:
@@ -75,7 +82,8 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 		}
 		q.mutex.Lock()
 		hasQuorum := q.replyCount >= q.quorum
-		progress.states, progress.fetched, q.fetched = slices.Clone(q.states), q.fetched, nil
+		copy(states, q.states)
+		progress.fetched, q.fetched = q.fetched, nil
 		q.mutex.Unlock()
 		if hasQuorum && isResolved(q, progress) {
 			return nil
@@ -110,11 +118,18 @@ func (q *query) addFetchOutcome(outcome fetchOutcome) {
 func (c *committee) sendLookups(queries []*query) {
 	claimIDs, stateIndexes := collectKeys(queries, func(q *query) string { return q.claimID })
 	request := &wire.LookupRequest{ClaimIds: claimIDs}
+	sizeLimit := grpc.MaxCallRecvMsgSize(len(claimIDs) * maxStateBytes)
+	start := time.Now()
+	var replyCount atomic.Int32
 	for _, n := range c.nodes {
 		n.startCall(func(ctx context.Context) {
-			response, err := n.getService().Lookup(ctx, request)
+			response, err := n.getService().Lookup(ctx, request, sizeLimit)
 			if err != nil || len(response.States) != len(claimIDs) {
 				return
+			}
+			if int(replyCount.Add(1)) == c.quorum {
+				average := c.lookupLatency.Load()
+				c.lookupLatency.Store(average + (int64(time.Since(start))-average)/8)
 			}
 			for position, q := range queries {
 				q.addState(n, response.States[stateIndexes[position]])
