@@ -10,20 +10,12 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
-func newCommittee(t testing.TB, origin string) (*cluster.Membership, []ed25519.PrivateKey) {
-	var keys []ed25519.PrivateKey
-	var replicas []cluster.Replica
-	for index := range 4 {
-		keys = append(keys, ed25519.NewKeyFromSeed(slices.Repeat([]byte{byte(index)}, ed25519.SeedSize)))
-		verifierKey, err := cluster.FormatVerifierKey(index, keys[index].Public().(ed25519.PublicKey))
-		require.NoError(t, err)
-		replicas = append(replicas, cluster.Replica{Index: index, VerifierKey: verifierKey})
-	}
-	membership, err := cluster.NewMembership(origin, 0, replicas)
-	require.NoError(t, err)
-	return membership, keys
+func newCommittee(origin string) (*cluster.Membership, []ed25519.PrivateKey) {
+	committee := simkeys.NewCommittee(origin, 4)
+	return committee.Membership, committee.Keys
 }
 
 func newDraft() block.Draft {
@@ -34,7 +26,7 @@ func newDraft() block.Draft {
 }
 
 func TestParseRejectsEveryChangedByte(t *testing.T) {
-	membership, keys := newCommittee(t, "origin")
+	membership, keys := newCommittee("origin")
 	signed := block.Sign(newDraft(), membership, keys[1])
 	parsed, err := block.Parse(signed.Encoded, membership)
 	require.NoError(t, err)
@@ -49,7 +41,7 @@ func TestParseRejectsEveryChangedByte(t *testing.T) {
 }
 
 func TestParseRejectsInvalidBlocks(t *testing.T) {
-	membership, keys := newCommittee(t, "origin")
+	membership, keys := newCommittee("origin")
 	for expected, change := range map[string]func(*block.Draft){
 		"round 0":               func(d *block.Draft) { d.Round, d.Parents = 0, nil },
 		"a quorum is 3":         func(d *block.Draft) { d.Parents = d.Parents[:3] },
@@ -65,14 +57,14 @@ func TestParseRejectsInvalidBlocks(t *testing.T) {
 		_, err := block.Parse(block.Sign(draft, membership, keys[1]).Encoded, membership)
 		require.ErrorContains(t, err, expected)
 	}
-	otherCluster, _ := newCommittee(t, "other origin")
+	otherCluster, _ := newCommittee("other origin")
 	_, err := block.Parse(block.Sign(newDraft(), otherCluster, keys[1]).Encoded, membership)
 	require.ErrorContains(t, err, "no valid signature")
 }
 
 // VerifyItem uses the library's verifier, so this also compares the payload root with RFC 6962.
 func TestItemProofsVerifyForEveryPayloadSize(t *testing.T) {
-	membership, keys := newCommittee(t, "origin")
+	membership, keys := newCommittee("origin")
 	draft := newDraft()
 	draft.Items = nil
 	for range 20 {
@@ -89,7 +81,7 @@ func TestItemProofsVerifyForEveryPayloadSize(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	membership, keys := newCommittee(f, "origin")
+	membership, keys := newCommittee("origin")
 	signed := block.Sign(newDraft(), membership, keys[1])
 	f.Add(signed.Encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {

@@ -84,7 +84,7 @@ func (n *node) wake() {
 // a peer that sends too much slows only its own stream.
 func (n *node) receive(peer int, messages []*wire.PeerMessage) {
 	for _, message := range messages {
-		if inbound, valid := n.replica.Decode(message); valid {
+		if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
 			n.mutex.Lock()
 			n.replica.Receive(n.getTime(), peer, inbound)
 			n.mutex.Unlock()

@@ -22,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/consensus"
 	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/elision"
 	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/rationale"
 	"github.com/lorvane/quorate/internal/replica"
@@ -67,6 +68,7 @@ type node struct {
 	finishedVotes []*wire.Vote
 
 	mesh       *transport.Mesh
+	elision    *elision.Codec
 	sender     transport.Sender
 	rationales *rationale.Service
 	voter      *voter.Voter
@@ -157,7 +159,8 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 		Receive: n.receive, SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
 	})
 	defer n.mesh.Close()
-	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.mesh))
+	n.elision = elision.New(n.config.Replica, n.replica.GetMembership().GetSize(), n.mesh)
+	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.elision))
 
 	serverOptions := append([]grpc.ServerOption{grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey)}, hooks.ServerOptions...)
 	server, err := transport.NewServer(n.config.Key, n.isKnownKey, serverOptions...)

@@ -123,6 +123,8 @@ type PeerMessage struct {
 	//	*PeerMessage_ArchiveRequest
 	//	*PeerMessage_ArchiveResponse
 	//	*PeerMessage_CertifiedCheckpoint
+	//	*PeerMessage_ElidedBlock
+	//	*PeerMessage_FullBlocksRequest
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -318,6 +320,24 @@ func (x *PeerMessage) GetCertifiedCheckpoint() []byte {
 	return nil
 }
 
+func (x *PeerMessage) GetElidedBlock() *ElidedBlock {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_ElidedBlock); ok {
+			return x.ElidedBlock
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetFullBlocksRequest() *FullBlocksRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_FullBlocksRequest); ok {
+			return x.FullBlocksRequest
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -392,6 +412,14 @@ type PeerMessage_CertifiedCheckpoint struct {
 	CertifiedCheckpoint []byte `protobuf:"bytes,17,opt,name=certified_checkpoint,json=certifiedCheckpoint,proto3,oneof"`
 }
 
+type PeerMessage_ElidedBlock struct {
+	ElidedBlock *ElidedBlock `protobuf:"bytes,18,opt,name=elided_block,json=elidedBlock,proto3,oneof"`
+}
+
+type PeerMessage_FullBlocksRequest struct {
+	FullBlocksRequest *FullBlocksRequest `protobuf:"bytes,19,opt,name=full_blocks_request,json=fullBlocksRequest,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CheckpointSignature) isPeerMessage_Kind() {}
@@ -426,6 +454,118 @@ func (*PeerMessage_ArchiveResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CertifiedCheckpoint) isPeerMessage_Kind() {}
 
+func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
+
+func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
+
+// ElidedBlock is a block without its references to the previous round, which the receiver
+// restores from the blocks that it holds.
+type ElidedBlock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block []byte                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// Bit mask of the authors of the omitted references.
+	ParentAuthors uint64 `protobuf:"varint,4,opt,name=parent_authors,json=parentAuthors,proto3" json:"parent_authors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ElidedBlock) Reset() {
+	*x = ElidedBlock{}
+	mi := &file_quorate_v1_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ElidedBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ElidedBlock) ProtoMessage() {}
+
+func (x *ElidedBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ElidedBlock.ProtoReflect.Descriptor instead.
+func (*ElidedBlock) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ElidedBlock) GetBlock() []byte {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *ElidedBlock) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *ElidedBlock) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *ElidedBlock) GetParentAuthors() uint64 {
+	if x != nil {
+		return x.ParentAuthors
+	}
+	return 0
+}
+
+// FullBlocksRequest reports that an ElidedBlock could not be restored.
+type FullBlocksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FullBlocksRequest) Reset() {
+	*x = FullBlocksRequest{}
+	mi := &file_quorate_v1_peer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FullBlocksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FullBlocksRequest) ProtoMessage() {}
+
+func (x *FullBlocksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_peer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FullBlocksRequest.ProtoReflect.Descriptor instead.
+func (*FullBlocksRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{4}
+}
+
 // CheckpointSignature is the sender's signature of the checkpoint after one commit.
 type CheckpointSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -437,7 +577,7 @@ type CheckpointSignature struct {
 
 func (x *CheckpointSignature) Reset() {
 	*x = CheckpointSignature{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[3]
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +589,7 @@ func (x *CheckpointSignature) String() string {
 func (*CheckpointSignature) ProtoMessage() {}
 
 func (x *CheckpointSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[3]
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +602,7 @@ func (x *CheckpointSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointSignature.ProtoReflect.Descriptor instead.
 func (*CheckpointSignature) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CheckpointSignature) GetCommitIndex() uint64 {
@@ -496,7 +636,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[4]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +648,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[4]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +661,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerStatus) GetEpoch() uint32 {
@@ -576,7 +716,7 @@ type BlockRequest struct {
 
 func (x *BlockRequest) Reset() {
 	*x = BlockRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +728,7 @@ func (x *BlockRequest) String() string {
 func (*BlockRequest) ProtoMessage() {}
 
 func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +741,7 @@ func (x *BlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
 func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BlockRequest) GetEpoch() uint32 {
@@ -628,7 +768,7 @@ type RoundRequest struct {
 
 func (x *RoundRequest) Reset() {
 	*x = RoundRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +780,7 @@ func (x *RoundRequest) String() string {
 func (*RoundRequest) ProtoMessage() {}
 
 func (x *RoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +793,7 @@ func (x *RoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundRequest.ProtoReflect.Descriptor instead.
 func (*RoundRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoundRequest) GetEpoch() uint32 {
@@ -681,7 +821,7 @@ type RoundResponse struct {
 
 func (x *RoundResponse) Reset() {
 	*x = RoundResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +833,7 @@ func (x *RoundResponse) String() string {
 func (*RoundResponse) ProtoMessage() {}
 
 func (x *RoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +846,7 @@ func (x *RoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundResponse.ProtoReflect.Descriptor instead.
 func (*RoundResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RoundResponse) GetNextRound() uint64 {
@@ -725,7 +865,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -737,7 +877,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -750,7 +890,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -774,7 +914,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +926,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +939,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RecoveryReport) GetIncarnation() uint64 {
@@ -838,7 +978,7 @@ type SnapshotOfferRequest struct {
 
 func (x *SnapshotOfferRequest) Reset() {
 	*x = SnapshotOfferRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +990,7 @@ func (x *SnapshotOfferRequest) String() string {
 func (*SnapshotOfferRequest) ProtoMessage() {}
 
 func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1003,7 @@ func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 type SnapshotOffer struct {
@@ -878,7 +1018,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -890,7 +1030,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -903,7 +1043,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotOffer) GetCheckpoint() []byte {
@@ -930,7 +1070,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1082,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1095,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LogRequest) GetFirstIndex() uint64 {
@@ -982,7 +1122,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1134,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1147,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogResponse) GetTreeSize() uint64 {
@@ -1034,7 +1174,7 @@ type SnapshotChunkRequest struct {
 
 func (x *SnapshotChunkRequest) Reset() {
 	*x = SnapshotChunkRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[14]
+	mi := &file_quorate_v1_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1046,7 +1186,7 @@ func (x *SnapshotChunkRequest) String() string {
 func (*SnapshotChunkRequest) ProtoMessage() {}
 
 func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[14]
+	mi := &file_quorate_v1_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1059,7 +1199,7 @@ func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SnapshotChunkRequest) GetCommitIndex() uint64 {
@@ -1087,7 +1227,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[15]
+	mi := &file_quorate_v1_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1099,7 +1239,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[15]
+	mi := &file_quorate_v1_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1112,7 +1252,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotChunk) GetCommitIndex() uint64 {
@@ -1144,7 +1284,8 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x87\t\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x96\n" +
+	"\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
@@ -1164,8 +1305,16 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\x0e \x01(\v2\x19.quorate.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12E\n" +
 	"\x0farchive_request\x18\x0f \x01(\v2\x1a.quorate.v1.ArchiveRequestH\x00R\x0earchiveRequest\x12H\n" +
 	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x123\n" +
-	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpointB\x06\n" +
-	"\x04kind\"V\n" +
+	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
+	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
+	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequestB\x06\n" +
+	"\x04kind\"v\n" +
+	"\vElidedBlock\x12\x14\n" +
+	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12%\n" +
+	"\x0eparent_authors\x18\x04 \x01(\x04R\rparentAuthors\"\x13\n" +
+	"\x11FullBlocksRequest\"V\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +
@@ -1232,57 +1381,61 @@ func file_quorate_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_peer_proto_rawDescData
 }
 
-var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_quorate_v1_peer_proto_goTypes = []any{
 	(*Heartbeat)(nil),            // 0: quorate.v1.Heartbeat
 	(*Envelope)(nil),             // 1: quorate.v1.Envelope
 	(*PeerMessage)(nil),          // 2: quorate.v1.PeerMessage
-	(*CheckpointSignature)(nil),  // 3: quorate.v1.CheckpointSignature
-	(*PeerStatus)(nil),           // 4: quorate.v1.PeerStatus
-	(*BlockRequest)(nil),         // 5: quorate.v1.BlockRequest
-	(*RoundRequest)(nil),         // 6: quorate.v1.RoundRequest
-	(*RoundResponse)(nil),        // 7: quorate.v1.RoundResponse
-	(*RecoveryRequest)(nil),      // 8: quorate.v1.RecoveryRequest
-	(*RecoveryReport)(nil),       // 9: quorate.v1.RecoveryReport
-	(*SnapshotOfferRequest)(nil), // 10: quorate.v1.SnapshotOfferRequest
-	(*SnapshotOffer)(nil),        // 11: quorate.v1.SnapshotOffer
-	(*LogRequest)(nil),           // 12: quorate.v1.LogRequest
-	(*LogResponse)(nil),          // 13: quorate.v1.LogResponse
-	(*SnapshotChunkRequest)(nil), // 14: quorate.v1.SnapshotChunkRequest
-	(*SnapshotChunk)(nil),        // 15: quorate.v1.SnapshotChunk
-	(*ArchiveRequest)(nil),       // 16: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),      // 17: quorate.v1.ArchiveResponse
-	(*BlockReference)(nil),       // 18: quorate.v1.BlockReference
-	(*BlockHeader)(nil),          // 19: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 20: quorate.v1.LogRange
+	(*ElidedBlock)(nil),          // 3: quorate.v1.ElidedBlock
+	(*FullBlocksRequest)(nil),    // 4: quorate.v1.FullBlocksRequest
+	(*CheckpointSignature)(nil),  // 5: quorate.v1.CheckpointSignature
+	(*PeerStatus)(nil),           // 6: quorate.v1.PeerStatus
+	(*BlockRequest)(nil),         // 7: quorate.v1.BlockRequest
+	(*RoundRequest)(nil),         // 8: quorate.v1.RoundRequest
+	(*RoundResponse)(nil),        // 9: quorate.v1.RoundResponse
+	(*RecoveryRequest)(nil),      // 10: quorate.v1.RecoveryRequest
+	(*RecoveryReport)(nil),       // 11: quorate.v1.RecoveryReport
+	(*SnapshotOfferRequest)(nil), // 12: quorate.v1.SnapshotOfferRequest
+	(*SnapshotOffer)(nil),        // 13: quorate.v1.SnapshotOffer
+	(*LogRequest)(nil),           // 14: quorate.v1.LogRequest
+	(*LogResponse)(nil),          // 15: quorate.v1.LogResponse
+	(*SnapshotChunkRequest)(nil), // 16: quorate.v1.SnapshotChunkRequest
+	(*SnapshotChunk)(nil),        // 17: quorate.v1.SnapshotChunk
+	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
+	(*BlockReference)(nil),       // 20: quorate.v1.BlockReference
+	(*BlockHeader)(nil),          // 21: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 22: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
-	3,  // 1: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
-	4,  // 2: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
-	5,  // 3: quorate.v1.PeerMessage.block_request:type_name -> quorate.v1.BlockRequest
-	6,  // 4: quorate.v1.PeerMessage.round_request:type_name -> quorate.v1.RoundRequest
-	7,  // 5: quorate.v1.PeerMessage.round_response:type_name -> quorate.v1.RoundResponse
-	8,  // 6: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
-	9,  // 7: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
-	10, // 8: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
-	11, // 9: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
-	12, // 10: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
-	13, // 11: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
-	14, // 12: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
-	15, // 13: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
-	16, // 14: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
-	17, // 15: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
-	18, // 16: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	19, // 17: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	20, // 18: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	1,  // 19: quorate.v1.PeerService.Stream:input_type -> quorate.v1.Envelope
-	0,  // 20: quorate.v1.PeerService.Stream:output_type -> quorate.v1.Heartbeat
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 1: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
+	6,  // 2: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
+	7,  // 3: quorate.v1.PeerMessage.block_request:type_name -> quorate.v1.BlockRequest
+	8,  // 4: quorate.v1.PeerMessage.round_request:type_name -> quorate.v1.RoundRequest
+	9,  // 5: quorate.v1.PeerMessage.round_response:type_name -> quorate.v1.RoundResponse
+	10, // 6: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
+	11, // 7: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
+	12, // 8: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
+	13, // 9: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
+	14, // 10: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
+	15, // 11: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
+	16, // 12: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
+	17, // 13: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
+	18, // 14: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
+	19, // 15: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
+	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
+	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
+	20, // 18: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
+	21, // 19: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	22, // 20: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	1,  // 21: quorate.v1.PeerService.Stream:input_type -> quorate.v1.Envelope
+	0,  // 22: quorate.v1.PeerService.Stream:output_type -> quorate.v1.Heartbeat
+	22, // [22:23] is the sub-list for method output_type
+	21, // [21:22] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1311,6 +1464,8 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_ArchiveRequest)(nil),
 		(*PeerMessage_ArchiveResponse)(nil),
 		(*PeerMessage_CertifiedCheckpoint)(nil),
+		(*PeerMessage_ElidedBlock)(nil),
+		(*PeerMessage_FullBlocksRequest)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1318,7 +1473,7 @@ func file_quorate_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_peer_proto_rawDesc), len(file_quorate_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
