@@ -88,6 +88,9 @@ func (n *node) receive(peer int, messages []*wire.PeerMessage) {
 			n.mutex.Lock()
 			n.replica.Receive(n.getTime(), peer, inbound)
 			n.mutex.Unlock()
+			if inbound.Block != nil {
+				n.prefetcher.observeBlock(inbound.Block)
+			}
 		}
 	}
 	n.wake()

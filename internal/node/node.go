@@ -72,6 +72,7 @@ type node struct {
 	sender     transport.Sender
 	rationales *rationale.Service
 	voter      *voter.Voter
+	prefetcher *prefetcher
 	sessions   sessions
 }
 
@@ -148,6 +149,8 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 		Deliver:      n.deliverVote,
 	})
 	defer n.voter.Close()
+	n.prefetcher = startPrefetcher(n)
+	defer n.prefetcher.stop()
 	stopMonitoring, err := n.serveMonitoring(fail)
 	if err != nil {
 		return err

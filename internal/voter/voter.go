@@ -14,6 +14,13 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
+const (
+	// maxPrefetchCount bounds the model calls that may turn out to be wasted.
+	maxPrefetchCount = 128
+	// admissionTimeout is how long a prefetched answer waits for its attempt to be admitted.
+	admissionTimeout = 5 * time.Second
+)
+
 // Disperser stores a rationale durably at a quorum of the committee.
 type Disperser interface {
 	Disperse(ctx context.Context, text []byte) (rationale.Locator, error)
@@ -37,29 +44,57 @@ type Voter struct {
 	group  sync.WaitGroup
 
 	mutex sync.Mutex
-	tasks map[claim.Digest]context.CancelFunc
+	tasks map[claim.Digest]*task
+	// prefetchCount is the number of tasks whose attempt is not yet admitted.
+	prefetchCount int
 
 	claimBytes atomic.Int64
 	replyBytes atomic.Int64
 }
 
+type task struct {
+	cancel context.CancelFunc
+	// admitted is closed at admission. It is nil if the task began after admission.
+	admitted     chan struct{}
+	isPrefetched bool
+}
+
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
 	ctx, stop := context.WithCancel(context.Background())
-	return &Voter{config: config, ctx: ctx, stop: stop, tasks: map[claim.Digest]context.CancelFunc{}}
+	return &Voter{config: config, ctx: ctx, stop: stop, tasks: map[claim.Digest]*task{}}
 }
 
-// Start begins the vote on attempt.
+// Start begins the vote on an admitted attempt, or lets a prefetch of it continue.
 func (v *Voter) Start(attempt *ledger.Attempt) {
-	ctx, cancel := context.WithCancel(v.ctx)
 	v.mutex.Lock()
-	v.tasks[attempt.Subject] = cancel
-	v.mutex.Unlock()
-	v.group.Go(func() {
-		defer v.Cancel(attempt.Subject)
-		vote := v.buildVote(ctx, attempt.Subject, v.requestAdvice(ctx, attempt))
-		if ctx.Err() == nil {
-			v.config.Deliver(vote)
+	defer v.mutex.Unlock()
+	if running := v.tasks[attempt.Subject]; running == nil {
+		v.startTask(attempt, &task{})
+	} else if running.isPrefetched {
+		running.isPrefetched = false
+		v.prefetchCount--
+		close(running.admitted)
+	}
+}
+
+// Prefetch asks the model about an attempt that is expected to be admitted, which hides the time
+// that ordering takes. Nothing is stored or signed unless Start follows with the same subject.
+func (v *Voter) Prefetch(attempt *ledger.Attempt) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.tasks[attempt.Subject] != nil || v.prefetchCount >= maxPrefetchCount {
+		return
+	}
+	prefetched := &task{admitted: make(chan struct{}), isPrefetched: true}
+	subject := attempt.Subject
+	v.prefetchCount++
+	v.startTask(attempt, prefetched)
+	time.AfterFunc(admissionTimeout, func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if prefetched.isPrefetched {
+			v.removeTask(subject, prefetched)
 		}
 	})
 }
@@ -67,11 +102,48 @@ func (v *Voter) Start(attempt *ledger.Attempt) {
 // Cancel abandons the vote on subject, if one is under way.
 func (v *Voter) Cancel(subject claim.Digest) {
 	v.mutex.Lock()
-	cancel := v.tasks[subject]
-	delete(v.tasks, subject)
-	v.mutex.Unlock()
-	if cancel != nil {
-		cancel()
+	defer v.mutex.Unlock()
+	if running := v.tasks[subject]; running != nil {
+		v.removeTask(subject, running)
+	}
+}
+
+// startTask requires v.mutex.
+func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
+	var ctx context.Context
+	ctx, started.cancel = context.WithCancel(v.ctx)
+	v.tasks[attempt.Subject] = started
+	subject := attempt.Subject
+	v.group.Go(func() {
+		defer func() {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			v.removeTask(subject, started)
+		}()
+		advice := v.requestAdvice(ctx, attempt)
+		if started.admitted != nil {
+			select {
+			case <-started.admitted:
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() == nil {
+			if vote := v.buildVote(ctx, subject, advice); ctx.Err() == nil {
+				v.config.Deliver(vote)
+			}
+		}
+	})
+}
+
+// removeTask requires v.mutex.
+func (v *Voter) removeTask(subject claim.Digest, removed *task) {
+	removed.cancel()
+	if removed.isPrefetched {
+		removed.isPrefetched = false
+		v.prefetchCount--
+	}
+	if v.tasks[subject] == removed {
+		delete(v.tasks, subject)
 	}
 }
 
