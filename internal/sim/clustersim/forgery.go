@@ -8,8 +8,14 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
+// isForging draws whether a block is replaced. Every adversary tries to use an honest conflict.
+func (s *simulation) isForging(a *adversary) bool {
+	return (a.forgesBlocks || len(s.signed.conflicts) > 0) && s.drawChance(0.3)
+}
+
 // forgeBlock returns a valid block that conflicts with the Byzantine machine's block in encoded.
-// It has its own incarnation, so that the conflict is no evidence, and may omit the leader.
+// It has its own incarnation, so that the conflict is no evidence. It may omit the leader, and
+// may reference a nonexistent block in a round that only some replicas have collected.
 func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 	original := requireValue(block.Decode(encoded))
 	draft := block.Draft{
@@ -21,6 +27,9 @@ func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 	})
 	if leader := int(original.Round-1) % s.parameters.replicaCount; len(draft.Parents) > s.getQuorum() && s.drawChance(0.5) {
 		draft.Parents = slices.DeleteFunc(draft.Parents, func(parent block.Reference) bool { return parent.Author == leader })
+	}
+	if distance := s.parameters.garbageDepth + 1 + s.random.Uint64N(5); original.Round > distance && s.drawChance(0.3) {
+		draft.Parents = slices.Insert(draft.Parents, 0, block.Reference{Round: original.Round - distance, Author: m.index})
 	}
 	if s.drawChance(0.1) {
 		draft.Items = append(draft.Items, s.forgeAccusation(original), s.corruptBytes(s.forgeAccusation(original)))

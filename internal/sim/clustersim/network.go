@@ -56,7 +56,7 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 		}
 		content, delay := message.Content, s.drawNetworkDelay()
 		if sender.machine.adversary != nil {
-			if sender.machine.adversary.forgesBlocks && message.Peer == replica.Broadcast && content.GetBlock() != nil && s.drawChance(0.3) {
+			if message.Peer == replica.Broadcast && content.GetBlock() != nil && s.isForging(sender.machine.adversary) {
 				content = s.forgeBlock(sender.machine, content.GetBlock())
 			}
 			var addedDelay time.Duration

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"bytes"
 	"cmp"
 	"math/rand/v2"
 	"testing"
@@ -160,6 +161,31 @@ func TestCrashDuringStateTransfer(t *testing.T) {
 		}
 	}
 	requireReached(t, counts, SituationStateTransfer, SituationCrashInTransfer)
+}
+
+// TestStateTransferRejectsFalseData alters one byte of the first snapshot and the first records
+// that an empty replica receives.
+func TestStateTransferRejectsFalseData(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 7, func(s *simulation) {
+		s.runFor(2 * time.Second)
+		var hasAlteredSnapshot, hasAlteredRecords bool
+		s.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			if data := content.GetSnapshotChunk().GetData(); len(data) > 0 && !hasAlteredSnapshot {
+				data[len(data)/2]++
+				hasAlteredSnapshot = true
+			}
+			if records := content.GetLogResponse().GetRange().GetRecords(); len(records) > 0 && !hasAlteredRecords {
+				records[0] = bytes.Replace(records[0], []byte(`"claim-`), []byte(`"other-`), 1)
+				hasAlteredRecords = true
+			}
+			return false
+		}
+		m := s.machines[0]
+		s.wipeMachine(m, 0)
+		waitUntil(t, s, 10*time.Second, func() bool { return !m.isUnrecovered })
+		require.EqualValues(t, 2, m.process.GetCounters().RejectedResponses)
+	})
 }
 
 func restartAllMachines(s *simulation) {

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"errors"
 	"flag"
 	"maps"
 	"os"
@@ -19,6 +20,7 @@ var (
 	seedCount    = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
 	replicaCount = flag.Int("replicas", 0, "committee size of TestSeeds; 0 derives it from each seed")
 	maxFailures  = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
+	onlyCheck    = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
 	isTracing    = flag.Bool("trace-events", false, "print the faults and stages of each run")
 )
 
@@ -46,7 +48,7 @@ func TestSeeds(t *testing.T) {
 			report, err := Run(buildOptions(seed, *replicaCount))
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
+			if violation, isViolation := errors.AsType[*Violation](err); isViolation && (*onlyCheck == "" || violation.Check == Check(*onlyCheck)) {
 				failureCount++
 				t.Errorf("seed %d, %d replicas: %v", seed, report.ReplicaCount, err)
 			} else if report.RecoveryTime > livenessTimeout/2 {
@@ -69,7 +71,7 @@ func TestSeeds(t *testing.T) {
 	for _, situation := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s: %d", situation, counts[situation])
 	}
-	if runCount >= 300 {
+	if runCount >= 300 && *onlyCheck == "" {
 		requireReached(t, counts,
 			SituationCommit, SituationAbort, SituationExpiry, SituationAmendment, SituationRetriedAttempt,
 			SituationPredecessorMismatch, SituationReplayedSubmission, SituationQuorumRead, SituationAudit,

@@ -1,0 +1,106 @@
+#!/usr/bin/env bash
+# Proves that the checks can fail. Each mutant seeds one bug through a compiler overlay, so no
+# source file changes. The named check must fail with the bug and pass without it.
+# Usage: scripts/check-mutants.sh [MUTANT...]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+selected_mutants=" $* "
+work_directory=$(mktemp -d)
+trap 'rm -rf "$work_directory"' EXIT
+mutant_count=0
+survivor_count=0
+
+# replace_text FILE OLD NEW adds an edit to the next mutant. OLD must occur exactly once.
+replace_text() {
+  local content
+  content=$(<"$1")
+  if [[ $content != *"$2"* || ${content#*"$2"} == *"$2"* ]]; then
+    echo "$1 does not contain exactly one '$2'; update $0" >&2
+    exit 1
+  fi
+  local copy="$work_directory/${#overlay_entries[@]}.go"
+  printf '%s%s%s\n' "${content%%"$2"*}" "$3" "${content#*"$2"}" >"$copy"
+  overlay_entries+=("\"$PWD/$1\": \"$copy\"")
+}
+overlay_entries=()
+
+# run_mutant NAME PACKAGE TEST_ARGUMENT... tests the pending edits and stores the output in log_path.
+# It returns 1 if the mutant is not selected.
+log_path="$work_directory/test.log"
+run_mutant() {
+  (IFS=,; echo "{\"Replace\": {${overlay_entries[*]}}}") >"$work_directory/overlay.json"
+  overlay_entries=()
+  [[ $selected_mutants == "  " || $selected_mutants == *" $1 "* ]] || return 1
+  mutant_count=$((mutant_count + 1))
+  go test -vet=off -count=1 -overlay "$work_directory/overlay.json" "${@:2}" >"$log_path" 2>&1 || true
+}
+
+report_survivor() {
+  echo "NOT CAUGHT $1: $2"
+  tail -n 20 "$log_path"
+  survivor_count=$((survivor_count + 1))
+}
+
+# expect_violation NAME CHECK REPLICA_COUNT searches simulation seeds for a violation of CHECK.
+expect_violation() {
+  local simulation=(./internal/sim/clustersim -run '^TestSeeds$' -replicas "$3") violation seed
+  run_mutant "$1" "${simulation[@]}" -seeds 600 -only-check "$2" || return 0
+  if ! violation=$(grep -m 1 -oE "seed [0-9]+, [0-9]+ replicas: violation of $2 .{0,110}" "$log_path"); then
+    report_survivor "$1" "no seed violates $2"
+    return
+  fi
+  seed=${violation#seed }
+  if go test -count=1 "${simulation[@]}" -first-seed "${seed%%,*}" -seeds 1 >"$log_path" 2>&1; then
+    echo "caught $1: $violation"
+  else
+    report_survivor "$1" "seed ${seed%%,*} also fails without the bug"
+  fi
+}
+
+# expect_failure NAME PACKAGE TEST
+expect_failure() {
+  run_mutant "$1" "$2" -run "^$3\$" || return 0
+  if ! grep -q -- "^--- FAIL: $3 " "$log_path"; then
+    report_survivor "$1" "$3 does not fail"
+  elif go test -count=1 "$2" -run "^$3\$" >"$log_path" 2>&1; then
+    echo "caught $1: $3 fails"
+  else
+    report_survivor "$1" "$3 also fails without the bug"
+  fi
+}
+
+# The second edit disables the start-up validation that would refuse such a committee.
+replace_text cluster/membership.go 'return replicaCount - ComputeFaultLimit(replicaCount)' 'return replicaCount - ComputeFaultLimit(replicaCount) - 1'
+replace_text internal/decision/rule.go 'threshold > quorum {' 'threshold > quorum+1 {'
+expect_violation quorum-of-8 agreement 13
+
+replace_text internal/replica/propose.go 'r.output.Sync = true' ''
+expect_violation send-before-fsync durability 4
+
+replace_text internal/replica/recovery.go 'r.recovery = recovery{' 'r.recovery = recovery{isComplete: true,'
+expect_violation skip-recovery block-conflict 4
+
+replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'
+replace_text client/quorum_read.go 'quorum := r.committee.quorum;' 'quorum := 1;'
+expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
+
+replace_text internal/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
+expect_violation support-threshold-of-7 validity 13
+
+replace_text internal/ledger/admission.go '!bytes.Equal(predecessor, state.HeadDigest)' 'false'
+expect_violation no-predecessor-check order 4
+
+replace_text internal/consensus/decide.go 'leader = ancestor.certified' 'leader = nil'
+expect_violation indirect-rule-always-skips agreement 4
+
+replace_text internal/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
+expect_failure unverified-records ./internal/sim/clustersim TestStateTransferRejectsFalseData
+
+replace_text internal/replica/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
+expect_failure unverified-snapshot ./internal/sim/clustersim TestStateTransferRejectsFalseData
+
+replace_text verify/evidence.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'
+expect_violation cross-incarnation-evidence exclusion 7
+
+echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
+((mutant_count > 0 && survivor_count == 0))
