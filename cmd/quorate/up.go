@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -62,7 +61,7 @@ func runCluster(command *cobra.Command, directory, scenarioPath, listenAddress s
 	if err = children.StartNodes(ctx); err == nil {
 		err = children.StartGateway(ctx, listenAddress)
 	}
-	if errors.Is(err, context.Canceled) {
+	if ctx.Err() != nil {
 		return nil
 	}
 	if err != nil {

@@ -122,17 +122,18 @@ func (r *run) sampleSavedDecisions() []*history.Decision {
 
 // readFeed records the feed from *cursor to its end, and advances *cursor.
 func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) error {
-	// The feed ends at the size that nodes have announced, which can trail the newest result.
-	const announcementDelay = 500 * time.Millisecond
-	r.sleepUntil(ctx, r.getOffset()+announcementDelay)
-	for {
+	for deadline := r.getOffset() + history.DecisionDeadline; ; {
 		page, err := r.target.client.ReadFeed(ctx, *cursor, feedPageSize)
 		if err != nil {
 			return err
 		}
 		if page.Cursor == *cursor {
-			r.recorder.RecordFeedEnd()
-			return nil
+			// The feed ends at the size that nodes have announced, which can trail the newest result.
+			if r.recorder.AreAllDecisionsInFeed() || r.getOffset() > deadline {
+				r.recorder.RecordFeedEnd()
+				return nil
+			}
+			r.sleepUntil(ctx, r.getOffset()+retryDelay)
 		}
 		*cursor = page.Cursor
 		*decisionCount += forEach(ctx, page.Results, runtime.GOMAXPROCS(0), func(result verify.Result) { r.recorder.RecordFeedResult(&result) })

@@ -112,7 +112,7 @@ func writeSummary(output io.Writer, report *bench.Report) {
 	writeRow("verdict commits", "%s: an adjuster sets the amount", report.FormatShare(report.VerdictCommits))
 	writeRow("aborts", "%s: an adjuster decides", report.FormatShare(report.Aborts))
 	writeRow("wrong commits", "%d, judged by the simulator's reference answers", report.ReferenceMismatches)
-	writeRow("latency", "median %.1f s and p99 %.1f s; the service adds %.0f ms to the models' median",
+	writeRow("latency", "median %.1f s and p99 %.1f s; the median overhead beyond the models is %.0f ms",
 		report.Latency.P50/1000, report.Latency.P99/1000, report.Overhead.P50)
 	for _, change := range report.StandingChanges {
 		writeRow(fmt.Sprint("replica ", change.Replica), "%s from %.0f s (%s)", change.Standing, change.AtSeconds, change.Reason)

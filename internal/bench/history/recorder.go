@@ -34,7 +34,7 @@ type Event struct {
 }
 
 // Recorder collects the operations of one run. The Record methods are safe for concurrent use;
-// the other methods are called after the last of them.
+// the other methods must not run concurrently with any.
 type Recorder struct {
 	config      *cluster.Config
 	verifier    *verify.Verifier
@@ -139,6 +139,16 @@ func (r *Recorder) RecordFeedResult(result *verify.Result) {
 		defer r.mutex.Unlock()
 		decision.isInFeed = true
 	}
+}
+
+// AreAllDecisionsInFeed reports whether RecordFeedResult has seen every recorded decision.
+func (r *Recorder) AreAllDecisionsInFeed() bool {
+	for _, decision := range r.decisions {
+		if !decision.isInFeed {
+			return false
+		}
+	}
+	return true
 }
 
 // RecordFeedEnd records that the final pass, which began after every submission had ended,
