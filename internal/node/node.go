@@ -39,6 +39,8 @@ type Options struct {
 	Model         model.Model
 	Logger        *slog.Logger
 	Hooks         Hooks
+	// OpenReplica is optional; the default is replica.Open.
+	OpenReplica ReplicaOpener
 }
 
 // Hooks wrap the node's interfaces. Simulated adversaries use them; all are optional.
@@ -46,8 +48,12 @@ type Hooks struct {
 	WrapAdvisor   func(voter.Advisor) voter.Advisor
 	WrapDisperser func(voter.Disperser) voter.Disperser
 	WrapSender    func(transport.Sender) transport.Sender
+	WrapReceiver  func(Receiver) Receiver
 	ServerOptions []grpc.ServerOption
 }
+
+// Receiver processes messages of the authenticated replica peer, on that peer's own goroutine.
+type Receiver func(peer int, messages []*wire.PeerMessage)
 
 type node struct {
 	config    *deployment.NodeConfig
@@ -58,7 +64,7 @@ type node struct {
 
 	// mutex serializes all calls of replica and its ledger, except Decode and GetMembership.
 	mutex   sync.Mutex
-	replica *replica.Replica
+	replica Replica
 	// wakeup has capacity 1 and asks the event loop for an Advance.
 	wakeup chan struct{}
 	// view is the replica's state as of the last Advance, for readers that must not wait for mutex.
@@ -99,7 +105,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.logger = n.logger.With("committee", config.Committee, "replica", config.Replica)
 	n.metrics = newMetrics(n)
-	if err := n.openReplica(); err != nil {
+	if err := n.openReplica(options.OpenReplica); err != nil {
 		return err
 	}
 	runContext, fail := context.WithCancelCause(ctx)
@@ -119,7 +125,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	return nil
 }
 
-func (n *node) openReplica() error {
+func (n *node) openReplica(open ReplicaOpener) error {
+	if open == nil {
+		open = n.openDefaultReplica
+	}
 	epochCertificates, err := deployment.ReadEpochs(n.config.Directory, n.config.Committee)
 	if err != nil {
 		return err
@@ -127,11 +136,11 @@ func (n *node) openReplica() error {
 	var incarnation [8]byte
 	rand.Read(incarnation[:])
 	replicaCount := len(n.config.Cluster.Committees[n.config.Committee].Replicas)
-	n.replica, err = replica.Open(replica.Config{
+	n.replica, err = open(replica.Config{
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
-	}, n.store, n.getTime())
+	}, n.store, n.wake)
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)
 	}
@@ -159,7 +168,7 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
-		Receive: n.receive, SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
+		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receive)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
 	})
 	defer n.mesh.Close()
 	n.elision = elision.New(n.config.Replica, n.replica.GetMembership().GetSize(), n.mesh)

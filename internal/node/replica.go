@@ -1,0 +1,39 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// Replica is the state machine that a node hosts. replica.Replica documents each method and the
+// calling rules. The module in bench/ implements it over a leader-based protocol.
+type Replica interface {
+	Decode(content *wire.PeerMessage) (replica.Inbound, bool)
+	Receive(now time.Duration, peer int, message replica.Inbound)
+	SetConnected(peer int, connected bool)
+	Submit(item *wire.Item) error
+	AddVote(vote *wire.Vote)
+	Advance(now time.Duration) (replica.Output, error)
+
+	IsReady() bool
+	HasLostState() bool
+	GetLedger() *ledger.Ledger
+	GetMembership() *cluster.Membership
+	GetCertified() replica.Certified
+	GetEpochCertificates() [][]byte
+	GetRound() uint64
+	GetQueuedBytes() int
+	GetCounters() replica.Counters
+}
+
+// ReplicaOpener opens the Replica of a node. wake requests an Advance, from any goroutine.
+type ReplicaOpener func(config replica.Config, store storage.Store, wake func()) (Replica, error)
+
+func (n *node) openDefaultReplica(config replica.Config, store storage.Store, _ func()) (Replica, error) {
+	return replica.Open(config, store, n.getTime())
+}
