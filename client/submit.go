@@ -15,6 +15,8 @@ import (
 // Pending is a submission whose decision may not exist yet. It needs no cleanup.
 type Pending struct {
 	client *Client
+	// abandon ends the context of the submission.
+	abandon context.CancelCauseFunc
 	// resolved is closed once err, or else waiter, is final.
 	resolved chan struct{}
 	err      error
@@ -56,16 +58,18 @@ func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, e
 	if ctx.Err() != nil {
 		return nil, newUnavailableError(context.Cause(ctx))
 	}
+	ctx, abandon := context.WithCancelCause(ctx)
 	facts := subject.GetFacts()
 	s := &submission{
 		ctx:     ctx,
 		key:     attemptKey{subject.ID, subject.Attempt},
 		digest:  facts.ComputeDigest(),
 		encoded: subject.Encode(),
-		pending: &Pending{client: c, resolved: make(chan struct{})},
+		pending: &Pending{client: c, abandon: abandon, resolved: make(chan struct{})},
 	}
 	committee := c.findCommittee(subject.ID)
 	if err := committee.submitter.enqueue(s); err != nil {
+		abandon(err)
 		return nil, err
 	}
 	if !s.key.isFirstOfHistory() {
@@ -82,17 +86,16 @@ func (p *Pending) WaitAdmitted() error {
 }
 
 // Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
-// the error is ErrPending, and Wait can be called again.
+// the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
+// as it would with the context of Enqueue.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:
 	case <-ctx.Done():
+		p.abandon(context.Cause(ctx))
 	}
-	if !isClosed(p.resolved) {
-		return nil, newUnavailableError(context.Cause(ctx))
-	}
-	if p.err != nil {
-		return nil, p.err
+	if err := p.WaitAdmitted(); err != nil {
+		return nil, err
 	}
 	select {
 	case <-p.waiter.decided:
@@ -118,6 +121,7 @@ func isClosed(channel <-chan struct{}) bool {
 func (p *Pending) resolve(err error) {
 	p.err = err
 	close(p.resolved)
+	p.abandon(nil)
 }
 
 // historyHint is what f+1 nodes report about the history of a submission. It may be outdated,

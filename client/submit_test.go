@@ -244,6 +244,22 @@ func TestWithheldSubmissionIsNeverAdmittedAfterALaterOne(t *testing.T) {
 	require.Equal(t, []string{"A", "A~3", "A~1"}, f.listAdmittedIDs())
 }
 
+func TestWaitThatReportsUnavailableEndsTheSubmission(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.newClient(clientKey, Options{})
+	f.decideClaim(c, newClaim("A"))
+	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+	pending := f.enqueueAll(f.ctx, c, newClaim("A~1"))[0]
+	expired, cancel := context.WithCancel(f.ctx)
+	cancel()
+	_, err := pending.Wait(expired)
+	require.ErrorIs(t, err, ErrUnavailable)
+	f.setScript(0, replicaCount, script{})
+	f.decideClaim(c, newClaim("A~2"))
+	require.Equal(t, []string{"A", "A~2"}, f.listAdmittedIDs())
+}
+
 func TestDroppedOriginalDoesNotRefuseItsAmendments(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
