@@ -263,9 +263,9 @@ func TestWaitThatReportsUnavailableEndsTheSubmission(t *testing.T) {
 func TestDroppedOriginalDoesNotRefuseItsAmendments(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
-	var hasDropped atomic.Bool
 	f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
-		if hasDropped.CompareAndSwap(false, true) {
+		isFirstBatch := call.request.(*wire.Item).GetSubmissions().BatchNumber == 1
+		if isFirstBatch && f.countStatus(wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL) == 0 {
 			return &wire.SubmitResponse{}, nil
 		}
 		return call.serve()
