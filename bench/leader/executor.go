@@ -1,0 +1,136 @@
+package leader
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// maxItemsPerAdvance bounds the time for which a backlog of commits holds the node's lock.
+const maxItemsPerAdvance = 20_000
+
+// executor implements node.Replica: it executes the orderer's decisions on the ledger.
+type executor struct {
+	orderer   *orderer
+	ledger    *ledger.Ledger
+	proposer  *proposer
+	certifier *certifier
+	// connectedPeers holds the peers that have ever been connected.
+	connectedPeers map[int]bool
+}
+
+func openExecutor(config replica.Config, store storage.Store, o *orderer) (*executor, error) {
+	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
+	if err != nil {
+		return nil, err
+	}
+	return &executor{
+		orderer: o, ledger: state, proposer: newProposer(config, o, state),
+		certifier: newCertifier(o.membership, o.self, config.Key), connectedPeers: map[int]bool{},
+	}, nil
+}
+
+func (e *executor) Advance(now time.Duration) (replica.Output, error) {
+	var output replica.Output
+	for itemCount := 0; len(e.orderer.commits) > 0 && itemCount < maxItemsPerAdvance; {
+		blocks := <-e.orderer.commits
+		if err := e.executeCommit(now, blocks, &output); err != nil {
+			return output, err
+		}
+		for _, delivered := range blocks {
+			itemCount += len(delivered.Items)
+		}
+	}
+	if output.Deadline = e.proposer.advance(now); len(e.orderer.commits) > 0 {
+		output.Deadline = now
+	}
+	return output, nil
+}
+
+func (e *executor) executeCommit(now time.Duration, blocks []*block.Block, output *replica.Output) error {
+	logSize := e.ledger.GetLogSize()
+	effects, err := e.ledger.Execute(blocks)
+	if err != nil {
+		return err
+	}
+	e.proposer.observeCommit(now, blocks)
+	for _, attempt := range effects.Admitted {
+		if e.ledger.NeedsVote(attempt.Subject, e.orderer.self) {
+			output.Attempts = append(output.Attempts, attempt)
+		}
+	}
+	output.Closed = append(output.Closed, effects.Closed...)
+	output.Receipts = append(output.Receipts, effects.Receipts...)
+	if e.ledger.GetLogSize() > logSize {
+		output.Sync = true
+		output.Messages = append(output.Messages, e.certifier.signCheckpoint(checkpoint.Checkpoint{
+			Origin: e.orderer.membership.Origin, CommitIndex: e.ledger.GetCommitIndex(), Size: e.ledger.GetLogSize(), Root: e.ledger.GetLogRoot(),
+		}))
+	}
+	if effects.SnapshotDue {
+		return e.saveSnapshot()
+	}
+	return nil
+}
+
+// saveSnapshot flushes the ledger's overlay to the store, as often as Quorate does.
+func (e *executor) saveSnapshot() error {
+	previousIndex := e.ledger.GetSnapshotInfo().CommitIndex
+	if _, err := e.ledger.SaveSnapshot(&wire.ConsensusPosition{}); err != nil {
+		return err
+	}
+	return e.ledger.PruneSnapshots(previousIndex)
+}
+
+func (e *executor) Submit(item *wire.Item) error {
+	if item.GetSubmissions() == nil {
+		return errors.New("the item is not a submission batch")
+	}
+	return e.proposer.addSubmissions(wire.Encode(&wire.Item{Kind: item.Kind}))
+}
+
+func (e *executor) AddVote(vote *wire.Vote) {
+	e.proposer.addVote(wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+}
+
+func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {
+	if frame := content.GetBlock(); len(frame) > 0 {
+		announced, err := e.orderer.verifier.parseBlock(frame[1:])
+		return replica.Inbound{Content: content, Block: announced}, err == nil
+	}
+	return replica.Inbound{Content: content}, true
+}
+
+func (e *executor) Receive(_ time.Duration, peer int, message replica.Inbound) {
+	if signature := message.Content.GetCheckpointSignature(); signature != nil {
+		e.certifier.addSignature(peer, signature)
+	}
+}
+
+func (e *executor) SetConnected(peer int, _ bool) {
+	if !e.connectedPeers[peer] {
+		e.connectedPeers[peer] = true
+		e.orderer.connected <- peer
+	}
+}
+
+func (e *executor) IsReady() bool                      { return e.proposer.hasDeliveredBlock }
+func (e *executor) HasLostState() bool                 { return false }
+func (e *executor) GetLedger() *ledger.Ledger          { return e.ledger }
+func (e *executor) GetMembership() *cluster.Membership { return e.orderer.membership }
+func (e *executor) GetCertified() replica.Certified    { return e.certifier.latest }
+func (e *executor) GetEpochCertificates() [][]byte     { return nil }
+func (e *executor) GetRound() uint64                   { return e.orderer.sequence.Load() }
+func (e *executor) GetQueuedBytes() int                { return e.proposer.queuedBytes }
+
+// GetCounters reports each view change as a leader timeout.
+func (e *executor) GetCounters() replica.Counters {
+	return replica.Counters{LeaderTimeouts: e.orderer.viewNumber.Load()}
+}

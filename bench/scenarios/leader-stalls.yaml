@@ -1,0 +1,10 @@
+# Replica 0, SmartBFT's first leader, delays blocks or omits two honest replicas' votes. Model
+# latency is constant, so all latency above 500 ms is the service's own.
+name: leader-stalls
+seed: 521
+duration: 10s
+load: {rate: 50, amendment_fraction: 0}
+models:
+  defaults: {latency: {min: 500ms, median: 500ms, p99: 500ms, max: 500ms}}
+adversaries:
+  - {replicas: [0], behavior: stall, from: 1s}
