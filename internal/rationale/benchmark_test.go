@@ -60,11 +60,12 @@ func BenchmarkEncodeTexts(b *testing.B) {
 }
 
 // BenchmarkDisperse runs 13 replicas on loopback sockets and the real disk, with Poisson arrivals
-// at each. One iteration is one claim, that is 13 replies: use -benchtime with a count.
+// at each author. One iteration is one reply of each author: use -benchtime with a count. The case
+// with one author has the segment sizes of a busy cluster, and needs two cores instead of twenty.
 func BenchmarkDisperse(b *testing.B) {
-	replies := generateReplies(2000)
-	for _, claimRate := range []float64{11, 500, 4000} {
-		b.Run(fmt.Sprintf("rate=%.0f", claimRate), func(b *testing.B) {
+	replies := generateReplies(400)
+	for _, load := range []struct{ claimRate, authorCount int }{{11, 13}, {500, 13}, {4000, 1}} {
+		b.Run(fmt.Sprintf("rate=%d/authors=%d", load.claimRate, load.authorCount), func(b *testing.B) {
 			committee, root := newTestCommittee(b, 13), b.TempDir()
 			for index, replica := range committee.replicas {
 				replica.directory, replica.settings = filepath.Join(root, fmt.Sprint(index)), newDefaultSettings()
@@ -72,15 +73,15 @@ func BenchmarkDisperse(b *testing.B) {
 			}
 			committee.startReplicas(listRange(0, 13)...)
 			committee.disperseTexts(1, listRange(0, 13)...)
-			latencies := make([]time.Duration, 13*b.N)
+			latencies := make([]time.Duration, load.authorCount*b.N)
 			var group sync.WaitGroup
 			b.ResetTimer()
 			start, startCPUTime := time.Now(), readCPUTime(b)
-			for author, replica := range committee.replicas {
+			for author, replica := range committee.replicas[:load.authorCount] {
 				group.Go(func() {
 					arrival := start
 					for index := range b.N {
-						arrival = arrival.Add(time.Duration(rand.ExpFloat64() / claimRate * float64(time.Second)))
+						arrival = arrival.Add(time.Duration(rand.ExpFloat64() / float64(load.claimRate) * float64(time.Second)))
 						time.Sleep(time.Until(arrival))
 						scheduled := arrival
 						group.Go(func() {

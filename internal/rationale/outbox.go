@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// A batch ends with the shard that reaches batchBytes or maxBatchShards.
-	batchBytes     = 1 << 20
-	maxBatchShards = 256
+	// A batch ends with the shard that reaches maxBatchShards or a size limit. Deliveries have the
+	// larger one, because one batch per round trip and fsync must keep up with the author.
+	deliveryBatchBytes = 4 << 20
+	batchBytes         = 1 << 20
+	maxBatchShards     = 256
 	// deliveryOverheadBytes covers the memory of a queued shard other than its data.
 	deliveryOverheadBytes = 1 << 10
 )
@@ -72,7 +74,7 @@ func (o *outbox) takeBatch() []delivery {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	count, byteCount := 0, 0
-	for ; count < min(len(o.deliveries), maxBatchShards) && byteCount < batchBytes; count++ {
+	for ; count < min(len(o.deliveries), maxBatchShards) && byteCount < deliveryBatchBytes; count++ {
 		byteCount += o.deliveries[count].getByteCount()
 	}
 	batch := slices.Clone(o.deliveries[:count])

@@ -13,6 +13,10 @@ import (
 // bytes can allocate 100, so MaxMessageBytes alone does not bound the decoded size.
 const maxElementCount = 1 << 18
 
+// bufferPool has a tier for each power of two. A pool clears the whole capacity of a buffer, and
+// gRPC's default pool has no tier between 32 KiB and 1 MiB.
+var bufferPool = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
+
 type generatedMessage interface {
 	proto.Message
 	SizeVT() int
@@ -36,10 +40,9 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(buffer)
 		return mem.BufferSlice{buffer}, err
 	}
-	pool := mem.DefaultBufferPool()
-	buffer := pool.Get(size)
+	buffer := bufferPool.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
+	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, err
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
@@ -47,7 +50,7 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isGenerated {
 		return fmt.Errorf("%T has no vtprotobuf decoder", value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	encoded := buffer.ReadOnlyData()
 	if len(encoded) > maxElementCount && countElements(encoded, message.ProtoReflect().Descriptor()) > maxElementCount {

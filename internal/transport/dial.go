@@ -23,8 +23,8 @@ const (
 	// silenceTimeout is how long either side waits for a byte before it closes the connection.
 	silenceTimeout = 3 * time.Second
 	// Fixed windows turn off gRPC's bandwidth estimator, which sends a ping for most messages.
-	// The stream window allows 25 MB/s at a round trip of 80 ms.
-	streamWindowBytes     = 2 << 20
+	// The response window allows 25 MB/s at a round trip of 80 ms.
+	responseWindowBytes   = 2 << 20
 	connectionWindowBytes = 16 << 20
 	writeBufferBytes      = 128 << 10
 )
@@ -49,7 +49,7 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
 			MinConnectTimeout: silenceTimeout,
 		}),
-		grpc.WithStaticStreamWindowSize(streamWindowBytes),
+		grpc.WithStaticStreamWindowSize(responseWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDisableRetry(),

@@ -31,10 +31,10 @@ func listenOnLoopback(t testing.TB) net.Listener {
 	return listener
 }
 
-func newMembership(t testing.TB) (*cluster.Membership, []net.Listener) {
+func newMembership(t testing.TB, replicaCount int) (*cluster.Membership, []net.Listener) {
 	var replicas []cluster.Replica
 	var listeners []net.Listener
-	for index := range 4 {
+	for index := range replicaCount {
 		verifierKey, err := cluster.FormatVerifierKey(index, getPublicKey(newKey(byte(index))))
 		require.NoError(t, err)
 		listeners = append(listeners, listenOnLoopback(t))
@@ -74,7 +74,7 @@ func startNode(t testing.TB, index int, key ed25519.PrivateKey, membership *clus
 			}
 		},
 	})
-	server, err := NewServer(key, func(ed25519.PublicKey) bool { return true })
+	server, err := NewServer(key, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
 	require.NoError(t, err)
 	node.Register(server)
 	node.SetMembership(membership)
@@ -105,7 +105,7 @@ func newSignatureMessage(commitIndex uint64) *wire.PeerMessage {
 
 func TestMeshDeliversInOrder(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	for index := 1; index < 4; index++ {
 		sender := startNode(t, index, newKey(byte(index)), membership, listeners[index], nil)
@@ -124,7 +124,7 @@ func TestMeshDeliversInOrder(t *testing.T) {
 
 func TestMeshFollowsKeyReplacement(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	replaced := startNode(t, 1, newKey(1), membership, listeners[1], nil)
 	replaced.waitUntilConnected(t, 0, true)
@@ -173,7 +173,7 @@ func startSilencingProxy(t *testing.T, address string, isSilent *atomic.Bool) st
 
 func TestMeshDetectsSilentPeerAndReconnects(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	var isSilent atomic.Bool
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	sender := startNode(t, 1, newKey(1), membership, listeners[1], map[int]string{0: startSilencingProxy(t, listeners[0].Addr().String(), &isSilent)})
@@ -189,7 +189,7 @@ func TestMeshDetectsSilentPeerAndReconnects(t *testing.T) {
 // A server does not ping a client that keeps sending, so the heartbeats alone prove it alive.
 func TestOneWayTrafficKeepsStreamOpen(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
 	sender.waitUntilConnected(t, 0, true)
@@ -202,7 +202,7 @@ func TestOneWayTrafficKeepsStreamOpen(t *testing.T) {
 
 func TestCatchUpResponsesDoNotDisplaceBlocks(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
 	sender.waitUntilConnected(t, 0, true)
@@ -226,7 +226,7 @@ func TestCatchUpResponsesDoNotDisplaceBlocks(t *testing.T) {
 
 func TestNewStreamReplacesOldOne(t *testing.T) {
 	t.Parallel()
-	membership, listeners := newMembership(t)
+	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
 	client := wire.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), newKey(1)))
 	var previous wire.PeerService_StreamClient

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -27,6 +28,12 @@ type echoService struct {
 
 func (echoService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
 	return &wire.StatusResponse{Status: GetCallerKey(ctx)}, nil
+}
+
+// Lookup blocks until its call ends.
+func (echoService) Lookup(ctx context.Context, _ *wire.LookupRequest) (*wire.LookupResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
 }
 
 func (echoService) Submit(context.Context, *wire.Item) (*wire.SubmitResponse, error) {
@@ -185,4 +192,34 @@ func TestServerBoundsMessages(t *testing.T) {
 	require.Equal(t, codes.ResourceExhausted, status.Code(submit(newAccusation(MaxMessageBytes))))
 	err := submit(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ReasonCodes: make([]string, maxElementCount)}}})
 	require.ErrorContains(t, err, "elements")
+}
+
+func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
+	t.Parallel()
+	var receivedCount atomic.Int32
+	address := startEchoServer(t, acceptAnyKey, grpc.UnaryInterceptor(
+		func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			receivedCount.Add(1)
+			return handler(ctx, request)
+		}))
+	connection := dialServer(t, address, newKey(1))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	startLookups := func(idBytes, expectedCount int) {
+		request := &wire.LookupRequest{ClaimIds: []string{strings.Repeat("a", idBytes)}}
+		for range 3 * maxLargeRequests {
+			go func() { _, _ = wire.NewClientServiceClient(connection).Lookup(ctx, request) }()
+		}
+		require.Eventually(t, func() bool { return int(receivedCount.Load()) == expectedCount }, testTimeout, 5*time.Millisecond)
+	}
+	startLookups(10, 3*maxLargeRequests)
+	startLookups(largeRequestBytes, 4*maxLargeRequests)
+	time.Sleep(200 * time.Millisecond)
+	require.EqualValues(t, 4*maxLargeRequests, receivedCount.Load())
+
+	_, err := requestStatus(t, dialServer(t, address, newKey(2)))
+	require.NoError(t, err, "another key has its own limit")
+	cancel()
+	_, err = requestStatus(t, connection)
+	require.NoError(t, err)
 }
