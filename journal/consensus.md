@@ -1,0 +1,93 @@
+# When a replica proposes
+
+The commit rule is Mysticeti-C and left little to choose. The open decisions were when to propose,
+whom to wait for, and what to hold for a peer that lies. No commit depends on any of them.
+
+## Method
+
+The figures come from the virtual-time network in `internal/consensus/network_test.go`: 13 cores,
+1 to 3 ms one-way delay, one seed, one change at a time. They are exact for that model and say
+nothing about CPU. The four workloads are those of `timing_test.go`:
+
+- **stalls**: every 100 ms a random node freezes for 100 to 300 ms, for 60 s;
+- **4 silent**: replicas 0 to 3 stop without closing connections (worst of 13 start rounds);
+- **4 stallers**: their leader blocks are late by 95% of the timeout (30 s, after a 10 s warm-up);
+- **wake**: one item on an idle cluster, until it is delivered (400 items).
+
+| variant | stalls: timeouts | 4 silent: longest pause | 4 stallers: commits, longest pause | wake: median, maximum |
+|---|---|---|---|---|
+| chosen | 0 | 1.0 s | 1,038, 41 ms | 65 ms, 84 ms |
+| minimum timeout 250 ms | 524 | 0.25 s | same | same |
+| minimum timeout 500 ms | 1 | 0.5 s | same | same |
+| a new timeout for each slot | 0 | 3.0 s | same | same |
+| no lateness marks | 0 | 1.0 s | 98, 951 ms | same |
+| round interval 10 ms | 0 | 1.0 s | 2,077, 21 ms | 35 ms, 44 ms |
+
+The core costs 27 µs and 9 KB of allocation per round at 13 replicas (`BenchmarkRound`), against
+about 800 µs for checking that round's signatures.
+
+## Leader timeout
+
+It is four times the median of the last 15 round delays, between 1 s and 4 s. Two stalls in a row
+on a leader's path exceed 500 ms, so 1 s is the lowest tested value with no false timeout. A median
+ignores the single long sample of an outage, which an average would carry for many rounds.
+
+A peer's timeout starts at the quorum of the first round that it missed. Families have consecutive
+indexes and fail together, and with one timeout per slot four dead leaders cost 3 s.
+
+The back-off is a function of the rounds since the last committed leader. It starts after one
+whole rotation, suspends the lateness marks, and then doubles the timeout every 3 rounds. An outage
+completes no rounds, so there is nothing to reset afterwards. The first version doubled once per
+rotation. With every leader block 3 s late and all other blocks prompt, it made 3 commits in 2
+minutes with a pause of 62 s; the present one makes 7 with a pause of 32 s. That case stays slow,
+because each commit resets the back-off. It needs an attacker who controls the links of all honest
+leaders: a uniform delay raises the median instead.
+
+## Lateness
+
+A count of timeouts never catches a leader that is late by just under the timeout, and a fixed
+threshold invites a delay just under the threshold. So lateness accumulates as a debt that drains
+at 1/64 of real time, and a replica is marked above half a timeout of debt. A late leader block is
+charged even when nobody waited for it, so a constant staller is never awaited again. Each staller
+still costs one wait at first: 222 commits in the first 10 s against 346 afterwards. At most f
+replicas are marked, because on an overloaded machine everybody is late.
+
+Marks differ between nodes, so a slot can end with neither a quorum of supporters nor a quorum that
+skips it. Waiting for "supported or skipped" would then always time out. The core waits for
+supporters only while the awaited peers could still complete the quorum.
+
+## Pacing
+
+A round lasts at least 20 ms while work is undelivered, and 1 s otherwise. 10 ms halves the
+ordering latency and doubles the signature checks and fsyncs at low load.
+
+Two rules gained less than expected:
+
+- Any peer's block in the next round ends the heartbeat wait. It exists for a node that has
+  proposed an empty block alone and then gets payload. That race never occurred in 1,000 wakes with
+  1 to 40 ms of delay; the rule lowered the median from 134 ms to 122 ms.
+- Blocks of f+1 peers in the next round end any pacing wait. After a 35 ms stall the spread of one
+  round's proposals was 1.3 ms with it and 2.0 ms without, and under stalls it gained nothing
+  (1,726 commits with it, 1,790 without). It stays because it bounds how far a node's interval can
+  trail the others', whatever its configuration.
+
+A node that jumps always proposes in the highest round that has a quorum, even if the back-fill
+rule would let it omit that round: peers may be waiting for it there as leader or supporter.
+
+## Bounds
+
+| what | bound |
+|---|---|
+| blocks that await ancestors | 32 MiB per sender, with 8 KiB per block and per missing parent; the highest rounds are evicted |
+| future rounds | 128 above the highest accepted round |
+| versions of one author and round | 2; more only as ancestors of a buffered block, 32 MiB per sender |
+| delivered blocks | the header only |
+
+The bound on surplus versions is not constant. An honest node must accept whatever another honest
+node has referenced, and in an uncertified DAG that can be exponentially many versions. Any constant
+bound can therefore halt the cluster, so this one grows by 1 MiB per sender for each second without
+a commit. Certifying blocks would remove the problem, at the price of two more message delays and a
+quorum of signatures per block; that was not built.
+
+A position lists the delivered blocks by reference, and the core treats those references as
+accepted. A node that installs a snapshot then fetches about 3 rounds instead of 128.
