@@ -39,3 +39,11 @@ cleanup after a crash.
 end. Each child instead holds a pipe from its parent and exits at end of file. A child under SIGSTOP
 cannot read, but it has its own process group, and the kernel sends SIGHUP to an orphaned group
 with a stopped member. After SIGKILL of `quorate up` with one node stopped, all five children ended.
+
+## Cost of the load generator
+
+Offered 10,000 arrivals and 10,000 reads a second for 10 s, against 4 nodes on a busy machine that
+refused half of the arrivals, the benchmark process used 19 s of CPU: 0.19 ms for each arrival with its
+read, or 0.38 ms for each decided claim. Most of that is the Go client. Verifying every result a
+second time in the checker is 21% of the profile, and generating claims is 4%. The second
+verification stays, because the client is part of what is being checked.
