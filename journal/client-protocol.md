@@ -73,3 +73,26 @@ median for numbers, and f+1 equal values for the rest.
 |---|---|
 | a quorum of 1, or of n-f-1 | `TestReadDoesNotTrustFewerThanAQuorum`, `TestAdmissionNeedsAQuorumOfReceipts` |
 | f receipts prove a refusal | `TestForgedReceiptsProveNothing` |
+
+## Cost
+
+All figures are from a 32-core machine at a load average of 200 to 280, with the client limited to
+4 cores, 1 KB claims and one run each. Latencies under that load say nothing and are omitted.
+
+`go test -bench . -cpu 4 ./client` includes 7 scripted nodes and their ledger in the same 4 cores:
+
+| Operation | Rate |
+|---|---|
+| `Decide`, distinct histories | 11,800/s |
+| `Decide`, one history | 11,100/s |
+| `GetLatest`, Zipf keys | 43,700/s |
+
+Against 13 node processes, the CPU time of a separate client process with an open-loop load was:
+
+| Load | Fixed retry interval | Adaptive |
+|---|---|---|
+| `Get`, 20,000/s offered | 127 µs a read | 92 µs |
+
+`Decide` cost 131 µs at 5,000/s offered, and 290 µs on one history at 2,000/s, where each amendment
+adds a lookup. The starved nodes did not keep up with these rates. At 10,000/s offered the client
+refused 29% of the claims as overloaded and decided the rest.
