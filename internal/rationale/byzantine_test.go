@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -15,26 +17,45 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
+type editedStream struct {
+	grpc.ServerStream
+	edit func(response any)
+}
+
+func (s editedStream) SendMsg(response any) error {
+	s.edit(response)
+	return s.ServerStream.SendMsg(response)
+}
+
+// editResponses applies edit to the responses of FetchShards and ListShards.
 func editResponses(edit func(response any)) []grpc.ServerOption {
-	return []grpc.ServerOption{grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-		response, err := handler(ctx, request)
-		if err == nil {
-			edit(response)
-		}
-		return response, err
-	})}
+	return []grpc.ServerOption{
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			response, err := handler(ctx, request)
+			if err == nil {
+				edit(response)
+			}
+			return response, err
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, information *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if !information.IsClientStream {
+				stream = editedStream{stream, edit}
+			}
+			return handler(server, stream)
+		}),
+	}
 }
 
 // dialHolder connects to holder with the key that has seed.
-func (c *testCommittee) dialHolder(keySeed, holder int) wire.ShardServiceClient {
-	connection, err := transport.Dial(c.membership.Replicas[holder].Address, newTestKey(keySeed), c.membership.Keys[holder])
+func (c *testCommittee) dialHolder(keySeed, holder int, options ...grpc.DialOption) wire.ShardServiceClient {
+	connection, err := transport.Dial(c.membership.Replicas[holder].Address, newTestKey(keySeed), c.membership.Keys[holder], options...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return wire.NewShardServiceClient(connection)
 }
 
-func (c *testCommittee) sendShards(keySeed, holder int, shards ...*wire.Shard) ([]bool, error) {
-	stream, err := c.dialHolder(keySeed, holder).StoreShards(c.newContext())
+func (c *testCommittee) sendShards(client wire.ShardServiceClient, shards ...*wire.Shard) ([]bool, error) {
+	stream, err := client.StoreShards(c.newContext())
 	require.NoError(c.t, err)
 	_ = stream.Send(&wire.ShardBatch{Shards: shards}) // Recv reports the failure of a Send.
 	for {
@@ -103,6 +124,8 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 	coder := committee.replicas[holder].coder
 	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
 	own, segment := segmentID{1, sender}, []byte("segment")
+	// One connection serves all cases, because a key may hold only a few.
+	client := committee.dialHolder(sender, holder)
 	padded := newShard(own, segment)
 	require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
 
@@ -113,17 +136,19 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 		"of which 4 are data":                 {padded},
 		"not 257":                             make([]*wire.Shard, maxBatchShards+1),
 	} {
-		_, err := committee.sendShards(sender, holder, shards...)
+		_, err := committee.sendShards(client, shards...)
 		require.ErrorContains(t, err, expectedMessage)
 	}
-	stored, err := committee.sendShards(sender, holder, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
+	stored, err := committee.sendShards(client, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
 	require.NoError(t, err)
 	require.Equal(t, []bool{true, false, true}, stored, "a segment must keep its first root")
 
 	const clientKeySeed = 50
-	_, err = committee.sendShards(clientKeySeed, holder, newShard(own, segment))
+	_, err = committee.sendShards(committee.dialHolder(clientKeySeed, holder), newShard(own, segment))
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	_, err = committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
+	stream, err := committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 	committee.stopReplicas(2)
 	committee.requireRetrievable(holder, saved)
@@ -136,6 +161,7 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 	committee.startReplicas(0, 1, 2)
 	reader, text := committee.replicas[0], []byte("text")
 	digest := sha256.Sum256(text)
+	clients := []wire.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
 	encodeTexts := func(number uint64, packer *packer, texts ...[]byte) []*wire.Shard {
 		return reader.coder.encodeTexts(segmentID{number, author}, packer, texts)
 	}
@@ -146,8 +172,8 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
 		"decode the segment":           buildShards(segmentID{5, author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 	} {
-		for holder := range 3 {
-			_, err := committee.sendShards(author, holder, shards[holder])
+		for holder, client := range clients {
+			_, err := committee.sendShards(client, shards[holder])
 			require.NoError(t, err)
 		}
 		_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
@@ -156,6 +182,29 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 	}
 	_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
 	require.ErrorContains(t, err, "0 matching shards")
+}
+
+func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 4)
+	var responseCount atomic.Int32
+	committee.replicas[0].serverOptions = editResponses(func(response any) {
+		if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > batchBytes/2 {
+			responseCount.Add(1)
+		}
+	})
+	committee.startReplicas(0)
+	holder := committee.replicas[0]
+	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*batchBytes))[:1])
+	require.NoError(t, err)
+	client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
+	for range 50 {
+		_, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return responseCount.Load() > 0 }, testTimeout, 5*time.Millisecond)
+	require.LessOrEqual(t, int(responseCount.Load()), maxConcurrentFetches+1)
 }
 
 func TestRebuildRefusesInvalidCodeWord(t *testing.T) {

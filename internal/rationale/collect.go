@@ -131,6 +131,12 @@ func (s *Service) fetchBatch(ctx context.Context, holder int, segments []*wire.S
 		return nil, err
 	}
 	defer fetches.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	client := wire.NewShardServiceClient(s.links.Get(holder).Connection)
-	return client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv()
 }

@@ -63,22 +63,44 @@ func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
 	return nil
 }
 
-func (s shardServer) FetchShards(ctx context.Context, request *wire.FetchShardsRequest) (*wire.ShardBatch, error) {
-	if _, err := s.service.links.FindCaller(ctx); err != nil {
+// admitRead bounds the reads of the caller, including those whose call it has already canceled.
+func (s shardServer) admitRead(ctx context.Context) (release func(), err error) {
+	link, err := s.service.links.FindCaller(ctx)
+	if err != nil {
 		return nil, err
 	}
-	response, err := s.service.readLocalShards(request.GetSegments())
-	if err != nil {
-		return nil, status.Error(codes.Unavailable, ErrClosed.Error())
+	reads := s.service.peers[link.Peer].servedReads
+	if err := reads.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
 	}
-	s.service.countSentBytes(response)
-	return response, nil
+	return func() { reads.Release(1) }, nil
+}
+
+func (s shardServer) FetchShards(request *wire.FetchShardsRequest, stream wire.ShardService_FetchShardsServer) error {
+	release, err := s.admitRead(stream.Context())
+	if err != nil {
+		return err
+	}
+	defer release()
+	batch, err := s.service.readLocalShards(request.GetSegments())
+	if err != nil {
+		return status.Error(codes.Unavailable, ErrClosed.Error())
+	}
+	if err := stream.Send(batch); err != nil {
+		return err
+	}
+	s.service.countSentBytes(batch)
+	// This Send blocks until the batch has left. gRPC would buffer a unary response after the call
+	// has ended, so a peer that never reads could accumulate them.
+	return stream.Send(&wire.ShardBatch{})
 }
 
 func (s shardServer) ListShards(ctx context.Context, request *wire.ListShardsRequest) (*wire.ListShardsResponse, error) {
-	if _, err := s.service.links.FindCaller(ctx); err != nil {
+	release, err := s.admitRead(ctx)
+	if err != nil {
 		return nil, err
 	}
+	defer release()
 	response, err := s.service.store.index.listArrivals(request.GetCursor())
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, ErrClosed.Error())

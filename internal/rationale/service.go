@@ -110,7 +110,8 @@ type Service struct {
 type peer struct {
 	outbox  *outbox
 	inbound transport.InboundSlot
-	fetches *semaphore.Weighted
+	// fetches bounds the calls to the peer, and servedReads the calls from it.
+	fetches, servedReads *semaphore.Weighted
 }
 
 // Open recovers the shards in config.Directory, and starts dispersal and repair.
@@ -143,7 +144,11 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 		return nil, err
 	}
 	for range membership.GetSize() {
-		s.peers = append(s.peers, &peer{outbox: newOutbox(settings.backlogBytes), fetches: semaphore.NewWeighted(maxConcurrentFetches)})
+		s.peers = append(s.peers, &peer{
+			outbox:      newOutbox(settings.backlogBytes),
+			fetches:     semaphore.NewWeighted(maxConcurrentFetches),
+			servedReads: semaphore.NewWeighted(maxConcurrentFetches + 1),
+		})
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{
 		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Run: s.runLink,

@@ -18,10 +18,12 @@ const (
 	// MaxReplicaStreams bounds the concurrent calls of one replica key over all its connections.
 	// Each call buffers at most one message and one stream window.
 	MaxReplicaStreams     = 8
-	maxReplicaConnections = 8
+	maxReplicaConnections = 6
 	// Several gateways may share one client key.
 	maxClientStreams     = 1024
 	maxClientConnections = 256
+	// maxConnectionStreams also counts the ended calls whose response the caller has not read.
+	maxConnectionStreams = 256
 	// requestWindowBytes is what a call buffers until its handler reads. gRPC then widens the
 	// window to the whole message.
 	requestWindowBytes = 512 << 10
@@ -82,7 +84,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ConnectionTimeout(silenceTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: silenceTimeout - pingInterval}),
-		grpc.MaxConcurrentStreams(maxClientStreams),
+		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.MaxHeaderListSize(8 << 10),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(requestWindowBytes),

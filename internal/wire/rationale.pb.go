@@ -421,10 +421,10 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"b\n" +
 	"\x12ListShardsResponse\x124\n" +
 	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryR\bsegments\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor2\xef\x01\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor2\xf1\x01\n" +
 	"\fShardService\x12K\n" +
-	"\vStoreShards\x12\x16.quorate.v1.ShardBatch\x1a .quorate.v1.ShardAcknowledgement(\x010\x01\x12E\n" +
-	"\vFetchShards\x12\x1e.quorate.v1.FetchShardsRequest\x1a\x16.quorate.v1.ShardBatch\x12K\n" +
+	"\vStoreShards\x12\x16.quorate.v1.ShardBatch\x1a .quorate.v1.ShardAcknowledgement(\x010\x01\x12G\n" +
+	"\vFetchShards\x12\x1e.quorate.v1.FetchShardsRequest\x1a\x16.quorate.v1.ShardBatch0\x01\x12K\n" +
 	"\n" +
 	"ListShards\x12\x1d.quorate.v1.ListShardsRequest\x1a\x1e.quorate.v1.ListShardsResponseB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
 

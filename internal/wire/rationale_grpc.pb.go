@@ -32,8 +32,9 @@ const (
 type ShardServiceClient interface {
 	// StoreShards takes shards of the caller's own segments, and answers each batch once it is durable.
 	StoreShards(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ShardBatch, ShardAcknowledgement], error)
-	// FetchShards returns the node's shards of the first segments of the request, at least one.
-	FetchShards(ctx context.Context, in *FetchShardsRequest, opts ...grpc.CallOption) (*ShardBatch, error)
+	// FetchShards returns the node's shards of the first segments of the request, at least one,
+	// and then an empty batch.
+	FetchShards(ctx context.Context, in *FetchShardsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShardBatch], error)
 	// ListShards returns the node's shards in the order in which it stored them.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
 }
@@ -59,15 +60,24 @@ func (c *shardServiceClient) StoreShards(ctx context.Context, opts ...grpc.CallO
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_StoreShardsClient = grpc.BidiStreamingClient[ShardBatch, ShardAcknowledgement]
 
-func (c *shardServiceClient) FetchShards(ctx context.Context, in *FetchShardsRequest, opts ...grpc.CallOption) (*ShardBatch, error) {
+func (c *shardServiceClient) FetchShards(ctx context.Context, in *FetchShardsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ShardBatch], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ShardBatch)
-	err := c.cc.Invoke(ctx, ShardService_FetchShards_FullMethodName, in, out, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &ShardService_ServiceDesc.Streams[1], ShardService_FetchShards_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
-	return out, nil
+	x := &grpc.GenericClientStream[FetchShardsRequest, ShardBatch]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_FetchShardsClient = grpc.ServerStreamingClient[ShardBatch]
 
 func (c *shardServiceClient) ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -87,8 +97,9 @@ func (c *shardServiceClient) ListShards(ctx context.Context, in *ListShardsReque
 type ShardServiceServer interface {
 	// StoreShards takes shards of the caller's own segments, and answers each batch once it is durable.
 	StoreShards(grpc.BidiStreamingServer[ShardBatch, ShardAcknowledgement]) error
-	// FetchShards returns the node's shards of the first segments of the request, at least one.
-	FetchShards(context.Context, *FetchShardsRequest) (*ShardBatch, error)
+	// FetchShards returns the node's shards of the first segments of the request, at least one,
+	// and then an empty batch.
+	FetchShards(*FetchShardsRequest, grpc.ServerStreamingServer[ShardBatch]) error
 	// ListShards returns the node's shards in the order in which it stored them.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)
 	mustEmbedUnimplementedShardServiceServer()
@@ -104,8 +115,8 @@ type UnimplementedShardServiceServer struct{}
 func (UnimplementedShardServiceServer) StoreShards(grpc.BidiStreamingServer[ShardBatch, ShardAcknowledgement]) error {
 	return status.Error(codes.Unimplemented, "method StoreShards not implemented")
 }
-func (UnimplementedShardServiceServer) FetchShards(context.Context, *FetchShardsRequest) (*ShardBatch, error) {
-	return nil, status.Error(codes.Unimplemented, "method FetchShards not implemented")
+func (UnimplementedShardServiceServer) FetchShards(*FetchShardsRequest, grpc.ServerStreamingServer[ShardBatch]) error {
+	return status.Error(codes.Unimplemented, "method FetchShards not implemented")
 }
 func (UnimplementedShardServiceServer) ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListShards not implemented")
@@ -138,23 +149,16 @@ func _ShardService_StoreShards_Handler(srv interface{}, stream grpc.ServerStream
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type ShardService_StoreShardsServer = grpc.BidiStreamingServer[ShardBatch, ShardAcknowledgement]
 
-func _ShardService_FetchShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FetchShardsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
+func _ShardService_FetchShards_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(FetchShardsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
 	}
-	if interceptor == nil {
-		return srv.(ShardServiceServer).FetchShards(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ShardService_FetchShards_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ShardServiceServer).FetchShards(ctx, req.(*FetchShardsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
+	return srv.(ShardServiceServer).FetchShards(m, &grpc.GenericServerStream[FetchShardsRequest, ShardBatch]{ServerStream: stream})
 }
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type ShardService_FetchShardsServer = grpc.ServerStreamingServer[ShardBatch]
 
 func _ShardService_ListShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListShardsRequest)
@@ -182,10 +186,6 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 	HandlerType: (*ShardServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
 		{
-			MethodName: "FetchShards",
-			Handler:    _ShardService_FetchShards_Handler,
-		},
-		{
 			MethodName: "ListShards",
 			Handler:    _ShardService_ListShards_Handler,
 		},
@@ -196,6 +196,11 @@ var ShardService_ServiceDesc = grpc.ServiceDesc{
 			Handler:       _ShardService_StoreShards_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
+		},
+		{
+			StreamName:    "FetchShards",
+			Handler:       _ShardService_FetchShards_Handler,
+			ServerStreams: true,
 		},
 	},
 	Metadata: "quorate/v1/rationale.proto",

@@ -23,6 +23,10 @@ func newWithholder(self identity) behavior {
 			}
 			next.Send(peer, message)
 		},
+		reply: func(message any) any {
+			corruptRationaleResponse(message)
+			return message
+		},
 		intercept: func(_ any, handle func() (any, error)) (any, error) {
 			response, err := handle()
 			if err == nil {

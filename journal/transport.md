@@ -1,0 +1,34 @@
+# Transport: silent peers and memory bounds
+
+## Detecting a silent peer
+
+Consensus stops waiting for a disconnected leader, so a paused or partitioned peer should be
+noticed in about 3 s. gRPC's client keepalive has a minimum interval of 10 s. TCP keepalive misses
+a paused process, whose kernel still answers.
+
+The client therefore closes a connection after 3 s without a byte, and the server, whose minimum
+is 1 s, pings after 1.25 s. A server pings only when it receives nothing, so a client that streams
+without replies would time out. Streams carry a heartbeat each second for that reason. An idle
+mesh of 13 replicas takes 0.054 core in total (`go test ./internal/transport -bench IdleMesh`, one
+run on a loaded machine). The rationale connections close after 8 s without use.
+
+The cost is that a process which stalls for 3 s loses its connections and queued messages. That
+happened in tests under the race detector, with four runnable threads per core.
+
+`ClientConn.ResetConnectBackoff` would reconnect as soon as a peer's inbound stream arrives, but
+gRPC 1.86 iterates a map there without its lock, and the race detector caught it. The backoff is
+capped at 500 ms instead.
+
+## Bounding memory
+
+gRPC's connection window does not bound memory, because it is replenished on receipt.
+
+| what a caller can do | bound |
+|---|---|
+| Open many calls with 16 MiB messages | 8 calls for a replica key. A client key has 1,024, of which 16 may hold a large request; the others buffer 512 KiB each. |
+| Send 16 MiB of empty elements, which decode to many times that | The codec counts elements before it decodes. |
+| Cancel calls faster than their handlers finish | Shard reads take a semaphore of the caller. |
+| Never read responses | gRPC keeps a unary response after its call has ended. `FetchShards` is a stream whose last send waits for the first to leave. |
+
+Unread responses to a client key are bounded only by 256 for each of its 256 connections. Client
+keys are in the insurer's trust domain and can be revoked.
