@@ -8,6 +8,16 @@ import (
 
 // Check returns nil if form is canonical and satisfies every rule of p for facts.
 func (p *Policy) Check(facts *claim.Facts, form claim.Form) error {
+	return p.checkForm(facts, form, allRules)
+}
+
+// CheckPayout is Check for a form that differs only in its payout from one that has passed Check
+// with the same facts. It skips the rules that do not reference the payout.
+func (p *Policy) CheckPayout(facts *claim.Facts, form claim.Form) error {
+	return p.checkForm(facts, form, payoutRules)
+}
+
+func (p *Policy) checkForm(facts *claim.Facts, form claim.Form, selection ruleSelection) error {
 	if form.PayoutCents < 0 || form.PayoutCents > claim.MaxCents {
 		return fmt.Errorf("payout_cents must be between 0 and %d, got %d", int64(claim.MaxCents), form.PayoutCents)
 	}
@@ -30,11 +40,11 @@ func (p *Policy) Check(facts *claim.Facts, form claim.Form) error {
 		}
 		entries[index] = entry
 	}
-	if err := p.evaluateRules(input, false); err != nil {
+	if err := p.evaluateRules(input, selection); err != nil {
 		return err
 	}
 	for _, entry := range entries[:len(form.ReasonCodes)] {
-		if entry.requirement != nil {
+		if entry.requirement != nil && entry.requirement.isSelected(selection) {
 			if err := entry.requirement.evaluate(input); err != nil {
 				return err
 			}
@@ -46,16 +56,16 @@ func (p *Policy) Check(facts *claim.Facts, form claim.Form) error {
 // CheckVerdict returns nil if verdict satisfies the rules of p that reference
 // neither the payout nor the reason codes.
 func (p *Policy) CheckVerdict(facts *claim.Facts, verdict claim.Verdict) error {
-	return p.evaluateRules(&ruleInput{facts: facts, form: claim.Form{Verdict: verdict}}, true)
+	return p.evaluateRules(&ruleInput{facts: facts, form: claim.Form{Verdict: verdict}}, verdictRules)
 }
 
-func (p *Policy) evaluateRules(input *ruleInput, isVerdictOnly bool) error {
+func (p *Policy) evaluateRules(input *ruleInput, selection ruleSelection) error {
 	verdict := input.form.Verdict
 	if verdict != claim.Approve && verdict != claim.Deny {
 		return fmt.Errorf(`verdict must be "approve" or "deny", got %q`, verdict)
 	}
 	for _, rule := range p.rules {
-		if (rule.verdict != claim.NoVerdict && rule.verdict != verdict) || (isVerdictOnly && rule.needsFullForm) {
+		if (rule.verdict != claim.NoVerdict && rule.verdict != verdict) || !rule.isSelected(selection) {
 			continue
 		}
 		if err := rule.evaluate(input); err != nil {

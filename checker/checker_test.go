@@ -200,3 +200,17 @@ func BenchmarkParsePolicy(b *testing.B) {
 		}
 	}
 }
+
+func TestCheckPayoutEqualsCheckAfterAValidForm(t *testing.T) {
+	customRule, err := parseWithRule(`reason_codes.exists(code, code == "PARTIAL_COVERAGE") || payout_cents % 7 != 0`)
+	require.NoError(t, err)
+	customRequirement, err := parseEdited(`"claimed_cents > coverage.limit_cents"`, `"[1].all(index, .payout_cents < 1000)"`)
+	require.NoError(t, err)
+	for policy, code := range map[*Policy]string{GetDefaultPolicy(): "COVERED_LOSS", customRule: "COVERED_LOSS", customRequirement: "LIMIT_APPLIED"} {
+		require.NoError(t, policy.Check(newFacts(), newForm(claim.Approve, 1, code)))
+		for _, payoutCents := range []int64{-1, 0, 2, 7, 999, 1000, 432500, 432501, math.MaxInt64} {
+			form := newForm(claim.Approve, payoutCents, code)
+			require.Equal(t, policy.Check(newFacts(), form), policy.CheckPayout(newFacts(), form), "payout_cents %d", payoutCents)
+		}
+	}
+}

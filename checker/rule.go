@@ -28,8 +28,24 @@ type compiledRule struct {
 	description   string
 	verdict       claim.Verdict
 	needsFullForm bool
+	needsPayout   bool
 	program       cel.Program
 	violation     error
+}
+
+// ruleSelection is a subset of a policy's rules.
+type ruleSelection uint8
+
+const (
+	allRules ruleSelection = iota
+	// verdictRules reference neither the payout nor the reason codes.
+	verdictRules
+	// payoutRules reference the payout.
+	payoutRules
+)
+
+func (r *compiledRule) isSelected(selection ruleSelection) bool {
+	return selection == allRules || selection == verdictRules && !r.needsFullForm || selection == payoutRules && r.needsPayout
 }
 
 // evaluate returns an error if the expression is false or has a runtime error.
@@ -76,6 +92,7 @@ func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, ex
 	compiled := &compiledRule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
 		compiled.needsFullForm = compiled.needsFullForm || variables[reference.Name].needsFullForm
+		compiled.needsPayout = compiled.needsPayout || reference.Name == payoutVariable
 	}
 	cost, err := environment.EstimateCost(checked, sizeEstimator{})
 	if err != nil {

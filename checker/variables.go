@@ -21,7 +21,10 @@ type variable struct {
 	getValue      func(*ruleInput) ref.Val
 }
 
-const dateLength = uint64(len(time.DateOnly))
+const (
+	dateLength     = uint64(len(time.DateOnly))
+	payoutVariable = "payout_cents"
+)
 
 var variables = map[string]variable{
 	"claim_id":                  declareString(claim.MaxIDLength, func(input *ruleInput) string { return input.facts.ID }),
@@ -34,7 +37,7 @@ var variables = map[string]variable{
 	"coverage.effective_from":   declareString(dateLength, func(input *ruleInput) string { return input.facts.Coverage.EffectiveFrom }),
 	"coverage.effective_to":     declareString(dateLength, func(input *ruleInput) string { return input.facts.Coverage.EffectiveTo }),
 	"verdict":                   declareString(uint64(len("approve")), func(input *ruleInput) string { return input.form.Verdict.String() }),
-	"payout_cents": {
+	payoutVariable: {
 		celType: cel.IntType, needsFullForm: true,
 		getValue: func(input *ruleInput) ref.Val { return types.Int(input.form.PayoutCents) },
 	},

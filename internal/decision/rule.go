@@ -98,10 +98,10 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	if votes.denying.Count() > votes.approving.Count() {
 		verdict, verdictSupporters = claim.Deny, votes.denying
 	}
+	if r.AwaitsVerdict(verdictSupporters.Count(), votes.awaited.Count()) {
+		return Result{}, false
+	}
 	if verdictSupporters.Count() < r.threshold {
-		if verdictSupporters.Count()+votes.awaited.Count() >= r.threshold {
-			return Result{}, false
-		}
 		return r.buildAbort(votes, verdictSupporters), true
 	}
 
@@ -135,6 +135,12 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 		return Result{}, false
 	}
 	return r.buildAbort(votes, verdictSupporters), true
+}
+
+// AwaitsVerdict reports whether the leading verdict lacks supporters that the awaited replicas
+// could supply. Evaluate is uncertain in that case.
+func (r *Rule) AwaitsVerdict(supporterCount, awaitedCount int) bool {
+	return supporterCount < r.threshold && supporterCount+awaitedCount >= r.threshold
 }
 
 // isSupported reports whether supporters, which is one of groups, suffices even if every awaited

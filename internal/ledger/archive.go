@@ -35,9 +35,7 @@ func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Arc
 
 // archiveTally reduces a closed tally, in place, to the locations of its claim and votes.
 func (l *Ledger) archiveTally(closed *tally) {
-	for _, vote := range closed.Votes {
-		*vote = wire.TallyVote{Replica: vote.Replica, ArchiveIndex: vote.ArchiveIndex, ItemIndex: vote.ItemIndex}
-	}
+	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
 	closed.Facts, closed.PolicyDigest = nil, nil
 	l.appendArchiveEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed.Tally}})
 }

@@ -69,7 +69,10 @@ func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
 func (l *Ledger) findTally(decided *claim.Decision, recordIndex uint64) (*wire.Tally, error) {
 	open := l.talliesBySubject[claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest)]
 	if open != nil && open.RecordIndex != nil {
-		return open.Tally, nil
+		return &wire.Tally{
+			ClaimLocation: open.ClaimLocation, SubmissionIndex: open.SubmissionIndex, Input: open.Input,
+			Votes: l.voteBuffer.convertLocations(open.votes),
+		}, nil
 	}
 	value, err := l.store.Get(buildIndexKey(prefixTally, recordIndex))
 	if err != nil {

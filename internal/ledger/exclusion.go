@@ -77,17 +77,16 @@ func (e *execution) discardVotes(replica int) {
 
 // voteConflict is a vote that differs from its author's first vote on the same subject.
 type voteConflict struct {
-	// first is a copy, because closing the tally edits the original.
 	first     *wire.TallyVote
 	second    *block.Block
 	itemIndex int
 }
 
 // addConflict keeps one conflict for each author and commit, since each costs an archive read.
-func (e *execution) addConflict(first *wire.TallyVote, second *block.Block, itemIndex int) {
+func (e *execution) addConflict(first *countedVote, second *block.Block, itemIndex int) {
 	if !slices.ContainsFunc(e.conflicts, func(other voteConflict) bool { return other.second.Author == second.Author }) {
-		location := &wire.TallyVote{ArchiveIndex: first.ArchiveIndex, ItemIndex: first.ItemIndex}
-		e.conflicts = append(e.conflicts, voteConflict{first: location, second: second, itemIndex: itemIndex})
+		location := first.getLocation()
+		e.conflicts = append(e.conflicts, voteConflict{first: &location, second: second, itemIndex: itemIndex})
 	}
 }
 

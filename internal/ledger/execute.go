@@ -114,9 +114,12 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	e.state.ReplayMicroseconds += blockMicroseconds
 	var retainedIndexes []uint32
 	e.wastedCheckCount = 0
+	reused := &wire.Item_Vote{Vote: &wire.Vote{}}
 	for index, encoded := range delivered.Items {
 		e.state.ReplayMicroseconds += itemMicroseconds + uint64(len(encoded)/payloadBytesPerMicrosecond)
-		var item wire.Item
+		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
+		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
+		item := wire.Item{Kind: reused}
 		if author.Excluded || item.UnmarshalVTUnsafe(encoded) != nil {
 			continue
 		}

@@ -74,6 +74,7 @@ type Ledger struct {
 	conditions conditions
 	ballots    []decision.Ballot
 	interner   interner
+	voteBuffer voteBuffer
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -82,6 +83,12 @@ func (l *Ledger) isComplete(open *tally) bool {
 }
 
 func (l *Ledger) evaluateTally(open *tally, isExpired bool) {
+	// Most evaluations end here, without reading the votes.
+	counted := ^(open.DiscardedMask | l.conditions.excludedMask)
+	supporterCount := max(bits.OnesCount64(open.approvingMask&counted), bits.OnesCount64(open.denyingMask&counted))
+	if !isExpired && l.rule.AwaitsVerdict(supporterCount, bits.OnesCount64(open.getMissingMask()&l.conditions.awaitedMask&counted)) {
+		return
+	}
 	buildInput := func() *wire.DecisionInput {
 		return &wire.DecisionInput{
 			CastMask:       open.getCastMask(),
@@ -92,7 +99,7 @@ func (l *Ledger) evaluateTally(open *tally, isExpired bool) {
 			Caution:        uint64(l.conditions.caution),
 		}
 	}
-	result, isCertain := l.rule.Evaluate(l.buildRuleInput(buildInput(), open.Votes), open.policy, &open.facts)
+	result, isCertain := l.rule.Evaluate(l.buildRuleInput(buildInput(), open.votes), open.policy, &open.facts)
 	if !isCertain {
 		if isExpired {
 			panic("the decision rule left an expired tally undecided")
@@ -141,9 +148,9 @@ func (e *execution) emitDecisions(originalID string) error {
 
 func (l *Ledger) buildDecision(open *tally, sequence uint64) *claim.Decision {
 	itemDigests := make([][32]byte, l.membership.GetSize())
-	for _, vote := range open.Votes {
-		if hasReplica(open.Input.CastMask, int(vote.Replica)) {
-			itemDigests[vote.Replica] = [32]byte(vote.ItemDigest)
+	for _, vote := range open.votes {
+		if hasReplica(open.Input.CastMask, int(vote.replica)) {
+			itemDigests[vote.replica] = vote.itemDigest
 		}
 	}
 	pending := open.Pending
@@ -153,7 +160,7 @@ func (l *Ledger) buildDecision(open *tally, sequence uint64) *claim.Decision {
 		ReasonCodes: pending.ReasonCodes, AbortReason: claim.AbortReason(pending.AbortReason),
 		Supporters:  make([]int, len(pending.Supporters)),
 		ClaimDigest: open.claimDigest, PolicyDigest: open.policy.GetDigest(),
-		VotesDigest: verify.ComputeVotesDigest(l.buildRuleInput(open.Input, open.Votes), itemDigests),
+		VotesDigest: verify.ComputeVotesDigest(l.buildRuleInput(open.Input, open.votes), itemDigests),
 		Simulated:   l.config.Simulated,
 	}
 	if decided.Outcome == claim.SemanticCommit {
@@ -173,11 +180,11 @@ func (e *execution) closeTally(open *tally) {
 	e.effects.Closed = append(e.effects.Closed, open.subject)
 
 	observations := make([]calibration.Observation, e.membership.GetSize())
-	for _, vote := range open.Votes {
-		if hasReplica(open.getCastMask(), int(vote.Replica)) {
-			observations[vote.Replica] = calibration.Observation{
-				Cast: true, Form: getForm(vote), PromptVersion: vote.PromptVersion,
-				Sequence: vote.ArchiveIndex*block.MaxItemCount + uint64(vote.ItemIndex),
+	for _, vote := range open.votes {
+		if hasReplica(open.getCastMask(), int(vote.replica)) {
+			observations[vote.replica] = calibration.Observation{
+				Cast: true, Form: vote.getForm(), PromptVersion: vote.labels.promptVersion,
+				Sequence: vote.archiveIndex*block.MaxItemCount + uint64(vote.itemIndex),
 			}
 		}
 	}

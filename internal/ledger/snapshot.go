@@ -34,7 +34,7 @@ func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, e
 		return SnapshotInfo{}, fmt.Errorf("the ledger cannot save commit %d during a state transfer", l.state.CommitIndex)
 	}
 	l.position = position
-	if err := l.writeSnapshot(wire.Encode(l.buildSnapshot())); err != nil {
+	if err := l.writeSnapshot(l.encodeSnapshot()); err != nil {
 		return SnapshotInfo{}, err
 	}
 	return l.GetSnapshotInfo(), nil

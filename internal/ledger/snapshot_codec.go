@@ -28,28 +28,35 @@ func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 	}
 }
 
-func (l *Ledger) buildSnapshot() *wire.LedgerSnapshot {
+// encodeSnapshot returns the encoding of a wire.LedgerSnapshot. It appends the tallies, the last
+// field, one at a time, so that their votes never all exist in stored form.
+func (l *Ledger) encodeSnapshot() []byte {
 	root := l.GetLogRoot()
 	snapshot := &wire.LedgerSnapshot{
 		Version: formatVersion, Position: l.position, State: l.state, LogSize: l.GetLogSize(), LogRoot: root[:],
 		Policies:    [][]byte{l.policy.GetDocument()},
 		Calibration: l.calibration.Encode(),
-		Tallies:     make([]*wire.Tally, 0, l.openTallies.Len()),
 	}
 	policyDigests := []claim.Digest{l.policy.GetDigest()}
+	voteCount := 0
 	for open := range l.iterateTallies {
-		policyDigest := open.policy.GetDigest()
-		if !slices.Contains(policyDigests, policyDigest) {
+		voteCount += len(open.votes)
+		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
 			policyDigests = append(policyDigests, policyDigest)
 			snapshot.Policies = append(snapshot.Policies, open.policy.GetDocument())
 		}
-		// Most tallies close without meeting a snapshot, so admission does not fill these fields.
-		if open.Facts == nil {
-			open.Facts, open.PolicyDigest = encodeFacts(&open.facts), slices.Clone(policyDigest[:])
-		}
-		snapshot.Tallies = append(snapshot.Tallies, open.Tally)
 	}
-	return snapshot
+	const typicalTallyBytes, typicalVoteBytes = 320, 96
+	body := slices.Grow(wire.Encode(snapshot), typicalTallyBytes*l.openTallies.Len()+typicalVoteBytes*voteCount)
+	element := &wire.LedgerSnapshot{Tallies: make([]*wire.Tally, 1)}
+	for open := range l.iterateTallies {
+		policyDigest := open.policy.GetDigest()
+		open.Facts, open.PolicyDigest, open.Votes = encodeFacts(&open.facts), policyDigest[:], l.voteBuffer.convertVotes(open.votes)
+		element.Tallies[0] = open.Tally
+		body = wire.Append(body, element)
+		open.Facts, open.PolicyDigest, open.Votes = nil, nil, nil
+	}
+	return body
 }
 
 func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {
@@ -99,6 +106,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 			return fmt.Errorf("tally %d of the snapshot lacks its policy or its facts", stored.AdmissionIndex)
 		}
 		tallies[index] = newTally(stored, decodeFacts(stored.Facts), policies[policyIndex])
+		l.restoreVotes(tallies[index])
 	}
 
 	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState

@@ -12,30 +12,27 @@ import (
 // tally is an open attempt. It is undecided while Input is nil, then pending until its history
 // has emitted the earlier decisions, and then takes late votes until it closes.
 type tally struct {
-	// Tally is the replicated part; all other fields follow from it.
+	// Tally and votes are the replicated part; all other fields follow from them. Tally.Votes is nil.
 	*wire.Tally
-	facts       claim.Facts
-	policy      *checker.Policy
-	claimDigest claim.Digest
-	subject     claim.Digest
-	// votedMask includes the discarded votes.
-	votedMask uint64
-	freeSlots []voteSlot
-
+	votes []countedVote
+	// The masks include the discarded votes.
+	votedMask, approvingMask, denyingMask uint64
 	// element is nil once the tally has closed.
-	element       *list.Element
-	nextInHistory *tally
-	isTouched     bool
+	element   *list.Element
+	isTouched bool
 	// isFirstInHistory saves a read. It is false after a restart.
 	isFirstInHistory bool
+
+	policy        *checker.Policy
+	facts         claim.Facts
+	claimDigest   claim.Digest
+	subject       claim.Digest
+	nextInHistory *tally
 }
 
 func newTally(stored *wire.Tally, facts claim.Facts, policy *checker.Policy) *tally {
 	created := &tally{Tally: stored, facts: facts, policy: policy, claimDigest: facts.ComputeDigest()}
 	created.subject = claim.ComputeSubject(created.claimDigest, facts.Attempt, policy.GetDigest())
-	for _, vote := range stored.Votes {
-		created.votedMask |= 1 << vote.Replica
-	}
 	return created
 }
 
@@ -83,12 +80,8 @@ func (l *Ledger) iterateTallies(yield func(*tally) bool) {
 
 func hasReplica(mask uint64, replica int) bool { return decision.ReplicaSet(mask).Contains(replica) }
 
-func getForm(vote *wire.TallyVote) claim.Form {
-	return claim.Form{Verdict: claim.Verdict(vote.Verdict), PayoutCents: vote.PayoutCents, ReasonCodes: vote.ReasonCodes}
-}
-
 // buildRuleInput returns the argument of the decision rule. The next call overwrites its ballots.
-func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []*wire.TallyVote) decision.Input {
+func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) decision.Input {
 	for replica := range l.ballots {
 		l.ballots[replica] = decision.Ballot{
 			Cast:     hasReplica(input.CastMask, replica),
@@ -96,9 +89,9 @@ func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []*wire.TallyVo
 			Standing: getStanding(input.ExcludedMask, input.AbstainingMask, replica),
 		}
 	}
-	for _, vote := range votes {
-		if ballot := &l.ballots[vote.Replica]; ballot.Cast {
-			ballot.Form = getForm(vote)
+	for index := range votes {
+		if ballot := &l.ballots[votes[index].replica]; ballot.Cast {
+			ballot.Form = votes[index].getForm()
 		}
 	}
 	return decision.Input{Ballots: l.ballots, Expired: input.Expired, Caution: decision.Caution(input.Caution)}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"math/bits"
 	"slices"
@@ -28,8 +27,8 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 	}
 	itemDigest := sha256.Sum256(item)
 	if !open.lacksVote(delivered.Author) {
-		for _, first := range open.Votes {
-			if int(first.Replica) == delivered.Author && !bytes.Equal(first.ItemDigest, itemDigest[:]) {
+		for index := range open.votes {
+			if first := &open.votes[index]; int(first.replica) == delivered.Author && first.itemDigest != itemDigest {
 				e.addConflict(first, delivered, itemIndex)
 			}
 		}
@@ -40,11 +39,10 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 		e.excludeForFailedCheck(open, delivered, itemIndex)
 		return false
 	}
-	stored := open.appendVote(delivered.Author, e.membership.GetSize(), itemDigest)
-	stored.ArchiveIndex, stored.ItemIndex = e.state.ArchiveSize, uint32(itemIndex)
-	stored.Verdict, stored.PayoutCents = uint32(form.Verdict), form.PayoutCents
-	stored.ReasonCodes = e.interner.internCodes(form.ReasonCodes)
-	stored.PromptVersion = e.interner.internPromptVersion(vote.PromptVersion)
+	open.appendVote(countedVote{
+		labels: e.interner.internLabels(form.ReasonCodes, vote.PromptVersion), payoutCents: form.PayoutCents, verdict: form.Verdict,
+		archiveIndex: e.state.ArchiveSize, itemIndex: uint32(itemIndex), replica: uint8(delivered.Author), itemDigest: itemDigest,
+	}, e.membership.GetSize())
 	if bits.OnesCount64(open.votedMask) == e.membership.GetQuorum() {
 		e.observeQuorum(open)
 	}
@@ -55,34 +53,19 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 	return true
 }
 
-// isValidForm runs the checker unless an earlier vote has the same form.
+// isValidForm runs the checker, except for the rules that an earlier vote has passed with the same input.
 func (t *tally) isValidForm(form claim.Form) bool {
-	for _, other := range t.Votes {
-		if other.PayoutCents == form.PayoutCents && other.Verdict == uint32(form.Verdict) && slices.Equal(other.ReasonCodes, form.ReasonCodes) {
-			return true
+	differsOnlyInPayout := false
+	for index := range t.votes {
+		if other := &t.votes[index]; other.verdict == form.Verdict && slices.Equal(other.labels.reasonCodes, form.ReasonCodes) {
+			if other.payoutCents == form.PayoutCents {
+				return true
+			}
+			differsOnlyInPayout = true
 		}
 	}
-	return form.Verdict == claim.NoVerdict || t.policy.Check(&t.facts, form) == nil
-}
-
-// voteSlot is the memory of one vote.
-type voteSlot struct {
-	vote       wire.TallyVote
-	itemDigest [sha256.Size]byte
-}
-
-// appendVote returns a new vote of replica. The first call allocates all remaining votes at once,
-// so that each evaluation reads consecutive memory.
-func (t *tally) appendVote(replica, replicaCount int, itemDigest [sha256.Size]byte) *wire.TallyVote {
-	if len(t.freeSlots) == 0 {
-		t.freeSlots = make([]voteSlot, replicaCount-len(t.Votes))
-		t.Votes = slices.Grow(t.Votes, len(t.freeSlots))
+	if differsOnlyInPayout {
+		return t.policy.CheckPayout(&t.facts, form) == nil
 	}
-	slot := &t.freeSlots[0]
-	t.freeSlots = t.freeSlots[1:]
-	slot.itemDigest = itemDigest
-	slot.vote.Replica, slot.vote.ItemDigest = uint32(replica), slot.itemDigest[:]
-	t.Votes = append(t.Votes, &slot.vote)
-	t.votedMask |= 1 << replica
-	return &slot.vote
+	return form.Verdict == claim.NoVerdict || t.policy.Check(&t.facts, form) == nil
 }
