@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"sync"
 	"syscall"
 
@@ -66,6 +67,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	}
 	engineOptions.TargetFileSizes[0] = int64(options.MemtableBytes) / 4
 	engineOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	engineOptions.Experimental.SpanPolicyFunc = splitByFirstByte
 	engine, err := pebble.Open(path, engineOptions)
 	// Pebble does not mark a missing, truncated or unparsable file as corruption.
 	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
@@ -78,6 +80,15 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 		return nil, errors.Join(err, engine.Close())
 	}
 	return database, nil
+}
+
+// splitByFirstByte ends a table where the first byte of the keys changes. Most key ranges only
+// grow at their end, so their new tables overlap no old ones and a compaction rewrites no old rows.
+func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) > 0 && startKey[0] < math.MaxUint8 {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return policy, endKey, nil
 }
 
 // Get implements Store.
