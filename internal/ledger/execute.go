@@ -43,7 +43,9 @@ type ClientReceipt struct {
 
 // Estimated replay costs. They make the snapshot interval a function of the commits alone.
 const (
-	maxReplayMicroseconds      = 2_000_000
+	maxReplayMicroseconds = 2_000_000
+	// Each open tally extends the interval, so that a claim pays for encoding at most two tallies.
+	openTallyMicroseconds      = 80
 	blockMicroseconds          = 10
 	itemMicroseconds           = 8
 	submissionMicroseconds     = 40
@@ -102,7 +104,8 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.state.ReplayCommitCount++
-	if e.effects.EpochEnded || l.state.ReplayCommitCount >= l.options.SnapshotInterval || l.state.ReplayMicroseconds >= maxReplayMicroseconds {
+	replayLimit := max(maxReplayMicroseconds, openTallyMicroseconds*uint64(l.openTallies.Len()))
+	if e.effects.EpochEnded || l.state.ReplayCommitCount >= l.options.SnapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0
 	}
