@@ -1,0 +1,24 @@
+package launch
+
+import (
+	"os"
+	"runtime/debug"
+)
+
+const (
+	// At the runtime's default of 100, collection takes a sixth of a loaded node's CPU time.
+	nodeGCPercent = 400
+	// nodeMemoryLimitBytes leaves room within 2 GiB for the block caches, which are outside the
+	// Go heap in a build with cgo, and for the program text.
+	nodeMemoryLimitBytes = 1500 << 20
+)
+
+// ConfigureGarbageCollector sets the defaults of a node process. GOGC and GOMEMLIMIT override them.
+func ConfigureGarbageCollector() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(nodeGCPercent)
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(nodeMemoryLimitBytes)
+	}
+}
