@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/lorvane/quorate/internal/deployment"
@@ -72,7 +74,7 @@ func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) 
 	if err := portlease.CheckAddress(address); err != nil {
 		return fmt.Errorf("the gateway cannot start: %w", err)
 	}
-	c.gateway, err = c.startChild("gateway", "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
+	c.gateway, err = c.startChild("gateway", nil, "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
 	if err != nil {
 		return err
 	}
@@ -82,7 +84,7 @@ func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) 
 // CountNodes returns the number of nodes that StartNodes found.
 func (c *Cluster) CountNodes() int { return len(c.nodes) }
 
-func (c *Cluster) startChild(name string, arguments ...string) (*process, error) {
+func (c *Cluster) startChild(name string, environment []string, arguments ...string) (*process, error) {
 	var logPath string
 	if c.options.LogDirectory != "" {
 		if err := os.MkdirAll(c.options.LogDirectory, 0o700); err != nil {
@@ -91,6 +93,8 @@ func (c *Cluster) startChild(name string, arguments ...string) (*process, error)
 		logPath = filepath.Join(c.options.LogDirectory, name+".log")
 	}
 	command := exec.Command(c.options.Executable, append(arguments, c.options.CommonArguments...)...)
+	// A later entry wins, so the supervisor's own environment overrides these defaults.
+	command.Env = slices.Concat(environment, command.Environ())
 	return startProcess(name, logPath, command, c.options.ReportExit)
 }
 
@@ -100,8 +104,11 @@ func (c *Cluster) StartNode(node int) error {
 		return fmt.Errorf("node %d is already running", node)
 	}
 	arguments := append([]string{"node", c.configs[node].Directory}, c.options.NodeArguments...)
+	// A runtime that assumes it has every core spins and collects garbage on those of other nodes.
+	coreCount := runtime.GOMAXPROCS(0)
+	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 2*coreCount/len(c.nodes))))}
 	var err error
-	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), arguments...)
+	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), environment, arguments...)
 	return err
 }
 
