@@ -21,6 +21,8 @@ const (
 	maxSegmentBytes = targetSegmentBytes + MaxTextBytes + 64<<10
 	// sealerCount is the number of segments that are compressed in parallel.
 	sealerCount = 4
+	// plainWindowBytes keeps the matches in the CPU cache. A window of 2 MiB saves 1.4% of the bytes.
+	plainWindowBytes = 128 << 10
 )
 
 // A segment is a header and a zstd frame. The frame holds the replies, each after its length as
@@ -55,7 +57,7 @@ func newPacker(dictionary Locator, options ...zstd.EOption) *packer {
 }
 
 func newPlainPacker() *packer {
-	return newPacker(Locator{}, zstd.WithEncoderConcurrency(sealerCount), zstd.WithWindowSize(targetSegmentBytes))
+	return newPacker(Locator{}, zstd.WithEncoderConcurrency(sealerCount), zstd.WithWindowSize(plainWindowBytes))
 }
 
 func newDictionaryPacker(locator Locator, content []byte) *packer {
