@@ -102,7 +102,7 @@ func (b *submitter) deliver(d *delivery) {
 		}
 		tried.add(entry)
 		if b.sendAndWait(d, unresolved, entry) {
-			b.recordAdmissionLatency(time.Since(start))
+			b.recordAdmission(start)
 			return
 		}
 	}
@@ -149,6 +149,10 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 			return true
 		case <-timer.C:
+			if b.isQueued(start, timeout) {
+				timer.Reset(timeout / 4)
+				continue
+			}
 			// Once the batches are ordered, missing receipts are not the entry node's fault.
 			if _, isOrdered := b.inspectDelivery(d); !isOrdered {
 				c.entryRanking.demote(entry)
@@ -160,6 +164,14 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 		}
 		return false
 	}
+}
+
+// isQueued reports whether a delivery sent at sendTime is more likely queued than lost: others are
+// being admitted, and none that was sent clearly later. A resend would only lengthen the queue.
+func (b *submitter) isQueued(sendTime time.Time, timeout time.Duration) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return time.Since(b.lastProgressTime) < timeout && b.newestAdmittedSendTime.Before(sendTime.Add(timeout/4))
 }
 
 // inspectDelivery returns the unresolved batches of d, and whether f+1 nodes have executed each
@@ -177,8 +189,12 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 	return unresolved, isOrdered
 }
 
-func (b *submitter) recordAdmissionLatency(latency time.Duration) {
+func (b *submitter) recordAdmission(firstSendTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.admissionLatency += (min(latency, maxResendTimeout) - b.admissionLatency) / 8
+	b.lastProgressTime = time.Now()
+	b.admissionLatency += (min(b.lastProgressTime.Sub(firstSendTime), maxResendTimeout) - b.admissionLatency) / 8
+	if firstSendTime.After(b.newestAdmittedSendTime) {
+		b.newestAdmittedSendTime = firstSendTime
+	}
 }

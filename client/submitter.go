@@ -23,6 +23,9 @@ type submitter struct {
 	unadmittedCount, unadmittedBytes int
 	// admissionLatency is a moving average over deliveries.
 	admissionLatency time.Duration
+	// lastProgressTime is when a delivery was last resolved, and newestAdmittedSendTime the latest
+	// time at which a resolved delivery was first sent.
+	lastProgressTime, newestAdmittedSendTime time.Time
 }
 
 func newSubmitter(committee *committee) *submitter {
