@@ -114,8 +114,10 @@ func (c *committee) hasResponsiveQuorum() bool {
 	return c.countNodes((*node).isResponsive) >= c.quorum
 }
 
-func (c *committee) isOverloaded() bool {
-	return c.countNodes((*node).isOverloaded) >= c.witnessCount
+// isOverloaded reports whether f+1 nodes, and so an honest one, have no headroom beyond the claims
+// that this client has already accepted.
+func (c *committee) isOverloaded(unadmittedCount int) bool {
+	return c.countNodes(func(n *node) bool { return n.isOverloaded(unadmittedCount) }) >= c.witnessCount
 }
 
 func (c *committee) waitForQuorum(ctx context.Context) error {

@@ -34,7 +34,8 @@ type node struct {
 	responsiveUntil atomic.Int64
 	watchError      atomic.Pointer[string]
 	certifiedSize   atomic.Uint64
-	overloaded      atomic.Bool
+	// headroom is nil while the node sets no limit.
+	headroom atomic.Pointer[uint32]
 
 	isFetchingEpochs atomic.Bool
 	outstandingCalls atomic.Int32
@@ -93,7 +94,7 @@ func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServ
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}
-		n.overloaded.Store(notification.Overloaded)
+		n.headroom.Store(notification.Headroom)
 		n.responsiveUntil.Store(int64(time.Since(clockOrigin) + notificationTimeout))
 		if notification.Epoch > c.getEpoch() {
 			n.fetchEpochs()
@@ -110,7 +111,10 @@ func (n *node) isResponsive() bool {
 	return int64(time.Since(clockOrigin)) < n.responsiveUntil.Load()
 }
 
-func (n *node) isOverloaded() bool { return n.overloaded.Load() && n.isResponsive() }
+func (n *node) isOverloaded(unadmittedCount int) bool {
+	headroom := n.headroom.Load()
+	return headroom != nil && int64(*headroom) <= int64(unadmittedCount) && n.isResponsive()
+}
 
 // startCall runs call in the background with callTimeout. It returns false, without running call,
 // if the node has maxOutstandingCalls unanswered.

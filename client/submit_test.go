@@ -351,7 +351,7 @@ func TestForgedReceiptsProveNothing(t *testing.T) {
 				forgedCount.Add(1)
 				receipt := &wire.BatchReceipt{Session: c.committees[0].session, BatchNumber: 1, Receipts: []*wire.Receipt{forged}}
 				notification.Receipts = slices.Repeat([]*wire.BatchReceipt{receipt}, replicaCount)
-				notification.CertifiedLogSize, notification.Epoch, notification.Overloaded = 1<<60, 9, true
+				notification.CertifiedLogSize, notification.Epoch, notification.Headroom = 1<<60, 9, new(uint32(0))
 			}
 			f.setScript(0, faultLimit, liar)
 			f.waitUntil(func() bool { return forgedCount.Load() > 2*faultLimit })
@@ -468,14 +468,14 @@ func TestOverloadIsReportedBeforeSigning(t *testing.T) {
 		return err
 	}
 	require.NoError(t, submitClaim("A"))
-	f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Overloaded = true }})
-	f.waitUntil(c.committees[0].isOverloaded)
+	f.setScript(0, faultLimit+1, script{editNotification: func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }})
+	f.waitUntil(func() bool { return c.committees[0].isOverloaded(0) })
 	require.ErrorIs(t, submitClaim("B"), ErrOverloaded)
 	require.ErrorIs(t, submitClaim("A~1"), ErrOverloaded)
 	require.NoError(t, submitClaim("A"), "a duplicate in flight is admitted, so it cannot be called not admitted")
 
 	f.setScript(0, replicaCount, script{})
-	f.waitUntil(func() bool { return !c.committees[0].isOverloaded() })
+	f.waitUntil(func() bool { return !c.committees[0].isOverloaded(0) })
 	require.NoError(t, submitClaim("C"))
 	require.ErrorIs(t, submitClaim("D"), ErrOverloaded)
 	require.Equal(t, []string{"A", "C"}, f.listAdmittedIDs())

@@ -76,7 +76,7 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight:
 		// A duplicate causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
-	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded():
+	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
 		return ErrOverloaded
 	}
 	return nil

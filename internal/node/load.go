@@ -1,16 +1,26 @@
 package node
 
-// The load is the fullest of the node's queues, as a fraction of its limit.
+import (
+	"context"
+	"errors"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/voter"
+)
+
+// The load is the fullest of the node's queues, as a fraction of its limit. These limits bound
+// memory; the backpressure.Limiter, which bounds delay, normally applies first.
 const (
 	// overloadLoad makes the node ask clients to refuse new claims before they sign them.
 	overloadLoad = 1.0
 	// refusalLoad makes the node refuse submissions, from clients that ignore the request too.
-	refusalLoad = 1.5
+	refusalLoad = 1.25
 
-	undecidedCountLimit = 50_000
+	undecidedCountLimit = 60_000
 	claimBytesLimit     = 256 << 20
-	replyBytesLimit     = 64 << 20
-	queuedBytesLimit    = 4 << 20
+	replyBytesLimit     = 128 << 20
+	queuedBytesLimit    = 8 << 20
 )
 
 func (n *node) getLoad() float64 {
@@ -22,4 +32,40 @@ func (n *node) getLoad() float64 {
 		float64(replyBytes)/replyBytesLimit,
 		float64(current.queuedBytes)/queuedBytesLimit,
 	)
+}
+
+// getHeadroom returns the number of further claims that the node asks clients to stay within.
+func (n *node) getHeadroom() uint32 {
+	if n.getLoad() >= overloadLoad {
+		return 0
+	}
+	return uint32(max(0, min(n.limiter.GetHeadroom(), undecidedCountLimit-n.view.Load().undecidedCount)))
+}
+
+// updateLimiter requires n.mutex.
+func (n *node) updateLimiter() {
+	state := n.replica.GetLedger()
+	n.limiter.Update(n.getTime(), func(subject claim.Digest) bool { return state.NeedsVote(subject, n.config.Replica) })
+}
+
+// measuredAdvisor reports the calls of an advisor to the node's limiter.
+type measuredAdvisor struct {
+	inner voter.Advisor
+	node  *node
+}
+
+func (a measuredAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Advice {
+	limiter, start := &a.node.limiter, a.node.getTime()
+	limiter.StartCall()
+	advice := a.inner.Advise(ctx, subject, policy)
+	if errors.Is(ctx.Err(), context.Canceled) {
+		limiter.AbandonCall()
+		return advice
+	}
+	now := a.node.getTime()
+	limiter.FinishCall(now, now-start, func() claim.Digest {
+		facts := subject.GetFacts()
+		return claim.ComputeSubject(facts.ComputeDigest(), facts.Attempt, policy.GetDigest())
+	})
+	return advice
 }

@@ -56,6 +56,7 @@ func (n *node) advance() (replica.Output, *view, error) {
 		n.replica.AddVote(vote)
 	}
 	output, err := n.replica.Advance(n.getTime())
+	n.updateLimiter()
 	return output, n.captureView(n.view.Load()), err
 }
 

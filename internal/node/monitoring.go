@@ -44,6 +44,9 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
 	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })
 	addGauge("quorate_load", "The fullest queue as a fraction of its limit; clients refuse new claims from 1.", func(*view) float64 { return n.getLoad() })
+	addGauge("quorate_headroom", "Further claims that the node asks clients to stay within.", func(*view) float64 { return float64(n.getHeadroom()) })
+	addGauge("quorate_vote_delay_seconds", "Age of the oldest model reply whose vote the ledger has not executed.",
+		func(*view) float64 { return n.limiter.GetVoteDelay().Seconds() })
 	addCounter("quorate_leader_timeouts_total", "Rounds in which the leader timeout expired.", func(v *view) uint64 { return v.counters.LeaderTimeouts })
 	addCounter("quorate_incarnation_conflicts_total", "Conflicting blocks or votes from different process starts of one replica.",
 		func(v *view) uint64 { return v.counters.IncarnationConflicts })

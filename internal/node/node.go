@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/backpressure"
 	"github.com/lorvane/quorate/internal/consensus"
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/elision"
@@ -80,6 +81,7 @@ type node struct {
 	voter      *voter.Voter
 	prefetcher *prefetcher
 	sessions   sessions
+	limiter    backpressure.Limiter
 }
 
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.
@@ -152,7 +154,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 func (n *node) serve(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
 	n.voter = voter.New(voter.Config{
-		Advisor:      applyHook(hooks.WrapAdvisor, voter.NewAdvisor(options.Model, n.logger)),
+		Advisor:      applyHook(hooks.WrapAdvisor, voter.Advisor(measuredAdvisor{voter.NewAdvisor(options.Model, n.logger), n})),
 		Disperser:    applyHook(hooks.WrapDisperser, voter.Disperser(n.rationales)),
 		ModelTimeout: n.config.Expiry,
 		Deliver:      n.deliverVote,

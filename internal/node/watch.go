@@ -85,7 +85,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		current := s.node.view.Load()
 		err := stream.Send(&wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
-			Overloaded: s.node.getLoad() >= overloadLoad,
+			Headroom: new(s.node.getHeadroom()),
 		})
 		if err != nil {
 			return err

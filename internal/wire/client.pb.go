@@ -191,8 +191,8 @@ type Notification struct {
 	Receipts         []*BatchReceipt        `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	CertifiedLogSize uint64                 `protobuf:"varint,2,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	Epoch            uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// The node asks clients to refuse new claims.
-	Overloaded    bool `protobuf:"varint,4,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	// How many claims the node can accept beyond those that it has admitted. Absent: no limit.
+	Headroom      *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -248,11 +248,11 @@ func (x *Notification) GetEpoch() uint32 {
 	return 0
 }
 
-func (x *Notification) GetOverloaded() bool {
-	if x != nil {
-		return x.Overloaded
+func (x *Notification) GetHeadroom() uint32 {
+	if x != nil && x.Headroom != nil {
+		return *x.Headroom
 	}
-	return false
+	return 0
 }
 
 // BatchReceipt is the ledger's response to one execution of a batch.
@@ -1185,14 +1185,13 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xa8\x01\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\xb6\x01\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1e\n" +
-	"\n" +
-	"overloaded\x18\x04 \x01(\bR\n" +
-	"overloaded\"\x9f\x01\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
+	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01B\v\n" +
+	"\t_headroom\"\x9f\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +
@@ -1366,6 +1365,7 @@ func file_quorate_v1_client_proto_init() {
 	}
 	file_quorate_v1_item_proto_init()
 	file_quorate_v1_log_proto_init()
+	file_quorate_v1_client_proto_msgTypes[2].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[8].OneofWrappers = []any{}

@@ -85,7 +85,7 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.Epoch != that.Epoch {
 		return false
 	}
-	if this.Overloaded != that.Overloaded {
+	if p, q := this.Headroom, that.Headroom; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -663,13 +663,8 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Overloaded {
-		i--
-		if m.Overloaded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.Headroom != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Headroom))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1576,8 +1571,8 @@ func (m *Notification) SizeVT() (n int) {
 	if m.Epoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Epoch))
 	}
-	if m.Overloaded {
-		n += 2
+	if m.Headroom != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Headroom))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2114,9 +2109,9 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
 			}
-			var v int
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2126,12 +2121,12 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Overloaded = bool(v != 0)
+			m.Headroom = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4259,9 +4254,9 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Overloaded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Headroom", wireType)
 			}
-			var v int
+			var v uint32
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4271,12 +4266,12 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				v |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.Overloaded = bool(v != 0)
+			m.Headroom = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

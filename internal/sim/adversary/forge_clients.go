@@ -84,7 +84,7 @@ func (f *clientForger) falsifyNotification(message any) any {
 		return message
 	}
 	notification := proto.CloneOf(original)
-	notification.Overloaded, notification.CertifiedLogSize = true, math.MaxUint64
+	notification.Headroom, notification.CertifiedLogSize = new(uint32(0)), math.MaxUint64
 	for _, batch := range notification.Receipts {
 		for index := range batch.Receipts {
 			batch.Receipts[index] = &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, RecordIndex: new(batch.GetBatchNumber())}

@@ -1,0 +1,136 @@
+package backpressure
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+const (
+	step             = 10 * time.Millisecond
+	consensusLatency = 100 * time.Millisecond
+)
+
+// workload describes a node in simulated time: a model with a log-normal latency, followed by one
+// queue that executes capacity votes per second.
+type workload struct {
+	capacity, arrivalRate   func(now time.Duration) float64
+	medianLatency, duration time.Duration
+	// Votes are counted from measureFrom.
+	measureFrom time.Duration
+}
+
+type outcome struct {
+	refusedCount   int
+	votesPerSecond float64
+	// maxDelay covers the whole run, and finalDelay is the vote delay at its end.
+	maxDelay, finalDelay time.Duration
+}
+
+func newConstant(value float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return value }
+}
+
+func (w workload) simulate() (result outcome) {
+	var (
+		limiter                   Limiter
+		random                    = rand.New(rand.NewPCG(1, 2))
+		latenciesByReplyTime      = map[time.Duration][]time.Duration{}
+		replyTimes                []time.Duration
+		executedCount, unadmitted int
+		arrivals, budget          float64
+	)
+	for now := step; now < w.duration; now += step {
+		headroom := limiter.GetHeadroom()
+		for arrivals += w.arrivalRate(now) * step.Seconds(); arrivals >= 1; arrivals-- {
+			if unadmitted < headroom {
+				unadmitted++
+			} else {
+				result.refusedCount++
+			}
+		}
+		for ; unadmitted > 0 && w.capacity(now) > 0; unadmitted-- {
+			latency := time.Duration(float64(w.medianLatency)*math.Exp(0.6*random.NormFloat64())).Truncate(step) + step
+			latenciesByReplyTime[now+latency] = append(latenciesByReplyTime[now+latency], latency)
+			limiter.StartCall()
+		}
+		for _, latency := range latenciesByReplyTime[now] {
+			limiter.FinishCall(now, latency, func() (subject claim.Digest) {
+				binary.BigEndian.PutUint64(subject[:], uint64(len(replyTimes)))
+				return subject
+			})
+			replyTimes = append(replyTimes, now)
+		}
+		delete(latenciesByReplyTime, now)
+		readyCount, _ := slices.BinarySearch(replyTimes, now-consensusLatency)
+		budget = math.Mod(budget, 1) + w.capacity(now)*step.Seconds()
+		count := min(int(budget), readyCount-executedCount)
+		executedCount += count
+		if now >= w.measureFrom {
+			result.votesPerSecond += float64(count) / (w.duration - w.measureFrom).Seconds()
+		}
+		limiter.Update(now, func(subject claim.Digest) bool { return int(binary.BigEndian.Uint64(subject[:])) >= executedCount })
+		result.finalDelay = limiter.GetVoteDelay()
+		result.maxDelay = max(result.maxDelay, result.finalDelay)
+	}
+	return result
+}
+
+func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
+	for _, capacity := range []float64{300, 1000, 5000} {
+		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+			result := workload{
+				capacity: newConstant(capacity), arrivalRate: newConstant(5 * capacity),
+				medianLatency: 2 * time.Second, measureFrom: 5 * time.Second, duration: time.Minute,
+			}.simulate()
+			require.Positive(t, result.refusedCount)
+			require.Greater(t, result.votesPerSecond, 0.95*capacity)
+			require.Less(t, result.maxDelay, 12*time.Second)
+			require.Less(t, result.finalDelay, 7*time.Second)
+		})
+	}
+}
+
+func TestLimitFollowsAChangeOfCapacity(t *testing.T) {
+	for _, capacities := range [][2]float64{{500, 4000}, {4000, 500}} {
+		result := workload{
+			capacity:      func(now time.Duration) float64 { return capacities[min(1, now/(30*time.Second))] },
+			arrivalRate:   newConstant(6000),
+			medianLatency: 2 * time.Second, measureFrom: time.Minute, duration: 90 * time.Second,
+		}.simulate()
+		require.Greater(t, result.votesPerSecond, 0.95*capacities[1])
+		require.Less(t, result.finalDelay, 4*time.Second)
+	}
+}
+
+func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
+	newBurst := func(now time.Duration) float64 {
+		if now == 20*time.Second {
+			return 2000 / step.Seconds()
+		}
+		return 11
+	}
+	newPartition := func(now time.Duration) float64 {
+		if now > 10*time.Second && now < 50*time.Second {
+			return 0
+		}
+		return 300
+	}
+	for name, load := range map[string]workload{
+		"cold start near capacity": {capacity: newConstant(5000), arrivalRate: newConstant(4800), medianLatency: 2 * time.Second},
+		"slow models":              {capacity: newConstant(5000), arrivalRate: newConstant(4000), medianLatency: 8 * time.Second},
+		"burst on a slow machine":  {capacity: newConstant(100), arrivalRate: newBurst, medianLatency: 2 * time.Second},
+		"partition":                {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
+	} {
+		load.duration = 70 * time.Second
+		require.Zero(t, load.simulate().refusedCount, name)
+	}
+}
