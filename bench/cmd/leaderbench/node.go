@@ -36,6 +36,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			s.Seed = seed
+			launch.ConfigureGarbageCollector()
 			clock := launch.NewClock(command.Context(), loadStartPath)
 			options, err := launch.NewNodeOptions(config, s, clock)
 			if err != nil {
