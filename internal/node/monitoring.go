@@ -32,12 +32,16 @@ func newMetrics(n *node) *metrics {
 	addCounter := func(name, help string, read func(*view) uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read(n.view.Load())) })
 	}
-	addGauge("quorate_ready", "1 once the node has recovered and answers clients.", func(v *view) float64 {
-		if v.ready {
-			return 1
-		}
-		return 0
-	})
+	addFlag := func(name, help string, read func(*view) bool) {
+		addGauge(name, help, func(v *view) float64 {
+			if read(v) {
+				return 1
+			}
+			return 0
+		})
+	}
+	addFlag("quorate_ready", "1 once the node has recovered and answers clients.", func(v *view) bool { return v.ready })
+	addFlag("quorate_archive_incomplete", "1 while the node lacks claims and votes that a snapshot skipped.", func(v *view) bool { return v.hasArchiveGap })
 	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
 	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
 	addGauge("quorate_log_size", "Records executed.", func(v *view) float64 { return float64(v.logSize) })

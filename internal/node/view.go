@@ -10,6 +10,7 @@ import (
 type view struct {
 	ready          bool
 	hasLostState   bool
+	hasArchiveGap  bool
 	membership     *cluster.Membership
 	clientKeys     [][]byte
 	round          uint64
@@ -28,6 +29,7 @@ func (n *node) captureView(previous *view) *view {
 	current := &view{
 		ready:            n.replica.IsReady(),
 		hasLostState:     n.replica.HasLostState(),
+		hasArchiveGap:    state.NextArchiveRequest() != nil,
 		membership:       n.replica.GetMembership(),
 		clientKeys:       state.ListClientKeys(),
 		round:            n.replica.GetRound(),

@@ -1,0 +1,50 @@
+package node_test
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+func dialFirstNode(t *testing.T, c *testcluster.Cluster, key ed25519.PrivateKey) wire.ClientServiceClient {
+	connection, err := transport.Dial(c.Nodes[0].ListenAddress, key, c.Nodes[0].Key.Public().(ed25519.PublicKey))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	return wire.NewClientServiceClient(connection)
+}
+
+func TestClientServiceRefusesInvalidCalls(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	service, ctx := dialFirstNode(t, c, c.Gateway.Key), t.Context()
+	requireCode := func(expected codes.Code) func(any, error) {
+		return func(_ any, err error) {
+			t.Helper()
+			require.Equal(t, expected, status.Code(err), "%v", err)
+		}
+	}
+	lookup := &wire.LookupRequest{ClaimIds: []string{"A"}}
+	requireCode(codes.OK)(service.Lookup(ctx, lookup))
+
+	// The node would sign this vote as its own, which could be evidence against it.
+	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Verdict: 1}}}))
+	oversized := &wire.SubmissionBatch{Signature: make([]byte, block.MaxPayloadBytes)}
+	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: oversized}}))
+	requireCode(codes.InvalidArgument)(service.Lookup(ctx, &wire.LookupRequest{ClaimIds: make([]string, 5000)}))
+	requireCode(codes.InvalidArgument)(service.GetRecords(ctx, &wire.RecordsRequest{}))
+	requireCode(codes.NotFound)(service.GetRecords(ctx, &wire.RecordsRequest{Indexes: []uint64{1 << 63}}))
+	requireCode(codes.NotFound)(service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: 1 << 63}))
+	requireCode(codes.InvalidArgument)(service.GetRationale(ctx, &wire.RationaleRequest{Author: 4, Digest: make([]byte, 32)}))
+
+	requireCode(codes.PermissionDenied)(dialFirstNode(t, c, c.Nodes[1].Key).Lookup(ctx, lookup))
+	_, unknownKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	requireCode(codes.Unavailable)(dialFirstNode(t, c, unknownKey).Lookup(ctx, lookup))
+}
