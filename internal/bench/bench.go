@@ -13,6 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/bench/history"
 	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/preload"
 )
 
 // The values of Options.Via.
@@ -40,6 +41,10 @@ type Options struct {
 	// DataDirectory is the parent of the temporary cluster.
 	DataDirectory string
 	KeepData      bool
+	// PreloadCount is the number of decisions that the temporary cluster starts with.
+	// PreloadTemplate, if set, is a directory that keeps them for later runs.
+	PreloadCount    uint64
+	PreloadTemplate string
 	// Logger receives progress. The default is slog.Default().
 	Logger *slog.Logger
 	// ObserveDecision, if set, is called concurrently for each submission that gets a decision.
@@ -74,6 +79,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		// The cluster may hold the claims of an earlier run with this seed.
 		r.claimIDPrefix += rand.Text()[:8] + "-"
 	}
+	if options.PreloadCount > 0 {
+		r.claimIDPrefix = preload.ClaimIDPrefix
+	}
 	var err error
 	if r.target, err = openTarget(ctx, options); err != nil {
 		return nil, err
@@ -87,6 +95,12 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 }
 
 func (r *run) measure(ctx context.Context) (*Report, error) {
+	if r.PreloadCount > 0 {
+		// The tail of the feed passes the preloaded decisions once the client has verified one.
+		if _, err := r.target.client.Get(ctx, preload.FormatClaimID(0)); err != nil {
+			return nil, fmt.Errorf("read a preloaded decision: %w", err)
+		}
+	}
 	feedCursor, err := r.target.client.GetTailCursor(ctx, 0)
 	if err != nil {
 		return nil, err

@@ -143,6 +143,7 @@ func (p *faultPlayer) trackRecovery(ctx context.Context, event *recovery, starte
 			if supervisor.WaitUntilReady(ctx, p.target.nodes[node].metricsAddress) != nil {
 				return
 			}
+			p.checkPreloadedLog(ctx, node)
 		}
 		event.readyAt = p.getOffset()
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/internal/sim/preload"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
@@ -94,6 +95,9 @@ func (r *run) drawArrival(random *rand.Rand, isBurst bool) arrival {
 }
 
 func (r *run) formatClaimID(originalIndex uint64) string {
+	if r.PreloadCount > 0 {
+		return preload.FormatClaimID(r.PreloadCount + originalIndex)
+	}
 	return r.claimIDPrefix + strconv.FormatUint(originalIndex, 10)
 }
 

@@ -44,6 +44,7 @@ func (r *Resources) raiseTo(other Resources) {
 type sample struct {
 	counters
 	Resources
+	logSize uint64
 }
 
 // usage is what the nodes consumed from the start of the load to the end of the drain.
@@ -160,6 +161,7 @@ func scrapeMetrics(ctx context.Context, httpClient *http.Client, address string)
 			Goroutines:      int64(getValue("go_goroutines", "")),
 			FileDescriptors: int64(getValue("process_open_fds", "")),
 		},
+		uint64(getValue("quorate_log_size", "")),
 	}
 }
 

@@ -26,10 +26,11 @@ const (
 
 // Checked counts the checks that followed the load.
 type Checked struct {
-	FeedDecisions int `json:"feed_decisions"`
-	FinalReads    int `json:"final_reads"`
-	AuditBundles  int `json:"audit_bundles"`
-	Evidence      int `json:"evidence"`
+	FeedDecisions  int `json:"feed_decisions"`
+	FinalReads     int `json:"final_reads"`
+	AuditBundles   int `json:"audit_bundles"`
+	Evidence       int `json:"evidence"`
+	PreloadedReads int `json:"preloaded_reads,omitzero"`
 }
 
 // finalState is what the cluster reports after the run.
@@ -73,6 +74,7 @@ func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 		return err
 	})
 
+	final.checked.PreloadedReads = r.readPreloaded(ctx, fetch)
 	saved := r.sampleSavedDecisions()
 	final.checked.FinalReads = forEach(ctx, saved, readBackConcurrency, func(decision *history.Decision) {
 		fetch(decision.String(), func() error {

@@ -49,8 +49,9 @@ func openTarget(ctx context.Context, options Options) (*target, error) {
 	if options.Via != ViaClient && options.Via != ViaHTTP {
 		return nil, fmt.Errorf("--via is %q; it must be %s or %s", options.Via, ViaClient, ViaHTTP)
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the timeout of %s expired", startTimeout))
-	defer cancel()
+	if options.PreloadCount > 0 && options.ClusterDirectory != "" {
+		return nil, errors.New("--preload applies only to a temporary cluster, not to --cluster")
+	}
 	t := &target{}
 	if err := t.open(ctx, options); err != nil {
 		t.close()
@@ -72,6 +73,13 @@ func (t *target) open(ctx context.Context, options Options) error {
 	} else if slices.ContainsFunc(options.Scenario.Events, isFault) {
 		return errors.New("with --cluster, the scenario may have only burst, set_rate and set_family events")
 	}
+	if options.PreloadCount > 0 {
+		if err := t.preloadNodes(ctx, options); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, startTimeout, fmt.Errorf("the timeout of %s expired", startTimeout))
+	defer cancel()
 	gateway, err := deployment.LoadGateway(deployment.GetGatewayDirectory(directory))
 	if err != nil {
 		return err

@@ -1,0 +1,12 @@
+# One committee of 25 replicas. Model latency is constant, so the overhead is the service's own.
+name: replicas-25
+seed: 41
+duration: 20s
+load: {amendment_fraction: 0}
+models:
+  defaults: {latency: {min: 500ms, median: 500ms, p99: 500ms, max: 500ms}}
+  families:
+    - {name: a, temperatures: [0.7, 0.2, 1.0, 0.5, 0.7, 0.2, 1.0]}
+    - {name: b, temperatures: [0.7, 0.2, 1.0, 0.5, 0.7, 0.2]}
+    - {name: c, temperatures: [0.7, 0.2, 1.0, 0.5, 0.7, 0.2]}
+    - {name: d, temperatures: [0.7, 0.2, 1.0, 0.5, 0.7, 0.2]}
