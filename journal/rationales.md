@@ -90,5 +90,8 @@ zstd is about half of the profile, so 250 µs is near the floor of this design.
   would scatter the index. A holder refuses a second root, and the author then takes a new number.
 - Each node follows every peer's list of arrivals with a cursor. Comparing hashes of key ranges was
   the alternative, but finds an old gap only by a pass over all history, or needs a tree of hashes.
+- An author's disk quota is a function of the ledger's admission count, and its usage is a row of
+  the index. A token bucket was the alternative, but it refills at every restart, and a node with
+  an empty disk needs credit for all history.
 - Looking up each listed segment with a `Get` took half of a restarted node's CPU. One iterator
   over the sorted page takes 0.9 to 3.9 µs per segment instead of 8 to 67.

@@ -16,6 +16,7 @@ type view struct {
 	round          uint64
 	logSize        uint64
 	certifiedSize  uint64
+	admissionCount uint64
 	undecidedCount int
 	queuedBytes    int
 	counters       replica.Counters
@@ -35,6 +36,7 @@ func (n *node) captureView(previous *view) *view {
 		round:            n.replica.GetRound(),
 		logSize:          state.GetLogSize(),
 		certifiedSize:    n.replica.GetCertified().Size,
+		admissionCount:   state.GetAdmissionCount(),
 		undecidedCount:   state.GetUndecidedCount(),
 		queuedBytes:      n.replica.GetQueuedBytes(),
 		counters:         n.replica.GetCounters(),
@@ -49,6 +51,7 @@ func (n *node) captureView(previous *view) *view {
 // publishView makes current visible and reacts to what changed since the previous view.
 func (n *node) publishView(current *view) {
 	previous := n.view.Swap(current)
+	n.rationales.SetAdmissionCount(current.admissionCount)
 	if current.certifiedChanged != previous.certifiedChanged {
 		close(previous.certifiedChanged)
 	}

@@ -72,6 +72,9 @@ func BenchmarkDisperse(b *testing.B) {
 				replica.settings.environment.FileSystem = vfs.Default
 			}
 			committee.startReplicas(listRange(0, 13)...)
+			for _, replica := range committee.replicas {
+				replica.SetAdmissionCount(uint64(b.N))
+			}
 			committee.disperseTexts(1, listRange(0, 13)...)
 			latencies := make([]time.Duration, load.authorCount*b.N)
 			var group sync.WaitGroup

@@ -4,10 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -87,11 +89,12 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 			})
 		},
 		"no answer": func(int) func(any) { return func(any) { <-t.Context().Done() } },
-		"endless list of false segments": func(int) func(any) {
+		// Holder 2 also lists an author that does not exist.
+		"endless list of false segments": func(holder int) func(any) {
 			return func(response any) {
 				if page, isPage := response.(*wire.ListShardsResponse); isPage {
 					for len(page.Segments) < maxPageEntries {
-						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32(), Segment: rand.Uint64()})
+						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32N(uint32(6 + holder)), Segment: rand.Uint64()})
 					}
 				}
 			}
@@ -223,4 +226,41 @@ func FuzzExtractText(f *testing.F) {
 			require.Equal(t, text, extracted)
 		}
 	})
+}
+
+func TestAuthorCannotExceedDiskQuota(t *testing.T) {
+	t.Parallel()
+	const author, baseQuotaBytes = 3, 100_000
+	committee := newTestCommittee(t, 4)
+	committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
+	committee.startReplicas(0, 1, 2)
+	limited := committee.replicas[0]
+	var saved []savedText
+	sendSegment := func(number uint64, holders ...int) {
+		shards := limited.coder.encodeSegment(segmentID{number, author}, make([]byte, 2*baseQuotaBytes))
+		for _, holder := range holders {
+			_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
+			assert.NoError(t, err)
+		}
+	}
+	for number := range uint64(3) {
+		saved = append(saved, savedText{author: author, locator: Locator{Segment: number}})
+	}
+	sendSegment(0, 0)
+	// The usage outlives a restart.
+	committee.stopReplicas(0)
+	committee.startReplicas(0)
+
+	// Segment 1 can reach the holder through repair alone, and segment 2 through its stream alone.
+	sendSegment(1, 1, 2)
+	var delayed sync.WaitGroup
+	delayed.Go(func() { sendSegment(2, 0) })
+	committee.waitForShards(committee.disperseTexts(2, 1), 0)
+	time.Sleep(500 * time.Millisecond)
+	require.False(t, committee.hasShards(0, saved[1:2]))
+	require.False(t, committee.hasShards(0, saved[2:]))
+
+	limited.SetAdmissionCount(10)
+	delayed.Wait()
+	committee.waitForShards(saved, 0)
 }

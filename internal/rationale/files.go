@@ -125,12 +125,30 @@ func (w *fileWriter) syncRecords() error {
 	return w.file.SyncData()
 }
 
+var errCorruptHeader = errors.New("the file header is torn or corrupt")
+
+// readMarker verifies the header of file and returns its marker.
+func readMarker(file vfs.File) ([]byte, error) {
+	header := make([]byte, fileHeaderBytes)
+	if count, err := file.ReadAt(header, 0); count < len(header) && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	checked := header[:fileHeaderBytes-4]
+	if binary.BigEndian.Uint32(header[len(checked):]) != crc32.Checksum(checked, checksumTable) {
+		return nil, errCorruptHeader
+	}
+	if version := binary.BigEndian.Uint32(header[len(fileMagic):]); version != fileVersion {
+		return nil, fmt.Errorf("the file has format version %d; this binary reads version %d", version, fileVersion)
+	}
+	return checked[len(checked)-markerBytes:], nil
+}
+
 // parseRecord returns the shard in record. The shard refers to the bytes of record.
-func parseRecord(record []byte) (*wire.Shard, error) {
+func parseRecord(record, marker []byte) (*wire.Shard, error) {
 	payload := record[recordHeaderBytes:]
-	if binary.BigEndian.Uint32(record[markerBytes:]) != uint32(len(payload)) ||
+	if !bytes.HasPrefix(record, marker) || binary.BigEndian.Uint32(record[markerBytes:]) != uint32(len(payload)) ||
 		binary.BigEndian.Uint32(record[markerBytes+4:]) != crc32.Checksum(payload, checksumTable) {
-		return nil, errors.New("the record fails its checksum")
+		return nil, errors.New("the record has a wrong marker, length or checksum")
 	}
 	shard := &wire.Shard{}
 	if err := shard.UnmarshalVTUnsafe(payload); err != nil {
@@ -139,11 +157,13 @@ func parseRecord(record []byte) (*wire.Shard, error) {
 	return shard, nil
 }
 
-// fileReader reads records, and keeps the last file open. It is not safe for concurrent use.
+// fileReader reads records, and keeps the last file open. It refuses every record that a replay
+// would skip, so that repair replaces it. It is not safe for concurrent use.
 type fileReader struct {
 	files  shardFiles
 	file   vfs.File
 	number uint64
+	marker []byte
 }
 
 func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
@@ -155,13 +175,16 @@ func (r *fileReader) readRecord(stored entry) (*wire.Shard, error) {
 		if err != nil {
 			return nil, err
 		}
+		if r.marker, err = readMarker(file); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
 		r.file, r.number = file, stored.file
 	}
 	record := make([]byte, stored.length)
 	if count, err := r.file.ReadAt(record, int64(stored.offset)); count < len(record) {
 		return nil, err
 	}
-	shard, err := parseRecord(record)
+	shard, err := parseRecord(record, r.marker)
 	if err == nil && getSegmentID(shard) != stored.id {
 		return nil, errors.New("the record belongs to another segment")
 	}
@@ -184,20 +207,15 @@ func (f shardFiles) replayFile(start position) (entries []entry, err error) {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
-	header := make([]byte, fileHeaderBytes)
-	if count, err := file.ReadAt(header, 0); count < len(header) && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	checked := header[:fileHeaderBytes-4]
-	if binary.BigEndian.Uint32(header[len(checked):]) != crc32.Checksum(checked, checksumTable) {
-		f.Logger.Warn("skipping a shard file with a torn or corrupt header", "path", path)
+	marker, err := readMarker(file)
+	if errors.Is(err, errCorruptHeader) {
+		f.Logger.Warn("skipping a shard file", "path", path, "error", err)
 		return nil, nil
-	}
-	if version := binary.BigEndian.Uint32(header[len(fileMagic):]); version != fileVersion {
-		return nil, fmt.Errorf("%s has format version %d; this binary reads version %d", path, version, fileVersion)
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	start.offset = max(start.offset, fileHeaderBytes)
-	return scanRecords(io.NewSectionReader(file, int64(start.offset), 1<<32), start, checked[len(checked)-markerBytes:])
+	return scanRecords(io.NewSectionReader(file, int64(start.offset), 1<<32), start, marker)
 }
 
 func scanRecords(source io.Reader, next position, marker []byte) (entries []entry, err error) {
@@ -215,7 +233,7 @@ func scanRecords(source io.Reader, next position, marker []byte) (entries []entr
 			if record, err = reader.Peek(int(length)); err != nil && !errors.Is(err, io.EOF) {
 				return nil, err
 			}
-			if shard, err := parseRecord(record); err == nil {
+			if shard, err := parseRecord(record, marker); err == nil {
 				entries = append(entries, newEntry(shard, next, len(record)))
 				consumed = len(record)
 			}

@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -28,6 +31,9 @@ type index struct {
 
 	mutex    sync.RWMutex
 	database *storage.Database
+
+	// storedBytes caches the prefixStoredBytes rows.
+	storedBytes [cluster.MaxReplicaCount]atomic.Uint64
 }
 
 // openIndex opens the index in directory, or starts an empty one if it is absent or corrupt.
@@ -111,12 +117,28 @@ func (x *index) getReplayPosition() (position, error) {
 	return parsePosition(value), nil
 }
 
-// addEntries indexes durable records, and notes that a replay may start at end.
+func (x *index) loadStoredBytes() error {
+	return x.scanRows(newKey(prefixStoredBytes), newKey(prefixStoredBytes+1), func(key, value []byte) bool {
+		x.storedBytes[binary.BigEndian.Uint32(key[1:])].Store(binary.BigEndian.Uint64(value))
+		return true
+	})
+}
+
+func (x *index) getStoredBytes(author uint32) uint64 { return x.storedBytes[author].Load() }
+
+// addEntries indexes durable records, and notes that a replay may start at end. Calls must not overlap.
 func (x *index) addEntries(entries []entry, end position) error {
 	return x.writeRows(func(batch storage.Batch) {
+		var authors uint64
 		for _, added := range entries {
+			authors |= 1 << added.id.author
+			x.storedBytes[added.id.author].Add(uint64(added.length))
 			batch.Put(newShardKey(added.id), added.encodeValue())
 			batch.Put(added.appendTo(newKey(prefixArrival)), binary.BigEndian.AppendUint32(added.id.appendTo(nil), added.length))
+		}
+		for ; authors != 0; authors &= authors - 1 {
+			author := uint32(bits.TrailingZeros64(authors))
+			batch.Put(binary.BigEndian.AppendUint32(newKey(prefixStoredBytes), author), binary.BigEndian.AppendUint64(nil, x.getStoredBytes(author)))
 		}
 		batch.Put(newKey(prefixReplayPosition), end.appendTo(nil))
 	})

@@ -14,6 +14,8 @@ const (
 	prefixArrival = 'a'
 	// no key -> file (8), offset (4) up to which the shard files are indexed
 	prefixReplayPosition = 'p'
+	// author (4) -> the length of all its records (8)
+	prefixStoredBytes = 'b'
 	// source (1), segment number (8), author (4) -> the length that the source reported (4)
 	prefixRepair = 'r'
 	// source (1) -> the cursor of the source's last page

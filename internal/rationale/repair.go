@@ -2,6 +2,7 @@ package rationale
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -18,7 +19,8 @@ const repairBytesPerSecond = 8 << 20
 func (s *Service) runRepair(ctx context.Context, source int, client wire.ShardServiceClient) {
 	var position *segmentID
 	for ctx.Err() == nil {
-		isListed := client == nil || s.listMissingShards(ctx, source, client)
+		// Listing waits for the end of a pass, so that a source cannot outpace its queue.
+		isListed := client == nil || position == nil && s.listMissingShards(ctx, source, client)
 		// The pause lets a shard that its author is still delivering arrive, and bounds the cost
 		// of a source that never runs out of segments.
 		sleepUnlessDone(ctx, s.settings.pollInterval/100)
@@ -48,6 +50,9 @@ func (s *Service) listMissingShards(ctx context.Context, source int, client wire
 	if len(page.GetSegments()) == 0 {
 		return true
 	}
+	if slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= uint32(len(s.peers)) }) {
+		return false
+	}
 	return s.store.index.queueMissing(source, page) == nil && len(page.GetSegments()) < maxPageEntries
 }
 
@@ -62,6 +67,13 @@ func (s *Service) repairBatch(ctx context.Context, source int, position *segment
 	missing, next, err := s.selectRepairs(source, position)
 	if err != nil || len(missing) == 0 {
 		return next, next != nil
+	}
+	// The segments of an author without quota stay queued. A corrupt shard was counted before.
+	missing = slices.DeleteFunc(missing, func(segment *wire.ShardSummary) bool {
+		return source != s.config.Self && !s.hasRepairQuota(segment.GetAuthor())
+	})
+	if len(missing) == 0 {
+		return next, false
 	}
 	var rebuilt []*wire.Shard
 	byteCount := 0

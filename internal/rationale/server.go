@@ -36,6 +36,9 @@ func (s shardServer) StoreShards(stream wire.ShardService_StoreShardsServer) err
 			if err := s.checkBatch(batch.GetShards(), link.Peer); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}
+			if err := s.service.waitForQuota(stream.Context(), link.Peer); err != nil {
+				return err
+			}
 			stored, err := s.service.store.appendShards(batch.GetShards())
 			if err != nil {
 				return status.Error(codes.Unavailable, ErrClosed.Error())

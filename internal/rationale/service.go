@@ -61,6 +61,9 @@ type settings struct {
 	fileBytes int64
 	// backlogBytes bounds the shards that are kept for one slow peer after a quorum has answered.
 	backlogBytes int
+	// baseQuotaBytes is each author's disk quota before any admission. It covers dictionaries,
+	// repeated deliveries and the attempts that this node has yet to execute.
+	baseQuotaBytes uint64
 	// pollInterval separates the requests for a peer's new shards.
 	pollInterval time.Duration
 	// scrubInterval separates the passes that verify every local shard.
@@ -70,7 +73,7 @@ type settings struct {
 
 func newDefaultSettings() settings {
 	return settings{
-		fileBytes: 256 << 20, backlogBytes: 8 << 20,
+		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20,
 		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
 	}
 }
@@ -84,13 +87,14 @@ type Locator struct {
 
 // Service is one replica's part of the rationale store. It is safe for concurrent use.
 type Service struct {
-	config     Config
-	settings   settings
-	membership atomic.Pointer[cluster.Membership]
-	coder      *coder
-	store      *shardStore
-	links      *transport.Links
-	peers      []*peer
+	config         Config
+	settings       settings
+	membership     atomic.Pointer[cluster.Membership]
+	admissionCount atomic.Uint64
+	coder          *coder
+	store          *shardStore
+	links          *transport.Links
+	peers          []*peer
 
 	batcher batcher
 	// smallPacker is plainPacker until the first dictionary has been built from samples.
@@ -108,8 +112,9 @@ type Service struct {
 
 // peer is the state that is kept for one replica index, the node's own included.
 type peer struct {
-	outbox  *outbox
-	inbound transport.InboundSlot
+	outbox        *outbox
+	inbound       transport.InboundSlot
+	quotaWarnings rate.Sometimes
 	// fetches bounds the calls to the peer, and servedReads the calls from it.
 	fetches, servedReads *semaphore.Weighted
 }
@@ -145,9 +150,10 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	}
 	for range membership.GetSize() {
 		s.peers = append(s.peers, &peer{
-			outbox:      newOutbox(settings.backlogBytes),
-			fetches:     semaphore.NewWeighted(maxConcurrentFetches),
-			servedReads: semaphore.NewWeighted(maxConcurrentFetches + 1),
+			quotaWarnings: rate.Sometimes{Interval: time.Minute},
+			outbox:        newOutbox(settings.backlogBytes),
+			fetches:       semaphore.NewWeighted(maxConcurrentFetches),
+			servedReads:   semaphore.NewWeighted(maxConcurrentFetches + 1),
 		})
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{

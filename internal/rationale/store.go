@@ -74,6 +74,9 @@ func openShardStore(directory string, self int, settings settings, fail func(err
 
 // replayFiles indexes the records that were written after the index was last synced.
 func (s *shardStore) replayFiles() error {
+	if err := s.index.loadStoredBytes(); err != nil {
+		return err
+	}
 	start, err := s.index.getReplayPosition()
 	if err != nil {
 		return err

@@ -151,3 +151,25 @@ func TestOpenRefusesNewerFileVersion(t *testing.T) {
 	_, err := openStoreOn(t, disk)
 	require.ErrorContains(t, err, "has format version 2")
 }
+
+func TestReaderChecksEveryByteOfFile(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openTestStore(t, disk)
+	defer store.close()
+	_, err := store.appendShards([]*wire.Shard{{Segment: 1, Data: []byte("data")}})
+	require.NoError(t, err)
+	stored, _, err := store.index.findEntry(segmentID{number: 1})
+	require.NoError(t, err)
+	for offset := range stored.offset + stored.length {
+		for _, isCorrupt := range []bool{true, false} {
+			faultfs.EditFile(t, disk, store.files.getPath(stored.file), func(content []byte) []byte {
+				content[offset] ^= 1
+				return content
+			})
+			reader := store.files.newReader()
+			_, err := reader.readRecord(stored)
+			reader.close()
+			require.Equal(t, isCorrupt, err != nil, "offset %d", offset)
+		}
+	}
+}
