@@ -9,7 +9,7 @@ func (r *Replica) advanceArchiveBackfill() {
 		return
 	}
 	request := r.ledger.NextArchiveRequest()
-	if request != nil && r.selectPeer(&r.archiveFetch, func(*wire.PeerStatus) bool { return true }) {
+	if request != nil && r.selectPeer(&r.archiveFetch, isAnyStatus) {
 		r.sendFetch(&r.archiveFetch, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}})
 	}
 }
@@ -24,5 +24,5 @@ func (r *Replica) handleArchiveResponse(peer int, response *wire.ArchiveResponse
 	if r.succeed(err) && !accepted {
 		r.counters.RejectedResponses++
 	}
-	r.archiveFetch.deadline = min(r.archiveFetch.deadline, r.now+tickInterval/10)
+	r.skipPeer(&r.archiveFetch)
 }

@@ -50,7 +50,9 @@ func (r *Replica) advanceCatchUp() {
 	hasPruned := func(status *wire.PeerStatus) bool {
 		return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
 	}
-	if r.transfer == nil && r.isTrueOfHonestPeer(hasPruned) {
+	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
+	// a key change may accept no more than one of the peers that are ahead.
+	if r.transfer == nil && (r.isTrueOfHonestPeer(hasPruned) || r.isStalled() && r.countStatuses(hasPruned) > 0) {
 		r.startTransfer()
 	}
 	// Without a stall, only a peer with a higher round has anything to offer.

@@ -76,14 +76,20 @@ func (r *Replica) getStatus(peer int) *wire.PeerStatus {
 
 // isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
 func (r *Replica) isTrueOfHonestPeer(predicate func(*wire.PeerStatus) bool) bool {
+	return r.countStatuses(predicate) > r.getActiveMembership().GetFaultLimit()
+}
+
+func (r *Replica) countStatuses(predicate func(*wire.PeerStatus) bool) int {
 	count := 0
 	for peer := range r.peers {
 		if status := r.getStatus(peer); status != nil && predicate(status) {
 			count++
 		}
 	}
-	return count > r.getActiveMembership().GetFaultLimit()
+	return count
 }
+
+func isAnyStatus(*wire.PeerStatus) bool { return true }
 
 // fetcher tracks one outstanding request. It keeps its peer for as long as that peer answers
 // correctly and in time, and otherwise moves to the next, so a faulty peer only causes delay.

@@ -81,11 +81,12 @@ func (r *Replica) advanceTransfer() {
 		r.transfer = nil
 	case t.hasBody && r.ledger.GetLogSize() == t.target.Size:
 		r.installSnapshot()
+	case !r.selectPeer(&t.fetch, isAnyStatus):
+		// Every peer is asked in turn, whatever its status: the honest signers of the target hold
+		// its data, but faulty peers may be the only ones that know it to be certified.
 	case t.hasBody:
-		if r.selectPeer(&t.fetch, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize >= t.target.Size }) {
-			r.requestRecords()
-		}
-	case r.selectPeer(&t.fetch, func(status *wire.PeerStatus) bool { return status.SnapshotCommitIndex >= t.target.CommitIndex }):
+		r.requestRecords()
+	default:
 		// The digest covers only the whole body, so all chunks come from one peer.
 		t.body = nil
 		r.requestSnapshotChunk()
@@ -106,6 +107,9 @@ func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
 	}
 	t.body = append(t.body, chunk.Data...)
 	switch isComplete := uint64(len(t.body)) >= t.target.StateLength; {
+	case len(chunk.Data) == 0:
+		t.body = nil
+		r.skipPeer(&t.fetch)
 	case !isComplete && len(chunk.Data) >= minResponseBytes:
 		r.requestSnapshotChunk()
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
@@ -128,7 +132,11 @@ func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
 		return
 	}
 	logRange, logSize := response.GetRange(), r.ledger.GetLogSize()
-	if len(logRange.GetRecords()) == 0 || logRange.FirstIndex > logSize || logRange.FirstIndex+uint64(len(logRange.Records)) <= logSize {
+	if len(logRange.GetRecords()) == 0 {
+		r.skipPeer(&t.fetch)
+		return
+	}
+	if logRange.FirstIndex > logSize || logRange.FirstIndex+uint64(len(logRange.Records)) <= logSize {
 		r.rejectResponse(&t.fetch)
 		return
 	}
@@ -145,11 +153,13 @@ func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
 	}
 }
 
-// rejectResponse moves to the next peer after a pause, in case every peer gives the same answer.
 func (r *Replica) rejectResponse(f *fetcher) {
 	r.counters.RejectedResponses++
-	f.deadline = min(f.deadline, r.now+tickInterval/10)
+	r.skipPeer(f)
 }
+
+// skipPeer moves to the next peer after a pause, in case every peer gives the same answer.
+func (r *Replica) skipPeer(f *fetcher) { f.deadline = min(f.deadline, r.now+tickInterval/10) }
 
 // leaveConsensus precedes any change to the ledger that does not come from a commit.
 func (r *Replica) leaveConsensus() {

@@ -54,10 +54,11 @@ func (s *simulation) requestReinstatement() {
 	}
 }
 
-// requestReplacement replaces at most f keys in a run. A replica that has missed more replacements
-// than that may know too few current keys, and needs the operator's epoch certificates.
+// requestReplacement leaves two honest keys of epoch 0. A replica that knows the key of no honest
+// peer needs the operator's epoch certificates.
 func (s *simulation) requestReplacement() {
-	if m := s.drawDiskLossVictim(); m != nil && !s.admin.isOutstanding && len(s.log.memberships) <= s.getFaultLimit() {
+	maxEpoch := s.parameters.replicaCount - s.parameters.byzantineCount - 2
+	if m := s.drawDiskLossVictim(); m != nil && !s.admin.isOutstanding && len(s.log.memberships) <= maxEpoch {
 		s.replaceReplica(m.index)
 	}
 }

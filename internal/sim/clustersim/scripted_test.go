@@ -188,6 +188,39 @@ func TestStateTransferRejectsFalseData(t *testing.T) {
 	})
 }
 
+// TestStateTransferIgnoresStatuses hides that peers have certified the snapshot, as when faulty
+// replicas complete its certificate and keep it from the honest signers.
+func TestStateTransferIgnoresStatuses(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 4, func(s *simulation) {
+		s.runFor(2 * time.Second)
+		s.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			if status := content.GetStatus(); status != nil {
+				status.SnapshotCommitIndex, status.CertifiedLogSize = 0, 0
+			}
+			return false
+		}
+		m := s.machines[0]
+		s.wipeMachine(m, 0)
+		waitUntil(t, s, 10*time.Second, func() bool { return !m.isUnrecovered })
+		require.Positive(t, m.process.GetCounters().StateTransfers)
+	})
+}
+
+func TestReplicaThatKnowsOneCurrentKeyCatchesUp(t *testing.T) {
+	t.Parallel()
+	report := runScripted(t, 1, 4, func(s *simulation) {
+		s.crashMachine(s.machines[0])
+		for _, index := range []int{1, 2} {
+			s.replaceReplica(index)
+			waitUntil(t, s, 20*time.Second, func() bool { return s.admin.replacement == nil })
+			requireNewCertificate(t, s, 20*time.Second)
+		}
+		s.runFor(3 * time.Second)
+	})
+	require.Equal(t, 2, report.Counts[SituationEpoch])
+}
+
 func restartAllMachines(s *simulation) {
 	for _, m := range s.listMachines(isRunning) {
 		s.restartMachine(m, s.drawDuration(0, 500*time.Millisecond))
