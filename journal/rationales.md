@@ -77,8 +77,8 @@ author, so no fsync is shared. Three alternating runs with `GOMAXPROCS=4`:
 | 256 KiB window | 432, 411, 354 | 19.3 KB |
 | the same, with power-of-two gRPC buffers | 411, 376, 383 | 19.3 KB |
 
-Neither change is distinguishable from the noise. The window stays at 2 MiB. The buffers stay,
-because gRPC's pool demonstrably clears 1 MiB for each message over 32 KiB. The goal is missed on
+Neither change is distinguishable from the noise. The window was later set to 128 KiB in commit
+`4943e30`. The buffers stay, because gRPC's pool demonstrably clears 1 MiB for each message over 32 KiB. The goal is missed on
 the loaded machine. Compression, coding and hashing alone take 156 µs (`-bench EncodeTexts`), and
 zstd is about half of the profile, so 250 µs is near the floor of this design.
 

@@ -6,8 +6,8 @@ import (
 )
 
 // attemptQuotaBytes is the compressed reply that each admitted attempt adds to the quota of every
-// author. A reply of 20 KB compresses to about 7 KB.
-const attemptQuotaBytes = 64 << 10
+// author. Prose of claim.MaxReplyBytes compresses to about 90 KB.
+const attemptQuotaBytes = 96 << 10
 
 // SetAdmissionCount sets the number of attempts that the ledger has admitted in all. It determines
 // the disk space that the shards of each author may take on this node.
