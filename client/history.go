@@ -38,6 +38,11 @@ type submission struct {
 	wasChained bool
 	// isFinished is set once the caller's answer is fixed. The submission is never signed again.
 	isFinished bool
+	// hasFailed is set if that answer is an error, which dependent then gets too.
+	hasFailed bool
+	// dependent must not be admitted unless this submission is. It has hasDependency set.
+	dependent     *submission
+	hasDependency bool
 	// link is the submission's part in the run that is in flight, or nil.
 	link *link
 }
@@ -102,15 +107,22 @@ func (h *history) removeFinished() {
 
 // startRun chains the prepared submissions at the front of the queue, up to maxRunBytes.
 func (h *history) startRun() {
-	head, byteCount := h.head, 0
+	head, byteCount, isChainComplete := h.head, 0, true
 	for _, s := range h.queue {
 		if !s.isPrepared || byteCount >= maxRunBytes {
 			break
 		}
+		// A head proves only the admission of the submissions that it covers, so a dependent waits
+		// for the answer to one that was left out.
+		expectsAdmission := s.expectsAdmission(head)
+		if expectsAdmission && s.hasDependency && !isChainComplete {
+			break
+		}
+		isChainComplete = isChainComplete && expectsAdmission
 		byteCount += len(s.encoded)
 		s.link = &link{submission: s, predecessor: head}
 		s.wasChained = s.wasChained || len(head) > 0
-		if s.expectsAdmission(head) {
+		if expectsAdmission {
 			successor := signing.AdvanceHistoryHead(head, s.digest)
 			head = successor[:]
 			s.link.successor = head

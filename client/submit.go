@@ -51,6 +51,16 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
 // amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
+	s, err := c.enqueueAfter(ctx, subject, nil)
+	if err != nil {
+		return nil, err
+	}
+	return s.pending, nil
+}
+
+// enqueueAfter is Enqueue for a submission that must not be admitted unless dependency is.
+// dependency is nil or an earlier submission to the same history.
+func (c *Client) enqueueAfter(ctx context.Context, subject *claim.Claim, dependency *submission) (*submission, error) {
 	subject = subject.WithDefaultAttempt()
 	if err := subject.Validate(); err != nil {
 		return nil, err
@@ -68,14 +78,14 @@ func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, e
 		pending: &Pending{client: c, abandon: abandon, resolved: make(chan struct{})},
 	}
 	committee := c.findCommittee(subject.ID)
-	if err := committee.submitter.enqueue(s); err != nil {
+	if err := committee.submitter.enqueue(s, dependency); err != nil {
 		abandon(err)
 		return nil, err
 	}
 	if !s.key.isFirstOfHistory() {
 		go committee.prepareSubmission(s)
 	}
-	return s.pending, nil
+	return s, nil
 }
 
 // WaitAdmitted blocks until the admission is proven or the context of Enqueue ends, and returns

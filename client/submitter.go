@@ -37,7 +37,7 @@ func newSubmitter(committee *committee) *submitter {
 	}
 }
 
-func (b *submitter) enqueue(s *submission) error {
+func (b *submitter) enqueue(s, dependency *submission) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if cause := context.Cause(b.committee.client.lifetime); cause != nil {
@@ -45,6 +45,12 @@ func (b *submitter) enqueue(s *submission) error {
 	}
 	if err := b.checkCapacityLocked(s); err != nil {
 		return err
+	}
+	if s.hasDependency = dependency != nil; s.hasDependency {
+		if dependency.hasFailed {
+			return errDependencyFailed
+		}
+		dependency.dependent = s
 	}
 	originalID := claim.GetOriginalID(s.key.claimID)
 	h := b.histories[originalID]
@@ -108,7 +114,10 @@ func (b *submitter) scheduleLocked(h *history) {
 // finishLocked releases the capacity of s, whose answer is now fixed. The caller resolves
 // s.pending.
 func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
-	s.isFinished = true
+	s.isFinished, s.hasFailed = true, !isAdmitted
+	if s.hasFailed && s.dependent != nil {
+		defer b.failLocked(s.dependent, errDependencyFailed)
+	}
 	s.stopWatchingContext()
 	b.unadmittedCount--
 	b.unadmittedBytes -= len(s.encoded)

@@ -22,8 +22,21 @@ func (h *historyTable) appendTask(next *task) *task {
 	defer h.mutex.Unlock()
 	originalID := claim.GetOriginalID(next.ClaimID)
 	predecessor := h.tails[originalID]
-	h.tails[originalID] = next
+	if h.tails[originalID] = next; predecessor != nil {
+		predecessor.successor = next
+	}
 	return predecessor
+}
+
+// listAmendments returns the consecutive tasks from first that hold the first attempt of a valid
+// amendment. first must not have closed admitted, so that the others are still waiting.
+func (h *historyTable) listAmendments(first *task) (tasks []*task) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for next := first; next != nil && next.Err == nil && next.isAmendment() && next.Claim.Attempt <= 1; next = next.successor {
+		tasks = append(tasks, next)
+	}
+	return tasks
 }
 
 // releaseTask removes the history of finished, unless it has a later or a failed row.

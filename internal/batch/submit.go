@@ -20,6 +20,7 @@ const windowFactor = 8
 // Gateway is the part of api.Client that Submit uses.
 type Gateway interface {
 	PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error)
+	PostAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error)
 }
 
 // SubmitOptions configures Submit.
@@ -43,7 +44,13 @@ type task struct {
 	admitted, done chan struct{}
 	// failedLocation, valid after admitted, locates the first row of the history that was not admitted.
 	failedLocation string
+	// successor is the next task of the history. The mutex of historyTable guards it.
+	successor *task
+	// isAdmitted is set by the task that submitted this row together with its own.
+	isAdmitted bool
 }
+
+func (t *task) isAmendment() bool { return claim.GetOriginalID(t.ClaimID) != t.ClaimID }
 
 type submitter struct {
 	poster  *poster
@@ -124,14 +131,16 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor *task) {
 	if current.Err == nil && current.failedLocation != "" {
 		current.Err = fmt.Errorf("skipped to keep the order of its history, because %s failed", current.failedLocation)
 	}
-	if current.Err == nil {
+	if current.Err == nil && !current.isAdmitted {
+		s.postAmendments(ctx, current)
+	}
+	if current.Err == nil && !current.isAdmitted {
 		if predecessor != nil && current.Claim.Attempt > 1 {
 			<-predecessor.done // The ledger admits an attempt only after the previous one has aborted.
 		}
 		// An amendment returns at admission, so that a long history is decided
 		// concurrently. Other rows, the common case, need only one request.
-		isAmendment := claim.GetOriginalID(current.ClaimID) != current.ClaimID
-		s.postTask(ctx, current, isAmendment)
+		s.postTask(ctx, current, current.isAmendment())
 	}
 	if current.Err != nil && current.failedLocation == "" {
 		current.failedLocation = current.Location
@@ -141,6 +150,23 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor *task) {
 		s.postTask(ctx, current, false)
 	}
 	current.Claim = nil // The window and the history table must not retain narratives.
+}
+
+// postAmendments submits first together with the amendments that wait behind it. It ignores the
+// error, because the row that met it is then submitted by itself, with retries.
+func (s *submitter) postAmendments(ctx context.Context, first *task) {
+	tasks := s.history.listAmendments(first)
+	if len(tasks) < 2 {
+		return
+	}
+	subjects := make([]*claim.Claim, len(tasks))
+	for index, amendment := range tasks {
+		subjects[index] = amendment.Claim
+	}
+	admittedCount, _ := s.poster.gateway.PostAmendments(ctx, subjects)
+	for index, amendment := range tasks {
+		amendment.isAdmitted = index < admittedCount
+	}
 }
 
 func (s *submitter) postTask(ctx context.Context, current *task, returnAtAdmission bool) {

@@ -34,6 +34,7 @@ type fakeGateway struct {
 	decisionTimes               map[string]time.Time
 	admissions                  []string
 	activeCount, maxActiveCount int
+	maxAmendmentCount           int
 }
 
 func newFakeGateway(injectError func(*claim.Claim) error) *fakeGateway {
@@ -70,6 +71,18 @@ func (g *fakeGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait 
 		return nil, client.ErrPending
 	}
 	return &verify.Result{Decision: claim.Decision{ClaimID: subject.ID, Attempt: subject.Attempt, Outcome: claim.Abort}}, nil
+}
+
+func (g *fakeGateway) PostAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
+	g.mutex.Lock()
+	g.maxAmendmentCount = max(g.maxAmendmentCount, len(subjects))
+	g.mutex.Unlock()
+	for index, subject := range subjects {
+		if _, err := g.PostClaim(ctx, subject, 0); err != nil && !errors.Is(err, client.ErrPending) {
+			return index, err
+		}
+	}
+	return len(subjects), nil
 }
 
 func injectNothing(*claim.Claim) error { return nil }
@@ -116,6 +129,7 @@ func TestHistoriesKeepFileOrderThroughRetriesAndInterruption(t *testing.T) {
 		}
 		require.LessOrEqual(t, gateway.maxActiveCount, 50)
 		require.Greater(t, gateway.maxActiveCount, 7, "amendments of one history must await their decisions concurrently")
+		require.Greater(t, gateway.maxAmendmentCount, 1, "amendments of one history must share requests")
 	})
 }
 

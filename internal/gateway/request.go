@@ -69,23 +69,30 @@ func (r *request) getInteger(name string, defaultValue, minimum, maximum int) (i
 	return value, nil
 }
 
-// readClaim reads no more than claim.MaxBytes of the body, and none of it if the declared length
-// is larger.
 func (r *request) readClaim() (*claim.Claim, error) {
-	if r.ContentLength > claim.MaxBytes {
+	body, err := r.readBody(claim.MaxBytes, claim.ErrTooLarge)
+	if err != nil {
+		return nil, err
+	}
+	return claim.Parse(body)
+}
+
+// readBody reads no more than maxBytes of the body, and none of it if the declared length is larger.
+func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
+	if r.ContentLength > maxBytes {
 		r.writer.Header().Set("Connection", "close")
-		return nil, claim.ErrTooLarge
+		return nil, errTooLarge
 	}
 	controller := http.NewResponseController(r.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(r.writer, r.Body, claim.MaxBytes))
+	body, err := io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, claim.ErrTooLarge
+		return nil, errTooLarge
 	}
 	if err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, api.CodeInvalidClaim, "the request body is incomplete: "+err.Error())
 	}
 	// An expired read deadline would cancel the request while it waits for its decision.
 	_ = controller.SetReadDeadline(time.Time{})
-	return claim.Parse(body)
+	return body, nil
 }

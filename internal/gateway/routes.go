@@ -52,6 +52,7 @@ type route struct {
 func (h *handler) listRoutes() []route {
 	return []route{
 		{method: http.MethodPost, path: "/v1/claims", parameters: []string{"wait"}, serve: h.submitClaim},
+		{method: http.MethodPost, path: "/v1/amendments", serve: h.submitAmendments},
 		{method: http.MethodGet, path: "/v1/claims/{id}", serve: serveClaimRead(h.client.Get)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", serve: serveClaimRead(h.client.GetLatest)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", serve: serveClaimRead(h.readHistory)},

@@ -19,6 +19,9 @@ const (
 	DefaultFeedLimit = 100
 	// MaxFeedLimit is its maximum.
 	MaxFeedLimit = 2000
+	// MaxAmendmentCount and MaxAmendmentsBytes limit the body of POST /v1/amendments.
+	MaxAmendmentCount  = 1000
+	MaxAmendmentsBytes = 4 << 20
 	// CursorNow is the value of the after parameter that starts the feed at its current end.
 	CursorNow = "now"
 )
@@ -28,6 +31,13 @@ type PendingResponse struct {
 	// Status is always "pending".
 	Status  string `json:"status"`
 	ClaimID string `json:"claim_id"`
+}
+
+// AmendmentsResponse reports that the first AdmittedCount claims of a request are admitted.
+type AmendmentsResponse struct {
+	AdmittedCount int `json:"admitted_count"`
+	// Problem is the answer to the next claim, if there is one.
+	Problem *Problem `json:"problem,omitzero"`
 }
 
 // HistoryResponse holds every result of one history, in order.

@@ -41,6 +41,31 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 	return &Pending{client: c, subject: subject, result: result}, nil
 }
 
+// PostAmendments makes one request for as many of subjects as fit, with the rules of
+// client.Client.SubmitAmendments. It returns how many were admitted.
+func (c *Client) PostAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
+	body := []byte{}
+	for _, subject := range subjects[:min(len(subjects), MaxAmendmentCount)] {
+		subject = subject.WithDefaultAttempt()
+		if err := subject.Validate(); err != nil {
+			return 0, err
+		}
+		line := append(subject.Encode(), '\n')
+		if len(body)+len(line) > MaxAmendmentsBytes {
+			break
+		}
+		body = append(body, line...)
+	}
+	response, err := sendRequest[AmendmentsResponse](ctx, c, "/v1/amendments", body, 0)
+	switch {
+	case err != nil:
+		return 0, err
+	case response.Problem != nil:
+		return response.AdmittedCount, response.Problem
+	}
+	return response.AdmittedCount, nil
+}
+
 // Wait returns the result of the submitted attempt. It repeats the submission, which is idempotent.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	if p.result != nil {

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"context"
+	"errors"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+var errDependencyFailed = newUnavailableError(errors.New("the preceding amendment was not admitted"))
+
+// SubmitAmendments is like calling Submit for each of subjects until the first error, but all of
+// them share the consensus round trips. They must be first attempts that amend one original. It
+// returns how many were admitted, and the error of the next one. No later one is admitted unless
+// that one is, as it may still be after ErrUnavailable.
+func (c *Client) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
+	for _, subject := range subjects {
+		switch originalID := claim.GetOriginalID(subjects[0].ID); {
+		case subject.ID == originalID || claim.GetOriginalID(subject.ID) != originalID:
+			return 0, &claim.FieldError{Field: "claim_id", Problem: "every claim must be an amendment of one original"}
+		case subject.Attempt > 1:
+			return 0, &claim.FieldError{Field: "attempt", Problem: "must be 1; submit a later attempt by itself"}
+		}
+	}
+	var (
+		pendings []*Pending
+		last     *submission
+	)
+	for _, subject := range subjects {
+		if last, err = c.enqueueAfter(ctx, subject, last); err != nil {
+			break
+		}
+		pendings = append(pendings, last.pending)
+	}
+	for index, pending := range pendings {
+		if err := pending.WaitAdmitted(); err != nil {
+			return index, err
+		}
+	}
+	return len(pendings), err
+}
