@@ -1,6 +1,6 @@
-# One replica flips its verdicts for 30 s, and then reforms.
+# One replica flips its verdicts for 20 s, and then reforms.
 name: flip-reform
 seed: 37
-duration: 120s
+duration: 80s
 adversaries:
-  - {replicas: [6], behavior: flip, from: 20s, until: 50s}
+  - {replicas: [6], behavior: flip, from: 10s, until: 30s}

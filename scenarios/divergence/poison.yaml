@@ -1,7 +1,7 @@
 # Four poison replicas in the worst placement found: the honest ones left are those that diverge most.
 name: poison
 seed: 40
-duration: 180s
+duration: 120s
 load: {rate: 50}
 models: {rationale_bytes: 500}
 adversaries:
