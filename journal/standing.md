@@ -1,0 +1,97 @@
+# Baselines and standing
+
+## Problem
+
+Two requirements pull against each other. A replica that flips its verdicts must lose its power
+to contest within 20 scored claims. The hottest member of a family at 25% divergence is itself at
+33%, may be the only member on the new prompt, and must be abstaining on fewer than 1 claim in
+100,000. A tally is scored only when it closes, about 5 s after admission, so at 11 claims/s a
+change must be detected from about 100 samples to be seen within 15 s.
+
+All figures below are from `quorate sim frontier`, which runs the production ledger. Variants
+were built with `go build -overlay`, so the code has no switches.
+
+## Scoring
+
+A vote is compared with the plurality of the other families, if that plurality has more than f
+members and no equal. Standings do not enter the plurality. Leaving abstaining replicas out would
+sharpen it, but then a wrong standing could sustain itself.
+
+## Baseline
+
+Each member has a moving average and two CUSUMs; the family takes the median of the averages and
+needs a majority of the CUSUMs. The baseline changes only together with a record, so the log and
+`status` never disagree. On 100 seeds of each scenario, 2,200 claims each:
+
+| change in family a | first record: median, worst | baseline error about 60 s after the change ends | anyone abstaining |
+|---|---|---|---|
+| ramp with a new prompt version | 8.5 s, 10.0 s | −4.1 to +3.1 points | 0 |
+| jump, no new version | 8.2 s, 13.5 s | −4.3 to +4.6 | 0 |
+| ramp, no new version | 30 s, 44 s | −4.3 to +3.0 | 0 |
+| return from 25% to 3%, no new version | 10.0 s, 18.0 s (1 seed above 15 s) | −2.0 to +1.7 | 0 |
+| one member every 30 s | 45 s, 54 s, when two of four have changed | −3.2 to +3.0 | 0 |
+| two families | 8.5 s, 9.8 s | −4.2 to +2.5 | 0 |
+
+Considered and not built: comparing a replica with its siblings on the same claim. It has no lag,
+but it makes the published baseline irrelevant to standing, and the lag proved harmless.
+
+## The detectors
+
+Each is a CUSUM. If events have probability p and the tolerated rate is k, the sum reaches a limit
+h with probability about exp(−θh), where θ solves p·exp(θ(1−k)) + (1−p)·exp(−θk) = 1.
+
+| detector | tolerated rate | limit | why |
+|---|---|---|---|
+| diverges on most claims | 2/3 | 16 consecutive events | about 1e-7 at p = 0.33; a liar may agree once by accident and still be caught in 19 |
+| above its family's baseline | 2 × baseline × temperature factor + 15 points, at most 55% | 20 | the margin covers the 50 claims by which the baseline lags a jump |
+| blocks verdict commits | 1% | 20 | see below |
+| blocks semantic commits | 8% | 20 | the same, for attacks that only stop payment |
+
+Sums are capped at the limit, so a replica returns in at most about 400 scored claims, however
+long it lied.
+
+## What the first design missed
+
+**Blocking.** Divergence alone cannot catch the best attack. Two liars contest and two abstain,
+in rotation, so each diverges on half of the attacked claims and looks like an honest replica on a
+new prompt. Without the two blocking detectors, attacking 30% of claims leaves 69.4% committed;
+with them, 93.3%. They count only dissent that prevented a commit, which honest replicas rarely
+cause.
+
+A search over 6 placements, 4 attack rates and 2 noise rates (50,000 claims each) found no
+strategy below 91.7% commits. Most of that loss needs no lie: four replicas that abstain whenever
+an honest one slips cost 6.5 points, exactly as four dead ones would. The detectors bound the rest
+at 1 point per liar.
+
+**Framing.** The blocking detectors gave liars a new attack: copy an honest replica's error, and
+let it share the charge. With one family drifted, a member of that family was abstaining on nearly
+all claims, and semantic commits fell to 88.7%. Exempting the rival family that has drifted
+furthest, as long as another rival is charged, brought that to no claims and 93.6%. The baseline
+lags, so the attack still worked in the first 150 claims of a drift on 6 of 60 seeds. Using the
+last 32 votes as well made it 0 of 60. In a healthy committee, framing at the verdict level kept
+an honest replica abstaining on 0.33% of claims with a limit of 12, hence the limit of 20.
+
+The ambiguity that remains is inherent. Four honest dissenters against nine who are wrong look
+exactly like four liars against nine who are right. If two families share a wrong verdict, and
+colluders join them, on more than about 1% of all claims, the honest dissenters become abstaining.
+
+**Bursts.** Tallies close in another order than votes are cast. A replica that starts to lie 2 s
+into a burst has its lies scored among its earlier honest votes, and the first detector never
+fired. Each replica now also keeps the 20 scored votes that it cast last; 19 divergent ones
+suffice. Aborts among 3,300 claims, three seeds:
+
+| | aborts |
+|---|---|
+| as built | 24, 40, 37 |
+| without the order of votes | 32, 59, 61 |
+| aborting a contested claim without waiting for its last votes | 29, 180, 179 |
+
+## Frozen calibration
+
+`TestFrozenBaselinesTreatDriftAsLying` freezes the baselines by rewriting the serialized state.
+For whole runs, an overlay made `updateBaseline` return before it stores the estimate. With one
+family drifting, three of its four honest members become abstaining for good; with two, five
+replicas do. Commit rates then rise slightly (97.1% against 96.4%, 90.8% against 88.0%), which
+was not the guess: ignoring honest dissent removes contests. That is the damage. With five
+replicas unable to contest, the rule is close to a plain 9, and wrong commits were 100 per million
+against 50 (5 in 50,000 claims, and 5 in 100,000; too few to be precise).
