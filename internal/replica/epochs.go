@@ -137,6 +137,10 @@ func (r *Replica) startEpoch() {
 			return r.succeed(fmt.Errorf("stored block of round %d is corrupt: %w", round, err))
 		}
 		r.core.RestoreBlock(r.now, stored)
+		// After a full restart, each author may be the only holder of its block of the last round.
+		if stored.Author == r.self {
+			r.proposer.lastBlock = stored
+		}
 		return true
 	}))
 	for peer := range r.peers {
