@@ -6,6 +6,7 @@ import (
 
 	"github.com/hyperledger/SmartBFT/pkg/types"
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
+	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -17,6 +18,7 @@ import (
 const (
 	frameRequest byte = iota
 	frameConsensus
+	frameCompressedConsensus
 	frameFetchRequest
 	frameFetchResponse
 	// frameAnnouncement shows a block with submissions to the node, which starts model calls early.
@@ -29,6 +31,37 @@ func wrapFrame(frame []byte) *wire.PeerMessage {
 
 func buildFrame(kind byte, content []byte) *wire.PeerMessage {
 	return wrapFrame(append([]byte{kind}, content...))
+}
+
+// A NewView message repeats the same two proposals many times, and would exceed the transport's
+// message limit. A compression window that spans both removes the copies.
+const (
+	maxUncompressedBytes   = 2 * maxProposalBytes
+	compressionWindowBytes = 4 * maxProposalBytes
+)
+
+// The constructors fail only on invalid options.
+var (
+	compressor, _   = zstd.NewWriter(nil, zstd.WithWindowSize(compressionWindowBytes), zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1))
+	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1))
+)
+
+func encodeConsensusFrame(message *smartbftprotos.Message) ([]byte, error) {
+	frame, err := proto.MarshalOptions{}.MarshalAppend([]byte{frameConsensus}, message)
+	if len(frame) > maxUncompressedBytes {
+		frame = compressor.EncodeAll(frame[1:], []byte{frameCompressedConsensus})
+	}
+	return frame, err
+}
+
+func decodeConsensusFrame(kind byte, content []byte) (message *smartbftprotos.Message, err error) {
+	if kind == frameCompressedConsensus {
+		if content, err = decompressor.DecodeAll(content, nil); err != nil {
+			return nil, err
+		}
+	}
+	message = &smartbftprotos.Message{}
+	return message, proto.Unmarshal(content, message)
 }
 
 // encodeList concatenates elements, each after its length.

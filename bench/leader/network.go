@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/node"
@@ -31,7 +30,7 @@ func (o *orderer) Nodes() []uint64 {
 func (o *orderer) SendConsensus(nodeID uint64, message *smartbftprotos.Message) {
 	last := o.lastSent.Load()
 	if last == nil || last.message != message {
-		frame, err := proto.MarshalOptions{}.MarshalAppend([]byte{frameConsensus}, message)
+		frame, err := encodeConsensusFrame(message)
 		if err != nil {
 			o.logger.Panicf("encode a consensus message: %v", err)
 		}
@@ -103,9 +102,8 @@ func (o *orderer) receiveFrame(peer int, kind byte, content []byte) {
 		if _, err := o.verifier.parseBlock(content); err == nil && !o.stall.isOmitted(o.settings, content) {
 			o.submitRequest(content)
 		}
-	case frameConsensus:
-		message := &smartbftprotos.Message{}
-		if proto.Unmarshal(content, message) == nil {
+	case frameConsensus, frameCompressedConsensus:
+		if message, err := decodeConsensusFrame(kind, content); err == nil {
 			sendUnlessFull(o.inboxes[peer], message)
 		}
 	case frameFetchRequest:

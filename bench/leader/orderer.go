@@ -21,14 +21,14 @@ import (
 )
 
 const (
-	// maxProposalBytes keeps a decision with its signatures below transport.MaxMessageBytes.
-	maxProposalBytes  = 8 << 20
+	// maxProposalBytes bounds the cost of a view change, whose last message holds two proposals
+	// from each member of a quorum.
+	maxProposalBytes  = 2 << 20
 	maxPooledRequests = 8192
 	maxQueuedMessages = 4096
 	// maxQueuedCommits bounds how far ordering runs ahead of execution.
-	maxQueuedCommits = 256
-	// tickInterval is the resolution of SmartBFT's heartbeat and view change timers.
-	tickInterval = 20 * time.Millisecond
+	maxQueuedCommits      = 256
+	heartbeatTickInterval = 20 * time.Millisecond
 )
 
 // orderer hosts SmartBFT. It runs beside the node's event loop and never takes the node's lock,
@@ -88,7 +88,9 @@ func (o *orderer) open(logDirectory string, store storage.Store, wake func(), ou
 		Config: o.settings.buildConfiguration(o.self), Metadata: &smartbftprotos.ViewMetadata{}, WAL: o.log, Logger: o.logger,
 		Application: o, Assembler: o, Comm: o, Synchronizer: o,
 		Signer: o.verifier, Verifier: o.verifier, RequestInspector: o.verifier,
-		Scheduler: time.Tick(tickInterval), ViewChangerTicker: time.Tick(tickInterval),
+		Scheduler: time.Tick(heartbeatTickInterval),
+		// A view change waits two ticks for all nodes before it commits an in-flight proposal.
+		ViewChangerTicker: time.Tick(o.settings.LeaderTimeout / 8),
 	}
 	return nil
 }

@@ -109,7 +109,7 @@ func (p *proposer) advance(now time.Duration) (deadline time.Duration) {
 	for _, own := range p.undelivered {
 		if now >= own.broadcastAt {
 			p.orderer.broadcast(own.Block)
-			own.broadcastAt = now + 2*settings.LeaderTimeout
+			own.broadcastAt = now + 8*settings.LeaderTimeout
 		}
 		deadline = min(deadline, own.broadcastAt)
 	}
