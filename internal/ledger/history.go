@@ -95,7 +95,7 @@ func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
 	if row := l.changedRows[claimID]; row != nil {
 		return row, nil
 	}
-	value, err := l.store.Get(buildNameKey(prefixClaim, claimID))
+	value, err := l.readStoredRow(claimID)
 	if err != nil || value == nil {
 		return nil, err
 	}

@@ -3,7 +3,7 @@
 //
 // Everything that Execute changes is a function of the commit sequence alone. The package reads
 // no clock, iterates over no map where order matters, and puts no library's error text into a
-// record. A Ledger is not safe for concurrent use.
+// record. A Ledger is not safe for concurrent use, except for ReadRange and PrefetchRows.
 //
 // Rows that never change (records, tree nodes, the archive) are written by each Execute, and a
 // replay writes the same rows again. All other state reaches the store only together with a
@@ -16,6 +16,7 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -57,6 +58,10 @@ type Ledger struct {
 	log      *merklelog.Log
 	// changedRows holds the claim rows that have changed since the last snapshot.
 	changedRows map[string]*wire.ClaimRow
+	// rowGeneration grows after each batch that can hold claim rows.
+	rowGeneration atomic.Uint64
+	// prefetchedRows is set during LookupAll.
+	prefetchedRows map[string][]byte
 
 	state       *wire.LedgerState
 	membership  *cluster.Membership

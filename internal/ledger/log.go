@@ -36,7 +36,8 @@ func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 }
 
 // ReadRange returns up to count records from first, and about 1 MiB at most, with their proof in
-// the tree of treeSize records. The range ends at treeSize at the latest.
+// the tree of treeSize records. The range ends at treeSize at the latest. It reads only rows that
+// never change, so it may run concurrently with any method that began with at least treeSize records.
 func (l *Ledger) ReadRange(first, count, treeSize uint64) (*wire.LogRange, error) {
 	if first > treeSize || treeSize > l.GetLogSize() {
 		return nil, fmt.Errorf("first index %d with tree size %d is outside the log of %d records", first, treeSize, l.GetLogSize())

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/transparency-dev/merkle/compact"
@@ -31,11 +32,12 @@ type NodeStore interface {
 	Put(key, value []byte)
 }
 
-// Log is an append-only Merkle tree. Append must not run concurrently with any other method.
+// Log is an append-only Merkle tree. Append may run concurrently with GetSize and ProveRange only.
 type Log struct {
 	nodes    NodeStore
 	cache    *lru.Cache[compact.NodeID, []byte]
 	frontier *compact.Range
+	size     atomic.Uint64
 }
 
 // Open returns the log of the first size leaves in nodes. It ignores later rows.
@@ -45,6 +47,7 @@ func Open(size uint64, nodes NodeStore) (*Log, error) {
 		return nil, err
 	}
 	log := &Log{nodes: nodes, cache: cache}
+	log.size.Store(size)
 	hashes, err := log.readCompactRange(0, size)
 	if err != nil {
 		return nil, err
@@ -64,10 +67,11 @@ func (l *Log) Append(record []byte) {
 		panic(err) // Open validated the frontier, and only Append changes it.
 	}
 	l.nodes.Put(key, row)
+	l.size.Add(1)
 }
 
 // GetSize returns the number of leaves.
-func (l *Log) GetSize() uint64 { return l.frontier.End() }
+func (l *Log) GetSize() uint64 { return l.size.Load() }
 
 // GetRoot returns the root hash of the whole tree.
 func (l *Log) GetRoot() [32]byte {

@@ -63,7 +63,8 @@ type node struct {
 	store     storage.Store
 	metrics   *metrics
 
-	// mutex serializes all calls of replica and its ledger, except Decode and GetMembership.
+	// mutex serializes all calls of replica and its ledger, except Decode, GetMembership,
+	// GetLedger and those that the ledger documents as concurrent.
 	mutex   sync.Mutex
 	replica Replica
 	// wakeup has capacity 1 and asks the event loop for an Advance.

@@ -34,14 +34,17 @@ func (s *clientService) GetRecords(ctx context.Context, request *wire.RecordsReq
 		return nil, status.Error(codes.InvalidArgument, "indexes is empty")
 	}
 	lastIndex := slices.Max(request.Indexes)
-	err := s.query(ctx, func(state *ledger.Ledger) error {
-		if lastIndex >= state.GetLogSize() {
-			return status.Errorf(codes.NotFound, "record %d is not executed; the log has %d", lastIndex, state.GetLogSize())
+	// The view can be one Advance older than the Lookup that reported lastIndex.
+	if lastIndex >= s.node.view.Load().logSize {
+		err := s.query(ctx, func(state *ledger.Ledger) error {
+			if lastIndex >= state.GetLogSize() {
+				return status.Errorf(codes.NotFound, "record %d is not executed; the log has %d", lastIndex, state.GetLogSize())
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
 	}
 	return s.readCertified(ctx, lastIndex, request.KnownEpoch, func(state *ledger.Ledger, treeSize uint64) ([]*wire.LogRange, error) {
 		ranges, byteCount := make([]*wire.LogRange, len(request.Indexes)), 0
@@ -71,14 +74,14 @@ func (s *clientService) readCertified(
 		}
 	}
 	response := &wire.CertifiedRecords{}
-	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
-		certified, epochCertificates := s.node.replica.GetCertified(), s.node.replica.GetEpochCertificates()
-		if certified.Size <= index {
+	return response, s.readStore(ctx, func(state *ledger.Ledger) (err error) {
+		current := s.node.view.Load()
+		if current.certifiedSize <= index {
 			return errNotReady
 		}
-		response.Checkpoint = certified.Note
-		response.EpochCertificates = epochCertificates[min(int(knownEpoch), len(epochCertificates)):]
-		response.Ranges, err = read(state, certified.Size)
+		response.Checkpoint = current.certifiedNote
+		response.EpochCertificates = current.epochCertificates[min(int(knownEpoch), len(current.epochCertificates)):]
+		response.Ranges, err = read(state, current.certifiedSize)
 		return err
 	})
 }

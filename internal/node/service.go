@@ -22,6 +22,8 @@ const (
 	maxHistoryCount = 4096
 	// maxConcurrentQueries bounds the client queries that compete with consensus for the lock.
 	maxConcurrentQueries = 2
+	// maxConcurrentStoreReads bounds the client queries that read the store without the lock.
+	maxConcurrentStoreReads = 8
 	// maxConcurrentRetrievals bounds the memory of rationale segments that are being rebuilt.
 	maxConcurrentRetrievals = 16
 )
@@ -36,12 +38,14 @@ type clientService struct {
 	wire.UnimplementedClientServiceServer
 	node       *node
 	queries    *semaphore.Weighted
+	storeReads *semaphore.Weighted
 	retrievals *semaphore.Weighted
 }
 
 func newClientService(n *node) *clientService {
 	return &clientService{
-		node: n, queries: semaphore.NewWeighted(maxConcurrentQueries), retrievals: semaphore.NewWeighted(maxConcurrentRetrievals),
+		node: n, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
+		retrievals: semaphore.NewWeighted(maxConcurrentRetrievals),
 	}
 }
 
@@ -72,6 +76,19 @@ func (s *clientService) query(ctx context.Context, read func(*ledger.Ledger) err
 		return errNotReady
 	}
 	return read(n.replica.GetLedger())
+}
+
+// readStore is query without the lock, so that a slow disk read delays no round. read may call
+// only the ledger's concurrent methods.
+func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger) error) error {
+	if err := s.authorize(ctx); err != nil {
+		return err
+	}
+	if err := s.storeReads.Acquire(ctx, 1); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	defer s.storeReads.Release(1)
+	return read(s.node.replica.GetLedger())
 }
 
 func checkCount(field string, count, limit int) error {
@@ -105,14 +122,18 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 	if err := checkCount("claim_ids", len(request.ClaimIds), maxLookupCount); err != nil {
 		return nil, err
 	}
-	response := &wire.LookupResponse{States: make([]*wire.ClaimState, len(request.ClaimIds))}
+	var rows *ledger.PrefetchedRows
+	err := s.readStore(ctx, func(state *ledger.Ledger) (err error) {
+		rows, err = state.PrefetchRows(request.ClaimIds)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	response := &wire.LookupResponse{}
 	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
-		for index, claimID := range request.ClaimIds {
-			if response.States[index], err = state.Lookup(claimID); err != nil {
-				return err
-			}
-		}
-		return nil
+		response.States, err = state.LookupAll(rows)
+		return err
 	})
 }
 

@@ -20,6 +20,9 @@ type view struct {
 	undecidedCount int
 	queuedBytes    int
 	counters       replica.Counters
+	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
+	certifiedNote     []byte
+	epochCertificates [][]byte
 	// certifiedChanged is closed when a later view has another certifiedSize or readiness.
 	certifiedChanged chan struct{}
 }
@@ -28,19 +31,21 @@ type view struct {
 func (n *node) captureView(previous *view) *view {
 	state := n.replica.GetLedger()
 	current := &view{
-		ready:            n.replica.IsReady(),
-		hasLostState:     n.replica.HasLostState(),
-		hasArchiveGap:    state.NextArchiveRequest() != nil,
-		membership:       n.replica.GetMembership(),
-		clientKeys:       state.ListClientKeys(),
-		round:            n.replica.GetRound(),
-		logSize:          state.GetLogSize(),
-		certifiedSize:    n.replica.GetCertified().Size,
-		admissionCount:   state.GetAdmissionCount(),
-		undecidedCount:   state.GetUndecidedCount(),
-		queuedBytes:      n.replica.GetQueuedBytes(),
-		counters:         n.replica.GetCounters(),
-		certifiedChanged: previous.certifiedChanged,
+		ready:             n.replica.IsReady(),
+		hasLostState:      n.replica.HasLostState(),
+		hasArchiveGap:     state.NextArchiveRequest() != nil,
+		membership:        n.replica.GetMembership(),
+		clientKeys:        state.ListClientKeys(),
+		round:             n.replica.GetRound(),
+		logSize:           state.GetLogSize(),
+		certifiedSize:     n.replica.GetCertified().Size,
+		admissionCount:    state.GetAdmissionCount(),
+		undecidedCount:    state.GetUndecidedCount(),
+		queuedBytes:       n.replica.GetQueuedBytes(),
+		counters:          n.replica.GetCounters(),
+		certifiedNote:     n.replica.GetCertified().Note,
+		epochCertificates: n.replica.GetEpochCertificates(),
+		certifiedChanged:  previous.certifiedChanged,
 	}
 	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
 		current.certifiedChanged = make(chan struct{})
