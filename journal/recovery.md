@@ -9,8 +9,8 @@ consensus core alone never runs. A node also cannot tell an old disk from a curr
 
 `internal/replica` holds consensus, the ledger, checkpoints, catch-up and state transfer as one
 state machine without clock, socket or goroutine. The node and the simulation are two hosts of it.
-The host has one duty: sync before sending when the output says so. The simulation found four
-defects in its first hour (`simulation.md`), all in recovery or epoch changes.
+The host has one duty: sync before sending when the output says so. `simulation.md` lists the
+defects that this exposed.
 
 These options were weighed by argument and not built, so they have no numbers:
 
@@ -31,8 +31,8 @@ These options were weighed by argument and not built, so they have no numbers:
   against an honest replica.
 - The marker for lost state must be persistent. Fetching one's own lost blocks erases the symptom,
   so a second crash would otherwise forget the loss.
-- The expiry timer first followed the local clock. During a partition no rationale reaches a quorum,
-  so at the heal every watermark would have overtaken the finished votes. The timer now counts at
+- The expiry timer cannot follow the local clock. During a partition no rationale reaches a quorum,
+  so at the heal every watermark would overtake the finished votes. The timer counts at
   most 2 s for each gap between commits.
 - An idle cluster needs four heartbeats to commit a restarted node's block. That block now carries
   one empty item, which makes the DAG run at full speed; a 13-node start takes 0.2 to 0.3 s.
