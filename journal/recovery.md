@@ -22,7 +22,7 @@ These options were weighed by argument and not built, so they have no numbers:
 | Trusting a reported round | A report counts once the local DAG has reached its round | The (f+1)-th highest report: it can be below the one honest report that matters. |
 | When to answer clients | After executing a commit that holds a block of this incarnation | Comparing log sizes with a quorum: Byzantine peers and other recovering ones can report low. |
 | Changing a key | End the epoch, certify that with the old keys, start a new DAG | A key schedule by round: a node that runs ahead of its commits would not know the keys, and capping its lead can halt the DAG. |
-| Starting a transfer | Only when f+1 peers have pruned the needed round | On any newer certified snapshot: one Byzantine peer could keep a slightly slow node in transfers. |
+| Starting a transfer | When f+1 peers have pruned the needed round, or one has and nothing commits | On any newer certified snapshot: one Byzantine peer could keep a slightly slow node in transfers. |
 
 ## Details that were not obvious
 

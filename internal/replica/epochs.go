@@ -151,7 +151,7 @@ func (r *Replica) startEpoch() {
 	r.updateExclusions()
 	r.startProposing()
 	r.requeueUndelivered()
-	r.send(Broadcast, r.buildStatus())
+	r.broadcastStatus()
 }
 
 func (r *Replica) stopEpoch() {

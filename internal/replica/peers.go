@@ -42,6 +42,11 @@ func (r *Replica) SetConnected(peer int, connected bool) {
 	}
 }
 
+func (r *Replica) broadcastStatus() {
+	r.lastStatus = r.now
+	r.send(Broadcast, r.buildStatus())
+}
+
 func (r *Replica) buildStatus() *wire.PeerMessage {
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{
 		Epoch:               r.getActiveMembership().Epoch,

@@ -58,6 +58,10 @@ func (r *Replica) propose() bool {
 	}
 	r.output.Sync = true
 	r.send(Broadcast, wrapBlock(signed.Encoded))
+	// A status that shares the block's envelope costs the peers no wakeup of its own.
+	if r.now-r.lastStatus >= tickInterval {
+		r.broadcastStatus()
+	}
 	return true
 }
 
@@ -77,12 +81,9 @@ func (r *Replica) sendOwnBlock(peer int) {
 	}
 }
 
-// resendOwnBlock repairs a round that stalled because blocks were lost. A peer that has no
-// connection to this replica's quorum of parents fetches them from here.
-func (r *Replica) resendOwnBlock() {
-	if r.now-r.proposer.lastBlockTime > r.config.Consensus.HeartbeatInterval+tickInterval/2 {
-		r.sendOwnBlock(Broadcast)
-	}
+// isProposingSteadily reports whether this incarnation signed a block within the last heartbeat.
+func (r *Replica) isProposingSteadily() bool {
+	return r.proposer.lastBlockTime > 0 && r.now-r.proposer.lastBlockTime <= r.config.Consensus.HeartbeatInterval+tickInterval/2
 }
 
 func (r *Replica) noteDelivered(delivered *block.Block) {

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// tickInterval is the period of status messages and of all retransmissions.
+	// tickInterval is the period of all retransmissions, and the shortest of status messages.
 	tickInterval = 500 * time.Millisecond
 	// Broadcast as Message.Peer addresses every other replica.
 	Broadcast = -1
@@ -97,6 +97,7 @@ type Replica struct {
 	now        time.Duration
 	nextTick   time.Duration
 	lastCommit time.Duration
+	lastStatus time.Duration
 	ready      bool
 	counters   Counters
 	output     Output
@@ -171,9 +172,13 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 }
 
 func (r *Replica) runTick() {
-	r.send(Broadcast, r.buildStatus())
+	if !r.isProposingSteadily() {
+		// The round may have stalled because blocks were lost. A peer that lacks the parents of
+		// the repeated block fetches them from here.
+		r.sendOwnBlock(Broadcast)
+		r.broadcastStatus()
+	}
 	r.requestRecoveryReports()
-	r.resendOwnBlock()
 	r.resendSignatures()
 	if r.transfer != nil {
 		r.requestSnapshotOffers()
