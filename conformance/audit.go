@@ -1,0 +1,120 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+type auditVote struct {
+	Replica         int       `json:"replica"`
+	Late            bool      `json:"late"`
+	Answer          answer    `json:"answer"`
+	Proof           voteProof `json:"proof"`
+	Rationale       *string   `json:"rationale"`
+	RationaleBase64 []byte    `json:"rationale_base64"`
+}
+
+type auditBundle struct {
+	Claim  claim           `json:"claim"`
+	Policy json.RawMessage `json:"policy"`
+	Votes  []auditVote     `json:"votes"`
+	Inputs struct {
+		Standings []string `json:"standings"`
+		Awaited   []bool   `json:"awaited"`
+		Expired   bool     `json:"expired"`
+		Caution   uint64   `json:"caution,string"`
+	} `json:"inputs"`
+}
+
+func encodeBool(value bool) byte {
+	if value {
+		return 1
+	}
+	return 0
+}
+
+// verifyAudit checks a bundle against its decision, and returns the replicas whose vote names a
+// rationale that the bundle lacks.
+func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch [][]string) ([]int, error) {
+	p, err := parsePolicy(bundle.Policy)
+	if err != nil {
+		return nil, err
+	}
+	if bundle.Claim.computeDigest() != decision.ClaimDigest || p.digest != decision.PolicyDigest {
+		return nil, errors.New("claim or policy does not match the decision's digest")
+	}
+	if len(bundle.Inputs.Standings) != len(v.initialKeys) || len(bundle.Inputs.Awaited) != len(v.initialKeys) {
+		return nil, fmt.Errorf("inputs do not have %d ballots", len(v.initialKeys))
+	}
+	var missingRationales []int
+	countedVotes := map[int]*auditVote{}
+	for index := range bundle.Votes {
+		listed := &bundle.Votes[index]
+		signed, err := v.verifyVote(&listed.Proof, listed.Replica, keysByEpoch)
+		if err != nil {
+			return nil, err
+		}
+		if digest(signed.subject) != bundle.Claim.computeSubject(p.digest) || signed.Verdict != "" &&
+			(signed.Verdict != listed.Answer.Verdict || signed.PayoutCents != listed.Answer.PayoutCents ||
+				!slices.Equal(signed.ReasonCodes, listed.Answer.ReasonCodes)) {
+			return nil, fmt.Errorf("subject or answer of replica %d differs from its signed vote", listed.Replica)
+		}
+		listed.Answer = signed.answer
+		rationale := listed.RationaleBase64
+		if listed.Rationale != nil {
+			rationale = []byte(*listed.Rationale)
+		}
+		if rationale == nil && len(signed.rationaleDigest) > 0 {
+			missingRationales = append(missingRationales, listed.Replica)
+		} else if actual := hashParts(rationale); rationale != nil && !bytes.Equal(actual[:], signed.rationaleDigest) {
+			return nil, fmt.Errorf("rationale of replica %d does not match its digest", listed.Replica)
+		}
+		if !listed.Late {
+			countedVotes[listed.Replica] = listed
+		}
+	}
+	if actual := bundle.computeVotesDigest(countedVotes); actual != decision.VotesDigest {
+		return nil, fmt.Errorf("votes digest is %s, expected %s", actual, decision.VotesDigest)
+	}
+	return missingRationales, checkSupporters(bundle, countedVotes, p, &decision.record)
+}
+
+func (b *auditBundle) computeVotesDigest(countedVotes map[int]*auditVote) string {
+	message := append([]byte("quorate votes v1\x00"), encodeBool(b.Inputs.Expired))
+	message = append(message, encodeUint64(b.Inputs.Caution)...)
+	for replica, standing := range b.Inputs.Standings {
+		counted := countedVotes[replica]
+		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded"}, standing)),
+			encodeBool(b.Inputs.Awaited[replica]), encodeBool(counted != nil))
+		if counted != nil {
+			itemDigest := hashParts(counted.Proof.Item)
+			message = append(message, itemDigest[:]...)
+		}
+	}
+	return formatDigest(hashParts(message))
+}
+
+// checkSupporters checks that each supporter signed an answer that agrees with the commit.
+func checkSupporters(bundle *auditBundle, countedVotes map[int]*auditVote, p *policy, decision *record) error {
+	var payouts []int64
+	for _, replica := range decision.Supporters {
+		counted := countedVotes[replica]
+		if counted == nil || bundle.Inputs.Standings[replica] == "excluded" || counted.Answer.Verdict != decision.Verdict ||
+			decision.Outcome == semanticCommit && !slices.Equal(counted.Answer.ReasonCodes, decision.ReasonCodes) {
+			return fmt.Errorf("supporter %d has no counted vote that agrees with the decision", replica)
+		}
+		payouts = append(payouts, counted.Answer.PayoutCents)
+	}
+	if decision.PayoutCents == nil || len(payouts) == 0 {
+		return nil
+	}
+	lowest, highest := slices.Min(payouts), slices.Max(payouts)
+	if highest-lowest > max(p.Tolerance.MinimumCents, lowest*p.Tolerance.BasisPoints/10000) ||
+		*decision.PayoutCents < lowest || *decision.PayoutCents > highest {
+		return fmt.Errorf("supporters' payouts %v do not agree on %d", payouts, *decision.PayoutCents)
+	}
+	return nil
+}

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const decisionTimeout = 30 * time.Second
+
+// checkLiveness checks that every admitted attempt is decided, and 99% of all attempts within 30 s.
+// An outage that begins before an attempt's deadline restarts its 30 s at the end of the outage.
+// Attempts that were refused with 409, or abandoned by the client, have no deadline.
+func (c *checker) checkLiveness() {
+	slices.SortFunc(c.outages, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	var latencies, decisionTimes []time.Duration
+	timelyCount := 0
+	for _, sent := range c.contents {
+		if sent.admissionTime != never {
+			c.assertTrue(promiseDecided, sent.decision != nil, "%s attempt %d was admitted and has no decision", sent.claim.ID, sent.claim.Attempt)
+		}
+		decisionTime := never
+		if sent.decision != nil {
+			decisionTime = c.observationTimes[sent.decision.index]
+			decisionTimes = append(decisionTimes, decisionTime)
+		}
+		if sent.isRefused || sent.isAbandoned {
+			continue
+		}
+		start := sent.firstStart
+		for _, outage := range c.outages {
+			if outage.start < min(start+decisionTimeout, decisionTime) {
+				start = max(start, min(outage.end, decisionTime))
+			}
+		}
+		latencies = append(latencies, decisionTime-start)
+		if decisionTime-start <= decisionTimeout {
+			timelyCount++
+		}
+	}
+	summary := fmt.Sprintf("%d of %d attempts were decided within %v", timelyCount, len(latencies), decisionTimeout)
+	c.assertTrue(promiseLive, len(decisionTimes) > 0 && timelyCount*100 >= len(latencies)*99, "%s", summary)
+	if len(latencies) == 0 {
+		return
+	}
+	slices.Sort(latencies)
+	c.measurements = append(c.measurements, fmt.Sprintf("%s; p50 %.1f s, p99 %.1f s, max %.1f s", summary,
+		latencies[len(latencies)/2].Seconds(), latencies[len(latencies)*99/100].Seconds(), latencies[len(latencies)-1].Seconds()))
+	slices.Sort(decisionTimes)
+	for index := 1; index < len(decisionTimes); index++ {
+		if previous := decisionTimes[index-1]; decisionTimes[index]-previous > 3*time.Second {
+			c.measurements = append(c.measurements, fmt.Sprintf("no decision from %.1f to %.1f (%.1f s)",
+				previous.Seconds(), decisionTimes[index].Seconds(), (decisionTimes[index]-previous).Seconds()))
+		}
+	}
+}

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// buildLog merges the entries of all responses, and checks that they belong to one Merkle log.
+func (c *checker) buildLog() {
+	entriesByIndex := map[int]*entry{}
+	roots := map[int]digest{}
+	for _, o := range c.operations {
+		if o.verificationErr != nil {
+			c.assertTrue(promiseCertified, false, "%v: %v", o, o.verificationErr)
+		}
+		for _, e := range o.entries {
+			c.assertTrue(promiseCertified, e.Kind != "decision" || e.Simulated == c.cluster.Simulated,
+				"%v: simulated is %t", o, e.Simulated)
+			if entriesByIndex[e.index] == nil {
+				entriesByIndex[e.index], c.observationTimes[e.index] = e, o.End
+			}
+			if _, isKnown := roots[e.checkpoint.treeSize]; !isKnown {
+				roots[e.checkpoint.treeSize] = e.checkpoint.root
+			}
+			c.assertTrue(promiseUnique, bytes.Equal(entriesByIndex[e.index].leaf, e.leaf) && roots[e.checkpoint.treeSize] == e.checkpoint.root,
+				"%v: second record at index %d, or second root at size %d", o, e.index, e.checkpoint.treeSize)
+		}
+	}
+	var leaves [][]byte
+	for _, index := range slices.Sorted(maps.Keys(entriesByIndex)) {
+		c.log = append(c.log, entriesByIndex[index])
+		if index == len(leaves) {
+			leaves = append(leaves, entriesByIndex[index].leaf)
+		}
+	}
+	for treeSize, expectedRoot := range computePrefixRoots(leaves) {
+		if root, isKnown := roots[treeSize]; isKnown {
+			c.assertTrue(promiseUnique, root == expectedRoot, "checkpoint of size %d is not a prefix of the log", treeSize)
+		}
+	}
+	for _, e := range c.log {
+		c.counts[strings.TrimSpace(fmt.Sprintf("record %s %s%s %s", e.Kind, e.Outcome, e.Standing, e.AbortReason))]++
+		if e.Standing == "abstaining" && !slices.Contains(c.byzantineReplicas, e.Replica) {
+			c.counts["record standing abstaining, of an honest replica"]++
+		}
+	}
+}
+
+// checkFeeds checks that each follower received its records once and in order, and that the feed
+// that was read after all faults still holds every record.
+func (c *checker) checkFeeds() {
+	delivered := map[string][]int{}
+	lastStarts := map[string]int64{}
+	for _, o := range c.operations {
+		if o.Kind == kindFeed || o.Kind == kindPayments || o.Kind == kindFinalFeed {
+			lastStarts[o.Kind] = int64(o.Start)
+			for _, e := range o.entries {
+				delivered[o.Kind] = append(delivered[o.Kind], e.index)
+			}
+		}
+	}
+	for kind, promise := range map[string]string{kindFeed: promiseFeed, kindPayments: promiseFeed, kindFinalFeed: promiseDurable} {
+		remaining := delivered[kind]
+		for position, e := range c.log {
+			if kind == kindPayments && e.Outcome != semanticCommit {
+				continue
+			}
+			if lastStart := lastStarts[kind]; len(remaining) == 0 && lastStart > 0 && int64(c.observationTimes[e.index]) > lastStart {
+				break
+			}
+			isDelivered := position == e.index && len(remaining) > 0 && remaining[0] == e.index
+			c.assertTrue(promise, isDelivered, "%s: expected index %d, received %v", kind, position, remaining[:min(1, len(remaining))])
+			if !isDelivered {
+				remaining = nil
+				break
+			}
+			remaining = remaining[1:]
+		}
+		if len(remaining) > 0 {
+			c.assertTrue(promise, false, "%s: index %d is repeated or does not match the filter", kind, remaining[0])
+		}
+	}
+}
+
+// checkDecisions checks each decision against its history, its claim and its policy.
+func (c *checker) checkDecisions() {
+	committedIDs := map[string]bool{}
+	var policyChanges []*entry
+	for _, e := range c.log {
+		if e.Kind == "admin" && e.Applied && bytes.Contains(e.Command, []byte("set_policy")) {
+			policyChanges = append(policyChanges, e)
+		}
+		if e.Kind != "decision" {
+			continue
+		}
+		key, originalID := attemptKey{e.ClaimID, e.Attempt}, getOriginalID(e.ClaimID)
+		c.assertTrue(promiseUnique, !committedIDs[e.ClaimID] && c.decisions[key] == nil, "index %d decides %v again", e.index, key)
+		committedIDs[e.ClaimID] = committedIDs[e.ClaimID] || e.Outcome != abort
+		c.decisions[key] = e
+		c.histories[originalID] = append(c.histories[originalID], e)
+
+		sent := c.contents[e.ClaimDigest]
+		isSubmitted := sent != nil && key == attemptKey{sent.claim.ID, sent.claim.Attempt}
+		c.assertTrue(promiseIdempotent, isSubmitted, "index %d decides content of %v that was not submitted", e.index, key)
+		if !isSubmitted {
+			continue
+		}
+		sent.decision = e
+		policyIndex := slices.IndexFunc(c.policies, func(p *policy) bool { return p.digest == e.PolicyDigest })
+		isCurrent := policyIndex >= 0 && policyIndex <= len(policyChanges) &&
+			(policyIndex == len(policyChanges) || sent.firstStart < c.observationTimes[policyChanges[policyIndex].index])
+		c.assertTrue(promisePolicy, isCurrent, "%v names policy %d (%s) after %d changes", key, policyIndex, e.PolicyDigest, len(policyChanges))
+		if policyIndex < 0 {
+			continue
+		}
+		c.counts[fmt.Sprintf("decision under policy %d", policyIndex)]++
+		err := c.policies[policyIndex].checkDecision(sent.claim, &e.record, c.getQuorum())
+		c.assertTrue(promiseChecked, err == nil, "%v: %v", key, err)
+		previous := c.decisions[attemptKey{e.ClaimID, e.Attempt - 1}]
+		c.assertTrue(promiseIdempotent, e.Attempt <= c.policies[policyIndex].MaxAttempts && (e.Attempt == 1 || previous != nil),
+			"%v exceeds max_attempts or has no previous attempt", key)
+	}
+	c.assertTrue(promisePolicy, len(policyChanges) == len(c.laterPolicies), "log has %d policy changes, expected %d",
+		len(policyChanges), len(c.laterPolicies))
+}
+
+func (c *checker) checkExclusions() {
+	var exclusions []*entry
+	for _, e := range c.log {
+		if e.Kind == "exclusion" {
+			exclusions = append(exclusions, e)
+			err := c.verifyEvidence(e.Evidence, e.Replica, e.keysByEpoch)
+			c.assertTrue(promiseEvidence, err == nil, "exclusion at index %d: %v", e.index, err)
+			c.assertTrue(promiseEvidence, slices.Contains(c.byzantineReplicas, e.Replica), "honest replica %d is excluded", e.Replica)
+			if err == nil {
+				c.counts[fmt.Sprintf("exclusion of replica %d for %s", e.Replica, e.Evidence.Kind)]++
+			}
+		}
+	}
+	for _, o := range c.operations {
+		for _, replica := range o.excludedReplicas {
+			c.assertTrue(promiseEvidence, slices.ContainsFunc(exclusions, func(e *entry) bool { return e.Replica == replica }),
+				"%v reports replica %d as excluded, and the log has no evidence", o, replica)
+		}
+	}
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+	"sort"
+	"time"
+)
+
+// lowerBound states that a history had at least length decisions at a time.
+type lowerBound struct {
+	time   time.Duration
+	length int
+}
+
+// checkReads checks linearizability. The state of a history is a prefix of its certified sequence
+// and only grows, so no search is needed: in order of completion, each read takes the shortest
+// prefix that explains it and contains everything observed before the read began.
+func (c *checker) checkReads() {
+	lowerBounds := map[string][]lowerBound{}
+	raiseBound := func(originalID string, bound lowerBound) {
+		if bounds := lowerBounds[originalID]; len(bounds) == 0 || bounds[len(bounds)-1].length < bound.length {
+			lowerBounds[originalID] = append(bounds, bound)
+		}
+	}
+	pendingTimes := map[string]time.Duration{}
+	for _, o := range c.operations {
+		for _, e := range o.entries {
+			raiseBound(getOriginalID(e.ClaimID), lowerBound{o.End, e.Sequence})
+		}
+		if !slices.Contains([]string{kindGet, kindLatest, kindHistory}, o.Kind) || o.isRetryable() {
+			continue
+		}
+		originalID := getOriginalID(o.ClaimID)
+		history, bounds := c.histories[originalID], lowerBounds[originalID]
+		minLength := 0
+		if boundCount := sort.Search(len(bounds), func(index int) bool { return bounds[index].time >= o.Start }); boundCount > 0 {
+			minLength = bounds[boundCount-1].length
+		}
+		length := minLength
+		for length <= len(history) && !isReadExplained(o, history[:length]) {
+			length++
+		}
+		c.assertTrue(promiseFresh, length <= len(history), "%v matches no history prefix of %d or more decisions", o, minLength)
+		if length <= len(history) {
+			raiseBound(originalID, lowerBound{o.End, length})
+		}
+		pendingTime, wasPending := pendingTimes[o.ClaimID]
+		switch o.Status {
+		case http.StatusNotFound:
+			c.assertTrue(promiseFresh, c.getAdmissionTime(o.ClaimID) > o.Start && (!wasPending || pendingTime > o.Start),
+				"%v does not know an admitted claim", o)
+		case http.StatusAccepted:
+			c.assertTrue(promiseDecided, slices.ContainsFunc(history, func(e *entry) bool { return e.ClaimID == o.ClaimID }),
+				"%v reported a pending claim that has no decision", o)
+			if !wasPending {
+				pendingTimes[o.ClaimID] = o.End
+			}
+		}
+	}
+}
+
+// isReadExplained reports whether the response of o is correct for a history that holds prefix.
+func isReadExplained(o *operation, prefix []*entry) bool {
+	var expected, newestCommit *entry
+	for _, e := range prefix {
+		if e.Outcome != abort {
+			newestCommit = e
+		}
+		if o.Kind != kindGet || e.ClaimID == o.ClaimID {
+			expected = e
+		}
+	}
+	if o.Kind == kindLatest && newestCommit != nil {
+		expected = newestCommit
+	}
+	switch {
+	case o.Status != http.StatusOK || expected == nil:
+		return o.Status != http.StatusOK && expected == nil
+	case o.Kind == kindHistory:
+		return slices.EqualFunc(o.entries, prefix, func(a, b *entry) bool { return a.index == b.index })
+	case len(o.entries) != 1 || o.entries[0].index != expected.index:
+		return false
+	case o.entries[0].supersededBy == "":
+		return newestCommit == nil || newestCommit.index <= expected.index
+	}
+	return slices.ContainsFunc(prefix, func(e *entry) bool {
+		return e.ClaimID == o.entries[0].supersededBy && e.Outcome != abort && e.index > expected.index
+	})
+}
+
+// checkAudits verifies every bundle. After the faults have ended, each bundle must also be
+// available and hold the rationale of every honest vote.
+func (c *checker) checkAudits() {
+	keysByEpoch := [][]string{c.initialKeys}
+	for _, e := range c.log {
+		if len(e.keysByEpoch) > len(keysByEpoch) {
+			keysByEpoch = e.keysByEpoch
+		}
+	}
+	for _, o := range c.operations {
+		if o.Kind != kindAudit {
+			continue
+		}
+		if o.Status != http.StatusOK {
+			if o.IsFinal {
+				c.assertTrue(promiseRationales, c.getAdmissionTime(o.ClaimID) == never, "%v returned no bundle", o)
+			}
+			continue
+		}
+		var bundle auditBundle
+		if err := json.Unmarshal(o.Body, &bundle); err != nil || len(o.entries) != 1 || o.entries[0].ClaimID != o.ClaimID {
+			c.assertTrue(promiseAudit, false, "%v has no valid result for the claim: %v", o, err)
+			continue
+		}
+		missingRationales, err := c.verifyAudit(&bundle, o.entries[0], keysByEpoch)
+		c.assertTrue(promiseAudit, err == nil, "%v: %v", o, err)
+		missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool { return slices.Contains(c.byzantineReplicas, replica) })
+		if o.IsFinal {
+			c.assertTrue(promiseRationales, len(missingRationales) == 0, "%v lacks the rationales of replicas %v", o, missingRationales)
+		} else if len(missingRationales) > 0 {
+			c.counts["audit during the faults without an honest rationale"]++
+		}
+	}
+}

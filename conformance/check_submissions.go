@@ -1,0 +1,82 @@
+package main
+
+import (
+	"net/http"
+	"slices"
+	"time"
+)
+
+// checkSubmissions checks that each result belongs to the submitted content, and that each 409 has
+// the cause that it names.
+func (c *checker) checkSubmissions() {
+	for _, o := range c.operations {
+		if o.Kind != kindSubmit {
+			continue
+		}
+		claimDigest := o.Claim.computeDigest()
+		switch o.Status {
+		case http.StatusOK:
+			c.assertTrue(promiseIdempotent, len(o.entries) == 1 && o.entries[0].ClaimDigest == claimDigest,
+				"%v returned no decision on the submitted content", o)
+		case http.StatusConflict:
+			c.assertTrue(promiseIdempotent, c.contents[claimDigest].admissionTime > o.Start && c.isRefusalJustified(o, claimDigest),
+				"%v: attempt %d was refused without that cause", o, o.Claim.Attempt)
+		}
+	}
+}
+
+func (c *checker) isRefusalJustified(o *operation, claimDigest string) bool {
+	if len(o.entries) > 0 && (o.entries[0].ClaimID != o.ClaimID || o.entries[0].Outcome == abort) {
+		return false
+	}
+	originalID := getOriginalID(o.ClaimID)
+	switch o.code {
+	case "content_conflict":
+		decision := c.decisions[attemptKey{o.ClaimID, o.Claim.Attempt}]
+		return decision != nil && decision.ClaimDigest != claimDigest
+	case "already_committed":
+		return len(o.entries) == 1
+	case "previous_attempt_not_aborted":
+		previous := c.decisions[attemptKey{o.ClaimID, o.Claim.Attempt - 1}]
+		return o.Claim.Attempt > 1 && (previous == nil || c.observationTimes[previous.index] > o.Start)
+	case "attempt_limit":
+		return slices.ContainsFunc(c.policies, func(p *policy) bool { return o.Claim.Attempt > p.MaxAttempts })
+	case "superseded":
+		history := c.histories[originalID]
+		return o.Claim.Attempt > 1 && len(history) > 0 && history[len(history)-1].ClaimID != o.ClaimID
+	case "unknown_original":
+		return originalID != o.ClaimID && c.getAdmissionTime(originalID) > o.Start
+	}
+	return false
+}
+
+// getAdmissionTime returns the time from which the client knew that claimID was admitted.
+func (c *checker) getAdmissionTime(claimID string) time.Duration {
+	admissionTime := never
+	for _, sent := range c.contentsByID[claimID] {
+		admissionTime = min(admissionTime, sent.admissionTime)
+		if sent.decision != nil {
+			admissionTime = min(admissionTime, c.observationTimes[sent.decision.index])
+		}
+	}
+	return admissionTime
+}
+
+// checkOrder checks that no attempt is decided after one that was first submitted later. An attempt
+// precedes another once its admission is confirmed, or all its submissions have been answered.
+func (c *checker) checkOrder() {
+	for originalID, history := range c.histories {
+		var latestStart time.Duration
+		previousID := originalID
+		for position, e := range history {
+			c.assertTrue(promiseOrdered, e.Sequence == position+1 && (e.ClaimID == previousID || position > 0 && e.Attempt == 1),
+				"%s attempt %d has sequence %d at position %d, after %s", e.ClaimID, e.Attempt, e.Sequence, position+1, previousID)
+			previousID = e.ClaimID
+			if sent := c.contents[e.ClaimDigest]; sent != nil {
+				c.assertTrue(promiseOrdered, latestStart <= min(sent.admissionTime, sent.lastEnd),
+					"%s attempt %d is decided after an attempt that was submitted later", e.ClaimID, e.Attempt)
+				latestStart = max(latestStart, sent.firstStart)
+			}
+		}
+	}
+}

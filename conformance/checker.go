@@ -1,0 +1,179 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const never = time.Duration(math.MaxInt64)
+
+type interval struct{ start, end time.Duration }
+
+type checkOptions struct {
+	cluster           clusterFile
+	byzantineReplicas []int
+	laterPolicies     [][]byte
+	outages           []interval
+}
+
+// content summarizes the submissions of one claim digest.
+type content struct {
+	claim      *claim
+	firstStart time.Duration
+	// admissionTime is the end of the first 200 or 202 response.
+	admissionTime time.Duration
+	// lastEnd is the end of the last submission, or never if one got no response.
+	lastEnd time.Duration
+	// isRefused is true after a 409, and isAbandoned after a 429 or 503 that was not retried.
+	isRefused, isAbandoned bool
+	decision               *entry
+}
+
+type checker struct {
+	checkOptions
+	*verifier
+	*report
+	policies   []*policy
+	operations []*operation
+	// log holds the first verified entry of each index, and observationTimes its first arrival.
+	log              []*entry
+	observationTimes map[int]time.Duration
+	histories        map[string][]*entry
+	decisions        map[attemptKey]*entry
+	contents         map[string]*content
+	contentsByID     map[string][]*content
+}
+
+func newChecker(options checkOptions) (*checker, error) {
+	v, err := newVerifier(&options.cluster)
+	if err != nil {
+		return nil, err
+	}
+	c := &checker{checkOptions: options, verifier: v, observationTimes: map[int]time.Duration{},
+		histories: map[string][]*entry{}, decisions: map[attemptKey]*entry{}, contents: map[string]*content{},
+		contentsByID: map[string][]*content{},
+		report:       &report{counts: map[string]int{}, assertionCounts: map[string]int{}, violations: map[string][]string{}}}
+	for _, text := range append([][]byte{options.cluster.Policy}, options.laterPolicies...) {
+		p, err := parsePolicy(text)
+		if err != nil {
+			return nil, err
+		}
+		c.policies = append(c.policies, p)
+	}
+	return c, nil
+}
+
+// verifyResponse verifies every certificate in the response of o. It is safe for concurrent use.
+func (c *checker) verifyResponse(o *operation) {
+	if o.Status == 0 {
+		return
+	}
+	var body struct {
+		document
+		Results, Events, Evidence []document
+		Result, Standing          *document
+		Code                      string
+		Replicas                  []struct {
+			Index    int
+			Standing string
+		}
+	}
+	o.verificationErr = json.Unmarshal(o.Body, &body)
+	o.code = body.Code
+	documents := slices.Concat(body.Results, body.Events, body.Evidence)
+	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest}, o.Kind) {
+		documents = append(documents, body.document)
+	}
+	for _, nested := range []*document{body.Result, body.Standing} {
+		if nested != nil {
+			documents = append(documents, *nested)
+		}
+	}
+	for index := range documents {
+		if e, err := c.verifyDocument(&documents[index]); err != nil {
+			o.verificationErr = errors.Join(o.verificationErr, err)
+		} else {
+			o.entries = append(o.entries, e)
+		}
+	}
+	if len(body.Events) > 0 {
+		slices.SortStableFunc(o.entries, func(a, b *entry) int { return cmp.Compare(a.index, b.index) })
+	}
+	for _, replica := range body.Replicas {
+		if replica.Standing == "excluded" {
+			o.excludedReplicas = append(o.excludedReplicas, replica.Index)
+		}
+	}
+	if o.Kind != kindAudit {
+		o.Body = nil
+	}
+}
+
+// checkOperations checks operations on which verifyResponse has been called.
+func (c *checker) checkOperations(operations []*operation) *report {
+	slices.SortStableFunc(operations, func(a, b *operation) int { return cmp.Compare(a.End, b.End) })
+	c.operations = operations
+	c.indexOperations()
+	c.buildLog()
+	c.checkFeeds()
+	c.checkDecisions()
+	c.checkSubmissions()
+	c.checkOrder()
+	c.checkReads()
+	c.checkExclusions()
+	c.checkAudits()
+	c.checkErrors()
+	c.checkLiveness()
+	return c.report
+}
+
+func (c *checker) indexOperations() {
+	for _, o := range c.operations {
+		c.counts[fmt.Sprintf("operation %s %d %s", o.Kind, o.Status, o.code)]++
+		if o.Kind != kindSubmit {
+			continue
+		}
+		c.counts["submission "+o.Purpose]++
+		claimDigest := o.Claim.computeDigest()
+		sent := c.contents[claimDigest]
+		if sent == nil {
+			sent = &content{claim: o.Claim, firstStart: never, admissionTime: never}
+			c.contents[claimDigest] = sent
+			c.contentsByID[o.ClaimID] = append(c.contentsByID[o.ClaimID], sent)
+		}
+		sent.firstStart, sent.lastEnd = min(sent.firstStart, o.Start), max(sent.lastEnd, o.End)
+		switch o.Status {
+		case 0:
+			sent.lastEnd = never
+		case http.StatusOK, http.StatusAccepted:
+			sent.admissionTime = min(sent.admissionTime, o.End)
+		case http.StatusConflict:
+			sent.isRefused = true
+		}
+		sent.isAbandoned = sent.isAbandoned || o.IsAbandoned && o.isRetryable()
+	}
+}
+
+func (c *checker) checkErrors() {
+	const readTimeout = 10 * time.Second
+	for _, o := range c.operations {
+		expectedStatuses := []int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}
+		switch o.Kind {
+		case kindInvalid:
+			expectedStatuses = []int{o.ExpectedStatus}
+		case kindSubmit:
+			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusConflict)
+		case kindGet, kindLatest, kindHistory, kindAudit:
+			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusNotFound)
+			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
+		}
+		c.assertTrue(promiseErrors, slices.Contains(expectedStatuses, o.Status) && (o.Status < http.StatusBadRequest || o.code != "") &&
+			(!o.isRetryable() || o.RetryAfter != ""), "%v: unexpected status, or no code or Retry-After: %s", o, o.Error)
+	}
+}

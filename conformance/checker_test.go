@@ -1,0 +1,196 @@
+package main
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+func TestValidHistoryPassesEveryCheck(t *testing.T) {
+	f := newFixture(t)
+	f.createOperations()
+	r := f.runChecks()
+	for _, promise := range promises {
+		if r.assertionCounts[promise] == 0 || len(r.violations[promise]) > 0 {
+			t.Errorf("%s: %d assertions, violations %v", promise, r.assertionCounts[promise], r.violations[promise])
+		}
+	}
+}
+
+func assertViolated(t *testing.T, f *fixture, promise string) {
+	t.Helper()
+	if r := f.runChecks(); len(r.violations[promise]) == 0 || r.writeText(io.Discard) == nil {
+		t.Errorf("expected a violation of %s, found %v", promise, r.violations)
+	}
+}
+
+type mutation struct {
+	name, promise string
+	apply         func(f *fixture)
+}
+
+func setEquivocation(f *fixture, kind string, secondPayoutCents byte, secondIncarnation uint64) {
+	first, second := f.signVote(byzantineReplica, 1, 1), f.signVote(byzantineReplica, secondPayoutCents, secondIncarnation)
+	f.records[2].Evidence = &evidence{Version: 1, Kind: kind, Replica: byzantineReplica,
+		Votes: []voteProof{first, second}, Headers: []header{first.Header, second.Header}}
+}
+
+func TestEquivocationNeedsAConflictInOneIncarnation(t *testing.T) {
+	for _, kind := range []string{"block_equivocation", "vote_equivocation"} {
+		for _, test := range []struct {
+			payoutCents byte
+			incarnation uint64
+			isEvidence  bool
+		}{{2, 1, true}, {1, 1, false}, {2, 2, false}} {
+			f := newFixture(t)
+			setEquivocation(f, kind, test.payoutCents, test.incarnation)
+			f.createOperations()
+			if violations := f.runChecks().violations[promiseEvidence]; (len(violations) == 0) != test.isEvidence {
+				t.Errorf("%s %+v: violations %v", kind, test, violations)
+			}
+		}
+	}
+}
+
+func TestCertifiedViolationsAreDetected(t *testing.T) {
+	for _, m := range []mutation{
+		{"second commit", promiseUnique, func(f *fixture) { f.records[1].ClaimID, f.records[1].Attempt = "A", 2 }},
+		{"content that was not submitted", promiseIdempotent, func(f *fixture) { f.claims[1].ClaimedCents++ }},
+		{"attempt without a predecessor", promiseIdempotent, func(f *fixture) {
+			f.claims[1].Attempt, f.records[1].Attempt = 2, 2
+			f.records[1].ClaimDigest = f.claims[1].computeDigest()
+		}},
+		{"payout above the claim", promiseChecked, func(f *fixture) {
+			f.records[1].PayoutCents, f.records[1].Supporters = new(int64(1001)), []int{0, 1, 2, 3}
+		}},
+		{"missed tier", promiseChecked, func(f *fixture) { f.records[1].PayoutCents = new(int64(801)) }},
+		{"unknown reason code", promiseChecked, func(f *fixture) { f.records[1].ReasonCodes = []string{"OTHER"} }},
+		{"repeated supporter", promiseChecked, func(f *fixture) { f.records[1].Supporters = []int{0, 1, 1} }},
+		{"verdict commit with a payout", promiseChecked, func(f *fixture) { f.records[1].Outcome = verdictCommit }},
+		{"unknown policy", promisePolicy, func(f *fixture) { f.records[1].PolicyDigest = "00" }},
+		{"lost policy change", promisePolicy, func(f *fixture) { f.options.laterPolicies = [][]byte{[]byte("{}")} }},
+		{"sequence gap", promiseOrdered, func(f *fixture) { f.records[1].Sequence = 3 }},
+		{"honest replica excluded", promiseEvidence, func(f *fixture) { f.options.byzantineReplicas = nil }},
+		{"admissible vote as evidence", promiseEvidence, func(f *fixture) { f.records[2].Evidence.Votes[0] = f.signVote(byzantineReplica, 100, 1) }},
+		{"forged evidence", promiseEvidence, func(f *fixture) { f.records[2].Evidence.Votes[0].Header.Round++ }},
+		{"altered rationale", promiseAudit, func(f *fixture) { f.bundle.Votes[0].Rationale = new("other") }},
+		{"altered inputs", promiseAudit, func(f *fixture) { f.bundle.Inputs.Expired = true }},
+		{"payout that nobody signed", promiseAudit, func(f *fixture) { f.records[0].PayoutCents = new(int64(101)) }},
+		{"supporter without a vote", promiseAudit, func(f *fixture) { f.records[0].Supporters = []int{0, 1, 3} }},
+		{"lost rationale", promiseRationales, func(f *fixture) { f.bundle.Votes[0].Rationale = nil }},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			f := newFixture(t)
+			m.apply(f)
+			f.createOperations()
+			assertViolated(t, f, m.promise)
+		})
+	}
+}
+
+func TestResponseViolationsAreDetected(t *testing.T) {
+	for _, m := range []mutation{
+		{"too few signatures", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certify(0, 1, 0, 0, 1)) }},
+		{"repeated signer", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certify(0, 1, 0, 0, 1, 1)) }},
+		{"altered checkpoint", promiseCertified, func(f *fixture) {
+			f.operations["get"].Body = bytes.Replace(f.encodeResult(0), []byte("commit 1"), []byte("commit 2"), 1)
+		}},
+		{"altered readable copy", promiseCertified, func(f *fixture) {
+			f.operations["get"].Body = bytes.Replace(f.encodeResult(0), []byte("approve"), []byte("deny"), 1)
+		}},
+		{"wrong index", promiseCertified, func(f *fixture) {
+			f.operations["latest"].Body = bytes.Replace(f.encodeResult(1), []byte(`"index":1`), []byte(`"index":0`), 1)
+		}},
+		{"forked log", promiseUnique, func(f *fixture) {
+			f.records[0].Verdict = "deny"
+			f.operations["latest"].Body = encodeJSON(t, f.certify(1, 3, 0, 0, 1, 2))
+		}},
+		{"lost record", promiseDurable, func(f *fixture) { f.operations["final feed"].Body = f.encodeList(0) }},
+		{"feed gap", promiseFeed, func(f *fixture) { f.operations["feed"].Body = f.encodeList(0, 2, 3) }},
+		{"repeated payment", promiseFeed, func(f *fixture) { f.operations["payments"].Body = f.encodeList(0, 1, 1) }},
+		{"result of another claim", promiseIdempotent, func(f *fixture) { f.operations["amendment"].Body = f.encodeResult(0) }},
+		{"refused duplicate", promiseIdempotent, func(f *fixture) {
+			f.appendOperation("duplicate", kindSubmit, f.claims[0], http.StatusConflict, []byte(`{"code":"content_conflict"}`))
+		}},
+		{"reordered history", promiseOrdered, func(f *fixture) { f.operations["amendment"].Start, f.operations["amendment"].End = 1, 2 }},
+		{"stale latest", promiseFresh, func(f *fixture) { f.operations["latest"].Body = f.encodeResult(0) }},
+		{"stale history", promiseFresh, func(f *fixture) { f.operations["history"].Body = f.encodeList(0) }},
+		{"missing superseded_by", promiseFresh, func(f *fixture) {
+			f.appendOperation("late get", kindGet, f.claims[0], http.StatusOK, f.encodeResult(0))
+		}},
+		{"decided claim reported as pending", promiseFresh, func(f *fixture) {
+			f.appendOperation("late get", kindGet, f.claims[1], http.StatusAccepted, []byte("{}"))
+		}},
+		{"admitted claim reported as unknown", promiseFresh, func(f *fixture) {
+			f.appendOperation("pending", kindSubmit, &claim{ID: "B"}, http.StatusAccepted, []byte("{}"))
+			f.appendOperation("late get", kindGet, &claim{ID: "B"}, http.StatusNotFound, []byte(`{"code":"not_found"}`))
+		}},
+		{"exclusion without a record", promiseEvidence, func(f *fixture) {
+			f.appendOperation("status", kindStatus, &claim{}, http.StatusOK, []byte(`{"replicas":[{"index":1,"standing":"excluded"}]}`))
+		}},
+		{"slow decision", promiseLive, func(f *fixture) { f.operations["original"].Start -= time.Minute }},
+		{"undecided claim", promiseDecided, func(f *fixture) {
+			f.appendOperation("pending", kindSubmit, &claim{ID: "B"}, http.StatusAccepted, []byte("{}"))
+		}},
+		{"no Retry-After", promiseErrors, func(f *fixture) {
+			f.appendOperation("refused", kindGet, f.claims[0], http.StatusServiceUnavailable, []byte(`{"code":"unavailable"}`))
+		}},
+		{"slow read", promiseReadTimeout, func(f *fixture) { f.operations["latest"].End += 10 * time.Second }},
+	} {
+		t.Run(m.name, func(t *testing.T) {
+			f := newFixture(t)
+			f.createOperations()
+			m.apply(f)
+			assertViolated(t, f, m.promise)
+		})
+	}
+}
+
+func TestOutageRestartsTheDecisionTimeout(t *testing.T) {
+	for outageEnd, isLive := range map[time.Duration]bool{-20 * time.Second: true, -40 * time.Second: false} {
+		f := newFixture(t)
+		f.createOperations()
+		f.operations["original"].Start -= time.Minute
+		f.options.outages = []interval{{-50 * time.Second, outageEnd}}
+		if violations := f.runChecks().violations[promiseLive]; (len(violations) == 0) != isLive {
+			t.Errorf("outage end %v: violations %v", outageEnd, violations)
+		}
+	}
+}
+
+func TestReplacedKeyCannotSignInTheNextEpoch(t *testing.T) {
+	f := newFixture(t)
+	v, err := newVerifier(&f.options.cluster)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for signer, isValid := range map[int]bool{4: true, byzantineReplica: false} {
+		result := f.certify(0, 4, 1, 0, 1, signer)
+		result.Certificate.Epochs = []certificate{f.certify(3, 4, 0, 0, 1, 2).Certificate}
+		if _, err := v.verifyDocument(&result); (err == nil) != isValid {
+			t.Errorf("signer %d: error %v", signer, err)
+		}
+	}
+}
+
+func TestRecordingPreservesOperations(t *testing.T) {
+	operations := make(chan *operation, 1)
+	operations <- &operation{Version: recordingVersion, End: never, Body: []byte(`{"a":"<"}`)}
+	close(operations)
+	var compressed bytes.Buffer
+	if err := writeRecording(&compressed, operations); err != nil {
+		t.Fatal(err)
+	}
+	path := filepath.Join(t.TempDir(), "recording.gz")
+	if err := os.WriteFile(path, compressed.Bytes(), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	actual, err := readRecording(path, func(*operation) {})
+	if err != nil || len(actual) != 1 || actual[0].End != never || string(actual[0].Body) != `{"a":"<"}` {
+		t.Errorf("read %v, error %v", actual, err)
+	}
+}

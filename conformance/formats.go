@@ -1,0 +1,145 @@
+package main
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"strings"
+)
+
+const (
+	semanticCommit = "semantic_commit"
+	verdictCommit  = "verdict_commit"
+	abort          = "abort"
+)
+
+type digest = [sha256.Size]byte
+
+type coverage struct {
+	Type            string `json:"type"`
+	LimitCents      int64  `json:"limit_cents"`
+	DeductibleCents int64  `json:"deductible_cents"`
+	EffectiveFrom   string `json:"effective_from"`
+	EffectiveTo     string `json:"effective_to"`
+}
+
+// claim is a claim, or the facts of a claim if NarrativeDigest is set.
+type claim struct {
+	ID              string   `json:"claim_id"`
+	Attempt         int      `json:"attempt"`
+	LossDate        string   `json:"loss_date"`
+	ClaimedCents    int64    `json:"claimed_cents"`
+	Coverage        coverage `json:"coverage"`
+	Narrative       string   `json:"narrative"`
+	NarrativeDigest string   `json:"narrative_digest,omitempty"`
+}
+
+type certificate struct {
+	Version        int           `json:"version"`
+	Record         []byte        `json:"record"`
+	Index          int           `json:"index"`
+	InclusionProof [][]byte      `json:"inclusion_proof"`
+	Checkpoint     string        `json:"checkpoint"`
+	Epochs         []certificate `json:"epochs,omitempty"`
+}
+
+// document is a result (Decision is set) or an event (Record is set).
+type document struct {
+	Decision     json.RawMessage `json:"decision,omitempty"`
+	Record       json.RawMessage `json:"record,omitempty"`
+	Certificate  certificate     `json:"certificate"`
+	SupersededBy string          `json:"superseded_by,omitempty"`
+}
+
+// record has the members of every kind of log record.
+type record struct {
+	Kind         string          `json:"kind"`
+	ClaimID      string          `json:"claim_id,omitempty"`
+	Attempt      int             `json:"attempt,omitempty"`
+	Sequence     int             `json:"sequence,omitempty"`
+	Outcome      string          `json:"outcome,omitempty"`
+	Verdict      string          `json:"verdict,omitempty"`
+	PayoutCents  *int64          `json:"payout_cents,omitempty"`
+	ReasonCodes  []string        `json:"reason_codes,omitempty"`
+	Supporters   []int           `json:"supporters,omitempty"`
+	AbortReason  string          `json:"abort_reason,omitempty"`
+	ClaimDigest  string          `json:"claim_digest,omitempty"`
+	VotesDigest  string          `json:"votes_digest,omitempty"`
+	PolicyDigest string          `json:"policy_digest,omitempty"`
+	Simulated    bool            `json:"simulated,omitempty"`
+	Replica      int             `json:"replica,omitempty"`
+	Standing     string          `json:"standing,omitempty"`
+	Evidence     *evidence       `json:"evidence,omitempty"`
+	Epoch        int             `json:"epoch,omitempty"`
+	VerifierKey  string          `json:"verifier_key,omitempty"`
+	Command      json.RawMessage `json:"command,omitempty"`
+	Applied      bool            `json:"applied,omitempty"`
+}
+
+type attemptKey struct {
+	claimID string
+	attempt int
+}
+
+func getOriginalID(claimID string) string {
+	originalID, _, _ := strings.Cut(claimID, "~")
+	return originalID
+}
+
+func hashParts(parts ...[]byte) digest {
+	return sha256.Sum256(bytes.Join(parts, nil))
+}
+
+func encodeUint64[T int | int64 | uint64](value T) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(value))
+}
+
+func encodeUint32(value int) []byte {
+	return binary.BigEndian.AppendUint32(nil, uint32(value))
+}
+
+func encodeString(value string) []byte {
+	return append(encodeUint64(len(value)), value...)
+}
+
+func formatDigest(value digest) string { return hex.EncodeToString(value[:]) }
+
+// decodeDigest returns the bytes of a hexadecimal digest. Malformed input yields a prefix, which
+// matches no hash.
+func decodeDigest(text string) []byte {
+	value, _ := hex.DecodeString(text)
+	return value
+}
+
+func (c *claim) computeDigest() string {
+	narrativeDigest := c.NarrativeDigest
+	if narrativeDigest == "" {
+		narrativeDigest = formatDigest(hashParts([]byte(c.Narrative)))
+	}
+	return formatDigest(hashParts([]byte("quorate/claim/v1\x00"), encodeString(c.ID), encodeUint64(c.Attempt),
+		encodeString(c.LossDate), encodeUint64(c.ClaimedCents), encodeString(c.Coverage.Type),
+		encodeUint64(c.Coverage.LimitCents), encodeUint64(c.Coverage.DeductibleCents),
+		encodeString(c.Coverage.EffectiveFrom), encodeString(c.Coverage.EffectiveTo), decodeDigest(narrativeDigest)))
+}
+
+func (c *claim) computeSubject(policyDigest string) digest {
+	return hashParts([]byte("quorate/subject/v1\x00"), decodeDigest(c.computeDigest()), encodeUint64(c.Attempt),
+		decodeDigest(policyDigest))
+}
+
+// canonicalizeJSON equals RFC 8785 for documents with ASCII strings and integer numbers.
+func canonicalizeJSON(text []byte) ([]byte, error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	var value any
+	if err := decoder.Decode(&value); err != nil {
+		return nil, err
+	}
+	var output bytes.Buffer
+	encoder := json.NewEncoder(&output)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return bytes.TrimSpace(output.Bytes()), err
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+)
+
+// gatewayClient sends requests and appends each one to the recording.
+type gatewayClient struct {
+	urls       []string
+	token      string
+	httpClient *http.Client
+	startTime  time.Time
+	operations chan<- *operation
+}
+
+func (g *gatewayClient) readClock() time.Duration {
+	return time.Duration(g.startTime.UnixNano()) + time.Since(g.startTime)
+}
+
+func (g *gatewayClient) sendRequest(ctx context.Context, o operation) *operation {
+	o.Version, o.Gateway, o.Start = recordingVersion, o.Gateway%len(g.urls), g.readClock()
+	if err := g.performRoundTrip(ctx, &o); err != nil {
+		o.Error = err.Error()
+	}
+	o.End = g.readClock()
+	g.operations <- &o
+	return &o
+}
+
+func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) error {
+	method, requestBody := http.MethodGet, []byte(o.RawRequest)
+	if o.Claim != nil {
+		var err error
+		if requestBody, err = json.Marshal(o.Claim); err != nil {
+			return err
+		}
+	}
+	if len(requestBody) > 0 {
+		method = http.MethodPost
+	}
+	request, err := http.NewRequestWithContext(ctx, method, g.urls[o.Gateway]+o.Path, bytes.NewReader(requestBody))
+	if err != nil {
+		return err
+	}
+	if !o.OmitsToken {
+		request.Header.Set("Authorization", "Bearer "+g.token)
+	}
+	response, err := g.httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	o.Status, o.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
+	if !json.Valid(body) {
+		return fmt.Errorf("response body %q is not JSON", body)
+	}
+	o.Body = body
+	return nil
+}
+
+// sendUntilAnswered repeats a request on alternating gateways while its outcome is unknown.
+func (g *gatewayClient) sendUntilAnswered(ctx context.Context, request operation) *operation {
+	for {
+		response := g.sendRequest(ctx, request)
+		if !response.isRetryable() || request.IsAbandoned || ctx.Err() != nil {
+			return response
+		}
+		request.Gateway++
+		time.Sleep(time.Second)
+	}
+}
+
+func (o *operation) isRetryable() bool {
+	return o.Status == 0 || o.Status == http.StatusTooManyRequests || o.Status >= http.StatusInternalServerError
+}
+
+// followFeed reads pages on alternating gateways, and returns at the first empty page that was
+// requested after isFinished returned true.
+func (g *gatewayClient) followFeed(ctx context.Context, kind, query string, isFinished func() bool) {
+	afterParameter := ""
+	for gateway := 0; ctx.Err() == nil; gateway++ {
+		isLastPage := isFinished()
+		response := g.sendUntilAnswered(ctx, operation{Kind: kind, Gateway: gateway, Path: "/v1/decisions?wait=2s&" + query + afterParameter})
+		var page struct {
+			Results, Events []json.RawMessage
+			Cursor          string
+		}
+		if response.Status != http.StatusOK || json.Unmarshal(response.Body, &page) != nil {
+			return
+		}
+		if isLastPage && len(page.Results)+len(page.Events) == 0 {
+			return
+		}
+		afterParameter = "&after=" + page.Cursor
+	}
+}

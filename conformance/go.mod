@@ -1,0 +1,3 @@
+module github.com/lorvane/quorate/conformance
+
+go 1.26.0

@@ -1,0 +1,111 @@
+// Command conformance records the traffic between a client and Quorate gateways, and checks the
+// recording against the documented promises. It shares no code with the product.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+)
+
+func main() {
+	err := errors.New("usage: conformance record|check [flags]")
+	if len(os.Args) > 1 && os.Args[1] == "record" {
+		err = runRecord(os.Args[2:])
+	} else if len(os.Args) > 1 && os.Args[1] == "check" {
+		err = runCheck(os.Args[2:])
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func runRecord(arguments []string) error {
+	flags := flag.NewFlagSet("record", flag.ExitOnError)
+	gateways := flags.String("gateways", "", "comma-separated gateway `URLs` (required)")
+	tokenPath := flags.String("token-file", "", "`file` with the gateways' bearer token (required)")
+	outputPath := flags.String("output", "", "recording `file` to create (required)")
+	rate := flags.Float64("rate", 11.1, "submission arrivals per second; each arrival also sends one read")
+	duration := flags.Duration("duration", time.Minute, "duration of the load")
+	drainTimeout := flags.Duration("drain-timeout", time.Minute, "time limit for outstanding requests, and again for the final reads")
+	seed := flags.Uint64("seed", 1, "seed of the workload")
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	if *gateways == "" || *rate <= 0 || *duration <= 0 {
+		return errors.New("-gateways is required, and -rate and -duration must be positive")
+	}
+	token, err := os.ReadFile(*tokenPath)
+	if err != nil {
+		return fmt.Errorf("-token-file: %w", err)
+	}
+	output, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("-output: %w", err)
+	}
+	operations := make(chan *operation, 1<<16)
+	w := &workload{seed: *seed, random: rand.New(rand.NewPCG(*seed, 0)), client: &gatewayClient{
+		urls: strings.Split(*gateways, ","), token: strings.TrimSpace(string(token)), startTime: time.Now(), operations: operations,
+		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}},
+	}}
+	go func() {
+		defer close(operations)
+		w.runLoad(*rate, *duration, *drainTimeout)
+	}()
+	return errors.Join(writeRecording(output, operations), output.Close())
+}
+
+func runCheck(arguments []string) error {
+	var options checkOptions
+	flags := flag.NewFlagSet("check", flag.ExitOnError)
+	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
+	recordingPath := flags.String("recording", "", "recording `file` (required)")
+	flags.Func("byzantine", "comma-separated `indexes` of the Byzantine replicas", func(value string) error {
+		for field := range strings.SplitSeq(value, ",") {
+			replica, err := strconv.Atoi(field)
+			if err != nil {
+				return err
+			}
+			options.byzantineReplicas = append(options.byzantineReplicas, replica)
+		}
+		return nil
+	})
+	flags.Func("policy", "policy `file` of each set-policy command, repeated in order", func(path string) error {
+		text, err := os.ReadFile(path)
+		options.laterPolicies = append(options.laterPolicies, text)
+		return err
+	})
+	flags.Func("outage", "`START-END` in Unix seconds of a period without a connected quorum; repeatable", func(value string) error {
+		var start, end time.Duration
+		_, err := fmt.Sscanf(value, "%d-%d", &start, &end)
+		options.outages = append(options.outages, interval{start * time.Second, end * time.Second})
+		return err
+	})
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	clusterText, err := os.ReadFile(*clusterPath)
+	if err == nil {
+		err = json.Unmarshal(clusterText, &options.cluster)
+	}
+	if err != nil {
+		return fmt.Errorf("-cluster: %w", err)
+	}
+	c, err := newChecker(options)
+	if err != nil {
+		return err
+	}
+	operations, err := readRecording(*recordingPath, c.verifyResponse)
+	if err != nil {
+		return fmt.Errorf("-recording: %w", err)
+	}
+	return c.checkOperations(operations).writeText(os.Stdout)
+}

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"sync"
+	"time"
+)
+
+const recordingVersion = 1
+
+// Operation kinds.
+const (
+	kindSubmit    = "submit"
+	kindInvalid   = "invalid"
+	kindGet       = "get"
+	kindLatest    = "latest"
+	kindHistory   = "history"
+	kindAudit     = "audit"
+	kindEvidence  = "evidence"
+	kindStatus    = "status"
+	kindFeed      = "feed"
+	kindPayments  = "payments"
+	kindFinalFeed = "final_feed"
+)
+
+// operation is one HTTP request and its response. Times are Unix times that advance with the
+// recorder's monotonic clock. Status is 0 if no response arrived.
+type operation struct {
+	Version        int           `json:"version"`
+	Kind           string        `json:"kind"`
+	Purpose        string        `json:"purpose,omitempty"`
+	Gateway        int           `json:"gateway"`
+	Path           string        `json:"path"`
+	ClaimID        string        `json:"claim_id,omitempty"`
+	Claim          *claim        `json:"claim,omitempty"`
+	RawRequest     string        `json:"raw_request,omitempty"`
+	OmitsToken     bool          `json:"omits_token,omitempty"`
+	ExpectedStatus int           `json:"expected_status,omitempty"`
+	IsFinal        bool          `json:"is_final,omitempty"`
+	IsAbandoned    bool          `json:"is_abandoned,omitempty"`
+	Start          time.Duration `json:"start"`
+	End            time.Duration `json:"end"`
+	Status         int           `json:"status"`
+	RetryAfter     string        `json:"retry_after,omitempty"`
+	Error          string        `json:"error,omitempty"`
+
+	Body json.RawMessage `json:"body,omitempty"`
+
+	// The checker derives these fields from Body.
+	entries          []*entry
+	code             string
+	excludedReplicas []int
+	verificationErr  error
+}
+
+func (o *operation) String() string {
+	return fmt.Sprintf("%s %s (gateway %d, %.3f to %.3f, status %d %s)", o.Kind, o.ClaimID, o.Gateway,
+		o.Start.Seconds(), o.End.Seconds(), o.Status, o.code)
+}
+
+// writeRecording writes gzip-compressed JSON Lines until operations is closed.
+func writeRecording(output io.Writer, operations <-chan *operation) error {
+	compressor, err := gzip.NewWriterLevel(output, gzip.BestSpeed)
+	encoder := json.NewEncoder(compressor)
+	encoder.SetEscapeHTML(false)
+	for o := range operations {
+		if err == nil {
+			err = encoder.Encode(o)
+		}
+	}
+	return errors.Join(err, compressor.Close())
+}
+
+// readRecording returns the operations in file order, after calling prepare on each in parallel.
+func readRecording(path string, prepare func(*operation)) ([]*operation, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	decompressor, err := gzip.NewReader(file)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	queue := make(chan *operation, 1024)
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	defer close(queue)
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for o := range queue {
+				prepare(o)
+			}
+		})
+	}
+	var operations []*operation
+	for decoder := json.NewDecoder(decompressor); ; {
+		o := &operation{}
+		switch err := decoder.Decode(o); {
+		case errors.Is(err, io.EOF):
+			return operations, nil
+		case err != nil:
+			return nil, fmt.Errorf("%s: %w", path, err)
+		case o.Version != recordingVersion:
+			return nil, fmt.Errorf("%s has version %d, expected %d", path, o.Version, recordingVersion)
+		}
+		operations = append(operations, o)
+		queue <- o
+	}
+}

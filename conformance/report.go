@@ -1,0 +1,74 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+)
+
+// The promises, in report order. README.md defines them.
+const (
+	promiseCertified   = "1a certified"
+	promiseUnique      = "1b unique"
+	promiseDurable     = "1c durable"
+	promiseIdempotent  = "1d idempotent"
+	promiseChecked     = "2a checked"
+	promisePolicy      = "2b policy"
+	promiseOrdered     = "3a ordered"
+	promiseFresh       = "3b linearizable"
+	promiseEvidence    = "4 evidence"
+	promiseLive        = "5a live"
+	promiseDecided     = "5b decided"
+	promiseFeed        = "6 feed"
+	promiseAudit       = "7a audit"
+	promiseRationales  = "7b rationales"
+	promiseErrors      = "8a errors"
+	promiseReadTimeout = "8b read timeout"
+)
+
+var promises = []string{promiseCertified, promiseUnique, promiseDurable, promiseIdempotent, promiseChecked, promisePolicy,
+	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseFeed, promiseAudit, promiseRationales,
+	promiseErrors, promiseReadTimeout}
+
+const maxPrintedViolations = 4
+
+type report struct {
+	counts          map[string]int
+	assertionCounts map[string]int
+	violations      map[string][]string
+	measurements    []string
+}
+
+func (r *report) assertTrue(promise string, condition bool, format string, arguments ...any) {
+	r.assertionCounts[promise]++
+	if !condition {
+		r.violations[promise] = append(r.violations[promise], fmt.Sprintf(format, arguments...))
+	}
+}
+
+// writeText prints the report, and returns an error if a promise is violated.
+func (r *report) writeText(output io.Writer) error {
+	for _, name := range slices.Sorted(maps.Keys(r.counts)) {
+		fmt.Fprintf(output, "%8d %s\n", r.counts[name], name)
+	}
+	for _, measurement := range r.measurements {
+		fmt.Fprintln(output, measurement)
+	}
+	for _, promise := range promises {
+		violations, verdict := r.violations[promise], "PASS"
+		if len(violations) > 0 {
+			verdict = "FAIL"
+		} else if r.assertionCounts[promise] == 0 {
+			verdict = "UNTESTED"
+		}
+		fmt.Fprintf(output, "%-8s %-16s %d assertions, %d violations\n", verdict, promise, r.assertionCounts[promise], len(violations))
+		for _, violation := range violations[:min(len(violations), maxPrintedViolations)] {
+			fmt.Fprintf(output, "    %.400s\n", violation)
+		}
+	}
+	if len(r.violations) > 0 {
+		return fmt.Errorf("%d promises are violated", len(r.violations))
+	}
+	return nil
+}

@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// workload generates open-loop load. Only the goroutine of runLoad uses random and claims.
+type workload struct {
+	client *gatewayClient
+	random *rand.Rand
+	seed   uint64
+	claims []claim
+	// requests tracks the goroutines of the submissions and reads.
+	requests sync.WaitGroup
+}
+
+func (w *workload) createClaim(originalID string) claim {
+	c := claim{
+		ID: fmt.Sprintf("CONF-%d-%d", w.seed, len(w.claims)), Attempt: 1,
+		LossDate:     time.Date(2026, 5, 20+w.random.IntN(390), 0, 0, 0, 0, time.UTC).Format(time.DateOnly),
+		ClaimedCents: 20000 + int64(w.random.ExpFloat64()*900000),
+		Coverage: coverage{[]string{"auto", "home", "renters"}[w.random.IntN(3)], []int64{1000000, 2500000, 9000000}[w.random.IntN(3)],
+			[]int64{0, 50000, 100000}[w.random.IntN(3)], "2026-06-01", "2027-05-31"},
+		Narrative: strings.Repeat(fmt.Sprintf("Item \"%x\" <é> was damaged.\n", w.random.Uint64()), 1+w.random.IntN(12)),
+	}
+	if originalID != "" {
+		c.ID = fmt.Sprintf("%s~%d", originalID, len(w.claims))
+	}
+	w.claims = append(w.claims, c)
+	return c
+}
+
+// pickClaim draws a Zipf rank, counted from the oldest claim (hot keys) or the newest (races).
+func (w *workload) pickClaim() claim {
+	rank := int(rand.NewZipf(w.random, 1.1, 2, uint64(len(w.claims)-1)).Uint64())
+	if w.random.IntN(3) > 0 {
+		rank = len(w.claims) - 1 - rank
+	}
+	return w.claims[rank]
+}
+
+// submission is a claim with its random choices, which are drawn before its goroutine starts.
+type submission struct {
+	claim       claim
+	purpose     string
+	gateway     int
+	isAbandoned bool
+}
+
+func (w *workload) planSubmission(c claim, purpose string) submission {
+	return submission{c, purpose, w.random.IntN(len(w.client.urls)), purpose != "new" && w.random.IntN(4) == 0}
+}
+
+func (w *workload) postClaim(ctx context.Context, s submission, wait string) *operation {
+	return w.client.sendUntilAnswered(ctx, operation{Kind: kindSubmit, Purpose: s.purpose, Gateway: s.gateway,
+		Path: "/v1/claims?wait=" + wait, ClaimID: s.claim.ID, Claim: &s.claim, IsAbandoned: s.isAbandoned})
+}
+
+// decideClaim waits for the decision, reads it through another gateway, and retries an abort.
+func (w *workload) decideClaim(ctx context.Context, s submission) {
+	for ctx.Err() == nil {
+		response := w.postClaim(ctx, s, "40s")
+		if response.Status == http.StatusAccepted {
+			continue
+		}
+		var result struct{ Decision record }
+		if response.Status != http.StatusOK || json.Unmarshal(response.Body, &result) != nil {
+			return
+		}
+		if result.Decision.Outcome == abort || s.purpose != "new" || s.claim.ClaimedCents%4 == 0 {
+			w.client.sendRequest(ctx, createRead(kindGet, s.claim.ID, response.Gateway+1))
+		}
+		if result.Decision.Outcome != abort {
+			return
+		}
+		s.claim.Attempt++
+		s.purpose = "retry"
+	}
+}
+
+func (w *workload) startSubmission(ctx context.Context, c claim, purpose string) {
+	s := w.planSubmission(c, purpose)
+	w.requests.Go(func() { w.decideClaim(ctx, s) })
+}
+
+// startPipeline submits an original and two amendments, each as soon as the previous is admitted.
+func (w *workload) startPipeline(ctx context.Context) {
+	steps := []submission{w.planSubmission(w.createClaim(""), "pipelined")}
+	for range 2 {
+		steps = append(steps, w.planSubmission(w.createClaim(steps[0].claim.ID), "pipelined"))
+	}
+	w.requests.Go(func() {
+		for _, s := range steps {
+			if w.postClaim(ctx, s, "0s").Status < http.StatusBadRequest {
+				w.requests.Go(func() { w.decideClaim(ctx, s) })
+			}
+		}
+	})
+}
+
+func (w *workload) startArrival(ctx context.Context) {
+	switch percentile := w.random.IntN(100); {
+	case percentile < 84 || len(w.claims) == 0:
+		w.startSubmission(ctx, w.createClaim(""), "new")
+	case percentile < 87:
+		w.startSubmission(ctx, w.pickClaim(), "duplicate")
+	case percentile < 89:
+		conflicting := w.pickClaim()
+		conflicting.ClaimedCents++
+		w.startSubmission(ctx, conflicting, "conflict")
+	case percentile < 90:
+		early := w.pickClaim()
+		early.Attempt = 2
+		w.startSubmission(ctx, early, "early_attempt")
+	case percentile < 94:
+		w.startSubmission(ctx, w.createClaim(getOriginalID(w.pickClaim().ID)), "amendment")
+	case percentile < 96:
+		originalID := getOriginalID(w.pickClaim().ID)
+		for gateway := range 2 {
+			s := w.planSubmission(w.createClaim(originalID), "concurrent_amendment")
+			s.gateway = gateway
+			w.requests.Go(func() { w.decideClaim(ctx, s) })
+		}
+	case percentile < 97:
+		original := w.createClaim("")
+		w.startSubmission(ctx, original, "concurrent_conflict")
+		original.ClaimedCents++
+		w.startSubmission(ctx, original, "concurrent_conflict")
+	default:
+		w.startPipeline(ctx)
+	}
+}
+
+func createRead(kind, claimID string, gateway int) operation {
+	if kind == kindLatest || kind == kindHistory {
+		claimID = getOriginalID(claimID)
+	}
+	path := "/v1/claims/" + claimID
+	if kind != kindGet {
+		path += "/" + kind
+	}
+	return operation{Kind: kind, ClaimID: claimID, Gateway: gateway, Path: path}
+}
+
+func (w *workload) startRequest(ctx context.Context, request operation) {
+	w.requests.Go(func() { w.client.sendRequest(ctx, request) })
+}
+
+func (w *workload) startRead(ctx context.Context) {
+	kind := kindGet
+	switch percentile := w.random.IntN(100); {
+	case percentile < 3:
+		kind = kindHistory
+	case percentile < 50:
+		kind = kindLatest
+	}
+	w.startRequest(ctx, createRead(kind, w.pickClaim().ID, w.random.IntN(len(w.client.urls))))
+}
+
+// startPeriodicRequests sends the requests whose rate does not depend on the load.
+func (w *workload) startPeriodicRequests(ctx context.Context, tick int) {
+	for range 2 {
+		w.startRequest(ctx, createRead(kindAudit, w.claims[w.random.IntN(len(w.claims))].ID, tick))
+	}
+	w.startRequest(ctx, operation{Kind: kindStatus, Gateway: tick, Path: "/v1/status"})
+	w.startRequest(ctx, operation{Kind: kindEvidence, Gateway: tick, Path: "/v1/evidence"})
+	const validClaim = `{"claim_id":"INVALID","loss_date":"2027-01-03","claimed_cents":5,"narrative":"x","coverage":{"type":"auto",` +
+		`"limit_cents":9,"deductible_cents":0,"effective_from":"2026-06-01","effective_to":"2027-05-31"}}`
+	requests := []operation{
+		{RawRequest: validClaim, OmitsToken: true, ExpectedStatus: http.StatusUnauthorized},
+		{RawRequest: strings.Replace(validClaim, `"x"`, `"x","narrative":"y"`, 1), ExpectedStatus: http.StatusBadRequest},
+		{RawRequest: strings.Replace(validClaim, "01-03", "02-30", 1), ExpectedStatus: http.StatusBadRequest},
+		{RawRequest: strings.Replace(validClaim, ":5", ":-5", 1), ExpectedStatus: http.StatusBadRequest},
+		{RawRequest: strings.Replace(validClaim, "loss_date", "Loss_Date", 1), ExpectedStatus: http.StatusBadRequest},
+		{RawRequest: strings.Replace(validClaim, `"x"`, `"`+strings.Repeat("x", 65536)+`"`, 1), ExpectedStatus: http.StatusRequestEntityTooLarge},
+	}
+	request := requests[tick%len(requests)]
+	request.Kind, request.Path = kindInvalid, "/v1/claims"
+	w.startRequest(ctx, request)
+}
+
+// runLoad sends Poisson arrivals for duration, waits up to drainTimeout for their decisions, and
+// then reads the log and a sample of the claims again.
+func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
+	var followers sync.WaitGroup
+	var isDrained atomic.Bool
+	followerContext, cancelFollowers := context.WithTimeout(context.Background(), duration+2*drainTimeout)
+	defer cancelFollowers()
+	followers.Go(func() { w.client.followFeed(followerContext, kindFeed, "limit=2000", isDrained.Load) })
+	followers.Go(func() {
+		w.client.followFeed(followerContext, kindPayments, "limit=500&outcome="+semanticCommit, isDrained.Load)
+	})
+
+	loadContext, cancelLoad := context.WithTimeout(context.Background(), duration+drainTimeout)
+	defer cancelLoad()
+	tick := 0
+	for offset := time.Duration(0); offset < duration; offset += time.Duration(w.random.ExpFloat64() / rate * float64(time.Second)) {
+		time.Sleep(time.Until(w.client.startTime.Add(offset)))
+		w.startArrival(loadContext)
+		w.startRead(loadContext)
+		if offset > time.Duration(tick)*time.Second {
+			w.startPeriodicRequests(loadContext, tick)
+			tick++
+		}
+	}
+	w.requests.Wait()
+	isDrained.Store(true)
+
+	finalContext, cancelFinal := context.WithTimeout(context.Background(), drainTimeout)
+	defer cancelFinal()
+	followers.Go(func() { w.client.followFeed(finalContext, kindFinalFeed, "limit=2000", isDrained.Load) })
+	w.readFinalState(finalContext)
+	followers.Wait()
+}
+
+func (w *workload) readFinalState(ctx context.Context) {
+	const workerCount, sampleSize = 50, 400
+	for worker := range workerCount {
+		w.requests.Go(func() {
+			for sample := worker; sample < sampleSize; sample += workerCount {
+				for _, kind := range []string{kindGet, kindLatest, kindAudit} {
+					request := createRead(kind, w.claims[sample*len(w.claims)/sampleSize].ID, sample)
+					request.IsFinal = true
+					w.client.sendUntilAnswered(ctx, request)
+				}
+			}
+		})
+	}
+	w.requests.Wait()
+}
