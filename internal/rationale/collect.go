@@ -36,6 +36,11 @@ type collection struct {
 	isComplete     bool
 }
 
+// isSettled reports whether the holders that did not answer could not change the result.
+func (c *collection) isSettled(dataShardCount int) bool {
+	return c.isComplete || c.largestSetSize+len(c.shards)-c.answerCount < dataShardCount
+}
+
 // addShard returns the shard set that has the root of shard, and its size.
 func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, setSize int) {
 	c.shards[holder] = shard

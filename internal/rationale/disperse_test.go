@@ -184,3 +184,15 @@ func TestDiskFailureStopsHolderWithoutAcknowledgement(t *testing.T) {
 		})
 	}
 }
+
+func TestRetrieveWaitsForReturningHolder(t *testing.T) {
+	t.Parallel()
+	committee := startTestCommittee(t, 4)
+	saved := committee.disperseTexts(1, 0)
+	committee.waitForShards(saved, 0, 1)
+	committee.stopReplicas(1, 2, 3)
+	_, err := committee.replicas[0].Retrieve(committee.newContext(), 0, saved[0].locator)
+	require.ErrorIs(t, err, ErrUnavailable)
+	committee.startReplicas(1)
+	committee.requireRetrievable(0, saved)
+}

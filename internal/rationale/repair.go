@@ -95,7 +95,7 @@ func (s *Service) repairBatch(ctx context.Context, source int, position *segment
 	// reaches more holders later, they list it again.
 	var settled []segmentID
 	for index, result := range collections {
-		if result.isComplete || result.largestSetSize+len(s.peers)-result.answerCount < s.coder.dataShardCount {
+		if result.isSettled(s.coder.dataShardCount) {
 			settled = append(settled, getSegmentID(missing[index]))
 		}
 	}

@@ -4,11 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-const maxConcurrentRetrievals = 16
+const (
+	maxConcurrentRetrievals = 16
+	// reconnectionTimeout is how long a retrieval retries while needed holders do not answer. A
+	// call fails at once during a connection's backoff, also if the holder has just returned.
+	reconnectionTimeout = 2 * time.Second
+)
 
 // Retrieve rebuilds the reply of replica author from the committee's shards. The result always
 // has the digest of locator. If too few valid shards are reachable, the error is ErrUnavailable.
@@ -31,10 +38,17 @@ func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, 
 	var text []byte
 	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
-	result := s.collectShards(ctx, segments, func(set []*wire.Shard) bool {
-		text, err = s.coder.decodeText(set, locator.Digest, loadDictionary)
-		return err == nil
-	})[0]
+	var result collection
+	for start := time.Now(); ; {
+		result = s.collectShards(ctx, segments, func(set []*wire.Shard) bool {
+			text, err = s.coder.decodeText(set, locator.Digest, loadDictionary)
+			return err == nil
+		})[0]
+		if err != nil || result.isSettled(s.coder.dataShardCount) || time.Since(start) > reconnectionTimeout ||
+			!sleepUnlessDone(ctx, transport.StreamRetryInterval) {
+			break
+		}
+	}
 	switch {
 	case result.isComplete:
 		return text, nil
