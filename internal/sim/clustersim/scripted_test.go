@@ -214,6 +214,7 @@ func TestReplicaThatKnowsOneCurrentKeyCatchesUp(t *testing.T) {
 		for _, index := range []int{1, 2} {
 			s.replaceReplica(index)
 			waitUntil(t, s, 20*time.Second, func() bool { return s.admin.replacement == nil })
+			s.crashMachine(s.machines[index])
 			requireNewCertificate(t, s, 20*time.Second)
 		}
 		s.runFor(3 * time.Second)
