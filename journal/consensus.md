@@ -74,6 +74,25 @@ Two rules gained less than expected:
 A node that jumps always proposes in the highest round that has a quorum, even if the back-fill
 rule would let it omit that round: peers may be waiting for it there as leader or supporter.
 
+## Equivocators
+
+The first version referenced every block of the previous round. On real processes, four replicas
+that sent two versions of each block kept the cluster slow even after their exclusion: every honest
+block had a parent that half of its receivers had to fetch. While work is pending, a proposal
+now omits such an author and does not wait for it, unless a quorum of parents or supporters needs
+it. The penalty lasts 64 rounds, and is permanent once the author is excluded. Commits in 5 s with
+four such replicas:
+
+| one-way delay | healthy | first version | omitted, excluded | omitted, not excluded |
+|---|---|---|---|---|
+| 1 to 3 ms | 250 | 74 | 173 | 136 |
+| 1 to 40 ms | 175 | 44 | 93 | 71 |
+
+Four skipped slots in 13 allow 173 of 250. "Not excluded" is an equivocator that uses two
+incarnations, which is no evidence. At first each conflict renewed the penalty. That ordered none
+of such a replica's blocks, which is an exclusion without evidence, and it never became ready.
+Penalties are now 3 rounds apart, and the backlog is referenced in between.
+
 ## Bounds
 
 | what | bound |

@@ -31,16 +31,21 @@ type candidate struct {
 
 // admission accounts for the accepted blocks that are not yet delivered.
 type admission struct {
-	// surplusBytes is indexed by sender, and watermarks by author.
-	surplusBytes   []int
-	watermarks     []uint64
-	workCount      int
-	lastCommitTime time.Duration
-	hasTime        bool
+	// surplusBytes is indexed by sender, watermarks and penaltyEndRounds by author.
+	surplusBytes     []int
+	watermarks       []uint64
+	penaltyEndRounds []uint64
+	workCount        int
+	lastCommitTime   time.Duration
+	hasTime          bool
 }
 
 func newAdmission(config Config) admission {
-	return admission{surplusBytes: make([]int, config.ReplicaCount), watermarks: make([]uint64, config.ReplicaCount)}
+	return admission{
+		surplusBytes:     make([]int, config.ReplicaCount),
+		watermarks:       make([]uint64, config.ReplicaCount),
+		penaltyEndRounds: make([]uint64, config.ReplicaCount),
+	}
 }
 
 // releaseVertex undoes the accounting of a vertex that is delivered or collected.
@@ -149,6 +154,7 @@ func (c *Core) reportConflict(b *block.Block) {
 		index = slices.IndexFunc(slot, func(other *vertex) bool { return other.block != nil })
 	}
 	if index >= 0 {
+		c.recordConflict(b.Author, b.Round)
 		c.effects.Conflicts = append(c.effects.Conflicts, Conflict{First: slot[index].block, Second: b})
 	}
 }

@@ -20,6 +20,8 @@ type testNetwork struct {
 	blocks   map[block.Reference]*block.Block
 	// getDelay returns the transit time of a block.
 	getDelay func(sender, receiver int, sent *block.Block) time.Duration
+	// equivocators send the peers with odd indexes another version of each block.
+	equivocators replicaSet
 	// hasLoad gives every node payload in every round.
 	hasLoad bool
 }
@@ -110,9 +112,14 @@ func (n *testNetwork) stepNode(index int) {
 		}
 		n.blocks[signed.Reference] = signed
 		node.core.AddBlock(n.now, index, signed)
+		variant := signed
+		if n.equivocators.hasReplica(index) {
+			variant = newTestBlock(proposal.Round, index, 1, proposal.Parents)
+			n.blocks[variant.Reference] = variant
+		}
 		for peer := range n.nodes {
 			if peer != index {
-				n.sendBlock(index, peer, signed)
+				n.sendBlock(index, peer, []*block.Block{signed, variant}[peer%2])
 			}
 		}
 	}

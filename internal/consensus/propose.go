@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
@@ -97,60 +96,5 @@ func (c *Core) computePacingEnd(round uint64, hasPayload bool) time.Duration {
 		return c.proposer.proposalTime + c.config.MinRoundInterval
 	default:
 		return c.dag.getRound(round-1).quorumTime + c.config.HeartbeatInterval
-	}
-}
-
-// selectParents returns one block of each author in the previous round, and the older
-// undelivered blocks that are not ancestors of those or of an own block.
-func (c *Core) selectParents(round uint64) []block.Reference {
-	if round == 1 {
-		return nil
-	}
-	parents := make([]block.Reference, 0, c.config.ReplicaCount)
-	c.dag.startTraversal()
-	addParent := func(parent *vertex) {
-		parents = append(parents, parent.Reference)
-		c.dag.visitHistory(parent, func(ancestor *vertex) bool { return !ancestor.isReached })
-	}
-	for _, slot := range c.dag.getRound(round - 1).slots {
-		if len(slot) > 0 {
-			addParent(slices.MaxFunc(slot, func(left, right *vertex) int { return scoreParent(left) - scoreParent(right) }))
-		}
-	}
-	maxParentCount := block.MaxParentsPerReplica * c.config.ReplicaCount
-	for older := round - 2; older > c.dag.garbageRound; older-- {
-		for author, slot := range c.dag.getRound(older).slots {
-			for _, v := range slot {
-				if !v.isDelivered && !v.isReached && !c.dag.isVisited(v) && !c.excluded.hasReplica(author) && len(parents) < maxParentCount {
-					addParent(v)
-					break
-				}
-			}
-		}
-	}
-	slices.SortFunc(parents, block.Reference.Compare)
-	return parents
-}
-
-// scoreParent ranks the blocks of an equivocator by their contribution to commits.
-func scoreParent(v *vertex) int {
-	score := v.supporters.countReplicas()
-	if v.supported != nil {
-		score += 2 * v.supported.supporters.countReplicas()
-	}
-	if v.certified != nil {
-		score++
-	}
-	return score
-}
-
-func (c *Core) markAncestorsReached(own *vertex) {
-	c.dag.startTraversal()
-	for _, parent := range own.parents {
-		c.dag.visitHistory(parent, func(ancestor *vertex) bool {
-			wasReached := ancestor.isReached
-			ancestor.isReached = true
-			return !wasReached
-		})
 	}
 }

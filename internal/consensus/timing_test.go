@@ -79,6 +79,37 @@ func TestStallingLeadersAreNotAwaited(t *testing.T) {
 	}
 }
 
+func TestEquivocatorsDoNotSlowRounds(t *testing.T) {
+	for _, isExcluded := range []bool{true, false} {
+		for _, maxDelay := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond} {
+			network := newLoadedNetwork()
+			network.getDelay = func(int, int, *block.Block) time.Duration { return network.drawDuration(time.Millisecond, maxDelay) }
+			healthyCount, _ := network.measureCommits(5 * time.Second)
+			for _, equivocator := range []int{0, 3, 6, 9} {
+				network.equivocators.addReplica(equivocator)
+				for _, node := range network.nodes {
+					node.core.SetExcluded(equivocator, isExcluded)
+				}
+			}
+			commitCount, longestPause := network.measureCommits(5 * time.Second)
+			t.Logf("excluded %v, delay up to %v: %d commits, pause %v; healthy %d", isExcluded, maxDelay, commitCount, longestPause, healthyCount)
+			require.Greater(t, commitCount, healthyCount*2/5)
+			require.Zero(t, network.countTimeouts())
+		}
+	}
+}
+
+func TestBlocksOfEquivocatorAreOrderedUntilItIsExcluded(t *testing.T) {
+	network := newTestNetwork(4)
+	network.hasLoad = true
+	network.equivocators.addReplica(3)
+	network.runFor(10 * time.Second)
+	node := network.nodes[0]
+	roundCount := int(node.core.GetHighestRound())
+	require.Greater(t, roundCount, 300)
+	require.Greater(t, node.itemCount, 4*(roundCount-int(node.core.config.GarbageDepth)/2))
+}
+
 func TestTimeoutIsMinimalAfterLongOutage(t *testing.T) {
 	network := newLoadedNetwork()
 	for _, node := range network.nodes[:6] {

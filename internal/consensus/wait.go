@@ -26,7 +26,8 @@ func (c *Core) computeBackoffLevel() int {
 }
 
 // computeWaitEnd returns the time until which the proposal of round waits for blocks of the
-// previous round: for its leader, and for a quorum of supporters of the slot before it.
+// previous round: for its leader, for a quorum of supporters of the slot before it, and for a
+// quorum without equivocators.
 func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	if round == 1 {
 		return 0
@@ -40,8 +41,10 @@ func (c *Core) computeWaitEnd(round uint64) time.Duration {
 			awaited.addReplica(peer)
 		}
 	}
+	equivocators := c.listEquivocators()
+	awaited &^= equivocators
 	blockers := awaited
-	if !c.canAwaitedCompleteSupport(previous-1, awaited) {
+	if !c.canCompleteQuorum(c.dag.getRound(previous).authors&^equivocators, awaited) && !c.canAwaitedCompleteSupport(previous-1, awaited) {
 		blockers &= 1 << c.config.GetLeader(previous)
 	}
 	c.pacemaker.blockers, c.pacemaker.blockedRound = blockers, previous
@@ -93,9 +96,14 @@ func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaSet) bool 
 		if leader.supporters.countReplicas() >= c.quorum {
 			return false
 		}
-		canComplete = canComplete || (leader.supporters|awaited).countReplicas() >= c.quorum
+		canComplete = canComplete || c.canCompleteQuorum(leader.supporters, awaited)
 	}
 	return canComplete
+}
+
+// canCompleteQuorum reports whether present is no quorum, and is one together with awaited.
+func (c *Core) canCompleteQuorum(present, awaited replicaSet) bool {
+	return present.countReplicas() < c.quorum && (present|awaited).countReplicas() >= c.quorum
 }
 
 // recordTimeouts charges the blockers of round whose deadline has passed.
