@@ -1,0 +1,72 @@
+# Thirty minutes of rolling faults. Nodes 8 to 12 are never restarted, so a leak would show in them.
+name: soak
+seed: 21
+duration: 1800s
+load: {rate: 50}
+models: {rationale_bytes: 2000}
+events:
+  - {at: 30s, kill: [0, 3]}
+  - {at: 50s, start: [0, 3]}
+  - {at: 90s, pause: [1, 9]}
+  - {at: 105s, resume: [1, 9]}
+  - {at: 150s, kill: [2]}
+  - {at: 151s, wipe: [2]}
+  - {at: 155s, start: [2]}
+  - {at: 210s, partition: [[3, 6, 11], [0, 1, 2, 4, 5, 7, 8, 9, 10, 12]]}
+  - {at: 225s, heal: true}
+  - {at: 270s, kill: [4, 7]}
+  - {at: 290s, start: [4, 7]}
+  - {at: 330s, pause: [5, 8]}
+  - {at: 345s, resume: [5, 8]}
+  - {at: 390s, kill: [6]}
+  - {at: 391s, wipe: [6]}
+  - {at: 395s, start: [6]}
+  - {at: 450s, partition: [[2, 7, 10], [0, 1, 3, 4, 5, 6, 8, 9, 11, 12]]}
+  - {at: 465s, heal: true}
+  - {at: 510s, kill: [0, 3]}
+  - {at: 530s, start: [0, 3]}
+  - {at: 570s, pause: [1, 12]}
+  - {at: 585s, resume: [1, 12]}
+  - {at: 630s, kill: [2]}
+  - {at: 631s, wipe: [2]}
+  - {at: 635s, start: [2]}
+  - {at: 690s, partition: [[3, 6, 9], [0, 1, 2, 4, 5, 7, 8, 10, 11, 12]]}
+  - {at: 705s, heal: true}
+  - {at: 750s, kill: [4, 7]}
+  - {at: 770s, start: [4, 7]}
+  - {at: 810s, pause: [5, 11]}
+  - {at: 825s, resume: [5, 11]}
+  - {at: 870s, kill: [6]}
+  - {at: 871s, wipe: [6]}
+  - {at: 875s, start: [6]}
+  - {at: 930s, partition: [[2, 7, 8], [0, 1, 3, 4, 5, 6, 9, 10, 11, 12]]}
+  - {at: 945s, heal: true}
+  - {at: 990s, kill: [0, 3]}
+  - {at: 1010s, start: [0, 3]}
+  - {at: 1050s, pause: [1, 10]}
+  - {at: 1065s, resume: [1, 10]}
+  - {at: 1110s, kill: [2]}
+  - {at: 1111s, wipe: [2]}
+  - {at: 1115s, start: [2]}
+  - {at: 1170s, partition: [[3, 6, 12], [0, 1, 2, 4, 5, 7, 8, 9, 10, 11]]}
+  - {at: 1185s, heal: true}
+  - {at: 1230s, kill: [4, 7]}
+  - {at: 1250s, start: [4, 7]}
+  - {at: 1290s, pause: [5, 9]}
+  - {at: 1305s, resume: [5, 9]}
+  - {at: 1350s, kill: [6]}
+  - {at: 1351s, wipe: [6]}
+  - {at: 1355s, start: [6]}
+  - {at: 1410s, partition: [[2, 7, 11], [0, 1, 3, 4, 5, 6, 8, 9, 10, 12]]}
+  - {at: 1425s, heal: true}
+  - {at: 1470s, kill: [0, 3]}
+  - {at: 1490s, start: [0, 3]}
+  - {at: 1530s, pause: [1, 8]}
+  - {at: 1545s, resume: [1, 8]}
+  - {at: 1590s, kill: [2]}
+  - {at: 1591s, wipe: [2]}
+  - {at: 1595s, start: [2]}
+  - {at: 1650s, partition: [[3, 6, 10], [0, 1, 2, 4, 5, 7, 8, 9, 11, 12]]}
+  - {at: 1665s, heal: true}
+  - {at: 1710s, kill: [4, 7]}
+  - {at: 1730s, start: [4, 7]}
