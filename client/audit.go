@@ -19,9 +19,9 @@ const rationaleTimeout = 4 * time.Second
 // GetAudit returns the verified audit bundle of the result that Get returns. A rationale that no
 // node can supply is absent; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
-	readContext, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
-	result, err := c.Get(readContext, claimID)
+	result, err := c.Get(ctx, claimID)
 	if err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
 			return n.readAuditBundle(ctx, *result)
 		},
-	}.run(readContext, committee)
+	}.run(ctx, committee)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +80,7 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	defer cancel()
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		ranking: c.rationaleRanking,
+		ranking: c.rationaleRanking, mayBeAbsent: true,
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)

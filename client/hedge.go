@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 )
 
 // hedgeDelay is how long one node may take before the next node is asked as well.
@@ -16,6 +19,8 @@ type hedgedCall[Reply any] struct {
 	call func(ctx context.Context, n *node) (Reply, error)
 	// isOverdue, if set, must also hold before a node that has taken hedgeDelay is demoted.
 	isOverdue func() bool
+	// mayBeAbsent ends the call once a quorum of nodes has answered NOT_FOUND.
+	mayBeAbsent bool
 }
 
 // run asks the best node, and adds the next one whenever the last has failed or is overdue. It
@@ -31,6 +36,7 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 	var (
 		outcomes           = make(chan outcome, len(c.nodes))
 		tried, outstanding nodeSet
+		notFound           nodeSet
 		newest             *node
 		newestStart        time.Time
 		lastFailure        string
@@ -60,6 +66,11 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 			}
 			if ctx.Err() != nil {
 				continue
+			}
+			if h.mayBeAbsent && status.Code(finished.err) == codes.NotFound {
+				if notFound.add(finished.node); notFound.getSize() >= c.quorum {
+					return noReply, finished.err
+				}
 			}
 			lastFailure = fmt.Sprintf("; last failure, from replica %d: %v", finished.node.index, finished.err)
 			outstanding.remove(finished.node)

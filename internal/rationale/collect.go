@@ -56,8 +56,8 @@ func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 }
 
 // collectShards asks f+1 holders for their shards of segments, and more holders as answers fail
-// or are late. It calls decode for each set of f+1 shards with one root, until decode has
-// returned true for every segment, all holders have answered or ctx ends.
+// or are late. It calls decode for each set of f+1 shards with one root, until every
+// segment is settled, all holders have answered or ctx ends.
 func (s *Service) collectShards(ctx context.Context, segments []*wire.ShardSummary, decode func(set []*wire.Shard) bool) []collection {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
@@ -102,7 +102,7 @@ func (s *Service) applyAnswer(collections []collection, answer holderAnswer, dec
 				current.isComplete = setSize == s.coder.dataShardCount && decode(set)
 			}
 		}
-		if !current.isComplete {
+		if !current.isSettled(s.coder.dataShardCount) {
 			neededCount = max(neededCount, 1, s.coder.dataShardCount-current.largestSetSize)
 		}
 	}

@@ -1,0 +1,35 @@
+package client
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+func TestWithheldRationaleIsRequestedOnceFromEachNode(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	c := f.newClient(clientKey, Options{})
+	f.decideClaim(c, newClaim("A"))
+	var callCount atomic.Int32
+	f.setScript(0, replicaCount, interceptMethod("GetRationale", func(scriptedCall) (any, error) {
+		callCount.Add(1)
+		return nil, status.Error(codes.NotFound, "no shards")
+	}))
+	bundle, err := c.GetAudit(f.ctx, "A")
+	require.NoError(t, err)
+	require.Len(t, bundle.ListMissingRationales(), len(bundle.Votes))
+	require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
+}
+
+func TestReadTimeoutCoversTheRationalesOfAnAudit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
+	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stall))
+	_, err := f.newClient(clientKey, Options{ReadTimeout: rationaleTimeout / 2}).GetAudit(f.ctx, "A")
+	require.ErrorIs(t, err, ErrUnavailable)
+}
