@@ -85,6 +85,7 @@ func (r *Replica) extendEpochs(encodedCertificates [][]byte) error {
 			return fmt.Errorf("certificate of epoch %d: %w", epoch, err)
 		}
 		r.put(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(epoch)), encoded)
+		r.discardReplacedReports(chain.memberships[epoch-1], membership)
 		r.epochs.Store(&epochChain{
 			memberships:  append(slices.Clip(chain.memberships), membership),
 			certificates: append(slices.Clip(chain.certificates), certificate),

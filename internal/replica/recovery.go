@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -79,6 +80,16 @@ func (r *Replica) handleRecoveryReport(peer int, report *wire.RecoveryReport) {
 	}
 	r.checkReportedHeader(report.RequesterHeader)
 	r.startProposing()
+}
+
+// discardReplacedReports reopens a recovery that has heard a replaced key, whose holder may still
+// run but has seen nothing of the later epochs.
+func (r *Replica) discardReplacedReports(previous, next *cluster.Membership) {
+	for peer, report := range r.recovery.reports {
+		if report != nil && !r.ready && !previous.Keys[peer].Equal(next.Keys[peer]) {
+			r.recovery.reports[peer], r.recovery.isComplete = nil, false
+		}
+	}
 }
 
 func getReportRound(report *wire.RecoveryReport) epochRound {

@@ -256,6 +256,28 @@ func TestFullRestartAtEpochBoundary(t *testing.T) {
 	requireReached(t, report.Counts, SituationEpoch)
 }
 
+// TestReportOfReplacedKeyDoesNotCount wipes a replica, which then knows only the first keys and
+// hears the replaced machine. One current peer is not a quorum, so it must sign nothing.
+func TestReportOfReplacedKeyDoesNotCount(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 4, func(s *simulation) {
+		replaced, wiped := s.machines[0], s.machines[1]
+		s.replaceReplica(0)
+		waitUntil(t, s, 10*time.Second, func() bool { return len(s.machines) > 4 && !s.machines[4].isUnrecovered })
+		s.runFor(10 * time.Second)
+		s.crashMachine(replaced)
+		replaced.isRetired, replaced.store = false, memstore.New()
+		s.network.blocked = map[link]bool{{3, wiped.id}: true, {4, wiped.id}: true, {2, replaced.id}: true, {3, replaced.id}: true}
+		s.startMachine(replaced)
+		replaced.isRetired = true
+		s.wipeMachine(wiped, 0)
+		highestSigned := wiped.highestSigned
+		s.runFor(8 * time.Second)
+		require.Positive(t, wiped.process.GetCounters().StateTransfers)
+		require.Equal(t, highestSigned, wiped.highestSigned)
+	})
+}
+
 // TestRestoreOfHalfTheDisks exceeds the fault bound. Every peer answers, so
 // recovery must still detect each loss and resume.
 func TestRestoreOfHalfTheDisks(t *testing.T) {
