@@ -32,6 +32,12 @@ needs a majority of the CUSUMs. The baseline changes only together with a record
 | one member every 30 s | 45 s, 54 s, when two of four have changed | −3.2 to +3.0 | 0 |
 | two families | 8.5 s, 9.8 s | −4.2 to +2.5 | 0 |
 
+On a running cluster the jump with no new version took 15.6 s and 14.5 s with one seed, the first
+time on a machine at ten times its capacity, and 7.8 s and 9.2 s with two others. The limit is the
+sample count: the third of four members must gather five excess errors. A leave-one-out statistic
+("any other member diverged") carries about 1.8 times the information per claim, and is the next
+thing to try.
+
 Considered and not built: comparing a replica with its siblings on the same claim. It has no lag,
 but it makes the published baseline irrelevant to standing, and the lag proved harmless.
 
@@ -42,7 +48,7 @@ h with probability about exp(−θh), where θ solves p·exp(θ(1−k)) + (1−p
 
 | detector | tolerated rate | limit | why |
 |---|---|---|---|
-| diverges on most claims | 2/3 | 16 consecutive events | about 1e-7 at p = 0.33; a liar may agree once by accident and still be caught in 19 |
+| diverges on most claims | 2/3 | 17 consecutive events | about 4e-8 at p = 0.33; a liar may agree once by accident and still be caught in 20 |
 | above its family's baseline | 2 × baseline × temperature factor + 15 points, at most 55% | 20 | the margin covers the 50 claims by which the baseline lags a jump |
 | blocks verdict commits | 1% | 20 | see below |
 | blocks semantic commits | 8% | 20 | the same, for attacks that only stop payment |
@@ -74,6 +80,12 @@ an honest replica abstaining on 0.33% of claims with a limit of 12, hence the li
 The ambiguity that remains is inherent. Four honest dissenters against nine who are wrong look
 exactly like four liars against nine who are right. If two families share a wrong verdict, and
 colluders join them, on more than about 1% of all claims, the honest dissenters become abstaining.
+
+**False alarms lasted too long.** With a limit of 16, the hottest member of a drifted family was
+abstaining on 81 of 5 million claims, above the target of 1 in 100,000. The estimate had counted
+the alarms and not their length: the second detector had to drain to 0 before the replica
+returned. The limit is now 17 and that detector releases at half its limit. Calibration alone, on
+20 million claims with one or two families drifted, went from one episode of 35 claims to none.
 
 **Bursts.** Tallies close in another order than votes are cast. A replica that starts to lie 2 s
 into a burst has its lies scored among its earlier honest votes, and the first detector never

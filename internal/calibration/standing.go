@@ -36,8 +36,8 @@ const detectorCount = 4
 
 // journal/standing.md derives these values.
 var detectors = [detectorCount]detector{
-	{ReasonDivergesOnMostClaims, 16 * (oneVote - majorityRate), 0},
-	{ReasonAboveFamilyBaseline, 20 * oneVote, 0},
+	{ReasonDivergesOnMostClaims, 17 * (oneVote - majorityRate), 0},
+	{ReasonAboveFamilyBaseline, 20 * oneVote, 10 * oneVote},
 	{ReasonBlocksVerdicts, 20 * oneVote, 16 * oneVote},
 	{ReasonBlocksForms, 20 * oneVote, 8 * oneVote},
 }
