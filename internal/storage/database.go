@@ -16,6 +16,9 @@ import (
 // ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
 var ErrCorrupt = errors.New("stored data is corrupt")
 
+// minBlobValueBytes separates blocks, archive entries and records from their keys, but no index row.
+const minBlobValueBytes = 256
+
 // DatabaseOptions configures OpenDatabase.
 type DatabaseOptions struct {
 	Environment
@@ -49,7 +52,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
 		// corruption of synced data from a torn tail.
-		FormatMajorVersion:          pebble.FormatTableFormatV6,
+		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   options.CacheBytes,
 		MemTableSize:                options.MemtableBytes,
 		MemTableStopWritesThreshold: 4,
@@ -68,6 +71,12 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	engineOptions.TargetFileSizes[0] = int64(options.MemtableBytes) / 4
 	engineOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	engineOptions.Experimental.SpanPolicyFunc = splitByFirstByte
+	engineOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// A flush writes each large value to a blob file, and compactions move only its reference.
+		// A blob file holds one key range, whose rows stay or are deleted in order, so it needs no rewrite.
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: math.MaxInt16, TargetGarbageRatio: 1}
+	}
+	engineOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	engine, err := pebble.Open(path, engineOptions)
 	// Pebble does not mark a missing, truncated or unparsable file as corruption.
 	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
