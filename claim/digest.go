@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"unsafe"
 )
 
 const (
@@ -39,7 +40,8 @@ type Facts struct {
 
 // GetFacts returns the terms of c and the SHA-256 digest of its narrative.
 func (c *Claim) GetFacts() Facts {
-	return Facts{Terms: c.Terms, NarrativeDigest: sha256.Sum256([]byte(c.Narrative))}
+	// Sum256 only reads its argument, and a conversion would copy the narrative.
+	return Facts{Terms: c.Terms, NarrativeDigest: sha256.Sum256(unsafe.Slice(unsafe.StringData(c.Narrative), len(c.Narrative)))}
 }
 
 // ComputeDigest returns the claim digest: SHA-256 of a domain tag and every

@@ -19,9 +19,9 @@ const maxResponseBytes = 1 << 20
 
 func (l *Ledger) appendArchiveEntry(entry *wire.ArchiveEntry) {
 	entry.PreviousDigest = l.state.ArchiveDigest
-	encoded := wire.Encode(entry)
-	l.writeArchiveEntry(l.state.ArchiveSize, encoded, entry)
-	digest := sha256.Sum256(encoded)
+	l.entryBuffer = wire.Append(l.entryBuffer[:0], entry)
+	l.writeArchiveEntry(l.state.ArchiveSize, l.entryBuffer, entry)
+	digest := sha256.Sum256(l.entryBuffer)
 	l.state.ArchiveDigest = digest[:]
 	l.state.ArchiveSize++
 }

@@ -27,9 +27,12 @@ func (l *Ledger) Lookup(claimID string) (*wire.ClaimState, error) {
 // readClaimState also returns the claim digest of the history's last admitted submission.
 func (l *Ledger) readClaimState(claimID string) (state *wire.ClaimState, lastClaimDigest []byte, err error) {
 	originalID := claim.GetOriginalID(claimID)
-	history, err := l.readRow(originalID)
-	if err != nil {
-		return nil, nil, err
+	queue := l.pendingHistories[originalID]
+	var history *wire.ClaimRow
+	if queue == nil || !queue.first.isFirstInHistory {
+		if history, err = l.readRow(originalID); err != nil {
+			return nil, nil, err
+		}
 	}
 	row := history
 	if history != nil && claimID != originalID {
@@ -57,7 +60,7 @@ func (l *Ledger) readClaimState(claimID string) (state *wire.ClaimState, lastCla
 	if pending := l.pendingByClaimID[claimID]; pending != nil {
 		state.Attempts = append(state.Attempts, &wire.AttemptState{ClaimDigest: pending.claimDigest[:]})
 	}
-	if queue := l.pendingHistories[originalID]; queue != nil {
+	if queue != nil {
 		state.AdmittedCount += queue.length
 		state.HeadDigest, lastClaimDigest = queue.last.HistoryHead, queue.last.claimDigest[:]
 	}

@@ -77,9 +77,13 @@ type Ledger struct {
 
 	// conditions is what the open tallies were last evaluated under.
 	conditions conditions
-	ballots    []decision.Ballot
 	interner   interner
-	voteBuffer voteBuffer
+
+	// Each use overwrites these buffers.
+	ballots      []decision.Ballot
+	observations []calibration.Observation
+	voteBuffer   voteBuffer
+	entryBuffer  []byte
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.
@@ -107,6 +111,7 @@ func (o Options) Open(config *cluster.Config, committee int, store storage.Store
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		store: store, changedRows: map[string]*wire.ClaimRow{},
 		membership: membership, ballots: make([]decision.Ballot, membership.GetSize()),
+		observations: make([]calibration.Observation, membership.GetSize()),
 	}
 	if err := l.loadManifest(); err != nil {
 		return nil, err

@@ -179,15 +179,15 @@ func (e *execution) closeTally(open *tally) {
 	delete(e.talliesBySubject, open.subject)
 	e.effects.Closed = append(e.effects.Closed, open.subject)
 
-	observations := make([]calibration.Observation, e.membership.GetSize())
+	clear(e.observations)
 	for _, vote := range open.votes {
 		if hasReplica(open.getCastMask(), int(vote.replica)) {
-			observations[vote.replica] = calibration.Observation{
+			e.observations[vote.replica] = calibration.Observation{
 				Cast: true, Form: vote.getForm(), PromptVersion: vote.labels.promptVersion,
 				Sequence: vote.archiveIndex*block.MaxItemCount + uint64(vote.itemIndex),
 			}
 		}
 	}
-	e.appendCalibrationChanges(e.calibration.Observe(observations, open.policy))
+	e.appendCalibrationChanges(e.calibration.Observe(e.observations, open.policy))
 	e.archiveTally(open)
 }
