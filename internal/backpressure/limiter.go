@@ -26,6 +26,10 @@ const (
 	queueingAllowance = 3 * time.Second
 	// minLimit holds a burst of 2,000 claims beside the peak load, however slow the machine.
 	minLimit = 2500
+	// Without congestion the limit is a multiple of the usual one, and at least minUncongestedLimit.
+	// That bounds the work which is accepted in the seconds before the first replies show overload.
+	uncongestedLimitFactor = 2
+	minUncongestedLimit    = 16384
 	// minUncongestedHeadroom bounds what a client may send before any of it has been admitted.
 	minUncongestedHeadroom = 4096
 
@@ -119,11 +123,12 @@ func (l *Limiter) GetHeadroom() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	outstandingCount := l.callCount + l.replyCount - l.executedCount
-	if l.limitedUntil == 0 {
-		return max(minUncongestedHeadroom, outstandingCount)
+	limit := int(l.votesPerSecond * (l.modelLatency + queueingAllowance).Seconds())
+	if l.limitedUntil != 0 {
+		return max(0, max(minLimit, limit)-outstandingCount)
 	}
-	limit := max(minLimit, int(l.votesPerSecond*(l.modelLatency+queueingAllowance).Seconds()))
-	return max(0, limit-outstandingCount)
+	limit = max(minUncongestedLimit, uncongestedLimitFactor*limit)
+	return max(0, min(limit-outstandingCount, max(minUncongestedHeadroom, outstandingCount)))
 }
 
 // GetVoteDelay returns the age, at the last Update, of the oldest reply whose vote is not executed.

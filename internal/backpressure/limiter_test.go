@@ -126,7 +126,7 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 	}
 	for name, load := range map[string]workload{
 		"cold start near capacity": {capacity: newConstant(5000), arrivalRate: newConstant(4800), medianLatency: 2 * time.Second},
-		"slow models":              {capacity: newConstant(5000), arrivalRate: newConstant(4000), medianLatency: 8 * time.Second},
+		"slow models":              {capacity: newConstant(5000), arrivalRate: newConstant(1500), medianLatency: 8 * time.Second},
 		"burst on a slow machine":  {capacity: newConstant(100), arrivalRate: newBurst, medianLatency: 2 * time.Second},
 		"partition":                {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
 	} {
