@@ -21,4 +21,5 @@ func ConfigureGarbageCollector() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemoryLimitBytes)
 	}
+	requestHugePages()
 }
