@@ -102,6 +102,7 @@ func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 
 // Get implements Store.
 func (d *Database) Get(key []byte) ([]byte, error) {
+	defer d.abortOnBlobCorruption()
 	value, closer, err := d.engine.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, nil
@@ -122,6 +123,7 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	if err != nil {
 		return d.describeError("scan", err)
 	}
+	defer d.abortOnBlobCorruption()
 	for valid := iterator.First(); valid; valid = iterator.Next() {
 		var value []byte
 		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
@@ -172,6 +174,19 @@ func (d *Database) describeError(operation string, err error) error {
 
 func (d *Database) describeCorruption(operation string, err error) error {
 	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
+}
+
+// abortOnBlobCorruption, when deferred, names the cause and the remedy of the panic with which
+// Pebble 2.1 reports a blob file that it cannot open. Only reads open blob files, because none is
+// ever rewritten. It cannot return an error, because the engine has leaked an iterator.
+func (d *Database) abortOnBlobCorruption() {
+	switch value := recover(); value {
+	case nil:
+	case "unknown metadata type: <nil>":
+		d.options.Abort(d.describeCorruption("read", errors.New("a blob file is missing or has a damaged footer")))
+	default:
+		panic(value)
+	}
 }
 
 // handleBackgroundError aborts because Pebble would retry a failed flush or compaction forever,

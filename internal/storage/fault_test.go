@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -189,7 +190,7 @@ func TestDamagedFileNeverGivesWrongData(t *testing.T) {
 			})
 		}
 	}
-	require.Subset(t, refusedKinds, map[string]bool{"log": true, "sst": true, "MANIFEST": true})
+	require.Subset(t, refusedKinds, map[string]bool{"log": true, "sst": true, "blob": true, "MANIFEST": true})
 }
 
 func readDirectory(t *testing.T, disk vfs.FS) error {
@@ -203,4 +204,23 @@ func readDirectory(t *testing.T, disk vfs.FS) error {
 		results <- err
 	}()
 	return <-results
+}
+
+func TestGetReportsATruncatedBlobFile(t *testing.T) {
+	disk := vfs.NewCrashableMem()
+	directory := openTestDirectory(t, disk)
+	commitBatches(t, directory.Store, 0, 1)
+	require.NoError(t, errors.Join(directory.database.engine.Flush(), directory.Close()))
+	path := faultfs.ListFiles(t, disk, filepath.Join(testPath, storeName), ".blob")[0]
+	faultfs.EditFile(t, disk, path, func(content []byte) []byte { return content[:len(content)/2] })
+
+	environment, aborts := newEnvironment(disk)
+	directory, err := environment.OpenDirectory(testPath, testIdentity)
+	require.NoError(t, err)
+	go func() {
+		key, _ := generateRow(0, 0)
+		_, err := directory.Store.Get(key)
+		aborts <- err
+	}()
+	require.ErrorIs(t, <-aborts, ErrCorrupt)
 }
