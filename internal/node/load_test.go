@@ -1,0 +1,122 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/rationale"
+	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/voter"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const overloadTimeout = 2 * time.Minute
+
+// blockedDisperser stands for a saturated disk: it stores nothing until unblocked is closed.
+type blockedDisperser struct {
+	voter.Disperser
+	unblocked chan struct{}
+}
+
+func (d blockedDisperser) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+	select {
+	case <-d.unblocked:
+	case <-ctx.Done():
+	}
+	return d.Disperser.Disperse(ctx, text)
+}
+
+// startBlockedCluster replaces the simulated model if source is not nil.
+func startBlockedCluster(t *testing.T, source model.Model) (cluster *testcluster.Cluster, unblocked chan struct{}) {
+	unblocked = make(chan struct{})
+	return testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.WrapDisperser = func(inner voter.Disperser) voter.Disperser { return blockedDisperser{inner, unblocked} }
+		if source != nil {
+			options.Model = source
+		}
+	}}), unblocked
+}
+
+func enqueueClaims(ctx context.Context, submitter *client.Client, first, end int) (pendings []*client.Pending, err error) {
+	for index := first; index < end && err == nil; index++ {
+		var pending *client.Pending
+		if pending, err = submitter.Enqueue(ctx, testcluster.NewClaim(index)); err == nil {
+			pendings = append(pendings, pending)
+		}
+	}
+	return pendings, err
+}
+
+func TestCongestedClusterRefusesEarlyAndDecidesWhatItAccepted(t *testing.T) {
+	cluster, unblocked := startBlockedCluster(t, nil)
+	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+	defer cancel()
+	submitter := cluster.NewClient()
+
+	pendings, err := enqueueClaims(ctx, submitter, 0, 2000)
+	require.NoError(t, err, "a burst of 2,000 is never refused")
+	for err == nil {
+		require.Less(t, len(pendings), 10_000, "the limit did not follow the vote rate")
+		require.NoError(t, pendings[len(pendings)-1].WaitAdmitted())
+		time.Sleep(50 * time.Millisecond)
+		var more []*client.Pending
+		more, err = enqueueClaims(ctx, submitter, len(pendings), len(pendings)+50)
+		pendings = append(pendings, more...)
+	}
+	require.ErrorIs(t, err, client.ErrOverloaded)
+	refused := testcluster.NewClaim(len(pendings))
+
+	close(unblocked)
+	for _, pending := range pendings {
+		result, err := pending.Wait(ctx)
+		require.NoError(t, err)
+		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)
+	}
+	_, err = submitter.Get(ctx, refused.ID)
+	require.ErrorIs(t, err, client.ErrNotFound)
+	require.Eventually(t, func() bool {
+		_, err = submitter.Decide(ctx, refused)
+		return !errors.Is(err, client.ErrOverloaded)
+	}, overloadTimeout, 50*time.Millisecond)
+	require.NoError(t, err)
+}
+
+// constantModel shares one reply among all calls, so that a large backlog takes no memory.
+type constantModel []byte
+
+func (m constantModel) Ask(context.Context, *claim.Claim, *checker.Policy) (model.Reply, error) {
+	return model.Reply{Text: m}, nil
+}
+
+func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
+	cluster, _ := startBlockedCluster(t, make(constantModel, rationale.MaxTextBytes))
+	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+	defer cancel()
+	membership, err := cluster.Config.NewMembership(0)
+	require.NoError(t, err)
+	connection, err := transport.Dial(membership.Replicas[0].Address, cluster.Gateway.Key, membership.Keys[0])
+	require.NoError(t, err)
+	defer connection.Close()
+	submitBatch := func() codes.Code {
+		item := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{BatchNumber: 1}}}
+		_, err := wire.NewClientServiceClient(connection).Submit(ctx, item)
+		return status.Code(err)
+	}
+	require.Equal(t, codes.OK, submitBatch())
+
+	_, err = enqueueClaims(ctx, cluster.NewClient(), 0, 50)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { return submitBatch() == codes.ResourceExhausted }, overloadTimeout, 20*time.Millisecond)
+}
