@@ -49,11 +49,28 @@ A rival needs 10, and calibration raises that to 12 (`Caution`) while a baseline
 or rivals appear on more than 0.45% of claims. A healthy committee keeps the lower latency and
 still commits with any three replicas faulty; a committee at risk gets the veto.
 
-Against the starting rule this is better on both axes in the drift and collude-drift rows, and it
-commits more at equal risk when healthy. It is not better everywhere. With colluders in pairs it
-gives up 0.1 to 0.3 points to cut wrong commits fivefold. With one colluder per family and shared
-errors it doubles them, because the honest dissenters of one family have sometimes slipped to a
-third answer. An attacker chooses the placement, so the worst row matters more.
+The table suggested a gain on both axes under drift and collusion. Runs of 1 to 5 million claims
+(seed 7) showed that this was partly noise, and the result is narrower:
+
+| case | starting rule | as built |
+|---|---|---|
+| healthy | 99.06%, 0.6 | 99.58%, 0.6 |
+| drift | 95.74%, 4.4 | 96.45%, 4.4 |
+| two drifts | 85.18%, 24 | 88.02%, 24 |
+| collude | 99.77%, 1 | 99.91%, 4 |
+| collude, drift | 98.48%, 10 | 98.96%, 15 |
+| collude, shared errors | 98.79%, 90 | 98.87%, 172 |
+| collude in pairs, drift | 97.61%, 324 | 97.48%, 75 |
+| collude in pairs, shared errors | 98.96%, 1,858 | 98.69%, 342 |
+
+Without liars it commits more at the same risk. Colluders spread one per family get somewhat more
+wrong commits, because the honest dissenters of one family have sometimes slipped to a third
+answer. Colluders in pairs get a quarter to a fifth as many. An attacker chooses the placement,
+so the worse placement matters more. No row improves strictly on both axes.
+
+A first cluster run of `collusion.yaml` had the same outcome mix, but broke the 30 s promise for
+24% of claims while other work held the machine at ten times its capacity. At a third of that load,
+p99 was 8.5 s.
 
 ## What did not yield
 

@@ -49,6 +49,7 @@ def plot_case(axes: Axes, report: dict[str, Any]) -> None:
     axes.set_yscale("symlog", linthresh=1, linscale=0.5)
     axes.set_ylim(0, 300_000)
     axes.margins(x=0.08)
+    axes.locator_params(axis="x", nbins=5)
     axes.grid(alpha=0.25)
 
 
