@@ -2,7 +2,7 @@
 # latency is constant, so all latency above 500 ms is the service's own.
 name: leader-stalls
 seed: 521
-duration: 10s
+duration: 8s
 load: {rate: 50, amendment_fraction: 0}
 models:
   defaults: {latency: {min: 500ms, median: 500ms, p99: 500ms, max: 500ms}}
