@@ -99,7 +99,7 @@ Penalties are now 3 rounds apart, and the backlog is referenced in between.
 |---|---|
 | blocks that await ancestors | 32 MiB per sender, with 8 KiB per block and per missing parent; the highest rounds are evicted |
 | future rounds | 128 above the highest accepted round |
-| versions of one author and round | 2; more only as ancestors of a buffered block, 32 MiB per sender |
+| versions of one author and round | 2; more only as ancestors of a buffered block or after 2 s without a commit, 32 MiB per sender |
 | delivered blocks | the header only |
 
 The bound on surplus versions is not constant. An honest node must accept whatever another honest

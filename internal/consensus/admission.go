@@ -10,7 +10,7 @@ import (
 const (
 	// maxBlocksPerSlot blocks of one author and round are accepted unconditionally; the second
 	// is the evidence. Any further one is surplus: it is accepted only as the ancestor of a
-	// buffered block, and is charged to its sender.
+	// buffered block or while nothing commits, and is charged to its sender.
 	maxBlocksPerSlot = 2
 	// maxRoundsAhead bounds how far above the highest accepted round a block is buffered.
 	maxRoundsAhead = 128
@@ -103,8 +103,12 @@ func (c *Core) checkSurplus(offered candidate) (surplusBytes int, isAllowed bool
 		return 0, true
 	}
 	surplusBytes = len(b.Encoded) + entryCostBytes
-	limit := c.config.MaxBufferBytes + surplusBytesPerSecond*int((c.now-c.admission.lastCommitTime)/time.Second)
-	return surplusBytes, c.buffer.isRequired(b.Reference) && c.admission.surplusBytes[offered.sender]+surplusBytes <= limit
+	stallDuration := c.now - c.admission.lastCommitTime
+	limit := c.config.MaxBufferBytes + surplusBytesPerSecond*int(stallDuration/time.Second)
+	// Peers that have committed the last leader of an epoch propose no more, so a certifier that
+	// they counted may never be referenced.
+	mayBeNeeded := c.buffer.isRequired(b.Reference) || stallDuration > 2*c.config.HeartbeatInterval
+	return surplusBytes, mayBeNeeded && c.admission.surplusBytes[offered.sender]+surplusBytes <= limit
 }
 
 func (c *Core) acceptBlock(accepted candidate, surplusBytes int) {
