@@ -60,8 +60,9 @@ func Sign(draft Draft, membership *cluster.Membership, key ed25519.PrivateKey) *
 		Watermark:   draft.Watermark,
 	}
 	signed := newBlock(header, draft.Parents, draft.Items)
-	header.Signature = signing.Sign(key, signing.DomainBlock, membership.Origin, signed.Digest)
+	header.Signature = signing.Sign(key, signing.DomainBlock, membership.Origin, HashContent(signed.Header))
 	signed.Header.Signature = header.Signature
+	signed.Reference = ComputeReference(signed.Header)
 
 	message := &wire.Block{Header: header, Items: draft.Items}
 	for _, parent := range draft.Parents {
@@ -89,7 +90,7 @@ func (b *Block) Verify(membership *cluster.Membership) error {
 	if err := b.checkParents(membership); err != nil {
 		return err
 	}
-	return verifySignature(b.Header, b.Digest, membership)
+	return verifySignature(b.Header, membership)
 }
 
 // Decode is Parse without Verify.
@@ -124,12 +125,21 @@ func VerifyHeader(header *wire.BlockHeader, membership *cluster.Membership) (Ref
 	if len(header.GetParentsDigest()) != sha256.Size || len(header.GetPayloadRoot()) != sha256.Size {
 		return Reference{}, errors.New("block header lacks a 32-byte parents_digest or payload_root")
 	}
-	reference := ComputeReference(header)
-	return reference, verifySignature(header, reference.Digest, membership)
+	return ComputeReference(header), verifySignature(header, membership)
 }
 
 // ComputeReference returns the reference of a complete header without verifying it.
+//
+// The digest covers the signature, because the ledger copies signatures into its archive and its
+// log, and an author can make many valid signatures of one content.
 func ComputeReference(header *wire.BlockHeader) Reference {
+	content := HashContent(header)
+	buffer := append(append(make([]byte, 0, sha256.Size+ed25519.SignatureSize), content[:]...), header.Signature...)
+	return Reference{Round: header.Round, Author: int(header.Author), Digest: sha256.Sum256(buffer)}
+}
+
+// HashContent returns the digest that the author of a complete header signs.
+func HashContent(header *wire.BlockHeader) [32]byte {
 	buffer := make([]byte, 0, 128)
 	buffer = binary.BigEndian.AppendUint32(buffer, header.Epoch)
 	buffer = binary.BigEndian.AppendUint64(buffer, header.Round)
@@ -138,7 +148,7 @@ func ComputeReference(header *wire.BlockHeader) Reference {
 	buffer = binary.BigEndian.AppendUint64(buffer, header.Watermark)
 	buffer = binary.BigEndian.AppendUint32(buffer, header.ItemCount)
 	buffer = append(append(buffer, header.ParentsDigest...), header.PayloadRoot...)
-	return Reference{Round: header.Round, Author: int(header.Author), Digest: sha256.Sum256(buffer)}
+	return sha256.Sum256(buffer)
 }
 
 func newBlock(partial *wire.BlockHeader, parents []Reference, items [][]byte) *Block {
@@ -165,13 +175,13 @@ func newBlock(partial *wire.BlockHeader, parents []Reference, items [][]byte) *B
 	}
 }
 
-func verifySignature(header *wire.BlockHeader, digest [32]byte, membership *cluster.Membership) error {
+func verifySignature(header *wire.BlockHeader, membership *cluster.Membership) error {
 	switch {
 	case header.Epoch != membership.Epoch:
 		return fmt.Errorf("block is of epoch %d, not %d", header.Epoch, membership.Epoch)
 	case header.Author >= uint32(membership.GetSize()):
 		return fmt.Errorf("block author %d is not a replica", header.Author)
-	case !signing.Verify(membership.Keys[header.Author], signing.DomainBlock, membership.Origin, digest, header.Signature):
+	case !signing.Verify(membership.Keys[header.Author], signing.DomainBlock, membership.Origin, HashContent(header), header.Signature):
 		return fmt.Errorf("block of round %d has no valid signature of replica %d", header.Round, header.Author)
 	}
 	return nil
