@@ -9,7 +9,7 @@ address=127.0.0.1:$((base_port + 26))
 	--base-port "$base_port" --listen "$address" >"$directory/up.log" 2>&1 &
 cluster_pid=$!
 trap 'kill $cluster_pid; wait; rm -rf "$directory"' EXIT
-until grep -q 'nodes are ready' "$directory/up.log"; do
+until grep -qs 'nodes are ready' "$directory/up.log"; do
 	kill -0 $cluster_pid || { cat "$directory/up.log" >&2; exit 1; }
 	sleep 0.1
 done
