@@ -100,18 +100,23 @@ func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 	return policy, endKey, nil
 }
 
-// Get implements Store.
-func (d *Database) Get(key []byte) ([]byte, error) {
-	defer d.abortOnBlobCorruption()
-	value, closer, err := d.engine.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
+// Get implements Store. It uses an iterator because Pebble's own Get ignores the Bloom filters of
+// the last level, and so decompresses a block for every absent key, such as each new claim ID.
+func (d *Database) Get(key []byte) (value []byte, err error) {
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, d.describeError("read", err)
 	}
-	defer closer.Close()
-	return append([]byte{}, value...), nil
+	defer d.abortOnBlobCorruption()
+	// The prefix of a key is the whole key.
+	if iterator.SeekPrefixGE(key) {
+		value, err = iterator.ValueAndErr()
+		value = append([]byte{}, value...)
+	}
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return nil, d.describeError("read", err)
+	}
+	return value, nil
 }
 
 // Scan implements Store.
