@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorvane/quorate/internal/wire"
@@ -11,6 +12,12 @@ const (
 	fetchLagRounds = 4
 	// proposalLagRounds is the lag at which new blocks would be too old to be of use.
 	proposalLagRounds = 16
+	// defaultTransferLagRecords is about a second of replay. Importing a record takes a twentieth
+	// of the time of executing its claim and votes.
+	defaultTransferLagRecords = 4096
+	// maxOptionalTransfers allows one transfer for the bulk of the lag and one for the lag that
+	// arose meanwhile. Without a limit, a busy replica could repeat transfers and never catch up.
+	maxOptionalTransfers = 2
 )
 
 // catchUp fetches whole rounds while the replica is behind its peers or stalled.
@@ -52,7 +59,7 @@ func (r *Replica) advanceCatchUp() {
 	}
 	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
 	// a key change may accept no more than one of the peers that are ahead.
-	if r.transfer == nil && (r.isTrueOfHonestPeer(hasPruned) || r.isStalled() && r.countStatuses(hasPruned) > 0) {
+	if r.transfer == nil && (r.isTrueOfHonestPeer(hasPruned) || r.isStalled() && r.countStatuses(hasPruned) > 0 || r.prefersSnapshot()) {
 		r.startTransfer()
 	}
 	// Without a stall, only a peer with a higher round has anything to offer.
@@ -63,6 +70,15 @@ func (r *Replica) advanceCatchUp() {
 	if r.selectPeer(&r.catchUp.fetch, isEligible) {
 		r.requestRounds(needed.round)
 	}
+}
+
+// prefersSnapshot reports whether a recovering replica is so far behind that a snapshot is faster
+// than the blocks, although peers still hold them.
+func (r *Replica) prefersSnapshot() bool {
+	minLogSize := r.ledger.GetLogSize() + cmp.Or(r.config.TransferLagRecords, defaultTransferLagRecords)
+	return !r.ready && r.counters.StateTransfers < maxOptionalTransfers && r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool {
+		return status.SnapshotCommitIndex > r.ledger.GetCommitIndex() && status.CertifiedLogSize >= minLogSize
+	})
 }
 
 func (r *Replica) requestRounds(firstRound uint64) {

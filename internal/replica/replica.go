@@ -34,6 +34,9 @@ type Config struct {
 	Consensus consensus.Config
 	// Ledger must be the same on every replica; the zero value selects the defaults.
 	Ledger ledger.Options
+	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of
+	// replaying blocks; 0 selects the default.
+	TransferLagRecords uint64
 	// EpochCertificates optionally holds JSON certificates of the epoch records from epoch 1. A
 	// replica with an empty store needs them once most keys of cluster.json have been replaced.
 	EpochCertificates [][]byte

@@ -96,6 +96,8 @@ func (s *simulation) startMachine(m *machine) {
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval}, EpochCertificates: m.epochCertificates,
+		// Replicas with an even index keep the default, which no simulated run reaches.
+		TransferLagRecords: uint64(m.index % 2),
 	}, m.store, s.getClock(p))
 	if err != nil {
 		s.failCheck(CheckNoPanic, "%v cannot open its store: %v", m, err)

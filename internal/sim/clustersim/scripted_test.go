@@ -207,6 +207,24 @@ func TestStateTransferIgnoresStatuses(t *testing.T) {
 	})
 }
 
+// TestRecoveringReplicaPrefersSnapshot makes peers report that they have pruned nothing.
+func TestRecoveringReplicaPrefersSnapshot(t *testing.T) {
+	t.Parallel()
+	runScripted(t, 1, 4, func(s *simulation) {
+		s.runFor(2 * time.Second)
+		s.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+			if status := content.GetStatus(); status != nil {
+				status.RetainedRound = 0
+			}
+			return false
+		}
+		m := s.machines[1]
+		s.wipeMachine(m, 0)
+		waitUntil(t, s, 10*time.Second, func() bool { return !m.isUnrecovered })
+		require.Positive(t, m.process.GetCounters().StateTransfers)
+	})
+}
+
 func TestReplicaThatKnowsOneCurrentKeyCatchesUp(t *testing.T) {
 	t.Parallel()
 	report := runScripted(t, 1, 4, func(s *simulation) {
