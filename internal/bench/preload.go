@@ -57,6 +57,6 @@ func (r *run) checkPreloadedLog(ctx context.Context, node int) {
 	current := scrapeMetrics(ctx, &http.Client{Timeout: scrapeTimeout}, r.target.nodes[node].metricsAddress)
 	if current != nil && current.logSize < r.PreloadCount {
 		r.recorder.RecordUnexpectedError(fmt.Errorf(
-			"node %d is ready with %d records, fewer than the %d preloaded; start a wiped node only after the first snapshot", node, current.logSize, r.PreloadCount))
+			"node %d is ready with %d records, fewer than the %d preloaded; start a wiped node only after its peers have pruned round 1", node, current.logSize, r.PreloadCount))
 	}
 }

@@ -19,8 +19,9 @@ const (
 	DefaultFeedLimit = 100
 	// MaxFeedLimit is its maximum.
 	MaxFeedLimit = 2000
-	// MaxAmendmentCount and MaxAmendmentsBytes limit the body of POST /v1/amendments.
-	MaxAmendmentCount  = 1000
+	// MaxAmendmentCount limits the claims of one POST /v1/amendments.
+	MaxAmendmentCount = 1000
+	// MaxAmendmentsBytes limits its body.
 	MaxAmendmentsBytes = 4 << 20
 	// CursorNow is the value of the after parameter that starts the feed at its current end.
 	CursorNow = "now"

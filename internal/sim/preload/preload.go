@@ -5,7 +5,7 @@
 // Merkle tree and the claim index of a grown one. It has no archive of claims and votes and no
 // rationales, so these decisions cannot be audited.
 //
-// The log precedes round 1. A node that loses its disk before the first certified snapshot replays
+// The log precedes round 1. A node that loses its disk while its peers still hold round 1 replays
 // the blocks on an empty log, and its checkpoints then match nobody's.
 package preload
 
