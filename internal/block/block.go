@@ -23,6 +23,8 @@ const (
 	MaxItemCount = 16384
 	// MaxParentsPerReplica times the committee size bounds the parents of one block.
 	MaxParentsPerReplica = 4
+	// maxFieldCount covers the header, the parents and the items of any valid block.
+	maxFieldCount = MaxItemCount + 1024
 )
 
 // Block is a verified block. It is immutable.
@@ -98,6 +100,9 @@ func Decode(encoded []byte) (*Block, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("block has %d bytes; the limit is %d", len(encoded), MaxEncodedBytes)
 	}
+	if !wire.HasAtMostFields(encoded, maxFieldCount) {
+		return nil, fmt.Errorf("block is malformed or has more than %d fields", maxFieldCount)
+	}
 	var message wire.Block
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
@@ -116,8 +121,25 @@ func Decode(encoded []byte) (*Block, error) {
 		}
 	}
 	decoded := newBlock(message.Header, parents, message.Items)
+	// The signature covers only the decoded values, so a relay could add anything else.
+	if size := decoded.computeEncodedSize(); len(encoded) != size {
+		return nil, fmt.Errorf("block has %d bytes; its content has %d", len(encoded), size)
+	}
 	decoded.Encoded = encoded
 	return decoded, nil
+}
+
+// computeEncodedSize returns the length of the encoding that Sign makes of b.
+func (b *Block) computeEncodedSize() int {
+	header := wire.BlockHeader{
+		Epoch: b.Epoch, Round: b.Round, Author: b.Header.Author,
+		Incarnation: b.Incarnation, Watermark: b.Watermark, Signature: b.Header.Signature,
+	}
+	size := (&wire.Block{Header: &header, Items: b.Items}).SizeVT()
+	for _, parent := range b.Parents {
+		size += (&wire.Block{Parents: []*wire.BlockReference{parent.ToWire()}}).SizeVT()
+	}
+	return size
 }
 
 // VerifyHeader checks the signature of a complete header and returns its block's reference.

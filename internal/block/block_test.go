@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/wire"
 )
 
 func newCommittee(origin string) (*cluster.Membership, []ed25519.PrivateKey) {
@@ -89,4 +91,25 @@ func FuzzParse(f *testing.F) {
 			require.Equal(t, signed.Reference, parsed.Reference)
 		}
 	})
+}
+
+// A relay could otherwise pad every honest block to MaxEncodedBytes on every disk.
+func TestParseRejectsUnsignedBytes(t *testing.T) {
+	membership, keys := newCommittee("origin")
+	signed := block.Sign(newDraft(), membership, keys[1])
+	for name, padding := range map[string][]byte{
+		"unknown field":         protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 100)),
+		"repeated header":       wire.Encode(&wire.Block{Header: &wire.BlockHeader{Round: signed.Round}}),
+		"computed header field": wire.Encode(&wire.Block{Header: &wire.BlockHeader{PayloadRoot: make([]byte, 100)}}),
+	} {
+		_, err := block.Parse(slices.Concat(signed.Encoded, padding), membership)
+		require.ErrorContains(t, err, "its content has", name)
+	}
+}
+
+func TestDecodeDoesNotAllocateForSurplusFields(t *testing.T) {
+	encoded := slices.Repeat(wire.Encode(&wire.Block{Parents: []*wire.BlockReference{{}}}), block.MaxEncodedBytes/2)
+	var err error
+	require.Less(t, testing.AllocsPerRun(1, func() { _, err = block.Decode(encoded) }), 100.0)
+	require.Error(t, err)
 }
