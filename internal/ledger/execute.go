@@ -119,11 +119,14 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	e.wastedCheckCount = 0
 	reused := &wire.Item_Vote{Vote: &wire.Vote{}}
 	for index, encoded := range delivered.Items {
+		if author.Excluded {
+			break
+		}
 		e.state.ReplayMicroseconds += itemMicroseconds + uint64(len(encoded)/payloadBytesPerMicrosecond)
 		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
 		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
 		item := wire.Item{Kind: reused}
-		if author.Excluded || item.UnmarshalVTUnsafe(encoded) != nil {
+		if !IsItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
 			continue
 		}
 		if item.GetVote() == nil && e.wastedCheckCount >= maxWastedChecks {

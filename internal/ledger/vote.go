@@ -17,7 +17,7 @@ const MaxVoteBytes = 4096
 // executeVote adds a vote to its tally, and reports whether it was the author's first.
 func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
 	item := delivered.Items[itemIndex]
-	if len(item) > MaxVoteBytes || len(vote.GetSubject()) != len(claim.Digest{}) {
+	if len(vote.GetSubject()) != len(claim.Digest{}) {
 		return false
 	}
 	e.observeVote(delivered.Author)

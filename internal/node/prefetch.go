@@ -62,7 +62,8 @@ func (p *prefetcher) stop() {
 func (p *prefetcher) observeBlock(received *block.Block) {
 	for _, encoded := range received.Items {
 		var item wire.Item
-		if len(encoded) > 0 && encoded[0] == submissionsFieldTag && p.limiter.Tokens() >= 1 && item.UnmarshalVTUnsafe(encoded) == nil {
+		if len(encoded) > 0 && encoded[0] == submissionsFieldTag && p.limiter.Tokens() >= 1 &&
+			ledger.IsItemDecodable(encoded) && item.UnmarshalVTUnsafe(encoded) == nil {
 			p.observeBatch(item.GetSubmissions())
 		}
 	}
