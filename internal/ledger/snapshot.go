@@ -53,14 +53,13 @@ func (l *Ledger) writeSnapshot(body []byte) error {
 	return l.commitWithManifest()
 }
 
-// ReadSnapshot returns up to 1 MiB of the snapshot of commitIndex from offset, or nil if the node
-// has no such bytes.
+// ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of
+// commitIndex, or nil if the node has no such chunk.
 func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
-	chunk, err := l.store.Get(buildChunkKey(commitIndex, offset/snapshotChunkBytes))
-	if err != nil || offset%snapshotChunkBytes >= uint64(len(chunk)) {
-		return nil, err
+	if offset%snapshotChunkBytes != 0 {
+		return nil, nil
 	}
-	return chunk[offset%snapshotChunkBytes:], nil
+	return l.store.Get(buildChunkKey(commitIndex, offset/snapshotChunkBytes))
 }
 
 // PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one.

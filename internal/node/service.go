@@ -99,6 +99,9 @@ func checkCount(field string, count, limit int) error {
 }
 
 func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
+	if item.GetAdmin() != nil && !s.node.config.Cluster.AdminKey.Equal(transport.GetCallerKey(ctx)) {
+		return nil, status.Error(codes.PermissionDenied, "an admin command needs the admin key as the TLS key")
+	}
 	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
 	}

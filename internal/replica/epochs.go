@@ -75,12 +75,17 @@ func (r *Replica) extendEpochs(encodedCertificates [][]byte) error {
 		if epoch > len(encodedCertificates) {
 			return nil
 		}
-		encoded := encodedCertificates[epoch-1]
 		var certificate verify.Certificate
-		if err := json.Unmarshal(encoded, &certificate); err != nil {
+		if err := json.Unmarshal(encodedCertificates[epoch-1], &certificate); err != nil {
 			return fmt.Errorf("certificate of epoch %d: %w", epoch, err)
 		}
 		membership, err := verify.AdvanceEpoch(chain.memberships[epoch-1], &certificate)
+		if err != nil {
+			return fmt.Errorf("certificate of epoch %d: %w", epoch, err)
+		}
+		// A peer's encoding may hold line breaks or padding, which nothing above has verified.
+		certificate.Epochs = nil
+		encoded, err := json.Marshal(certificate)
 		if err != nil {
 			return fmt.Errorf("certificate of epoch %d: %w", epoch, err)
 		}

@@ -19,7 +19,7 @@ type Inbound struct {
 func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 	encoded, isBlock := content.GetKind().(*wire.PeerMessage_Block)
 	if !isBlock {
-		return Inbound{Content: content}, true
+		return Inbound{Content: content}, !isOversized(content)
 	}
 	decoded, err := block.Decode(encoded.Block)
 	if err != nil {
@@ -30,6 +30,18 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 		return Inbound{}, false
 	}
 	return Inbound{Content: content, Block: decoded}, true
+}
+
+// maxRetainedMessageBytes bounds the messages that a replica keeps without verifying them.
+const maxRetainedMessageBytes = 1 << 10
+
+// isOversized detects padding, which decoded messages retain as unknown fields.
+func isOversized(content *wire.PeerMessage) bool {
+	switch content.GetKind().(type) {
+	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_Status, *wire.PeerMessage_RecoveryReport:
+		return content.SizeVT() > maxRetainedMessageBytes
+	}
+	return false
 }
 
 // Receive processes a message from the authenticated replica peer.

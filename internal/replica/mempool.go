@@ -20,7 +20,7 @@ var (
 
 // mempool holds the items that wait for this replica's next blocks.
 type mempool struct {
-	// urgent holds votes and accusations. Admitted work goes before new work.
+	// urgent holds votes, accusations and admin commands. Admitted work goes before new work.
 	urgent itemQueue
 	client itemQueue
 	// votes has an entry for each open subject that this incarnation has requested or signed a
@@ -63,6 +63,7 @@ func (q *itemQueue) pop() []byte {
 }
 
 // Submit queues a client's submission batch or admin command. The ledger checks its signature.
+// An admin command precedes all batches, so the host must accept one only from the admin.
 func (r *Replica) Submit(item *wire.Item) error {
 	// Only the two known fields are copied: this replica signs the block, so a vote or an unknown
 	// field that a client included would count as the replica's own statement.
@@ -78,6 +79,9 @@ func (r *Replica) Submit(item *wire.Item) error {
 		return fmt.Errorf("the item has %d bytes; the limit is %d", size, block.MaxPayloadBytes)
 	case !r.ready || r.ledger.IsExcluded(r.self) || !r.isMember(r.GetMembership()):
 		return ErrUnavailable
+	case item.GetAdmin() != nil:
+		r.mempool.urgent.push(wire.Encode(&checked))
+		return nil
 	case r.mempool.client.byteCount+size > maxClientQueueBytes:
 		return ErrQueueFull
 	}

@@ -64,8 +64,8 @@ func (r *Replica) handleStatus(peer int, status *wire.PeerStatus) {
 	}
 	state := &r.peers[peer]
 	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
-	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch {
-		r.sendOwnBlock(peer)
+	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch && r.proposer.lastBlock != nil {
+		r.respond(peer, wrapBlock(r.proposer.lastBlock.Encoded))
 	}
 	state.status, state.statusTime = status, r.now
 	r.sendMissingCertificates(peer, status)

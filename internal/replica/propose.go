@@ -108,9 +108,9 @@ func (r *Replica) requeueBlock(own *block.Block) {
 		switch content := item.Kind.(type) {
 		case *wire.Item_Vote:
 			r.requeueVote(content.Vote, slices.Clone(encoded))
-		case *wire.Item_Accusation:
+		case *wire.Item_Accusation, *wire.Item_Admin:
 			r.mempool.urgent.push(encoded)
-		case *wire.Item_Submissions, *wire.Item_Admin:
+		case *wire.Item_Submissions:
 			r.mempool.client.push(encoded)
 		}
 	}
