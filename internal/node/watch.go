@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -19,37 +20,63 @@ const (
 	// maxQueuedReceipts bounds the batch receipts of a session that reads slowly. A client that
 	// misses a receipt sends the batch again.
 	maxQueuedReceipts = 1024
+	// maxUnreadResults bounds the results of single submissions in all queues of one key.
+	maxUnreadResults = 1 << 20
+	// maxNotificationResults ends a notification; its last batch receipt may exceed it.
+	maxNotificationResults = 1 << 13
 )
 
 // sessions routes the ledger's receipts to Watch streams, by client key and session number.
 type sessions struct {
 	mutex  sync.Mutex
-	queues map[string]map[uint64]chan *wire.BatchReceipt
+	queues map[string]map[uint64]*receiptQueue
+	// budgets holds, for each key, a semaphore of maxUnreadResults.
+	budgets map[string]*semaphore.Weighted
+}
+
+// receiptQueue holds the unread receipts of one session.
+type receiptQueue struct {
+	receipts chan *wire.BatchReceipt
+	budget   *semaphore.Weighted
+}
+
+// takeReceipts returns first, which the caller has received, and further receipts for one notification.
+func (q *receiptQueue) takeReceipts(first *wire.BatchReceipt) []*wire.BatchReceipt {
+	taken, resultCount := []*wire.BatchReceipt{first}, len(first.Receipts)
+	for len(q.receipts) > 0 && resultCount < maxNotificationResults {
+		next := <-q.receipts
+		taken, resultCount = append(taken, next), resultCount+len(next.Receipts)
+	}
+	q.budget.Release(int64(resultCount))
+	return taken
 }
 
 // register replaces any stream of the same session, which the client has abandoned.
-func (s *sessions) register(clientKey string, session uint64) (queue chan *wire.BatchReceipt, unregister func(), err error) {
+func (s *sessions) register(clientKey string, session uint64) (queue *receiptQueue, unregister func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queues[clientKey]) >= maxSessionsPerKey {
 		return nil, nil, status.Errorf(codes.ResourceExhausted, "the client key already has %d sessions", maxSessionsPerKey)
 	}
 	if s.queues == nil {
-		s.queues = map[string]map[uint64]chan *wire.BatchReceipt{}
+		s.queues, s.budgets = map[string]map[uint64]*receiptQueue{}, map[string]*semaphore.Weighted{}
 	}
 	if s.queues[clientKey] == nil {
-		s.queues[clientKey] = map[uint64]chan *wire.BatchReceipt{}
+		s.queues[clientKey], s.budgets[clientKey] = map[uint64]*receiptQueue{}, semaphore.NewWeighted(maxUnreadResults)
 	}
 	if replaced := s.queues[clientKey][session]; replaced != nil {
-		close(replaced)
+		close(replaced.receipts)
 	}
-	queue = make(chan *wire.BatchReceipt, maxQueuedReceipts)
+	queue = &receiptQueue{receipts: make(chan *wire.BatchReceipt, maxQueuedReceipts), budget: s.budgets[clientKey]}
 	s.queues[clientKey][session] = queue
 	return queue, func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		if s.queues[clientKey][session] == queue {
 			delete(s.queues[clientKey], session)
+		}
+		for len(queue.receipts) > 0 {
+			queue.takeReceipts(<-queue.receipts)
 		}
 	}, nil
 }
@@ -61,9 +88,9 @@ func (s *sessions) deliver(receipts []ledger.ClientReceipt) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, receipt := range receipts {
-		select {
-		case s.queues[string(receipt.ClientKey)][receipt.Session] <- receipt.BatchReceipt:
-		default:
+		queue := s.queues[string(receipt.ClientKey)][receipt.Session]
+		if queue != nil && len(queue.receipts) < maxQueuedReceipts && queue.budget.TryAcquire(int64(len(receipt.Receipts))) {
+			queue.receipts <- receipt.BatchReceipt
 		}
 	}
 }
@@ -98,14 +125,11 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			if err := s.authorize(ctx); err != nil {
 				return err
 			}
-		case receipt, isOpen := <-queue:
+		case receipt, isOpen := <-queue.receipts:
 			if !isOpen {
 				return status.Error(codes.Aborted, "a newer stream has replaced this session")
 			}
-			receipts = append(receipts, receipt)
-			for range len(queue) {
-				receipts = append(receipts, <-queue)
-			}
+			receipts = queue.takeReceipts(receipt)
 		}
 	}
 }

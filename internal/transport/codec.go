@@ -40,9 +40,13 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 		_, err := message.MarshalToSizedBufferVT(buffer)
 		return mem.BufferSlice{buffer}, err
 	}
-	buffer := bufferPool.Get(size)
+	pool := bufferPool
+	if metered, isMetered := value.(*meteredResponse); isMetered {
+		pool = metered
+	}
+	buffer := pool.Get(size)
 	_, err := message.MarshalToSizedBufferVT(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, err
+	return mem.BufferSlice{mem.NewBuffer(buffer, pool)}, err
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {

@@ -81,6 +81,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		grpc.Creds(limitedCredentials{credentials.NewTLS(config), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
 		grpc.InTapHandle(admitStream),
 		grpc.StatsHandler(requestGate{}),
+		grpc.ChainUnaryInterceptor((&responseBudget{}).interceptCall),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.ConnectionTimeout(silenceTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: silenceTimeout - pingInterval}),

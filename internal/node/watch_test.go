@@ -1,0 +1,41 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+func TestUnreadReceiptsAreBoundedForEachKey(t *testing.T) {
+	const batchSize = 4096
+	var s sessions
+	results := make([]*wire.Receipt, batchSize)
+	deliverBatches := func(clientKey string, session uint64) {
+		for range maxQueuedReceipts {
+			s.deliver([]ledger.ClientReceipt{{ClientKey: []byte(clientKey), BatchReceipt: &wire.BatchReceipt{Session: session, Receipts: results}}})
+		}
+	}
+	registerSession := func(clientKey string, session uint64) (*receiptQueue, func()) {
+		queue, unregister, err := s.register(clientKey, session)
+		require.NoError(t, err)
+		return queue, unregister
+	}
+	stalled, unregisterStalled := registerSession("A", 1)
+	sameKey, _ := registerSession("A", 2)
+	otherKey, _ := registerSession("B", 1)
+	deliverBatches("A", 1)
+	deliverBatches("A", 2)
+	deliverBatches("B", 1)
+	require.Equal(t, maxUnreadResults/batchSize, len(stalled.receipts))
+	require.Zero(t, len(sameKey.receipts))
+	require.Equal(t, maxUnreadResults/batchSize, len(otherKey.receipts))
+
+	taken := stalled.takeReceipts(<-stalled.receipts)
+	require.Equal(t, maxNotificationResults/batchSize, len(taken))
+	unregisterStalled()
+	deliverBatches("A", 2)
+	require.Equal(t, maxUnreadResults/batchSize, len(sameKey.receipts))
+}

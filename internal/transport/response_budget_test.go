@@ -1,0 +1,50 @@
+package transport
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+const largeResponseBytes = 15 << 20
+
+// GetAudit returns a response that exceeds the caller's stream window.
+func (echoService) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error) {
+	return &wire.AuditResponse{Bundle: make([]byte, largeResponseBytes)}, nil
+}
+
+func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
+	address := startEchoServer(t, acceptAnyKey)
+	requestAudit := func(connection *grpc.ClientConn) error {
+		_, err := wire.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
+		return err
+	}
+	reader, stalled := dialServer(t, address, newKey(1)), dialServer(t, address, newKey(1))
+	callCount := maxUnreadResponseBytes/largeResponseBytes + 1
+	for range callCount {
+		require.NoError(t, requestAudit(reader), "a response that was read no longer counts")
+	}
+	for range callCount {
+		stream, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, wire.ClientService_GetAudit_FullMethodName)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&wire.AuditRequest{}))
+		_, err = stream.Header()
+		require.NoError(t, err)
+	}
+	require.Equal(t, codes.ResourceExhausted, status.Code(requestAudit(reader)))
+	require.NoError(t, requestAudit(dialServer(t, address, newKey(2))))
+
+	require.NoError(t, stalled.Close())
+	require.Eventually(t, func() bool {
+		runtime.GC()
+		return requestAudit(reader) == nil
+	}, time.Minute, 10*time.Millisecond)
+}
