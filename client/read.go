@@ -13,25 +13,44 @@ import (
 // the history's newest commit if that is a later one. Like every read, Get is linearizable, and
 // returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
-	newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectHistoryCommits(claimID))
-	if err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	for isFirstRead := true; ; isFirstRead = false {
+		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectHistoryCommits(claimID))
+		if err != nil {
+			return nil, err
+		}
+		result := newest[0].buildResult()
+		markSuperseded(result, newest[1])
+		// The amendment may be newer than the replies, which then may omit a later attempt. A
+		// second read covers every record before the amendment, and no attempt follows it.
+		if !isFirstRead || result.SupersededBy == "" || result.Decision.IsCommit() {
+			return result, nil
+		}
 	}
-	result := newest[0].buildResult()
-	markSuperseded(result, newest[1])
-	return result, nil
 }
 
 // GetLatest returns the newest commit in the history of claimID, or else the newest abort.
 func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result, error) {
-	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID), selectHistoryCommits(claimID))
-	if err != nil {
-		return nil, err
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	var firstAbort *provenRecord
+	for {
+		newest, err := c.readNewest(ctx, claimID, selectHistory(claimID), selectHistoryCommits(claimID))
+		switch {
+		case err != nil:
+			return nil, err
+		case newest[1] != nil:
+			return newest[1].buildResult(), nil
+		case firstAbort != nil:
+			return firstAbort.buildResult(), nil
+		case newest[0].entry.Decision.Sequence == 1:
+			return newest[0].buildResult(), nil
+		}
+		// The abort may be newer than the replies, which then may omit a commit before it. A
+		// second read covers every record before the abort.
+		firstAbort = newest[0]
 	}
-	if newest[1] != nil {
-		return newest[1].buildResult(), nil
-	}
-	return newest[0].buildResult(), nil
 }
 
 // GetHistory returns every result in the history of claimID, in order.

@@ -2,8 +2,10 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,9 +14,11 @@ import (
 	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 const shortReadTimeout = 400 * time.Millisecond
@@ -270,4 +274,49 @@ func TestMergedValueIsBoundedByHonestValues(t *testing.T) {
 		require.GreaterOrEqual(t, merged, slices.Min(honest))
 		require.LessOrEqual(t, merged, slices.Max(honest))
 	})
+}
+
+// The last decision is certified while the read runs, and one node proves it without the commit
+// before it. The replies of the other nodes precede both.
+func TestReadDoesNotCombineTwoMoments(t *testing.T) {
+	t.Parallel()
+	secondAttempt := newClaim("A")
+	secondAttempt.Attempt = 2
+	for name, test := range map[string]struct {
+		last    *claim.Claim
+		read    func(*Client, context.Context, string) (*verify.Result, error)
+		editOld func(old, current *wire.ClaimState)
+	}{
+		"latest is no abort after a commit": {newAbortingClaim("A~1", 1), (*Client).GetLatest, func(old, current *wire.ClaimState) {
+			old.LatestRecordIndex = current.LatestRecordIndex
+		}},
+		"a superseded attempt is the last one": {newClaim("A~1"), (*Client).Get, func(old, current *wire.ClaimState) {
+			old.LatestCommitRecordIndex = current.LatestCommitRecordIndex
+		}},
+	} {
+		f := newFixture(t)
+		writer := f.newClient(clientKey, Options{})
+		f.decideClaim(writer, newAbortingClaim("A", 1))
+		old := copyMessage(f.getState("A"))
+		f.decideClaim(writer, secondAttempt)
+		f.decideClaim(writer, test.last)
+		mixed := copyMessage(old)
+		test.editOld(mixed, f.getState("A"))
+
+		// The writer has cached every record, so it proves the mixed report at once.
+		var lookupCounts [replicaCount]atomic.Int32
+		f.setScript(0, quorum, interceptMethod("Lookup", func(call scriptedCall) (any, error) {
+			switch {
+			case lookupCounts[call.node.index].Add(1) > 1:
+				return call.serve()
+			case call.node.index == 0:
+				return &wire.LookupResponse{States: []*wire.ClaimState{mixed}}, nil
+			}
+			return &wire.LookupResponse{States: []*wire.ClaimState{old}}, nil
+		}))
+		f.setScript(quorum, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+		result, err := test.read(writer, f.ctx, "A")
+		require.NoError(t, err, name)
+		require.Equal(t, uint64(2), result.Decision.Sequence, name)
+	}
 }
