@@ -116,7 +116,9 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	r, _ := openReplica(t)
 	r.ready = true
 	for _, size := range []int{block.MaxPayloadBytes / 2, 1} {
-		for r.Submit(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}) == nil {
+		batch := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}
+		for err := error(nil); err == nil; {
+			err = r.Submit(batch)
 		}
 	}
 	require.Greater(t, r.GetQueuedBytes(), maxClientQueueBytes-100)
