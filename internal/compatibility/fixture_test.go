@@ -102,7 +102,8 @@ func startStoredCluster(t *testing.T, source string) *testcluster.Cluster {
 	}
 	c.Gateway, c.Config = gateway, gateway.Cluster
 	for index, stored := range nodes {
-		stored.Cluster, stored.ListenAddress, stored.MetricsAddress = c.Config, c.Nodes[index].ListenAddress, c.Nodes[index].MetricsAddress
+		// The nodes keep the stored cluster.json, because its addresses are part of every snapshot.
+		stored.ListenAddress, stored.MetricsAddress = c.Nodes[index].ListenAddress, c.Nodes[index].MetricsAddress
 		stored.PeerAddresses = addresses
 		c.Nodes[index] = stored
 		c.StartNode(index)
