@@ -221,8 +221,10 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 	followers.Wait()
 }
 
+// readFinalState reads and audits a sample of the claims. With the default drain timeout of 60 s,
+// workerCount allows a mean of 1.2 s per claim, so a higher count would hide slow audits.
 func (w *workload) readFinalState(ctx context.Context) {
-	const workerCount, sampleSize = 50, 400
+	const workerCount, sampleSize = 8, 400
 	for worker := range workerCount {
 		w.requests.Go(func() {
 			for sample := worker; sample < sampleSize; sample += workerCount {
