@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
@@ -85,10 +86,10 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 
 // broadcastItem gives item to f+1 nodes, so to at least one honest one.
 func (c *committee) broadcastItem(item *wire.Item) {
-	var chosen nodeSet
+	var chosen replicaset.Set
 	for range c.witnessCount {
 		n := c.entryRanking.chooseNode(chosen, len(c.nodes))
-		chosen.add(n)
+		chosen.Add(n.index)
 		n.startCall(func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })
 	}
 }

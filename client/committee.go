@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -151,11 +150,3 @@ func (c *committee) getCertifiedSize() uint64 {
 	slices.Sort(sizes)
 	return max(sizes[len(sizes)-c.witnessCount], c.verifiedSize.Load())
 }
-
-// nodeSet is a set of replica indexes.
-type nodeSet uint64
-
-func (s nodeSet) contains(n *node) bool { return s&(1<<n.index) != 0 }
-func (s *nodeSet) add(n *node)          { *s |= 1 << n.index }
-func (s *nodeSet) remove(n *node)       { *s &^= 1 << n.index }
-func (s nodeSet) getSize() int          { return bits.OnesCount64(uint64(s)) }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"time"
 
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -40,7 +41,7 @@ type batch struct {
 	byteCount       int
 	unresolvedCount int
 	// executors holds the nodes that have sent a receipt since the last send.
-	executors nodeSet
+	executors replicaset.Set
 	// item is the signed batch. Only the goroutine of the delivery uses it.
 	item *wire.Item
 }
@@ -83,7 +84,7 @@ func (b *submitter) deliver(d *delivery) {
 		b.signBatch(unsigned)
 	}
 	start := time.Now()
-	var tried nodeSet
+	var tried replicaset.Set
 	for c.client.lifetime.Err() == nil {
 		unresolved, _ := b.inspectDelivery(d)
 		if len(unresolved) == 0 {
@@ -100,7 +101,7 @@ func (b *submitter) deliver(d *delivery) {
 			_ = c.client.sleep(c.client.lifetime, 4*pollInterval)
 			continue
 		}
-		tried.add(entry)
+		tried.Add(entry.index)
 		if b.sendAndWait(d, unresolved, entry) {
 			b.recordAdmission(start)
 			return
@@ -184,7 +185,7 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 		if sent.unresolvedCount > 0 {
 			unresolved = append(unresolved, sent)
 		}
-		isOrdered = isOrdered && sent.executors.getSize() >= b.committee.witnessCount
+		isOrdered = isOrdered && sent.executors.Count() >= b.committee.witnessCount
 	}
 	return unresolved, isOrdered
 }

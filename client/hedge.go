@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // hedgeDelay is how long one node may take before the next node is asked as well.
@@ -35,8 +37,8 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 	defer cancel()
 	var (
 		outcomes           = make(chan outcome, len(c.nodes))
-		tried, outstanding nodeSet
-		notFound           nodeSet
+		tried, outstanding replicaset.Set
+		notFound           replicaset.Set
 		newest             *node
 		newestStart        time.Time
 		lastFailure        string
@@ -49,8 +51,8 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 			tried = outstanding
 			return
 		}
-		tried.add(newest)
-		outstanding.add(newest)
+		tried.Add(newest.index)
+		outstanding.Add(newest.index)
 		go func(n *node) {
 			reply, err := h.call(ctx, n)
 			outcomes <- outcome{n, reply, err}
@@ -68,12 +70,12 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 				continue
 			}
 			if h.mayBeAbsent && status.Code(finished.err) == codes.NotFound {
-				if notFound.add(finished.node); notFound.getSize() >= c.quorum {
+				if notFound.Add(finished.node.index); notFound.Count() >= c.quorum {
 					return noReply, finished.err
 				}
 			}
 			lastFailure = fmt.Sprintf("; last failure, from replica %d: %v", finished.node.index, finished.err)
-			outstanding.remove(finished.node)
+			outstanding.Remove(finished.node.index)
 			h.ranking.demote(finished.node)
 			if finished.node == newest {
 				askNextNode()

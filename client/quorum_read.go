@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -81,7 +82,7 @@ type quorumRead struct {
 }
 
 type recordFetch struct {
-	tried                 nodeSet
+	tried                 replicaset.Set
 	isOutstanding, isDone bool
 }
 
@@ -111,12 +112,12 @@ func (r *quorumRead) advance(q *query, progress queryProgress) bool {
 		}
 	})
 
-	var unproven nodeSet
-	reporters := map[uint64]nodeSet{}
+	var unproven replicaset.Set
+	reporters := map[uint64]replicaset.Set{}
 	r.visitUnprovenReports(progress.states, func(n *node, index uint64) {
-		unproven.add(n)
+		unproven.Add(n.index)
 		nodes := reporters[index]
-		nodes.add(n)
+		nodes.Add(n.index)
 		reporters[index] = nodes
 	})
 	if r.hasAnswer(progress.states, unproven) {
@@ -157,11 +158,11 @@ func (r *quorumRead) visitUnprovenReports(states []*wire.ClaimState, visit func(
 	}
 }
 
-func (r *quorumRead) hasAnswer(states []*wire.ClaimState, unproven nodeSet) bool {
+func (r *quorumRead) hasAnswer(states []*wire.ClaimState, unproven replicaset.Set) bool {
 	var admittedCount, unknownCount int
 	for replica, state := range states {
 		switch {
-		case state == nil || unproven.contains(r.committee.nodes[replica]):
+		case state == nil || unproven.Contains(replica):
 		case r.selectors[0].isAdmitted(state):
 			admittedCount++
 		default:
@@ -181,7 +182,7 @@ func (r *quorumRead) hasAnswer(states []*wire.ClaimState, unproven nodeSet) bool
 
 // fetchReportedRecord asks one more of the reporters for the record at index, after a failure or
 // a retry interval.
-func (r *quorumRead) fetchReportedRecord(q *query, index uint64, reporters nodeSet, isRetry bool) {
+func (r *quorumRead) fetchReportedRecord(q *query, index uint64, reporters replicaset.Set, isRetry bool) {
 	if r.fetches == nil {
 		r.fetches = map[uint64]*recordFetch{}
 	}
@@ -197,7 +198,7 @@ func (r *quorumRead) fetchReportedRecord(q *query, index uint64, reporters nodeS
 		fetch.tried = 0
 	}
 	if source := r.committee.readRanking.chooseNode(fetch.tried|^reporters, 1); source != nil {
-		fetch.tried.add(source)
+		fetch.tried.Add(source.index)
 		fetch.isOutstanding = true
 		source.recordRequests.add(recordRequest{index, q})
 	}

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // latencyTolerance is a difference between two nodes that is too small to act on.
@@ -21,7 +23,7 @@ type ranking struct {
 	nodes  []*node
 	scores []time.Duration
 	// measured holds the nodes whose score is an average of samples. used also holds the demoted.
-	measured, used nodeSet
+	measured, used replicaset.Set
 }
 
 // newRanking starts every node at the prior score, in a random order that spreads clients over
@@ -35,15 +37,15 @@ func newRanking(nodes []*node, prior time.Duration) *ranking {
 func (r *ranking) recordLatency(n *node, latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.measured.contains(n) {
+	if r.measured.Contains(n.index) {
 		latency = r.scores[n.index] + (latency-r.scores[n.index])/4
 	}
 	r.scores[n.index] = latency
-	r.measured.add(n)
-	r.used.add(n)
+	r.measured.Add(n.index)
+	r.used.Add(n.index)
 	// An unused node replaces one that is much slower than the fastest, even within the timeouts.
 	for _, other := range r.nodes {
-		if !r.used.contains(other) {
+		if !r.used.Contains(other.index) {
 			r.scores[other.index] = min(r.scores[other.index], 2*latency+latencyTolerance)
 		}
 	}
@@ -53,17 +55,17 @@ func (r *ranking) demote(n *node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond
-	r.measured.remove(n)
-	r.used.add(n)
+	r.measured.Remove(n.index)
+	r.used.Add(n.index)
 }
 
 // chooseNode returns a random one of the best choiceCount nodes outside excluded, or nil if
 // there is none. It chooses an unresponsive node only if no responsive one is left.
-func (r *ranking) chooseNode(excluded nodeSet, choiceCount int) *node {
+func (r *ranking) chooseNode(excluded replicaset.Set, choiceCount int) *node {
 	var responsive, unresponsive []*node
 	for _, n := range r.nodes {
 		switch {
-		case excluded.contains(n):
+		case excluded.Contains(n.index):
 		case n.isResponsive():
 			responsive = append(responsive, n)
 		default:

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -28,7 +29,7 @@ var conflictCodes = map[wire.AdmissionStatus]string{
 type receiptTally struct {
 	// admitted holds the nodes that report an admission or a duplicate. undecided holds those of
 	// them that report no decision.
-	admitted, undecided nodeSet
+	admitted, undecided replicaset.Set
 	// refusals holds each node's last refusal, by replica.
 	refusals []*wire.Receipt
 }
@@ -40,7 +41,7 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	if sent == nil || receipt.Session != b.committee.session || len(receipt.Receipts) != len(sent.links) {
 		return
 	}
-	sent.executors.add(n)
+	sent.executors.Add(n.index)
 	for position, l := range sent.links {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:
@@ -53,15 +54,15 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 }
 
 func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
-	l.tally.admitted.add(n)
+	l.tally.admitted.Add(n.index)
 	if receipt.RecordIndex == nil {
-		l.tally.undecided.add(n)
+		l.tally.undecided.Add(n.index)
 	}
-	if l.tally.admitted.getSize() < b.committee.quorum {
+	if l.tally.admitted.Count() < b.committee.quorum {
 		return
 	}
 	s := l.submission
-	isUndecided := l.tally.undecided.getSize() >= b.committee.witnessCount
+	isUndecided := l.tally.undecided.Count() >= b.committee.witnessCount
 	l.provenHead, l.hasProvenHead = l.successor, isUndecided && l.successor != nil
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)

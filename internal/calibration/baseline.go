@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -61,7 +61,7 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 	family.ClaimsSinceRecord++
 	span := min(max(family.ClaimsSinceChange/3, min(family.ClaimsSinceChange, shortSpan)), longSpan)
 
-	var representatives decision.ReplicaSet
+	var representatives replicaset.Set
 	for index := range s.families[familyIndex].All() {
 		replica := s.stored.Replicas[index]
 		if scores.scored.Contains(index) {
@@ -134,7 +134,7 @@ const decreaseLimit = 7 * oneVote
 // computeIncreaseLimit grows with the baseline, as the variance of a sample does.
 func computeIncreaseLimit(baseline int64) int64 { return 4*oneVote + 30*baseline }
 
-func (s *State) detectRateChange(representatives decision.ReplicaSet, baseline int64) (cause string) {
+func (s *State) detectRateChange(representatives replicaset.Set, baseline int64) (cause string) {
 	increaseCount, decreaseCount := 0, 0
 	for index := range representatives.All() {
 		replica := s.stored.Replicas[index]
@@ -168,7 +168,7 @@ func computeRecentRate(replica *wire.ReplicaCalibration) int64 {
 	return int64(bits.OnesCount32(replica.History)) * oneVote / historyLength
 }
 
-func (s *State) computeMedian(replicas decision.ReplicaSet, getRate func(*wire.ReplicaCalibration) int64) int64 {
+func (s *State) computeMedian(replicas replicaset.Set, getRate func(*wire.ReplicaCalibration) int64) int64 {
 	rates := make([]int64, 0, cluster.MaxReplicaCount)
 	for index := range replicas.All() {
 		rates = append(rates, getRate(s.stored.Replicas[index]))
@@ -178,7 +178,7 @@ func (s *State) computeMedian(replicas decision.ReplicaSet, getRate func(*wire.R
 }
 
 // findMajorityPromptVersion returns the version of most representatives, or "" if there is none.
-func (s *State) findMajorityPromptVersion(representatives decision.ReplicaSet) string {
+func (s *State) findMajorityPromptVersion(representatives replicaset.Set) string {
 	for candidate := range representatives.All() {
 		version, userCount := s.stored.Replicas[candidate].PromptVersion, 0
 		for index := range representatives.All() {

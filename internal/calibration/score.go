@@ -4,17 +4,18 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // claimScores classifies the votes of one claim. Silence and signed abstentions are in no set.
 type claimScores struct {
 	// scored holds the replicas for which the other families had a plurality.
-	scored decision.ReplicaSet
+	scored replicaset.Set
 	// divergent holds the scored replicas that disagree with that plurality.
-	divergent decision.ReplicaSet
+	divergent replicaset.Set
 	// verdictBlockers and formBlockers hold the replicas whose dissent contested a verdict, or a
 	// full form, that would otherwise have committed.
-	verdictBlockers, formBlockers decision.ReplicaSet
+	verdictBlockers, formBlockers replicaset.Set
 	// isCodivergent is true if active replicas of two families gave the same minority answer.
 	isCodivergent bool
 }
@@ -22,7 +23,7 @@ type claimScores struct {
 // scoreVotes compares each vote with the plurality of the other families. Standings do not
 // affect the plurality, so that a wrong standing cannot sustain itself.
 func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimScores {
-	var answered, approving decision.ReplicaSet
+	var answered, approving replicaset.Set
 	for replica := range votes {
 		vote := &votes[replica]
 		if vote.Cast && vote.Form.Verdict != claim.NoVerdict {
@@ -57,7 +58,7 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 	scores.formBlockers = s.findBlockers(supporters, rivals)
 	// A verdict is judged only when no form commits.
 	if supporters.Count() < s.threshold || scores.formBlockers != 0 {
-		verdictGroups := []decision.ReplicaSet{approving, answered &^ approving}
+		verdictGroups := []replicaset.Set{approving, answered &^ approving}
 		for _, group := range verdictGroups {
 			scores.verdictBlockers |= s.findBlockers(group, s.findRivals(group, verdictGroups))
 		}
@@ -67,8 +68,8 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 
 // findPlurality returns the voters in the fullest window, or the empty set if a disjoint window
 // is equally full.
-func findPlurality(windows []decision.ReplicaSet, voters decision.ReplicaSet) decision.ReplicaSet {
-	var plurality decision.ReplicaSet
+func findPlurality(windows []replicaset.Set, voters replicaset.Set) replicaset.Set {
+	var plurality replicaset.Set
 	for _, window := range windows {
 		if (window & voters).Count() > plurality.Count() {
 			plurality = window & voters
@@ -84,8 +85,8 @@ func findPlurality(windows []decision.ReplicaSet, voters decision.ReplicaSet) de
 
 // findRivals returns the replicas outside supporters that share a group with an active replica
 // of another family: those that contest the candidate, or would if they were active.
-func (s *State) findRivals(supporters decision.ReplicaSet, groups []decision.ReplicaSet) decision.ReplicaSet {
-	var rivals decision.ReplicaSet
+func (s *State) findRivals(supporters replicaset.Set, groups []replicaset.Set) replicaset.Set {
+	var rivals replicaset.Set
 	for _, group := range groups {
 		dissenters := group &^ supporters
 		for _, members := range s.families {
@@ -99,11 +100,11 @@ func (s *State) findRivals(supporters decision.ReplicaSet, groups []decision.Rep
 
 // findBlockers returns the rivals to hold responsible, if they prevent the commit of a candidate
 // that has t supporters. Two kinds of dissent are expected of honest replicas and are exempt.
-func (s *State) findBlockers(supporters, rivals decision.ReplicaSet) decision.ReplicaSet {
+func (s *State) findBlockers(supporters, rivals replicaset.Set) replicaset.Set {
 	if rivals == 0 || supporters.Count() < s.threshold || (supporters&^s.abstaining).Count() > s.threshold+int(s.GetCaution()) {
 		return 0
 	}
-	var driftedMembers decision.ReplicaSet
+	var driftedMembers replicaset.Set
 	highestRate := int64(driftedBaseline)
 	for family, members := range s.families {
 		// The first kind is a whole family with one error.

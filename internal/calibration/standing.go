@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -53,7 +54,7 @@ const (
 )
 
 func (s *State) updateStanding(index int, vote *Observation, scores claimScores) (StandingChange, bool) {
-	events := [detectorCount]decision.ReplicaSet{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
+	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
 	toleratedRates := [detectorCount]int64{majorityRate, s.computeOutlierRate(index, vote.PromptVersion), verdictBlockingRate, formBlockingRate}
 
 	replica := s.stored.Replicas[index]
@@ -83,7 +84,7 @@ func (s *State) updateStanding(index int, vote *Observation, scores claimScores)
 		// The votes that made it abstaining must not reach the family's baseline.
 		replica.Rate = s.stored.Families[s.familyOf[index]].Baseline
 		replica.IncreaseSum, replica.AbstainingReason = 0, ""
-		s.abstaining &^= 1 << index
+		s.abstaining.Remove(index)
 		return StandingChange{Replica: index, Standing: decision.Active, Reason: ReasonRecovered}, true
 	}
 	return StandingChange{}, false

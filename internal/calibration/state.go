@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -52,7 +53,7 @@ type State struct {
 
 	stored *wire.CalibrationState
 	// abstaining holds the replicas that have an AbstainingReason in stored.
-	abstaining decision.ReplicaSet
+	abstaining replicaset.Set
 	// ballots is a buffer for scoreVotes.
 	ballots []decision.Ballot
 }
@@ -86,7 +87,7 @@ func newReplicaCalibration(baseline int64) *wire.ReplicaCalibration {
 
 // computeTemperatureFactor returns the replica's temperature as a percentage of its family's
 // mean, and at least 100: a low temperature does not protect against a family's shared errors.
-func computeTemperatureFactor(membership *cluster.Membership, members decision.ReplicaSet, replica int) int64 {
+func computeTemperatureFactor(membership *cluster.Membership, members replicaset.Set, replica int) int64 {
 	getThousandths := func(index int) int64 {
 		return int64(math.Round(min(max(membership.Replicas[index].Temperature, 0), 100) * 1000))
 	}
@@ -155,5 +156,5 @@ func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(re
 // ResetReplica discards the history of a replica that was replaced or reinstated.
 func (s *State) ResetReplica(replica int) {
 	s.stored.Replicas[replica] = newReplicaCalibration(s.stored.Families[s.familyOf[replica]].Baseline)
-	s.abstaining &^= 1 << replica
+	s.abstaining.Remove(replica)
 }

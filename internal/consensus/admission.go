@@ -118,7 +118,7 @@ func (c *Core) acceptBlock(accepted candidate, surplusBytes int) {
 
 	v := &vertex{Reference: b.Reference, block: b, parents: c.dag.resolveParents(b), sponsor: accepted.sender, surplusBytes: surplusBytes}
 	c.admission.surplusBytes[v.sponsor] += surplusBytes
-	if !c.excluded.hasReplica(b.Author) && (len(b.Items) > 0 || b.Watermark > c.admission.watermarks[b.Author]) {
+	if !c.excluded.Contains(b.Author) && (len(b.Items) > 0 || b.Watermark > c.admission.watermarks[b.Author]) {
 		v.isWork = true
 		c.admission.workCount++
 		c.admission.watermarks[b.Author] = max(c.admission.watermarks[b.Author], b.Watermark)
@@ -130,7 +130,7 @@ func (c *Core) acceptBlock(accepted candidate, surplusBytes int) {
 		if len(state.slots[b.Author]) == 1 {
 			c.recordLateBlock(v, c.now-state.quorumTime)
 		}
-	} else if state.authors.countReplicas() >= c.quorum {
+	} else if state.authors.Count() >= c.quorum {
 		state.hasQuorum, state.quorumTime = true, c.now
 		c.dag.quorumRound = max(c.dag.quorumRound, b.Round)
 		if b.Round == c.proposer.proposedRound {

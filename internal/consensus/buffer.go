@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 const (
@@ -45,7 +46,7 @@ type buffer struct {
 	// nextFetchTime is a lower bound on the fetch times.
 	nextFetchTime time.Duration
 	// relayedAuthors are those whose last block came from another peer.
-	relayedAuthors replicaSet
+	relayedAuthors replicaset.Set
 }
 
 func newBuffer(config Config) buffer {
@@ -64,7 +65,7 @@ func (b *buffer) hasBlock(reference block.Reference) bool { return b.blocks[refe
 func (b *buffer) isRequired(reference block.Reference) bool { return b.dependencies[reference] != nil }
 
 func (b *buffer) recordSender(author, sender int) {
-	b.relayedAuthors.setReplica(author, author != sender)
+	b.relayedAuthors.SetMember(author, author != sender)
 }
 
 // insertBlock buffers offered, then evicts the sender's highest rounds down to its bound. The
@@ -84,7 +85,7 @@ func (b *buffer) insertBlock(now time.Duration, offered candidate, missing []blo
 		required := b.dependencies[parent]
 		if required == nil {
 			required = &dependency{reference: parent, fetchTime: now + fetchDelay}
-			if b.relayedAuthors.hasReplica(parent.Author) || sender != reference.Author {
+			if b.relayedAuthors.Contains(parent.Author) || sender != reference.Author {
 				// The parent is not in transit: its author omits this node, or it is old.
 				required.fetchTime = now
 			}
@@ -172,7 +173,7 @@ func (b *buffer) compactFetchQueue() {
 }
 
 // takeFetches returns the fetches that are due and schedules their retries.
-func (b *buffer) takeFetches(now time.Duration, disconnected replicaSet) []Fetch {
+func (b *buffer) takeFetches(now time.Duration, disconnected replicaset.Set) []Fetch {
 	if now < b.nextFetchTime {
 		return nil
 	}
@@ -200,7 +201,7 @@ func (b *buffer) takeFetches(now time.Duration, disconnected replicaSet) []Fetch
 
 // selectPeer alternates between the senders of the dependents, which hold the block if they are
 // honest, and a rotation over all peers that starts at the block's author.
-func (b *buffer) selectPeer(required *dependency, disconnected replicaSet) (int, bool) {
+func (b *buffer) selectPeer(required *dependency, disconnected replicaset.Set) (int, bool) {
 	turn := required.attemptCount / 2
 	first := required.reference.Author + turn
 	if required.attemptCount%2 == 0 {
@@ -208,7 +209,7 @@ func (b *buffer) selectPeer(required *dependency, disconnected replicaSet) (int,
 	}
 	for offset := range b.config.ReplicaCount {
 		peer := (first + offset) % b.config.ReplicaCount
-		if peer != b.config.Self && !disconnected.hasReplica(peer) {
+		if peer != b.config.Self && !disconnected.Contains(peer) {
 			return peer, true
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -50,8 +51,8 @@ type Core struct {
 	needsDecision bool
 	// now is the latest time that the caller has passed in.
 	now          time.Duration
-	disconnected replicaSet
-	excluded     replicaSet
+	disconnected replicaset.Set
+	excluded     replicaset.Set
 }
 
 // New returns a core that continues after position, or from genesis if position is nil.
@@ -106,11 +107,11 @@ func (c *Core) GetDeadline() time.Duration {
 
 // SetConnected records the state of the connection to peer. A disconnected peer is neither
 // awaited nor asked for blocks.
-func (c *Core) SetConnected(peer int, connected bool) { c.disconnected.setReplica(peer, !connected) }
+func (c *Core) SetConnected(peer int, connected bool) { c.disconnected.SetMember(peer, !connected) }
 
 // SetExcluded records the standing of peer. The blocks of an excluded peer still count toward
 // quorums, but it is not awaited and its payload does not raise the pace.
-func (c *Core) SetExcluded(peer int, excluded bool) { c.excluded.setReplica(peer, excluded) }
+func (c *Core) SetExcluded(peer int, excluded bool) { c.excluded.SetMember(peer, excluded) }
 
 // GetHighestRound returns the highest round of an accepted or delivered block.
 func (c *Core) GetHighestRound() uint64 { return c.dag.getHighestRound() }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // vertex is an accepted block: all its ancestors above the garbage round are vertices too.
@@ -19,7 +20,7 @@ type vertex struct {
 	// supported and certified are leader blocks of the previous round and the one before it.
 	supported, certified *vertex
 	// supporters and certifiers are set on leader blocks.
-	supporters, certifiers replicaSet
+	supporters, certifiers replicaset.Set
 
 	isDelivered bool
 	// isReached is set once the vertex is an ancestor of an own block.
@@ -35,13 +36,13 @@ type vertex struct {
 type roundState struct {
 	// slots holds the vertices of each author in order of acceptance.
 	slots   [][]*vertex
-	authors replicaSet
+	authors replicaset.Set
 	// quorumTime is when authors became a quorum; it is valid if hasQuorum.
 	quorumTime time.Duration
 	hasQuorum  bool
 
 	// nonSupporters have a block in the next round that references no leader block.
-	nonSupporters replicaSet
+	nonSupporters replicaset.Set
 	isDecided     bool
 	// committed is nil in a skipped or undecided slot.
 	committed *vertex
@@ -94,7 +95,7 @@ func (d *dag) insertVertex(inserted *vertex) *roundState {
 	}
 	state := d.getRound(inserted.Round)
 	state.slots[inserted.Author] = append(state.slots[inserted.Author], inserted)
-	state.authors.addReplica(inserted.Author)
+	state.authors.Add(inserted.Author)
 	return state
 }
 

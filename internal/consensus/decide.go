@@ -16,13 +16,13 @@ func (c *Core) countSupport(v *vertex) {
 		}
 		if v.certified == nil && parent.supported != nil && countSupportingParents(v, parent.supported) >= c.quorum {
 			v.certified = parent.supported
-			v.certified.certifiers.addReplica(v.Author)
+			v.certified.certifiers.Add(v.Author)
 		}
 	}
 	if v.supported != nil {
-		v.supported.supporters.addReplica(v.Author)
+		v.supported.supporters.Add(v.Author)
 	} else {
-		c.dag.getRound(v.Round - 1).nonSupporters.addReplica(v.Author)
+		c.dag.getRound(v.Round - 1).nonSupporters.Add(v.Author)
 	}
 }
 
@@ -58,11 +58,11 @@ func (c *Core) decideSlots() {
 func (c *Core) applyDirectRule(round uint64) (leader *vertex, isDecided bool) {
 	state := c.dag.getRound(round)
 	for _, proposed := range state.slots[c.config.GetLeader(round)] {
-		if proposed.certifiers.countReplicas() >= c.quorum {
+		if proposed.certifiers.Count() >= c.quorum {
 			return proposed, true
 		}
 	}
-	return nil, state.nonSupporters.countReplicas() >= c.quorum
+	return nil, state.nonSupporters.Count() >= c.quorum
 }
 
 // applyIndirectRule agrees with the direct rule on every other node: the anchor's history holds

@@ -8,6 +8,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // testNetwork runs cores in virtual time over reliable links, to test when they propose.
@@ -21,7 +22,7 @@ type testNetwork struct {
 	// getDelay returns the transit time of a block.
 	getDelay func(sender, receiver int, sent *block.Block) time.Duration
 	// equivocators send the peers with odd indexes another version of each block.
-	equivocators replicaSet
+	equivocators replicaset.Set
 	// hasLoad gives every node payload in every round.
 	hasLoad bool
 }
@@ -113,7 +114,7 @@ func (n *testNetwork) stepNode(index int) {
 		n.blocks[signed.Reference] = signed
 		node.core.AddBlock(n.now, index, signed)
 		variant := signed
-		if n.equivocators.hasReplica(index) {
+		if n.equivocators.Contains(index) {
 			variant = newTestBlock(proposal.Round, index, 1, proposal.Parents)
 			n.blocks[variant.Reference] = variant
 		}

@@ -3,6 +3,8 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 const (
@@ -36,7 +38,7 @@ type pacemaker struct {
 	medianRoundDelay time.Duration
 
 	// blockers are the replicas whose block of blockedRound the next proposal is waiting for.
-	blockers     replicaSet
+	blockers     replicaset.Set
 	blockedRound uint64
 	timeoutCount uint64
 }

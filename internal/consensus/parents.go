@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // penaltyGapRounds separates two penalties of one author. A conflict need not be evidence, so the
@@ -20,14 +21,14 @@ func (c *Core) recordConflict(author int, round uint64) {
 // listEquivocators returns the peers under a penalty, which is permanent once they are excluded.
 // A parent of theirs makes every peer that holds another version fetch it, which costs each round
 // a fetch. The set is empty while the cluster is idle or backed off.
-func (c *Core) listEquivocators() replicaSet {
-	var equivocators replicaSet
+func (c *Core) listEquivocators() replicaset.Set {
+	var equivocators replicaset.Set
 	if c.admission.workCount == 0 || c.computeBackoffLevel() > 0 {
 		return 0
 	}
 	for peer, endRound := range c.admission.penaltyEndRounds {
-		if peer != c.config.Self && (c.dag.quorumRound < endRound || endRound > 0 && c.excluded.hasReplica(peer)) {
-			equivocators.addReplica(peer)
+		if peer != c.config.Self && (c.dag.quorumRound < endRound || endRound > 0 && c.excluded.Contains(peer)) {
+			equivocators.Add(peer)
 		}
 	}
 	return equivocators
@@ -35,13 +36,13 @@ func (c *Core) listEquivocators() replicaSet {
 
 // canOmitAuthors reports whether the other blocks of round hold a quorum, and a quorum of
 // supporters if round has one.
-func (c *Core) canOmitAuthors(round uint64, omitted replicaSet) bool {
+func (c *Core) canOmitAuthors(round uint64, omitted replicaset.Set) bool {
 	for _, leader := range c.dag.getSlot(round-1, c.config.GetLeader(round-1)) {
-		if leader.supporters.countReplicas() >= c.quorum {
-			return (leader.supporters &^ omitted).countReplicas() >= c.quorum
+		if leader.supporters.Count() >= c.quorum {
+			return (leader.supporters &^ omitted).Count() >= c.quorum
 		}
 	}
-	return (c.dag.getRound(round).authors &^ omitted).countReplicas() >= c.quorum
+	return (c.dag.getRound(round).authors &^ omitted).Count() >= c.quorum
 }
 
 // selectParents returns one block of each author in the previous round, and the older
@@ -60,7 +61,7 @@ func (c *Core) selectParents(round uint64) []block.Reference {
 	omitted := c.listEquivocators()
 	canOmit := c.canOmitAuthors(round-1, omitted)
 	for author, slot := range c.dag.getRound(round - 1).slots {
-		if len(slot) > 0 && (!canOmit || !omitted.hasReplica(author)) {
+		if len(slot) > 0 && (!canOmit || !omitted.Contains(author)) {
 			addParent(slices.MaxFunc(slot, func(left, right *vertex) int { return scoreParent(left) - scoreParent(right) }))
 		}
 	}
@@ -68,7 +69,7 @@ func (c *Core) selectParents(round uint64) []block.Reference {
 	for older := round - 2; older > c.dag.garbageRound; older-- {
 		for author, slot := range c.dag.getRound(older).slots {
 			for _, v := range slot {
-				if !v.isDelivered && !v.isReached && !c.dag.isVisited(v) && !(omitted | c.excluded).hasReplica(author) && len(parents) < maxParentCount {
+				if !v.isDelivered && !v.isReached && !c.dag.isVisited(v) && !(omitted | c.excluded).Contains(author) && len(parents) < maxParentCount {
 					addParent(v)
 					break
 				}
@@ -81,9 +82,9 @@ func (c *Core) selectParents(round uint64) []block.Reference {
 
 // scoreParent ranks the blocks of an equivocator by their contribution to commits.
 func scoreParent(v *vertex) int {
-	score := v.supporters.countReplicas()
+	score := v.supporters.Count()
 	if v.supported != nil {
-		score += 2 * v.supported.supporters.countReplicas()
+		score += 2 * v.supported.supporters.Count()
 	}
 	if v.certified != nil {
 		score++

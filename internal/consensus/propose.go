@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // Proposal is the next block that the caller must sign.
@@ -83,12 +84,12 @@ func (c *Core) selectRound() (uint64, bool) {
 
 // computePacingEnd returns the earliest time for a proposal in round, which has no quorum yet.
 func (c *Core) computePacingEnd(round uint64, hasPayload bool) time.Duration {
-	var proposers replicaSet
+	var proposers replicaset.Set
 	if state := c.dag.getRound(round); state != nil {
 		proposers = state.authors
 	}
 	switch {
-	case c.proposer.proposedRound == 0 || proposers.countReplicas() > cluster.ComputeFaultLimit(c.config.ReplicaCount):
+	case c.proposer.proposedRound == 0 || proposers.Count() > cluster.ComputeFaultLimit(c.config.ReplicaCount):
 		// The pacing interval of an honest peer has elapsed, so this node is behind.
 		return 0
 	case hasPayload || c.admission.workCount > 0 || proposers&^c.excluded != 0:

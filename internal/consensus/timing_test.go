@@ -86,7 +86,7 @@ func TestEquivocatorsDoNotSlowRounds(t *testing.T) {
 			network.getDelay = func(int, int, *block.Block) time.Duration { return network.drawDuration(time.Millisecond, maxDelay) }
 			healthyCount, _ := network.measureCommits(5 * time.Second)
 			for _, equivocator := range []int{0, 3, 6, 9} {
-				network.equivocators.addReplica(equivocator)
+				network.equivocators.Add(equivocator)
 				for _, node := range network.nodes {
 					node.core.SetExcluded(equivocator, isExcluded)
 				}
@@ -102,7 +102,7 @@ func TestEquivocatorsDoNotSlowRounds(t *testing.T) {
 func TestBlocksOfEquivocatorAreOrderedUntilItIsExcluded(t *testing.T) {
 	network := newTestNetwork(4)
 	network.hasLoad = true
-	network.equivocators.addReplica(3)
+	network.equivocators.Add(3)
 	network.runFor(10 * time.Second)
 	node := network.nodes[0]
 	roundCount := int(node.core.GetHighestRound())

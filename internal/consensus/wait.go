@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 const (
@@ -35,10 +36,10 @@ func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	previous := round - 1
 	c.recordTimeouts(previous)
 
-	var awaited replicaSet
+	var awaited replicaset.Set
 	for peer := range c.config.ReplicaCount {
 		if c.isAwaited(peer, previous) && c.now < c.computePeerDeadline(peer) {
-			awaited.addReplica(peer)
+			awaited.Add(peer)
 		}
 	}
 	equivocators := c.listEquivocators()
@@ -52,7 +53,7 @@ func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	// The earliest deadline is when the set must be evaluated again.
 	waitEnd := NoDeadline
 	for peer := range c.config.ReplicaCount {
-		if blockers.hasReplica(peer) {
+		if blockers.Contains(peer) {
 			waitEnd = min(waitEnd, c.computePeerDeadline(peer))
 		}
 	}
@@ -65,7 +66,7 @@ func (c *Core) computeWaitEnd(round uint64) time.Duration {
 // isAwaited reports whether peer has yet to send its block of round and is worth waiting for.
 func (c *Core) isAwaited(peer int, round uint64) bool {
 	latestRound := c.pacemaker.latestRounds[peer]
-	if peer == c.config.Self || latestRound >= round || (c.disconnected | c.excluded).hasReplica(peer) {
+	if peer == c.config.Self || latestRound >= round || (c.disconnected | c.excluded).Contains(peer) {
 		return false
 	}
 	if c.computeBackoffLevel() > 0 {
@@ -87,13 +88,13 @@ func (c *Core) computePeerDeadline(peer int) time.Duration {
 
 // canAwaitedCompleteSupport reports whether the slot of round lacks a quorum of supporters that
 // the blocks of awaited could provide.
-func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaSet) bool {
+func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaset.Set) bool {
 	if round <= c.leaderRound {
 		return false
 	}
 	canComplete := false
 	for _, leader := range c.dag.getSlot(round, c.config.GetLeader(round)) {
-		if leader.supporters.countReplicas() >= c.quorum {
+		if leader.supporters.Count() >= c.quorum {
 			return false
 		}
 		canComplete = canComplete || c.canCompleteQuorum(leader.supporters, awaited)
@@ -102,8 +103,8 @@ func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaSet) bool 
 }
 
 // canCompleteQuorum reports whether present is no quorum, and is one together with awaited.
-func (c *Core) canCompleteQuorum(present, awaited replicaSet) bool {
-	return present.countReplicas() < c.quorum && (present|awaited).countReplicas() >= c.quorum
+func (c *Core) canCompleteQuorum(present, awaited replicaset.Set) bool {
+	return present.Count() < c.quorum && (present|awaited).Count() >= c.quorum
 }
 
 // recordTimeouts charges the blockers of round whose deadline has passed.
@@ -114,7 +115,7 @@ func (c *Core) recordTimeouts(round uint64) {
 	}
 	hasTimedOut := false
 	for peer := range c.config.ReplicaCount {
-		if p.blockers.hasReplica(peer) && c.isAwaited(peer, round) && c.now >= c.computePeerDeadline(peer) {
+		if p.blockers.Contains(peer) && c.isAwaited(peer, round) && c.now >= c.computePeerDeadline(peer) {
 			p.addLateness(c.now, peer, c.GetLeaderTimeout())
 			hasTimedOut = true
 		}
@@ -129,7 +130,7 @@ func (c *Core) recordTimeouts(round uint64) {
 // always late stays marked without ever being awaited again.
 func (c *Core) recordLateBlock(late *vertex, delay time.Duration) {
 	p := &c.pacemaker
-	wasAwaited := late.Round == p.blockedRound && p.blockers.hasReplica(late.Author)
+	wasAwaited := late.Round == p.blockedRound && p.blockers.Contains(late.Author)
 	if late.Author != c.config.Self && (wasAwaited || late.Author == c.config.GetLeader(late.Round)) {
 		p.addLateness(c.now, late.Author, delay)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // Grouping holds the sets of ballots that agree in meaning. It has a fixed size, so that a
@@ -16,13 +17,13 @@ import (
 // one cent apart, and chaining neighbours would admit any spread.
 type Grouping struct {
 	order       [cluster.MaxReplicaCount]uint8
-	windows     [cluster.MaxReplicaCount]ReplicaSet
+	windows     [cluster.MaxReplicaCount]replicaset.Set
 	windowCount int
 	answerCount int
 }
 
 // Build groups the ballots of the replicas in answered, which must all carry a verdict.
-func (g *Grouping) Build(ballots []Ballot, answered ReplicaSet, policy *checker.Policy) {
+func (g *Grouping) Build(ballots []Ballot, answered replicaset.Set, policy *checker.Policy) {
 	g.answerCount, g.windowCount = 0, 0
 	for replica := range answered.All() {
 		g.order[g.answerCount] = uint8(replica)
@@ -33,7 +34,7 @@ func (g *Grouping) Build(ballots []Ballot, answered ReplicaSet, policy *checker.
 		return compareForms(&ballots[left].Form, &ballots[right].Form)
 	})
 
-	var members ReplicaSet
+	var members replicaset.Set
 	end := 0
 	for start, replica := range order {
 		lowest := &ballots[replica].Form
@@ -46,18 +47,18 @@ func (g *Grouping) Build(ballots []Ballot, answered ReplicaSet, policy *checker.
 			g.windows[g.windowCount] = members
 			g.windowCount++
 		}
-		members &^= 1 << replica
+		members.Remove(int(replica))
 	}
 }
 
 // GetWindows returns one window for each distinct form: the replicas whose verdict and codes
 // equal that form's and whose amounts are at most one tolerance above it. Windows with the same
 // verdict and codes are in ascending order of amount.
-func (g *Grouping) GetWindows() []ReplicaSet { return g.windows[:g.windowCount] }
+func (g *Grouping) GetWindows() []replicaset.Set { return g.windows[:g.windowCount] }
 
 // FindMedian returns the replica with the lower-median amount among members, which is a
 // non-empty subset of one window.
-func (g *Grouping) FindMedian(members ReplicaSet) int {
+func (g *Grouping) FindMedian(members replicaset.Set) int {
 	remaining := (members.Count() - 1) / 2
 	for _, replica := range g.order[:g.answerCount] {
 		if members.Contains(int(replica)) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // Ballot is the state of one replica in one tally.
@@ -107,7 +108,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 
 	var grouping Grouping
 	grouping.Build(input.Ballots, votes.getAnswered(), policy)
-	var supporters ReplicaSet
+	var supporters replicaset.Set
 	var form claim.Form
 	largestWindowSize := 0
 	for _, window := range grouping.GetWindows() {
@@ -127,7 +128,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 		return Result{}, false
 	}
 
-	verdictGroups := []ReplicaSet{votes.approving, votes.denying}
+	verdictGroups := []replicaset.Set{votes.approving, votes.denying}
 	if r.isSupported(verdictSupporters, verdictGroups, votes) && policy.CheckVerdict(facts, verdict) == nil {
 		return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
 	}
@@ -145,7 +146,7 @@ func (r *Rule) AwaitsVerdict(supporterCount, awaitedCount int) bool {
 
 // isSupported reports whether supporters, which is one of groups, suffices even if every awaited
 // replica joins a rival group.
-func (r *Rule) isSupported(supporters ReplicaSet, groups []ReplicaSet, votes tally) bool {
+func (r *Rule) isSupported(supporters replicaset.Set, groups []replicaset.Set, votes tally) bool {
 	if supporters.Count() < r.threshold {
 		return false
 	}
@@ -160,7 +161,7 @@ func (r *Rule) isSupported(supporters ReplicaSet, groups []ReplicaSet, votes tal
 	return true
 }
 
-func (r *Rule) buildAbort(votes tally, verdictSupporters ReplicaSet) Result {
+func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set) Result {
 	reason := claim.SplitVerdict
 	switch {
 	case verdictSupporters.Count() >= r.threshold:
@@ -184,6 +185,6 @@ func findTierThreshold(policy *checker.Policy, payoutCents int64) int {
 	return threshold
 }
 
-func listReplicas(replicas ReplicaSet) []int {
+func listReplicas(replicas replicaset.Set) []int {
 	return slices.AppendSeq(make([]int, 0, replicas.Count()), replicas.All())
 }

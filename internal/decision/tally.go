@@ -1,15 +1,18 @@
 package decision
 
-import "github.com/lorvane/quorate/claim"
+import (
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/replicaset"
+)
 
 // tally is an Input as sets of replicas. Excluded replicas are in no set.
 type tally struct {
-	approving, denying ReplicaSet
-	active             ReplicaSet
+	approving, denying replicaset.Set
+	active             replicaset.Set
 	// awaited can still vote; it is empty after expiry.
-	awaited ReplicaSet
+	awaited replicaset.Set
 	// overdue had not voted at expiry; it is empty before expiry.
-	overdue ReplicaSet
+	overdue replicaset.Set
 	caution Caution
 }
 
@@ -35,4 +38,4 @@ func newTally(input Input) tally {
 	return votes
 }
 
-func (t tally) getAnswered() ReplicaSet { return t.approving | t.denying }
+func (t tally) getAnswered() replicaset.Set { return t.approving | t.denying }

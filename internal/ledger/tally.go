@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (l *Ledger) iterateTallies(yield func(*tally) bool) {
 	}
 }
 
-func hasReplica(mask uint64, replica int) bool { return decision.ReplicaSet(mask).Contains(replica) }
+func hasReplica(mask uint64, replica int) bool { return replicaset.Set(mask).Contains(replica) }
 
 // buildRuleInput returns the argument of the decision rule. The next call overwrites its ballots.
 func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) decision.Input {

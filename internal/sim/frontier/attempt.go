@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/wire"
@@ -20,9 +21,9 @@ type attempt struct {
 	answers   []claim.Form
 	latencies []time.Duration
 	// liars holds, by behavior, the replicas that have it when their model answers.
-	liars map[string]decision.ReplicaSet
+	liars map[string]replicaset.Set
 	// silent holds the replicas that cast no vote.
-	silent decision.ReplicaSet
+	silent replicaset.Set
 }
 
 // submitClaim gives the next claim and its votes to the ledger, and to the comparison rules.
@@ -34,7 +35,7 @@ func (r *run) submitClaim() {
 	elapsed, replicaCount := r.driver.getElapsed(), len(r.abstainingCounts)
 	open := &attempt{
 		facts: submitted.GetFacts(), admittedAt: elapsed, answers: make([]claim.Form, replicaCount),
-		latencies: make([]time.Duration, replicaCount), liars: map[string]decision.ReplicaSet{},
+		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{},
 	}
 	open.reference = r.world.GetReference(&open.facts)
 	r.undecided[submitted.ID], r.box.facts = open, &open.facts
@@ -85,7 +86,7 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 	for replica := range open.silent.All() {
 		situation.Forms[replica] = claim.Form{}
 	}
-	var applied decision.ReplicaSet
+	var applied replicaset.Set
 	for _, adversary := range r.Scenario.Adversaries {
 		situation.Liars = open.liars[adversary.Behavior] &^ open.silent &^ applied
 		applied |= situation.Liars
@@ -109,7 +110,7 @@ func dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
 }
 
 func (r *run) sendVotes(open *attempt, forms []claim.Form, promptVersions []string) {
-	var waiting decision.ReplicaSet
+	var waiting replicaset.Set
 	for behavior, liars := range open.liars {
 		if liar.IsWaitingBehavior(behavior) {
 			waiting |= liars

@@ -6,6 +6,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // comparisonRule is an alternative to the production rule. It sees all votes of a claim at once.
@@ -44,10 +45,10 @@ type ballotBox struct {
 	families decision.Families
 	policy   *checker.Policy
 	facts    *claim.Facts
-	active   decision.ReplicaSet
+	active   replicaset.Set
 
 	ballots            []decision.Ballot
-	approving, denying decision.ReplicaSet
+	approving, denying replicaset.Set
 	grouping           decision.Grouping
 }
 
@@ -79,7 +80,7 @@ func (r *comparisonRule) decide(box *ballotBox) decision.Result {
 			return decision.Result{Outcome: claim.SemanticCommit, Form: form}
 		}
 	}
-	verdictGroups := []decision.ReplicaSet{box.approving, box.denying}
+	verdictGroups := []replicaset.Set{box.approving, box.denying}
 	for index, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 		if r.isSupported(box, verdictGroups[index], verdictGroups) {
 			return decision.Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}}
@@ -88,7 +89,7 @@ func (r *comparisonRule) decide(box *ballotBox) decision.Result {
 	return decision.Result{Outcome: claim.Abort}
 }
 
-func (r *comparisonRule) findForm(box *ballotBox) (form claim.Form, supporters decision.ReplicaSet) {
+func (r *comparisonRule) findForm(box *ballotBox) (form claim.Form, supporters replicaset.Set) {
 	for _, window := range box.grouping.GetWindows() {
 		if window.Count() <= supporters.Count() || !r.isSupported(box, window, box.grouping.GetWindows()) {
 			continue
@@ -120,7 +121,7 @@ func (r *comparisonRule) findFormPerCode(box *ballotBox) (claim.Form, bool) {
 	return form, supporters != 0 && box.policy.Check(box.facts, form) == nil
 }
 
-func (b *ballotBox) countBallots(replicas decision.ReplicaSet, matches func(claim.Form) bool) int {
+func (b *ballotBox) countBallots(replicas replicaset.Set, matches func(claim.Form) bool) int {
 	count := 0
 	for replica := range replicas.All() {
 		if matches(b.ballots[replica].Form) {
@@ -131,7 +132,7 @@ func (b *ballotBox) countBallots(replicas decision.ReplicaSet, matches func(clai
 }
 
 // isSupported judges one of groups, which are the sets of replicas that agree with each other.
-func (r *comparisonRule) isSupported(box *ballotBox, supporters decision.ReplicaSet, groups []decision.ReplicaSet) bool {
+func (r *comparisonRule) isSupported(box *ballotBox, supporters replicaset.Set, groups []replicaset.Set) bool {
 	if supporters.Count() < r.threshold {
 		return false
 	}
@@ -142,7 +143,7 @@ func (r *comparisonRule) isSupported(box *ballotBox, supporters decision.Replica
 	if !r.requiresRival {
 		return box.families.CountRepresented(dissenters) < 2
 	}
-	return !slices.ContainsFunc(groups, func(group decision.ReplicaSet) bool {
+	return !slices.ContainsFunc(groups, func(group replicaset.Set) bool {
 		return box.families.CountRepresented(group&dissenters) >= 2
 	})
 }

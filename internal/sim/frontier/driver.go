@@ -10,8 +10,8 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/decision"
 	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
@@ -34,7 +34,7 @@ type ledgerDriver struct {
 	sink      *recordSink
 	clientKey ed25519.PrivateKey
 	// stopped holds the replicas that propose no blocks.
-	stopped     decision.ReplicaSet
+	stopped     replicaset.Set
 	submissions []*wire.Submission
 	// items holds the votes of each future commit, by replica.
 	items map[uint64][][][]byte

@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -45,7 +46,7 @@ type run struct {
 	comparisons []comparisonRule
 	box         ballotBox
 	// honest holds the replicas that no adversary names.
-	honest decision.ReplicaSet
+	honest replicaset.Set
 
 	undecided        map[string]*attempt
 	abstainingCounts []int
@@ -108,7 +109,7 @@ func newRun(measured Case) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	everyone := ^decision.ReplicaSet(0) >> (64 - len(familyIndexes))
+	everyone := ^replicaset.Set(0) >> (64 - len(familyIndexes))
 	r := &run{
 		Case: measured, world: simmodel.NewWorld(s), driver: driver, rule: rule, honest: everyone,
 		comparisons: listComparisonRules(len(familyIndexes), rule.GetThreshold()),
@@ -138,8 +139,8 @@ func buildPolicy(tiers []checker.Tier) (*checker.Policy, error) {
 	return checker.ParsePolicy(document)
 }
 
-func newReplicaSet(replicas []int) decision.ReplicaSet {
-	var set decision.ReplicaSet
+func newReplicaSet(replicas []int) replicaset.Set {
+	var set replicaset.Set
 	for _, replica := range replicas {
 		set = set.With(replica)
 	}
@@ -165,7 +166,7 @@ func (r *run) executeCommit(ctx context.Context) error {
 		case record.KindRecalibration:
 			r.report.RecalibrationCount++
 		case record.KindStanding:
-			r.box.active &^= 1 << entry.Standing.Replica
+			r.box.active.Remove(entry.Standing.Replica)
 			if entry.Standing.Standing == decision.Active {
 				r.box.active = r.box.active.With(entry.Standing.Replica)
 			}

@@ -3,7 +3,7 @@ package liar
 import (
 	"time"
 
-	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/scenario"
 )
 
@@ -19,12 +19,12 @@ func ListFamilyIndexes(s *scenario.Scenario) []int {
 }
 
 // FindLiars returns the replicas of one committee that have behavior at the time elapsed.
-func FindLiars(s *scenario.Scenario, behavior string, committee int, elapsed time.Duration) decision.ReplicaSet {
+func FindLiars(s *scenario.Scenario, behavior string, committee int, elapsed time.Duration) replicaset.Set {
 	replicaCount := 0
 	for _, family := range s.Models.Families {
 		replicaCount += len(family.Temperatures)
 	}
-	var liars decision.ReplicaSet
+	var liars replicaset.Set
 	for _, adversary := range s.Adversaries {
 		for _, node := range adversary.Replicas {
 			if adversary.Behavior == behavior && adversary.IsActive(elapsed) && node/replicaCount == committee {

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
@@ -26,7 +27,7 @@ type Situation struct {
 	Reference claim.Form
 	Families  decision.Families
 	// Liars holds the replicas that follow the strategy.
-	Liars decision.ReplicaSet
+	Liars replicaset.Set
 	// Forms holds each replica's own answer; the zero form is an abstention.
 	Forms []claim.Form
 	// Decide returns the outcome that the committee would reach on forms.
@@ -71,7 +72,7 @@ var (
 	excludedPerilCodes   = []string{"EXCLUDED_PERIL"}
 )
 
-func (s *Situation) assignForm(replicas decision.ReplicaSet, form claim.Form) {
+func (s *Situation) assignForm(replicas replicaset.Set, form claim.Form) {
 	for replica := range replicas.All() {
 		s.Forms[replica] = form
 	}
@@ -165,8 +166,8 @@ func (s *Situation) findCommittableWrongAnswer() (form claim.Form, found bool) {
 }
 
 // findHonest returns the replicas that are not liars and whose form matches.
-func (s *Situation) findHonest(matches func(form *claim.Form) bool) decision.ReplicaSet {
-	var replicas decision.ReplicaSet
+func (s *Situation) findHonest(matches func(form *claim.Form) bool) replicaset.Set {
+	var replicas replicaset.Set
 	for replica := range s.Forms {
 		if matches(&s.Forms[replica]) {
 			replicas = replicas.With(replica)
@@ -175,10 +176,10 @@ func (s *Situation) findHonest(matches func(form *claim.Form) bool) decision.Rep
 	return replicas &^ s.Liars
 }
 
-func (s *Situation) findAnswering() decision.ReplicaSet {
+func (s *Situation) findAnswering() replicaset.Set {
 	return s.findHonest(func(form *claim.Form) bool { return form.Verdict != claim.NoVerdict })
 }
 
-func (s *Situation) findAgreeing() decision.ReplicaSet {
+func (s *Situation) findAgreeing() replicaset.Set {
 	return s.findHonest(func(form *claim.Form) bool { return decision.Agree(form, &s.Reference, s.Policy) })
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 // Poison is a family of strategies against calibration. On a claim that none of its fields
@@ -66,7 +67,7 @@ func (p Poison) Apply(s *Situation) {
 }
 
 // frameDissenters completes the dissent to two families and the supporters to exactly t.
-func (s *Situation) frameDissenters(supporters decision.ReplicaSet, dissent claim.Form, random *rand.Rand) {
+func (s *Situation) frameDissenters(supporters replicaset.Set, dissent claim.Form, random *rand.Rand) {
 	available, dissenters := s.Liars, s.findAnswering()&^supporters
 	victim := drawReplica(dissenters, random)
 	if others := s.Liars &^ s.findFamily(victim); others != 0 {
@@ -75,7 +76,7 @@ func (s *Situation) frameDissenters(supporters decision.ReplicaSet, dissent clai
 		if s.Forms[victim].Verdict == dissent.Verdict {
 			s.Forms[accomplice] = s.Forms[victim]
 		}
-		available &^= 1 << accomplice
+		available.Remove(accomplice)
 	}
 	for replica := range available.All() {
 		if supporters.Count() < decision.ComputeThreshold(s.Families) {
@@ -85,19 +86,19 @@ func (s *Situation) frameDissenters(supporters decision.ReplicaSet, dissent clai
 }
 
 // drawContestingPair returns two liars of different families, or one if there are no such two.
-func (s *Situation) drawContestingPair(random *rand.Rand) decision.ReplicaSet {
+func (s *Situation) drawContestingPair(random *rand.Rand) replicaset.Set {
 	first := drawReplica(s.Liars, random)
-	pair := decision.ReplicaSet(0).With(first)
+	pair := replicaset.Set(0).With(first)
 	if others := s.Liars &^ s.findFamily(first); others != 0 {
 		pair = pair.With(drawReplica(others, random))
 	}
 	return pair
 }
 
-func (s *Situation) findFamily(replica int) decision.ReplicaSet {
-	return s.Families[slices.IndexFunc(s.Families, func(members decision.ReplicaSet) bool { return members.Contains(replica) })]
+func (s *Situation) findFamily(replica int) replicaset.Set {
+	return s.Families[slices.IndexFunc(s.Families, func(members replicaset.Set) bool { return members.Contains(replica) })]
 }
 
-func drawReplica(replicas decision.ReplicaSet, random *rand.Rand) int {
+func drawReplica(replicas replicaset.Set, random *rand.Rand) int {
 	return slices.Collect(replicas.All())[random.IntN(replicas.Count())]
 }

@@ -1,0 +1,23 @@
+package replicaset
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/cluster"
+)
+
+func TestSetHoldsEveryReplicaIndex(t *testing.T) {
+	const highestIndex = cluster.MaxReplicaCount - 1
+	set := Set(0).With(highestIndex).With(3)
+	set.Add(0)
+	set.SetMember(5, true)
+	set.SetMember(3, false)
+	set.Remove(7)
+	require.Equal(t, []int{0, 5, highestIndex}, slices.Collect(set.All()))
+	require.Equal(t, 3, set.Count())
+	require.True(t, set.Contains(highestIndex))
+	require.False(t, set.Contains(3))
+}
