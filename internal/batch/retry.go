@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -58,15 +59,12 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 		} else if time.Since(lastProgressTime) >= p.retryTimeout {
 			return nil, fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
 		}
-		delay := rand.N(backoff)
+		retryDelay := rand.N(backoff)
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
-			delay += problem.RetryAfter
+			retryDelay += problem.RetryAfter
 		}
 		backoff = min(2*backoff, maxBackoff)
-		select {
-		case <-ctx.Done():
-		case <-time.After(delay):
-		}
+		delay.Sleep(ctx, retryDelay)
 	}
 	return nil, context.Cause(ctx)
 }

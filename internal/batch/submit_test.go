@@ -18,6 +18,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -44,10 +45,7 @@ func newFakeGateway(injectError func(*claim.Claim) error) *fakeGateway {
 func (g *fakeGateway) sleepUnlocked(ctx context.Context, duration time.Duration) {
 	g.mutex.Unlock()
 	defer g.mutex.Lock()
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
+	delay.Sleep(ctx, duration)
 }
 
 func (g *fakeGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait time.Duration) (*verify.Result, error) {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/preload"
 )
@@ -180,13 +181,7 @@ func (r *run) getOffset() time.Duration { return time.Since(r.loadStart) }
 
 // sleepUntil reports whether offset was reached before ctx ended.
 func (r *run) sleepUntil(ctx context.Context, offset time.Duration) bool {
-	if remaining := offset - r.getOffset(); remaining > 0 {
-		select {
-		case <-time.After(remaining):
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
+	return delay.Sleep(ctx, offset-r.getOffset())
 }
 
 // Scenarios and reports number the nodes across committees.

@@ -3,6 +3,8 @@ package rationale
 import (
 	"context"
 	"time"
+
+	"github.com/lorvane/quorate/internal/delay"
 )
 
 // attemptQuotaBytes is the compressed reply that each admitted attempt adds to the quota of every
@@ -30,7 +32,7 @@ func (s *Service) waitForQuota(ctx context.Context, author int) error {
 		s.peers[author].quotaWarnings.Do(func() {
 			s.config.Logger.Warn("delaying the shards of a replica that has used its disk quota", "author", author)
 		})
-		if !sleepUnlessDone(ctx, 50*time.Millisecond) {
+		if !delay.Sleep(ctx, 50*time.Millisecond) {
 			return ctx.Err()
 		}
 	}

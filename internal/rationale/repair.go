@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -23,13 +24,13 @@ func (s *Service) runRepair(ctx context.Context, source int, client wire.ShardSe
 		isListed := client == nil || position == nil && s.listMissingShards(ctx, source, client)
 		// The pause lets a shard that its author is still delivering arrive, and bounds the cost
 		// of a source that never runs out of segments.
-		sleepUnlessDone(ctx, s.settings.pollInterval/100)
+		delay.Sleep(ctx, s.settings.pollInterval/100)
 		var isProgressing bool
 		for position, isProgressing = s.repairBatch(ctx, source, position); isProgressing; {
 			position, isProgressing = s.repairBatch(ctx, source, position)
 		}
 		if isListed && position == nil {
-			sleepUnlessDone(ctx, s.settings.pollInterval)
+			delay.Sleep(ctx, s.settings.pollInterval)
 		}
 	}
 }
@@ -102,7 +103,7 @@ func (s *Service) repairBatch(ctx context.Context, source int, position *segment
 	if s.store.index.dequeueRepairs(source, settled) != nil {
 		return nil, false
 	}
-	sleepUnlessDone(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
+	delay.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
 	return next, next != nil && len(rebuilt) > 0
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -45,7 +46,7 @@ func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, 
 			return err == nil
 		})[0]
 		if err != nil || result.isSettled(s.coder.dataShardCount) || time.Since(start) > reconnectionTimeout ||
-			!sleepUnlessDone(ctx, transport.StreamRetryInterval) {
+			!delay.Sleep(ctx, transport.StreamRetryInterval) {
 			break
 		}
 	}

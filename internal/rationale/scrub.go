@@ -1,6 +1,10 @@
 package rationale
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/delay"
+)
 
 // scrubBytesPerSecond bounds the reads of a pass.
 const scrubBytesPerSecond = 8 << 20
@@ -14,7 +18,7 @@ func (s *Service) runScrubber() {
 		if isFinished {
 			pause = s.settings.scrubInterval
 		}
-		if err != nil || !sleepUnlessDone(s.ctx, pause) {
+		if err != nil || !delay.Sleep(s.ctx, pause) {
 			return
 		}
 	}

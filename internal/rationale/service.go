@@ -204,16 +204,6 @@ func (s *Service) countSentBytes(batch *wire.ShardBatch) {
 	}
 }
 
-// sleepUnlessDone waits for duration, and reports false if ctx ends first.
-func sleepUnlessDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // notifyChannel leaves one element in a channel of capacity 1.
 func notifyChannel(channel chan<- struct{}) {
 	select {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"time"
+
+	"github.com/lorvane/quorate/internal/delay"
 )
 
 const (
@@ -25,10 +27,8 @@ func waitUntilReady(ctx context.Context, address, name string, children []*proce
 				return child.describeExit()
 			}
 		}
-		select {
-		case <-ctx.Done():
+		if !delay.Sleep(ctx, probeInterval) {
 			return fmt.Errorf("%s is not ready: %w", name, context.Cause(ctx))
-		case <-time.After(probeInterval):
 		}
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -91,10 +92,7 @@ func (m *Mesh) deliverEnvelope(link *Link, envelope *wire.Envelope) error {
 func (m *Mesh) runLink(link *Link) {
 	for link.Context.Err() == nil {
 		m.runOutboundStream(link)
-		select {
-		case <-time.After(StreamRetryInterval):
-		case <-link.Context.Done():
-		}
+		delay.Sleep(link.Context, StreamRetryInterval)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"net"
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/delay"
 )
 
 const (
@@ -47,12 +49,8 @@ func (n *Network) relayDirection(ctx context.Context, from, to net.Conn, sender,
 	chunks := make(chan chunk, maxQueuedChunks)
 	n.goroutines.Go(func() { n.readChunks(ctx, from, chunks, sender) })
 	for next := range chunks {
-		if delay := time.Until(next.due); delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				return
-			}
+		if !delay.Sleep(ctx, time.Until(next.due)) {
+			return
 		}
 		if n.waitUntilReachable(ctx, sender, receiver) != nil || n.ingress[receiver].WaitN(ctx, len(next.data)) != nil {
 			return

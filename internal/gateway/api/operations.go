@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -88,9 +89,7 @@ func (c *Client) decideClaim(ctx context.Context, subject *claim.Claim, isAdmitt
 		if !isAdmitted || !isTransient {
 			return result, err
 		}
-		select {
-		case <-time.After(time.Second):
-		case <-ctx.Done():
+		if !delay.Sleep(ctx, time.Second) {
 			return nil, fmt.Errorf("%w: %w", client.ErrPending, context.Cause(ctx))
 		}
 	}

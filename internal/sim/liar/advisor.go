@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/voter"
@@ -67,10 +68,7 @@ func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy 
 	situation.Forms[a.replica] = advice.Form
 	FindStrategy(a.behavior)(situation)
 	if IsWaitingBehavior(a.behavior) {
-		select {
-		case <-ctx.Done():
-		case <-time.After(honestLatency - time.Since(start)):
-		}
+		delay.Sleep(ctx, honestLatency-time.Since(start))
 	}
 
 	advice.Form, advice.AbstentionReason = situation.Forms[a.replica], ""

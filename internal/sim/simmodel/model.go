@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/model"
 )
 
@@ -31,12 +31,8 @@ func (m *simulatedModel) Ask(ctx context.Context, subject *claim.Claim, _ *check
 	facts, elapsed, variant := subject.GetFacts(), m.clock(), rand.Uint64()
 	answer := m.world.DrawAnswerVariant(&facts, m.replica, elapsed, variant)
 	reply := model.Reply{PromptVersion: answer.PromptVersion}
-	timer := time.NewTimer(m.world.DrawLatency(&facts, m.replica, elapsed))
-	defer timer.Stop()
-	select {
-	case <-ctx.Done():
+	if !delay.Sleep(ctx, m.world.DrawLatency(&facts, m.replica, elapsed)) {
 		return reply, ctx.Err()
-	case <-timer.C:
 	}
 	if m.world.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
 		return reply, ErrOutage

@@ -1,0 +1,23 @@
+package delay
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSleepEndsWithTheDurationOrTheContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start := time.Now()
+		require.True(t, Sleep(ctx, time.Second))
+		require.Equal(t, time.Second, time.Since(start))
+		require.False(t, Sleep(ctx, time.Hour))
+		require.Equal(t, time.Minute, time.Since(start))
+		require.False(t, Sleep(ctx, 0))
+	})
+}
