@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -29,7 +28,7 @@ func (c *Client) Administer(ctx context.Context, committee int, command record.A
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	if !c.config.AdminKey.Equal(c.key.Public().(ed25519.PublicKey)) {
+	if !c.config.AdminKey.Equal(signing.GetPublicKey(c.key)) {
 		return nil, errors.New("the key of this client is not the admin_key of the cluster")
 	}
 	return c.committees[committee].executeCommand(ctx, command)

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -19,7 +19,7 @@ func TestClientsFollowTheReplacementOfEveryKey(t *testing.T) {
 	for replica, n := range f.nodes {
 		key := deriveReplacementKey(replica)
 		event, err := admin.Administer(f.ctx, 0, record.AdminCommand{
-			Action: record.ActionReplaceReplica, Replica: replica, VerifierKey: mustGet(cluster.FormatVerifierKey(replica, getPublicKey(key))),
+			Action: record.ActionReplaceReplica, Replica: replica, VerifierKey: simkeys.FormatVerifierKey(replica, key),
 		})
 		require.NoError(t, err)
 		require.NoError(t, f.verifier.VerifyEvent(event))

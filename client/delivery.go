@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"crypto/ed25519"
 	"time"
 
 	"github.com/lorvane/quorate/internal/replicaset"
@@ -64,7 +63,7 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 func (b *submitter) signBatch(unsigned *batch) {
 	key := b.committee.client.key
 	message := &wire.SubmissionBatch{
-		ClientKey:   key.Public().(ed25519.PublicKey),
+		ClientKey:   signing.GetPublicKey(key),
 		Session:     b.committee.session,
 		BatchNumber: unsigned.number,
 		Submissions: make([]*wire.Submission, len(unsigned.links)),

@@ -23,7 +23,9 @@ import (
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/merklelog"
 	"github.com/lorvane/quorate/internal/portlease"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -40,21 +42,14 @@ const (
 )
 
 var (
-	adminKey  = deriveKey("admin")
-	clientKey = deriveKey("client")
+	adminKey  = simkeys.DeriveKey("admin")
+	clientKey = simkeys.DeriveKey("client")
 )
-
-func deriveKey(name string) ed25519.PrivateKey {
-	seed := sha256.Sum256([]byte(name))
-	return ed25519.NewKeyFromSeed(seed[:])
-}
 
 // deriveReplacementKey returns the key that a test must name when it replaces replica.
 func deriveReplacementKey(replica int) ed25519.PrivateKey {
-	return deriveKey(fmt.Sprint("replacement", replica))
+	return simkeys.DeriveKey(fmt.Sprint("replacement", replica))
 }
-
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // mustGet panics on an error of the fixture itself, which may occur outside the test's goroutine.
 func mustGet[Value any](value Value, err error) Value {
@@ -121,17 +116,17 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, config: &cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: getPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
-		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: getPublicKey(clientKey)}},
+		Version: cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
+		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 	}}
 	for committee := range committeeCount {
 		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
 		var replicas []cluster.Replica
 		for index := range replicaCount {
-			key, address := deriveKey(fmt.Sprint("replica", committee, index)), lease.GetAddress(committee*replicaCount+index)
+			key, address := simkeys.DeriveKey(fmt.Sprint("replica", committee, index)), lease.GetAddress(committee*replicaCount+index)
 			replicas = append(replicas, cluster.Replica{
 				Index: index, Family: fmt.Sprint("family", index), Address: address,
-				VerifierKey: mustGet(cluster.FormatVerifierKey(index, getPublicKey(key))),
+				VerifierKey: simkeys.FormatVerifierKey(index, key),
 			})
 			c.keys = append(c.keys, key)
 			c.nodes = append(c.nodes, &fakeNode{committee: c, index: index, address: address, sessions: map[uint64]chan *wire.BatchReceipt{}})

@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/checkpoint"
 	"github.com/lorvane/quorate/internal/decision"
 	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -42,12 +43,9 @@ type fixture struct {
 	epochs     []Certificate
 }
 
-func deriveKey(t testing.TB, replica int, label string) (ed25519.PrivateKey, string) {
-	seed := sha256.Sum256(fmt.Appendf(nil, "%s %d", label, replica))
-	key := ed25519.NewKeyFromSeed(seed[:])
-	verifierKey, err := cluster.FormatVerifierKey(replica, key.Public().(ed25519.PublicKey))
-	require.NoError(t, err)
-	return key, verifierKey
+func deriveKey(replica int, label string) (ed25519.PrivateKey, string) {
+	key := simkeys.DeriveKey(fmt.Sprintf("%s %d", label, replica))
+	return key, simkeys.FormatVerifierKey(replica, key)
 }
 
 // newFixture returns committee 0 of a cluster whose committees all have the same keys.
@@ -55,7 +53,7 @@ func newFixture(t testing.TB, committeeCount int) *fixture {
 	f := &fixture{t: t}
 	var committee cluster.Committee
 	for replica, family := range "aaaabbbcccddd" {
-		key, verifierKey := deriveKey(t, replica, "genesis")
+		key, verifierKey := deriveKey(replica, "genesis")
 		f.keys = append(f.keys, key)
 		committee.Replicas = append(committee.Replicas, cluster.Replica{Index: replica, Family: string(family), VerifierKey: verifierKey})
 	}
@@ -103,7 +101,7 @@ func (f *fixture) certify(entry record.Entry, signerCount int) Certificate {
 // replaceKey starts the next epoch, certified by signerCount replicas of the current one.
 func (f *fixture) replaceKey(replica, signerCount int) {
 	epoch := f.membership.Epoch + 1
-	key, verifierKey := deriveKey(f.t, replica, fmt.Sprint("epoch ", epoch))
+	key, verifierKey := deriveKey(replica, fmt.Sprint("epoch ", epoch))
 	certificate := f.certify(record.Entry{Epoch: &record.Epoch{Epoch: epoch, Replica: replica, VerifierKey: verifierKey}}, signerCount)
 	certificate.Epochs = nil
 	next, err := f.membership.WithReplacement(replica, verifierKey, "")

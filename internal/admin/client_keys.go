@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -66,7 +67,7 @@ func (s *Session) prepareGatewayDirectory(directory, name string, statuses []rec
 	if gateway.Cluster.ID != s.config.Cluster.ID {
 		return nil, fmt.Errorf("output directory %s holds a gateway of cluster %s", directory, gateway.Cluster.ID)
 	}
-	return gateway.Key.Public().(ed25519.PublicKey), nil
+	return signing.GetPublicKey(gateway.Key), nil
 }
 
 // findClientKey returns nil if no key has name.

@@ -3,7 +3,6 @@ package admin
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -137,7 +137,7 @@ func (s *Session) readPreparedKey(replacement Replacement) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("output directory %s already exists: %w", replacement.OutputDirectory, err)
 	}
-	verifierKey, err := cluster.FormatVerifierKey(replacement.Replica, node.Key.Public().(ed25519.PublicKey))
+	verifierKey, err := cluster.FormatVerifierKey(replacement.Replica, signing.GetPublicKey(node.Key))
 	if err != nil {
 		return "", err
 	}

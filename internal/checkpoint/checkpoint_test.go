@@ -10,25 +10,18 @@ import (
 	"golang.org/x/mod/sumdb/note"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 var example = Checkpoint{Origin: "quorate/test/0", Size: 5822, Root: [32]byte{1}, CommitIndex: 977, StateDigest: [32]byte{2}, StateLength: 4096}
 
-func signByReplicas(t testing.TB, signed Checkpoint, signerCount int) ([]byte, *cluster.Membership) {
-	var replicas []cluster.Replica
+func signByReplicas(signed Checkpoint, signerCount int) ([]byte, *cluster.Membership) {
+	committee := simkeys.NewCommittee(example.Origin, 13)
 	signatures := map[int][]byte{}
-	for index := range 13 {
-		key := ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(index)}, ed25519.SeedSize))
-		verifierKey, err := cluster.FormatVerifierKey(index, key.Public().(ed25519.PublicKey))
-		require.NoError(t, err)
-		replicas = append(replicas, cluster.Replica{Index: index, VerifierKey: verifierKey})
-		if index < signerCount {
-			signatures[index] = ed25519.Sign(key, signed.FormatText())
-		}
+	for index, key := range committee.Keys[:signerCount] {
+		signatures[index] = ed25519.Sign(key, signed.FormatText())
 	}
-	membership, err := cluster.NewMembership(example.Origin, 0, replicas)
-	require.NoError(t, err)
-	return Assemble(signed, membership, signatures), membership
+	return Assemble(signed, committee.Membership, signatures), committee.Membership
 }
 
 func TestTextFormat(t *testing.T) {
@@ -43,7 +36,7 @@ state AgAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA= 4096
 
 func TestAssembledNoteOpensWithGenericVerifier(t *testing.T) {
 	for _, expected := range []Checkpoint{example, {Origin: example.Origin}} {
-		signedNote, membership := signByReplicas(t, expected, 13)
+		signedNote, membership := signByReplicas(expected, 13)
 		verified, err := Verify(signedNote, membership)
 		require.NoError(t, err)
 		require.Equal(t, expected, verified)
@@ -64,12 +57,12 @@ func TestVerifyCountsDistinctReplicas(t *testing.T) {
 	repeatLastLine := func(signedNote []byte) []byte {
 		return slices.Concat(signedNote, signedNote[bytes.LastIndex(signedNote, []byte("— ")):])
 	}
-	signedNote, membership := signByReplicas(t, example, 8)
+	signedNote, membership := signByReplicas(example, 8)
 	for _, candidate := range [][]byte{signedNote, repeatLastLine(signedNote)} {
 		_, err := Verify(candidate, membership)
 		require.ErrorContains(t, err, "8 distinct replicas; a quorum is 9")
 	}
-	signedNote, _ = signByReplicas(t, example, 9)
+	signedNote, _ = signByReplicas(example, 9)
 	for _, candidate := range [][]byte{repeatLastLine(signedNote), slices.Concat(signedNote, []byte("— other AAAAAAAA\n"))} {
 		_, err := Verify(candidate, membership)
 		require.ErrorContains(t, err, "repeated, unknown or non-canonical")
@@ -81,13 +74,13 @@ func TestVerifyRejectsOtherOriginAndEpoch(t *testing.T) {
 		`origin "quorate/test/1"`: {Origin: "quorate/test/1"},
 		"of epoch 1, not 0":       {Origin: example.Origin, Epoch: 1},
 	} {
-		_, err := Verify(signByReplicas(t, signed, 9))
+		_, err := Verify(signByReplicas(signed, 9))
 		require.ErrorContains(t, err, message)
 	}
 }
 
 func TestVerifyRejectsEveryChangedByte(t *testing.T) {
-	signedNote, membership := signByReplicas(t, example, 9)
+	signedNote, membership := signByReplicas(example, 9)
 	for offset := range signedNote {
 		changed := slices.Clone(signedNote)
 		changed[offset]++
@@ -97,7 +90,7 @@ func TestVerifyRejectsEveryChangedByte(t *testing.T) {
 }
 
 func BenchmarkVerify(b *testing.B) {
-	signedNote, membership := signByReplicas(b, example, 9)
+	signedNote, membership := signByReplicas(example, 9)
 	for b.Loop() {
 		_, err := Verify(signedNote, membership)
 		require.NoError(b, err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/signing"
 )
 
 // minTokenLength refuses an edited token that is short enough to guess.
@@ -29,7 +30,7 @@ func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey,
 	key := generateKey()
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, key)
-	return getPublicKey(key), writer.finish()
+	return signing.GetPublicKey(key), writer.finish()
 }
 
 func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey) {

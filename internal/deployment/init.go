@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/signing"
 )
 
 // DefaultBasePort lies below the ephemeral port range of every supported system.
@@ -70,15 +71,15 @@ func Init(directory string, options InitOptions) error {
 		Version:    cluster.FormatVersion,
 		ID:         strings.ToLower(rand.Text()[:16]),
 		Simulated:  options.isSimulated(),
-		AdminKey:   getPublicKey(adminKey),
-		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: getPublicKey(clientKey)}},
+		AdminKey:   signing.GetPublicKey(adminKey),
+		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 		Committees: make([]cluster.Committee, options.CommitteeCount),
 		Policy:     options.Policy.GetDocument(),
 	}
 	nodeKeys := make([]ed25519.PrivateKey, options.countNodes())
 	for node := range nodeKeys {
 		nodeKeys[node] = generateKey()
-		replica, err := options.describeReplica(node, getPublicKey(nodeKeys[node]))
+		replica, err := options.describeReplica(node, signing.GetPublicKey(nodeKeys[node]))
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/signing"
 )
 
 // DefaultExpiry is how long after admission a node keeps waiting for the votes on an attempt.
@@ -65,7 +66,7 @@ type NodeOptions struct {
 // The node can join once an admin command has made that key the key of options.Replica.
 func CreateNode(directory string, config *cluster.Config, options NodeOptions) (verifierKey string, err error) {
 	key := generateKey()
-	verifierKey, err = cluster.FormatVerifierKey(options.Replica, getPublicKey(key))
+	verifierKey, err = cluster.FormatVerifierKey(options.Replica, signing.GetPublicKey(key))
 	if err != nil {
 		return "", err
 	}
@@ -132,7 +133,7 @@ func checkKeyOwner(config *NodeConfig) error {
 		if err != nil {
 			return err
 		}
-		owner, found := membership.FindReplica(getPublicKey(config.Key))
+		owner, found := membership.FindReplica(signing.GetPublicKey(config.Key))
 		if found && (committee != config.Committee || owner != config.Replica) {
 			return fmt.Errorf("%s holds the key of replica %d of committee %d, but its %s names replica %d of committee %d",
 				config.Directory, owner, committee, NodeFileName, config.Replica, config.Committee)

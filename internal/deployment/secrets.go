@@ -26,8 +26,6 @@ func generateKey() ed25519.PrivateKey {
 	return key
 }
 
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
-
 func (w *treeWriter) createKeyFile(path string, key ed25519.PrivateKey) {
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	w.recordError(err)

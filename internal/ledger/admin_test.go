@@ -9,6 +9,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -29,7 +31,7 @@ func TestAdminCommandNeedsSignatureAndSequence(t *testing.T) {
 	require.Equal(t, []record.Entry{{Kind: record.KindAdmin, Admin: &record.Admin{Command: command, Applied: true}}}, f.listEntries())
 	require.Equal(t, "UNAUTHORIZED", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("A", 1)))))
 
-	f.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "again", PublicKey: getPublicKey(clientKey)})
+	f.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "again", PublicKey: signing.GetPublicKey(clientKey)})
 	f.admitClaim("A", 1)
 }
 
@@ -44,9 +46,9 @@ func TestInvalidAdminCommandIsRecordedAndChangesNothing(t *testing.T) {
 		"not a valid policy":        {Action: record.ActionSetPolicy, Policy: []byte(`{}`)},
 		"supporters is 14":          {Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":[]`, `"tiers":[{"above_cents":1,"supporters":14}]`)},
 		"public_key has 1 bytes":    {Action: record.ActionAddClientKey, Name: "short", PublicKey: []byte{1}},
-		"already the name":          {Action: record.ActionAddClientKey, Name: "gateway", PublicKey: getPublicKey(adminKey)},
+		"already the name":          {Action: record.ActionAddClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(adminKey)},
 		"both empty":                {Action: record.ActionRevokeClientKey},
-		"no client key":             {Action: record.ActionRevokeClientKey, Name: "gateway", PublicKey: getPublicKey(adminKey)},
+		"no client key":             {Action: record.ActionRevokeClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(adminKey)},
 	} {
 		expected := f.GetStatus()
 		expected.AdminSequence, expected.CommitIndex, expected.LogSize = expected.AdminSequence+1, expected.CommitIndex+1, expected.LogSize+1
@@ -85,9 +87,9 @@ func TestReplacementEndsTheEpoch(t *testing.T) {
 	subject := f.admitClaim("A", 1)
 	f.executeRound(listRange(0, 5), encodeVote(subject, approval))
 	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
-	oldMembership, oldEvidence, newKey := f.GetMembership(), f.newBlockEquivocation(3, 1, 0), deriveKey("new")
+	oldMembership, oldEvidence, newKey := f.GetMembership(), f.newBlockEquivocation(3, 1, 0), simkeys.DeriveKey("new")
 
-	first, second := f.newReplacement(12, newKey), f.newReplacement(11, deriveKey("other"))
+	first, second := f.newReplacement(12, newKey), f.newReplacement(11, simkeys.DeriveKey("other"))
 	first.Sequence, second.Sequence = 1, 2
 	effects := f.executeRound([]int{0}, f.encodeCommand(adminKey, first), f.encodeCommand(adminKey, second))
 	require.True(t, effects.EpochEnded && effects.SnapshotDue)
@@ -96,7 +98,7 @@ func TestReplacementEndsTheEpoch(t *testing.T) {
 
 	f.restartLedger()
 	f.keys[12] = newKey
-	require.Equal(t, getPublicKey(newKey), f.GetMembership().Keys[12])
+	require.Equal(t, signing.GetPublicKey(newKey), f.GetMembership().Keys[12])
 	require.Equal(t, uint64(1), f.GetStatus().AdminSequence)
 	f.executeAccusation(oldEvidence)
 	require.Equal(t, record.FaultBudget{Limit: 4, Remaining: 4}, f.GetStatus().FaultBudget)

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -99,7 +100,7 @@ func TestAdmission(t *testing.T) {
 func TestBatchAuthentication(t *testing.T) {
 	f := newFixture(t, Options{})
 	submission := f.newSubmission(newClaim("A", 1))
-	effects := f.executeCommit(f.signBlock(0, encodeBatch(f.signBatch(deriveKey("unknown"), submission))))
+	effects := f.executeCommit(f.signBlock(0, encodeBatch(f.signBatch(simkeys.DeriveKey("unknown"), submission))))
 	require.Equal(t, "UNAUTHORIZED", getStatusName(t, effects))
 
 	forged := f.signBatch(clientKey, submission)

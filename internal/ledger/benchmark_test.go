@@ -15,7 +15,7 @@ import (
 )
 
 func newDiskFixture(b *testing.B) *fixture {
-	directory, err := storage.OpenDirectory(b.TempDir(), storage.Identity{ClusterID: "test", CommitteeCount: 1, PublicKey: getPublicKey(clientKey)})
+	directory, err := storage.OpenDirectory(b.TempDir(), storage.Identity{ClusterID: "test", CommitteeCount: 1, PublicKey: signing.GetPublicKey(clientKey)})
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, directory.Close()) })
 	return newFixtureWithStore(b, Options{}, directory.Store)

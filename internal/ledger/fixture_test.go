@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/merklelog"
 	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
@@ -32,16 +33,9 @@ var (
 	overpayment = claim.Form{Verdict: claim.Approve, PayoutCents: 9_000_000, ReasonCodes: []string{"COVERED_LOSS"}}
 	abstention  = claim.Form{}
 
-	adminKey  = deriveKey("admin")
-	clientKey = deriveKey("client")
+	adminKey  = simkeys.DeriveKey("admin")
+	clientKey = simkeys.DeriveKey("client")
 )
-
-func deriveKey(name string) ed25519.PrivateKey {
-	seed := sha256.Sum256([]byte(name))
-	return ed25519.NewKeyFromSeed(seed[:])
-}
-
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 // listRange returns the integers in [first, end).
 func listRange(first, end int) (values []int) {
@@ -69,14 +63,13 @@ func newFixtureWithStore(t testing.TB, options Options, store storage.Store) *fi
 	f := &fixture{t: t, round: 1}
 	var replicas []cluster.Replica
 	for index, family := range "aaaabbbcccddd" {
-		f.keys = append(f.keys, deriveKey(fmt.Sprint("replica ", index)))
-		verifierKey, err := cluster.FormatVerifierKey(index, getPublicKey(f.keys[index]))
-		require.NoError(t, err)
+		f.keys = append(f.keys, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
+		verifierKey := simkeys.FormatVerifierKey(index, f.keys[index])
 		replicas = append(replicas, cluster.Replica{Index: index, Family: string(family), Temperature: 0.7, VerifierKey: verifierKey})
 	}
 	config := &cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: getPublicKey(adminKey),
-		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: getPublicKey(clientKey)}},
+		Version: cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey),
+		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 		Committees: []cluster.Committee{{Replicas: replicas}}, Policy: checker.GetDefaultPolicy().GetDocument(),
 	}
 	var err error
@@ -138,7 +131,7 @@ func (f *fixture) executeWatermarks(authors []int, watermark uint64) Effects {
 }
 
 func (f *fixture) signBatch(key ed25519.PrivateKey, submissions ...*wire.Submission) *wire.SubmissionBatch {
-	batch := &wire.SubmissionBatch{ClientKey: getPublicKey(key), Session: 7, BatchNumber: f.round, Submissions: submissions}
+	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(key), Session: 7, BatchNumber: f.round, Submissions: submissions}
 	batch.Signature = signing.Sign(key, signing.DomainSubmission, f.GetMembership().Origin, signing.HashSubmissionBatch(batch))
 	return batch
 }
@@ -200,8 +193,7 @@ func (f *fixture) executeCommand(command record.AdminCommand) {
 }
 
 func (f *fixture) newReplacement(replica int, key ed25519.PrivateKey) record.AdminCommand {
-	verifierKey, err := cluster.FormatVerifierKey(replica, getPublicKey(key))
-	require.NoError(f.t, err)
+	verifierKey := simkeys.FormatVerifierKey(replica, key)
 	return record.AdminCommand{Action: record.ActionReplaceReplica, Replica: replica, VerifierKey: verifierKey, Address: "127.0.0.1:1"}
 }
 

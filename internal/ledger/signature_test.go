@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -38,9 +39,9 @@ func deriveSecretScalar(key ed25519.PrivateKey) *big.Int {
 
 // signWithOtherNonce returns a valid Ed25519 signature that differs from that of ed25519.Sign.
 func signWithOtherNonce(key ed25519.PrivateKey, message []byte) []byte {
-	nonceKey := deriveKey("nonce")
-	commitment := []byte(getPublicKey(nonceKey))
-	challenge := sha512.Sum512(slices.Concat(commitment, getPublicKey(key), message))
+	nonceKey := simkeys.DeriveKey("nonce")
+	commitment := []byte(signing.GetPublicKey(nonceKey))
+	challenge := sha512.Sum512(slices.Concat(commitment, signing.GetPublicKey(key), message))
 	response := new(big.Int).Mul(decodeScalar(challenge[:]), deriveSecretScalar(key))
 	return slices.Concat(commitment, encodeScalar(response.Mod(response.Add(response, deriveSecretScalar(nonceKey)), groupOrder)))
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/rationale"
 	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/voter"
@@ -90,7 +91,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	config := options.Config
 	directory, err := storage.OpenDirectory(options.DataDirectory, storage.Identity{
 		ClusterID: config.Cluster.ID, CommitteeCount: len(config.Cluster.Committees),
-		Committee: config.Committee, Replica: config.Replica, PublicKey: config.Key.Public().(ed25519.PublicKey),
+		Committee: config.Committee, Replica: config.Replica, PublicKey: signing.GetPublicKey(config.Key),
 	})
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -50,7 +51,7 @@ func editResponses(edit func(response any)) []grpc.ServerOption {
 
 // dialHolder connects to holder with the key that has seed.
 func (c *testCommittee) dialHolder(keySeed, holder int, options ...grpc.DialOption) wire.ShardServiceClient {
-	connection, err := transport.Dial(c.membership.Replicas[holder].Address, newTestKey(keySeed), c.membership.Keys[holder], options...)
+	connection, err := transport.Dial(c.membership.Replicas[holder].Address, simkeys.DeriveReplicaKey(keySeed), c.membership.Keys[holder], options...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
 	return wire.NewShardServiceClient(connection)

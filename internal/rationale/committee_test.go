@@ -1,7 +1,6 @@
 package rationale
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -18,6 +17,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/portlease"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -53,16 +53,6 @@ type savedText struct {
 	text    []byte
 }
 
-func newTestKey(seed int) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{byte(seed)}, ed25519.SeedSize))
-}
-
-func formatVerifierKey(t testing.TB, index int, key ed25519.PrivateKey) string {
-	verifierKey, err := cluster.FormatVerifierKey(index, key.Public().(ed25519.PublicKey))
-	require.NoError(t, err)
-	return verifierKey
-}
-
 // newTestCommittee returns stopped replicas with in-memory disks.
 func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	committee := &testCommittee{t: t}
@@ -71,12 +61,12 @@ func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	t.Cleanup(lease.Release)
 	var members []cluster.Replica
 	for index := range replicaCount {
-		replica := &testReplica{key: newTestKey(index), directory: testDirectory, settings: newDefaultSettings()}
+		replica := &testReplica{key: simkeys.DeriveReplicaKey(index), directory: testDirectory, settings: newDefaultSettings()}
 		replica.settings.pollInterval = 100 * time.Millisecond
 		replica.setDisk(vfs.NewCrashableMem())
 		committee.replicas = append(committee.replicas, replica)
 		members = append(members, cluster.Replica{
-			Index: index, VerifierKey: formatVerifierKey(t, index, replica.key), Address: lease.GetAddress(index),
+			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: lease.GetAddress(index),
 		})
 	}
 	committee.membership, err = cluster.NewMembership("test", 0, members)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/sim/faultfs"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -64,8 +65,8 @@ func TestRepairRestoresSegmentsOfReplacedKey(t *testing.T) {
 	committee := startTestCommittee(t, 4)
 	saved := committee.disperseTexts(3, 0)
 	committee.stopReplicas(0)
-	committee.replicas[0].key = newTestKey(99)
-	next, err := committee.membership.WithReplacement(0, formatVerifierKey(t, 0, newTestKey(99)), "")
+	committee.replicas[0].key = simkeys.DeriveReplicaKey(99)
+	next, err := committee.membership.WithReplacement(0, simkeys.FormatVerifierKey(0, simkeys.DeriveReplicaKey(99)), "")
 	require.NoError(t, err)
 	committee.membership = next
 	for _, replica := range committee.replicas[1:] {

@@ -17,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/checkpoint"
 	"github.com/lorvane/quorate/internal/consensus"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
@@ -51,7 +52,7 @@ func receiveMessage(r *Replica, message *wire.PeerMessage) {
 // The host writes epoch certificates one to a line, reads them at every start and sends them to clients.
 func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
 	r, committee := openReplica(t)
-	verifierKey, err := cluster.FormatVerifierKey(3, committee.Keys[replicaCount].Public().(ed25519.PublicKey))
+	verifierKey, err := cluster.FormatVerifierKey(3, signing.GetPublicKey(committee.Keys[replicaCount]))
 	require.NoError(t, err)
 	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: 1, Replica: 3, VerifierKey: verifierKey}})
 	head := checkpoint.Checkpoint{

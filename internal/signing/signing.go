@@ -65,3 +65,6 @@ func HashSubmissionBatch(batch *wire.SubmissionBatch) [32]byte {
 	}
 	return [32]byte(hasher.Sum(nil))
 }
+
+// GetPublicKey returns the public half of key.
+func GetPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 // BenchmarkIdleMesh measures the heartbeats and pings of 13 replicas that send no message.
@@ -16,7 +18,7 @@ func BenchmarkIdleMesh(b *testing.B) {
 	membership, listeners := newMembership(b, replicaCount)
 	var nodes []*testNode
 	for index := range replicaCount {
-		nodes = append(nodes, startNode(b, index, newKey(byte(index)), membership, listeners[index], nil))
+		nodes = append(nodes, startNode(b, index, simkeys.DeriveReplicaKey(index), membership, listeners[index], nil))
 	}
 	for index, node := range nodes {
 		node.waitUntilConnected(b, (index+1)%replicaCount, true)

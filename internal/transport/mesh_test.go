@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"net"
 	"sync/atomic"
@@ -13,16 +12,11 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
 const testTimeout = 30 * time.Second
-
-func newKey(seed byte) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, ed25519.SeedSize))
-}
-
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
 
 func listenOnLoopback(t testing.TB) net.Listener {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -35,8 +29,7 @@ func newMembership(t testing.TB, replicaCount int) (*cluster.Membership, []net.L
 	var replicas []cluster.Replica
 	var listeners []net.Listener
 	for index := range replicaCount {
-		verifierKey, err := cluster.FormatVerifierKey(index, getPublicKey(newKey(byte(index))))
-		require.NoError(t, err)
+		verifierKey := simkeys.FormatVerifierKey(index, simkeys.DeriveReplicaKey(index))
 		listeners = append(listeners, listenOnLoopback(t))
 		replicas = append(replicas, cluster.Replica{Index: index, VerifierKey: verifierKey, Address: listeners[index].Addr().String()})
 	}
@@ -106,9 +99,9 @@ func newSignatureMessage(commitIndex uint64) *wire.PeerMessage {
 func TestMeshDeliversInOrder(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
 	for index := 1; index < 4; index++ {
-		sender := startNode(t, index, newKey(byte(index)), membership, listeners[index], nil)
+		sender := startNode(t, index, simkeys.DeriveReplicaKey(index), membership, listeners[index], nil)
 		sender.waitUntilConnected(t, 0, true)
 		for sequence := range uint64(1000) {
 			sender.Send(0, newSignatureMessage(sequence))
@@ -125,13 +118,12 @@ func TestMeshDeliversInOrder(t *testing.T) {
 func TestMeshFollowsKeyReplacement(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
-	replaced := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
+	replaced := startNode(t, 1, simkeys.DeriveReplicaKey(1), membership, listeners[1], nil)
 	replaced.waitUntilConnected(t, 0, true)
 	receiver.waitUntilConnected(t, 1, true)
 
-	verifierKey, err := cluster.FormatVerifierKey(1, getPublicKey(newKey(9)))
-	require.NoError(t, err)
+	verifierKey := simkeys.FormatVerifierKey(1, simkeys.DeriveReplicaKey(9))
 	listener := listenOnLoopback(t)
 	next, err := membership.WithReplacement(1, verifierKey, listener.Addr().String())
 	require.NoError(t, err)
@@ -140,7 +132,7 @@ func TestMeshFollowsKeyReplacement(t *testing.T) {
 	replaced.waitUntilConnected(t, 0, false)
 	receiver.waitUntilConnected(t, 1, false)
 
-	replacement := startNode(t, 1, newKey(9), next, listener, nil)
+	replacement := startNode(t, 1, simkeys.DeriveReplicaKey(9), next, listener, nil)
 	replacement.waitUntilConnected(t, 0, true)
 	receiver.waitUntilConnected(t, 1, true)
 	replacement.Send(0, newSignatureMessage(2))
@@ -175,8 +167,8 @@ func TestMeshDetectsSilentPeerAndReconnects(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
 	var isSilent atomic.Bool
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
-	sender := startNode(t, 1, newKey(1), membership, listeners[1], map[int]string{0: startSilencingProxy(t, listeners[0].Addr().String(), &isSilent)})
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, simkeys.DeriveReplicaKey(1), membership, listeners[1], map[int]string{0: startSilencingProxy(t, listeners[0].Addr().String(), &isSilent)})
 	sender.waitUntilConnected(t, 0, true)
 	isSilent.Store(true)
 	sender.waitUntilConnected(t, 0, false)
@@ -190,8 +182,8 @@ func TestMeshDetectsSilentPeerAndReconnects(t *testing.T) {
 func TestOneWayTrafficKeepsStreamOpen(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
-	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, simkeys.DeriveReplicaKey(1), membership, listeners[1], nil)
 	sender.waitUntilConnected(t, 0, true)
 	for start := time.Now(); time.Since(start) < silenceTimeout+time.Second; time.Sleep(10 * time.Millisecond) {
 		require.True(t, sender.connected[0].Load())
@@ -203,8 +195,8 @@ func TestOneWayTrafficKeepsStreamOpen(t *testing.T) {
 func TestCatchUpResponsesDoNotDisplaceBlocks(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
-	sender := startNode(t, 1, newKey(1), membership, listeners[1], nil)
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
+	sender := startNode(t, 1, simkeys.DeriveReplicaKey(1), membership, listeners[1], nil)
 	sender.waitUntilConnected(t, 0, true)
 	chunk := &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: &wire.SnapshotChunk{Data: make([]byte, 1<<20)}}}
 	const blockCount = 200
@@ -227,8 +219,8 @@ func TestCatchUpResponsesDoNotDisplaceBlocks(t *testing.T) {
 func TestNewStreamReplacesOldOne(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
-	receiver := startNode(t, 0, newKey(0), membership, listeners[0], nil)
-	client := wire.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), newKey(1)))
+	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
+	client := wire.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), simkeys.DeriveReplicaKey(1)))
 	var previous wire.PeerService_StreamClient
 	for sequence := range uint64(3 * MaxReplicaStreams) {
 		stream, err := client.Stream(t.Context())

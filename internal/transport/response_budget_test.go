@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -27,7 +28,7 @@ func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
 		_, err := wire.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
 		return err
 	}
-	reader, stalled := dialServer(t, address, newKey(1)), dialServer(t, address, newKey(1))
+	reader, stalled := dialServer(t, address, simkeys.DeriveReplicaKey(1)), dialServer(t, address, simkeys.DeriveReplicaKey(1))
 	callCount := maxUnreadResponseBytes/largeResponseBytes + 1
 	for range callCount {
 		require.NoError(t, requestAudit(reader), "a response that was read no longer counts")
@@ -40,7 +41,7 @@ func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.Equal(t, codes.ResourceExhausted, status.Code(requestAudit(reader)))
-	require.NoError(t, requestAudit(dialServer(t, address, newKey(2))))
+	require.NoError(t, requestAudit(dialServer(t, address, simkeys.DeriveReplicaKey(2))))
 
 	require.NoError(t, stalled.Close())
 	require.Eventually(t, func() bool {

@@ -18,6 +18,8 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -52,7 +54,7 @@ func acceptAnyKey(ed25519.PublicKey) bool { return true }
 
 // startEchoServer serves with key 0.
 func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, options ...grpc.ServerOption) (address string) {
-	server, err := NewServer(newKey(0), isAuthorized, options...)
+	server, err := NewServer(simkeys.DeriveReplicaKey(0), isAuthorized, options...)
 	require.NoError(t, err)
 	wire.RegisterClientServiceServer(server, echoService{})
 	listener := listenOnLoopback(t)
@@ -62,7 +64,7 @@ func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, op
 }
 
 func dialServer(t *testing.T, address string, key ed25519.PrivateKey) *grpc.ClientConn {
-	connection, err := Dial(address, key, getPublicKey(newKey(0)))
+	connection, err := Dial(address, key, signing.GetPublicKey(simkeys.DeriveReplicaKey(0)))
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
@@ -75,16 +77,18 @@ func requestStatus(t *testing.T, connection *grpc.ClientConn) (*wire.StatusRespo
 func TestBothKeysArePinned(t *testing.T) {
 	t.Parallel()
 	var isRevoked atomic.Bool
-	address := startEchoServer(t, func(key ed25519.PublicKey) bool { return key.Equal(getPublicKey(newKey(1))) && !isRevoked.Load() })
-	authorized := dialServer(t, address, newKey(1))
+	address := startEchoServer(t, func(key ed25519.PublicKey) bool {
+		return key.Equal(signing.GetPublicKey(simkeys.DeriveReplicaKey(1))) && !isRevoked.Load()
+	})
+	authorized := dialServer(t, address, simkeys.DeriveReplicaKey(1))
 	response, err := requestStatus(t, authorized)
 	require.NoError(t, err)
-	require.EqualValues(t, getPublicKey(newKey(1)), response.GetStatus())
+	require.EqualValues(t, signing.GetPublicKey(simkeys.DeriveReplicaKey(1)), response.GetStatus())
 
-	_, err = requestStatus(t, dialServer(t, address, newKey(2)))
+	_, err = requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
 	require.Equal(t, codes.Unavailable, status.Code(err), "the handshake must refuse an unknown client key")
 
-	mispinned, err := Dial(address, newKey(1), getPublicKey(newKey(3)))
+	mispinned, err := Dial(address, simkeys.DeriveReplicaKey(1), signing.GetPublicKey(simkeys.DeriveReplicaKey(3)))
 	require.NoError(t, err)
 	defer mispinned.Close()
 	_, err = requestStatus(t, mispinned)
@@ -98,7 +102,7 @@ func TestBothKeysArePinned(t *testing.T) {
 func performHandshake(t *testing.T, editClient, editServer func(*tls.Config)) error {
 	var configs [2]*tls.Config
 	for index, edit := range []func(*tls.Config){editClient, editServer} {
-		config, err := newTLSConfig(newKey(byte(index)), func(ed25519.PublicKey) error { return nil })
+		config, err := newTLSConfig(simkeys.DeriveReplicaKey(index), func(ed25519.PublicKey) error { return nil })
 		require.NoError(t, err)
 		edit(config)
 		configs[index] = config
@@ -123,7 +127,7 @@ func TestHandshakeDependsOnKeyAlone(t *testing.T) {
 	}
 	require.NoError(t, performHandshake(t, setYear(1960), setYear(12000)))
 	require.ErrorContains(t, performHandshake(t, func(config *tls.Config) {
-		config.Certificates[0].PrivateKey, config.Certificates[0].Leaf = newKey(5), &x509.Certificate{}
+		config.Certificates[0].PrivateKey, config.Certificates[0].Leaf = simkeys.DeriveReplicaKey(5), &x509.Certificate{}
 		config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &config.Certificates[0], nil }
 	}, setYear(2027)), "invalid signature", "a copied certificate must not authenticate")
 	require.ErrorContains(t, performHandshake(t, func(config *tls.Config) {
@@ -134,7 +138,7 @@ func TestHandshakeDependsOnKeyAlone(t *testing.T) {
 func TestReplicaKeyHasBoundedStreams(t *testing.T) {
 	t.Parallel()
 	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
-	connections := []*grpc.ClientConn{dialServer(t, address, newKey(1)), dialServer(t, address, newKey(1))}
+	connections := []*grpc.ClientConn{dialServer(t, address, simkeys.DeriveReplicaKey(1)), dialServer(t, address, simkeys.DeriveReplicaKey(1))}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for index := range MaxReplicaStreams {
@@ -145,7 +149,7 @@ func TestReplicaKeyHasBoundedStreams(t *testing.T) {
 	}
 	_, err := requestStatus(t, connections[0])
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
-	_, err = requestStatus(t, dialServer(t, address, newKey(2)))
+	_, err = requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
 	require.NoError(t, err, "another key has its own limit")
 	cancel()
 	require.Eventually(t, func() bool { _, err := requestStatus(t, connections[0]); return err == nil }, testTimeout, 5*time.Millisecond)
@@ -156,11 +160,11 @@ func TestReplicaKeyHasBoundedConnections(t *testing.T) {
 	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
 	var accepted *grpc.ClientConn
 	for range maxReplicaConnections {
-		accepted = dialServer(t, address, newKey(1))
+		accepted = dialServer(t, address, simkeys.DeriveReplicaKey(1))
 		_, err := requestStatus(t, accepted)
 		require.NoError(t, err)
 	}
-	refused := dialServer(t, address, newKey(1))
+	refused := dialServer(t, address, simkeys.DeriveReplicaKey(1))
 	_, err := requestStatus(t, refused)
 	require.Equal(t, codes.Unavailable, status.Code(err))
 	require.NoError(t, accepted.Close())
@@ -169,7 +173,7 @@ func TestReplicaKeyHasBoundedConnections(t *testing.T) {
 
 func TestIdleConnectionStaysOpen(t *testing.T) {
 	t.Parallel()
-	connection := dialServer(t, startEchoServer(t, acceptAnyKey), newKey(1))
+	connection := dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1))
 	_, err := requestStatus(t, connection)
 	require.NoError(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout+time.Second)
@@ -179,7 +183,7 @@ func TestIdleConnectionStaysOpen(t *testing.T) {
 
 func TestServerBoundsMessages(t *testing.T) {
 	t.Parallel()
-	client := wire.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), newKey(1)))
+	client := wire.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1)))
 	submit := func(item *wire.Item) error {
 		_, err := client.Submit(t.Context(), item, grpc.MaxCallSendMsgSize(2*MaxMessageBytes))
 		return err
@@ -202,7 +206,7 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 			receivedCount.Add(1)
 			return handler(ctx, request)
 		}))
-	connection := dialServer(t, address, newKey(1))
+	connection := dialServer(t, address, simkeys.DeriveReplicaKey(1))
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	startLookups := func(idBytes, expectedCount int) {
@@ -217,7 +221,7 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	require.EqualValues(t, 4*maxLargeRequests, receivedCount.Load())
 
-	_, err := requestStatus(t, dialServer(t, address, newKey(2)))
+	_, err := requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
 	require.NoError(t, err, "another key has its own limit")
 	cancel()
 	_, err = requestStatus(t, connection)

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -66,7 +67,7 @@ func (s *simulation) requestReplacement() {
 func (s *simulation) replaceReplica(index int) {
 	s.admin.replacement = &replacement{index: index, key: s.generateKey()}
 	s.issueCommand(record.AdminCommand{
-		Action: record.ActionReplaceReplica, Replica: index, VerifierKey: formatVerifierKey(index, s.admin.replacement.key),
+		Action: record.ActionReplaceReplica, Replica: index, VerifierKey: simkeys.FormatVerifierKey(index, s.admin.replacement.key),
 	})
 }
 

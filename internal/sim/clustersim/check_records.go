@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -75,7 +76,7 @@ func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
 		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)
 	}
 	if !slices.ContainsFunc(s.machines, func(m *machine) bool {
-		return m.adversary != nil && getPublicKey(m.key).Equal(membership.Keys[exclusion.Replica])
+		return m.adversary != nil && signing.GetPublicKey(m.key).Equal(membership.Keys[exclusion.Replica])
 	}) {
 		s.failCheck(CheckExclusion, "honest replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
 	}

@@ -88,7 +88,7 @@ func (s *simulation) addSubmission(h *history, claimID string, attempt int) *sub
 
 func (s *simulation) signBatch(signed *submission, predecessor []byte) *batch {
 	content := &wire.SubmissionBatch{
-		ClientKey: getPublicKey(s.clientKey), BatchNumber: uint64(len(s.client.batches)),
+		ClientKey: signing.GetPublicKey(s.clientKey), BatchNumber: uint64(len(s.client.batches)),
 		Submissions: []*wire.Submission{{Claim: signed.claim.Encode(), Predecessor: predecessor}},
 	}
 	content.Signature = signing.Sign(s.clientKey, signing.DomainSubmission, s.config.GetOrigin(0), signing.HashSubmissionBatch(content))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (s *simulation) isLinked(sender, receiver *process) bool {
 }
 
 func acceptsKey(p *process, peer *machine) bool {
-	return bytes.Equal(p.GetMembership().Keys[peer.index], getPublicKey(peer.key))
+	return bytes.Equal(p.GetMembership().Keys[peer.index], signing.GetPublicKey(peer.key))
 }
 
 // shortenRecords halves a response, as the size limit does in a log far longer than a simulated one.

@@ -11,6 +11,8 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 // Options selects one run.
@@ -84,15 +86,15 @@ func newSimulation(options Options, random *rand.Rand, parameters parameters) *s
 	s.clientKey, s.adminKey = s.generateKey(), s.generateKey()
 	s.config = &cluster.Config{
 		Version: cluster.FormatVersion, ID: "simulation", Simulated: true,
-		AdminKey:   getPublicKey(s.adminKey),
-		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: getPublicKey(s.clientKey)}},
+		AdminKey:   signing.GetPublicKey(s.adminKey),
+		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: signing.GetPublicKey(s.clientKey)}},
 		Committees: make([]cluster.Committee, 1),
 		Policy:     buildPolicy(initialMaxPayoutCents),
 	}
 	for index := range parameters.replicaCount {
 		key := s.addMachine(index, s.generateKey()).key
 		s.config.Committees[0].Replicas = append(s.config.Committees[0].Replicas, cluster.Replica{
-			Index: index, Family: string(rune('a' + index%familyCount)), VerifierKey: formatVerifierKey(index, key),
+			Index: index, Family: string(rune('a' + index%familyCount)), VerifierKey: simkeys.FormatVerifierKey(index, key),
 		})
 	}
 	s.network = network{lastArrival: map[link]time.Duration{}, decoded: map[string]replica.Inbound{}}
@@ -148,14 +150,6 @@ func (s *simulation) generateKey() ed25519.PrivateKey {
 		seed = binary.BigEndian.AppendUint64(seed, s.random.Uint64())
 	}
 	return ed25519.NewKeyFromSeed(seed)
-}
-
-func getPublicKey(key ed25519.PrivateKey) ed25519.PublicKey {
-	return ed25519.PublicKey(key[ed25519.SeedSize:])
-}
-
-func formatVerifierKey(index int, key ed25519.PrivateKey) string {
-	return requireValue(cluster.FormatVerifierKey(index, getPublicKey(key)))
 }
 
 // requireValue unwraps a result that only a bug can make fail.

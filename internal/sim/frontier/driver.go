@@ -2,7 +2,6 @@ package frontier
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/replicaset"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -42,25 +42,16 @@ type ledgerDriver struct {
 	admissionCounts [expiryCommits]uint64
 }
 
-func deriveKey(name string) (ed25519.PublicKey, ed25519.PrivateKey) {
-	seed := sha256.Sum256([]byte(name))
-	key := ed25519.NewKeyFromSeed(seed[:])
-	return key.Public().(ed25519.PublicKey), key
-}
-
 func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy) (*ledgerDriver, error) {
 	var committee cluster.Committee
 	for index, replica := range s.ListReplicas() {
-		publicKey, _ := deriveKey(fmt.Sprint("replica ", index))
-		verifierKey, err := cluster.FormatVerifierKey(index, publicKey)
-		if err != nil {
-			return nil, err
-		}
+		verifierKey := simkeys.FormatVerifierKey(index, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
 		committee.Replicas = append(committee.Replicas, cluster.Replica{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature, VerifierKey: verifierKey,
 		})
 	}
-	publicKey, clientKey := deriveKey("client")
+	clientKey := simkeys.DeriveKey("client")
+	publicKey := signing.GetPublicKey(clientKey)
 	config := &cluster.Config{
 		Version: cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
@@ -142,7 +133,7 @@ func (d *ledgerDriver) buildBlocks(commitIndex uint64) []*block.Block {
 }
 
 func (d *ledgerDriver) encodeBatch(batchNumber uint64) []byte {
-	batch := &wire.SubmissionBatch{ClientKey: d.clientKey.Public().(ed25519.PublicKey), BatchNumber: batchNumber, Submissions: d.submissions}
+	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(d.clientKey), BatchNumber: batchNumber, Submissions: d.submissions}
 	batch.Signature = signing.Sign(d.clientKey, signing.DomainSubmission, d.ledger.GetMembership().Origin, signing.HashSubmissionBatch(batch))
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
 }

@@ -11,7 +11,6 @@ package preload
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 
@@ -20,6 +19,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/wire"
@@ -81,7 +81,7 @@ func buildSnapshot(config *cluster.Config, logSize uint64, logRoot [32]byte) ([]
 
 func populateNode(node *deployment.NodeConfig, template *storage.Directory, snapshot []byte) (err error) {
 	path := deployment.GetDataDirectory(node.Directory)
-	identity := storage.Identity{ClusterID: node.Cluster.ID, CommitteeCount: 1, Replica: node.Replica, PublicKey: node.Key.Public().(ed25519.PublicKey)}
+	identity := storage.Identity{ClusterID: node.Cluster.ID, CommitteeCount: 1, Replica: node.Replica, PublicKey: signing.GetPublicKey(node.Key)}
 	if err := template.CloneStore(path, identity); err != nil {
 		return err
 	}

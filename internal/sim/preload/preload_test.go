@@ -1,7 +1,6 @@
 package preload
 
 import (
-	"crypto/ed25519"
 	"path/filepath"
 	"testing"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/merklelog"
 	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/storage"
 )
 
@@ -33,7 +33,7 @@ func TestOneTemplateServesSeveralClusters(t *testing.T) {
 		require.NoError(t, PopulateNodes(t.Context(), nodes, decisionCount, templatePath))
 		for _, node := range nodes {
 			directory, err := storage.OpenDirectory(deployment.GetDataDirectory(node.Directory), storage.Identity{
-				ClusterID: node.Cluster.ID, CommitteeCount: 1, Replica: node.Replica, PublicKey: node.Key.Public().(ed25519.PublicKey),
+				ClusterID: node.Cluster.ID, CommitteeCount: 1, Replica: node.Replica, PublicKey: signing.GetPublicKey(node.Key),
 			})
 			require.NoError(t, err)
 			state, err := ledger.Open(node.Cluster, 0, directory.Store)
