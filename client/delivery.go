@@ -21,6 +21,9 @@ const (
 	// The resend timeout is three times the usual admission latency, within these bounds.
 	minResendTimeout = 400 * time.Millisecond
 	maxResendTimeout = 2 * time.Second
+	// After maxQueuedTimeouts a delivery is resent in any case, so that an entry node cannot delay
+	// it by admitting older ones slowly.
+	maxQueuedTimeouts = 4
 )
 
 // delivery is a sequence of batches that one entry node at a time receives in order.
@@ -101,8 +104,8 @@ func (b *submitter) deliver(d *delivery) {
 			continue
 		}
 		tried.Add(entry.index)
-		if b.sendAndWait(d, unresolved, entry) {
-			b.recordAdmission(start)
+		if sendTime := time.Now(); b.sendAndWait(d, unresolved, entry) {
+			b.recordAdmission(start, sendTime)
 			return
 		}
 	}
@@ -149,7 +152,7 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 			return true
 		case <-timer.C:
-			if b.isQueued(start, timeout) {
+			if !b.claimResend(start, timeout) {
 				timer.Reset(timeout / 4)
 				continue
 			}
@@ -166,12 +169,20 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 	}
 }
 
-// isQueued reports whether a delivery sent at sendTime is more likely queued than lost: others are
-// being admitted, and none that was sent clearly later. A resend would only lengthen the queue.
-func (b *submitter) isQueued(sendTime time.Time, timeout time.Duration) bool {
+// claimResend reports whether an overdue delivery, last sent at sendTime, should be sent again. That
+// requires the admission of one that was sent clearly later. If nothing at all is admitted, one
+// delivery per timeout probes another node. Resending the others would only lengthen the queue.
+func (b *submitter) claimResend(sendTime time.Time, timeout time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return time.Since(b.lastProgressTime) < timeout && b.newestAdmittedSendTime.Before(sendTime.Add(timeout/4))
+	if b.newestAdmittedSendTime.After(sendTime.Add(timeout/4)) || time.Since(sendTime) >= maxQueuedTimeouts*timeout {
+		return true
+	}
+	if time.Since(b.lastProgressTime) < timeout {
+		return false
+	}
+	b.lastProgressTime = time.Now()
+	return true
 }
 
 // inspectDelivery returns the unresolved batches of d, and whether f+1 nodes have executed each
@@ -189,12 +200,12 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 	return unresolved, isOrdered
 }
 
-func (b *submitter) recordAdmission(firstSendTime time.Time) {
+func (b *submitter) recordAdmission(firstSendTime, lastSendTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.lastProgressTime = time.Now()
 	b.admissionLatency += (min(b.lastProgressTime.Sub(firstSendTime), maxResendTimeout) - b.admissionLatency) / 8
-	if firstSendTime.After(b.newestAdmittedSendTime) {
-		b.newestAdmittedSendTime = firstSendTime
+	if lastSendTime.After(b.newestAdmittedSendTime) {
+		b.newestAdmittedSendTime = lastSendTime
 	}
 }

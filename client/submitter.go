@@ -23,8 +23,8 @@ type submitter struct {
 	unadmittedCount, unadmittedBytes int
 	// admissionLatency is a moving average over deliveries.
 	admissionLatency time.Duration
-	// lastProgressTime is when a delivery was last resolved, and newestAdmittedSendTime the latest
-	// time at which a resolved delivery was first sent.
+	// lastProgressTime is when a delivery was last resolved or sent as a probe, and
+	// newestAdmittedSendTime is the latest time at which a resolved delivery was sent.
 	lastProgressTime, newestAdmittedSendTime time.Time
 }
 
