@@ -50,7 +50,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Two processes signed conflicting messages with one replica key."}
       - alert: QuorateOverloaded
-        expr: quorate_load >= 1
+        expr: avg_over_time(quorate_vote_delay_seconds[2m]) > 1 or quorate_load >= 1
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} asks gateways to refuse new claims."}
