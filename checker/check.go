@@ -45,7 +45,7 @@ func (p *Policy) checkForm(facts *claim.Facts, form claim.Form, selection ruleSe
 	}
 	for _, entry := range entries[:len(form.ReasonCodes)] {
 		if entry.requirement != nil && entry.requirement.isSelected(selection) {
-			if err := entry.requirement.evaluate(input); err != nil {
+			if err := entry.requirement.evaluateInput(input); err != nil {
 				return err
 			}
 		}
@@ -68,7 +68,7 @@ func (p *Policy) evaluateRules(input *ruleInput, selection ruleSelection) error 
 		if (rule.verdict != claim.NoVerdict && rule.verdict != verdict) || !rule.isSelected(selection) {
 			continue
 		}
-		if err := rule.evaluate(input); err != nil {
+		if err := rule.evaluateInput(input); err != nil {
 			return err
 		}
 	}

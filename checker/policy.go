@@ -87,20 +87,20 @@ func GetDefaultPolicy() *Policy { return loadDefaultPolicy() }
 // ParsePolicy validates and compiles a JSON policy document.
 func ParsePolicy(document []byte) (*Policy, error) {
 	policy := &Policy{}
-	if err := policy.load(document); err != nil {
+	if err := policy.loadDocument(document); err != nil {
 		return nil, fmt.Errorf("policy: %w", err)
 	}
 	return policy, nil
 }
 
-func (p *Policy) load(document []byte) error {
+func (p *Policy) loadDocument(document []byte) error {
 	if len(document) > MaxPolicyBytes {
 		return fmt.Errorf("document has %d bytes; the limit is %d", len(document), MaxPolicyBytes)
 	}
 	if err := json.Unmarshal(document, &p.definition, json.RejectUnknownMembers(true)); err != nil {
 		return convertDecodeError(err)
 	}
-	if err := p.definition.validate(); err != nil {
+	if err := p.definition.validateFields(); err != nil {
 		return err
 	}
 	canonical, err := json.Marshal(&p.definition)
@@ -127,7 +127,7 @@ func (p *Policy) load(document []byte) error {
 	return err
 }
 
-func (d *policyDefinition) validate() error {
+func (d *policyDefinition) validateFields() error {
 	switch {
 	case d.Version != policyVersion:
 		return fmt.Errorf("version must be %d, got %d", policyVersion, d.Version)

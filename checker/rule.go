@@ -48,8 +48,8 @@ func (r *compiledRule) isSelected(selection ruleSelection) bool {
 	return selection == allRules || selection == verdictRules && !r.needsFullForm || selection == payoutRules && r.needsPayout
 }
 
-// evaluate returns an error if the expression is false or has a runtime error.
-func (r *compiledRule) evaluate(input *ruleInput) error {
+// evaluateInput returns an error if the expression is false or has a runtime error.
+func (r *compiledRule) evaluateInput(input *ruleInput) error {
 	result, _, err := r.program.Eval(input)
 	if err != nil {
 		return fmt.Errorf("%s failed to evaluate: %w", r.description, err)

@@ -77,7 +77,7 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 				}
 			}
 		}
-		if err := c.client.sleep(ctx, pollInterval); err != nil {
+		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return nil, c.explainFailure(err)
 		}
 	}

@@ -23,8 +23,8 @@ func TestClientsFollowTheReplacementOfEveryKey(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, f.verifier.VerifyEvent(event))
-		n.stop()
-		n.start()
+		n.stopServer()
+		n.startServer()
 		require.Len(t, f.decideClaim(c, newClaim(fmt.Sprint("A~", replica))).Certificate.Epochs, replica+1)
 	}
 	require.NoError(t, f.verifier.VerifyResult(oldResult))

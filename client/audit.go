@@ -31,7 +31,7 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
 			return n.readAuditBundle(ctx, *result)
 		},
-	}.run(ctx, committee)
+	}.callNodes(ctx, committee)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +93,7 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 			c.rationaleRanking.recordLatency(n, time.Since(start))
 			return response.Text, nil
 		},
-	}.run(ctx, c)
+	}.callNodes(ctx, c)
 	if err == nil {
 		vote.SetRationale(text)
 	}

@@ -29,7 +29,7 @@ func TestReadTimeoutCoversTheRationalesOfAnAudit(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
-	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stall))
+	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stallCall))
 	_, err := f.newClient(clientKey, Options{ReadTimeout: rationaleTimeout / 2}).GetAudit(f.ctx, "A")
 	require.ErrorIs(t, err, ErrUnavailable)
 }

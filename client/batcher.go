@@ -22,7 +22,7 @@ func newBatcher[Item any](interval time.Duration, maxCount int, flush func([]Ite
 	return &batcher[Item]{interval: interval, maxCount: maxCount, flush: flush}
 }
 
-func (b *batcher[Item]) add(item Item) {
+func (b *batcher[Item]) addItem(item Item) {
 	b.mutex.Lock()
 	b.items = append(b.items, item)
 	if b.isCollecting && len(b.items) < b.maxCount {
@@ -70,8 +70,8 @@ func collectKeys[Item any, Key comparable](items []Item, getKey func(Item) Key) 
 	return keys, keyIndexes
 }
 
-// signal wakes the goroutine that receives from wake, which has capacity 1, without blocking.
-func signal(wake chan<- struct{}) {
+// sendWakeSignal wakes the goroutine that receives from wake, which has capacity 1, without blocking.
+func sendWakeSignal(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:

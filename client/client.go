@@ -152,8 +152,8 @@ func (c *Client) findCommittee(claimID string) *committee {
 	return c.committees[c.config.FindCommittee(claimID)]
 }
 
-// sleep waits for duration. It returns ErrUnavailable if ctx ends or the client closes first.
-func (c *Client) sleep(ctx context.Context, duration time.Duration) error {
+// sleepUnlessClosed waits for duration. It returns ErrUnavailable if ctx ends or the client closes first.
+func (c *Client) sleepUnlessClosed(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-time.After(duration):
 		return nil

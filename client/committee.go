@@ -90,7 +90,7 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
 	for _, node := range c.nodes {
-		if err := node.connect(c.getMembership()); err != nil {
+		if err := node.dialReplica(c.getMembership()); err != nil {
 			return nil, err
 		}
 	}
@@ -121,7 +121,7 @@ func (c *committee) isOverloaded(unadmittedCount int) bool {
 
 func (c *committee) waitForQuorum(ctx context.Context) error {
 	for !c.hasResponsiveQuorum() {
-		if err := c.client.sleep(ctx, pollInterval); err != nil {
+		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return c.explainFailure(err)
 		}
 	}

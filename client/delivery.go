@@ -78,9 +78,9 @@ func (b *submitter) signBatch(unsigned *batch) {
 	unsigned.item = &wire.Item{Kind: &wire.Item_Submissions{Submissions: message}}
 }
 
-// deliver sends d to one entry node after another until all its submissions are resolved. The
+// deliverBatch sends d to one entry node after another until all its submissions are resolved. The
 // ledger answers a batch that is ordered twice with duplicate receipts.
-func (b *submitter) deliver(d *delivery) {
+func (b *submitter) deliverBatch(d *delivery) {
 	c := b.committee
 	for _, unsigned := range d.batches {
 		b.signBatch(unsigned)
@@ -100,7 +100,7 @@ func (b *submitter) deliver(d *delivery) {
 		entry := c.entryRanking.chooseNode(tried, choiceCount)
 		if entry == nil || !entry.isResponsive() || !c.hasResponsiveQuorum() {
 			tried = 0
-			_ = c.client.sleep(c.client.lifetime, 4*pollInterval)
+			_ = c.client.sleepUnlessClosed(c.client.lifetime, 4*pollInterval)
 			continue
 		}
 		tried.Add(entry.index)
@@ -158,11 +158,11 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 			// Once the batches are ordered, missing receipts are not the entry node's fault.
 			if _, isOrdered := b.inspectDelivery(d); !isOrdered {
-				c.entryRanking.demote(entry)
+				c.entryRanking.demoteNode(entry)
 			}
 		case <-refused:
-			c.entryRanking.demote(entry)
-			_ = c.client.sleep(c.client.lifetime, dispatchInterval)
+			c.entryRanking.demoteNode(entry)
+			_ = c.client.sleepUnlessClosed(c.client.lifetime, dispatchInterval)
 		case <-c.client.lifetime.Done():
 		}
 		return false

@@ -56,7 +56,7 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 			continue
 		}
 		logger.Info("replica replaced", "replica", node.index)
-		if err := node.connect(next); err != nil {
+		if err := node.dialReplica(next); err != nil {
 			logger.Error("cannot connect to the new replica", "error", err)
 		}
 	}
@@ -119,7 +119,7 @@ func (c *Client) ExportEpochs(ctx context.Context, committee int, minEpoch uint3
 		return err
 	}
 	for c.committees[committee].getEpoch() < minEpoch {
-		if err := c.sleep(ctx, pollInterval); err != nil {
+		if err := c.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -140,7 +140,7 @@ func (n *node) fetchEpochs() {
 		knownEpoch := c.getEpoch()
 		response, err := n.getService().ReadLog(ctx, &wire.ReadLogRequest{MaxCount: 1, KnownEpoch: knownEpoch})
 		if err != nil || c.learnEpochs(knownEpoch, response.EpochCertificates) != nil || c.getEpoch() == knownEpoch {
-			_ = c.client.sleep(ctx, 250*time.Millisecond)
+			_ = c.client.sleepUnlessClosed(ctx, 250*time.Millisecond)
 		}
 	})
 }

@@ -33,7 +33,7 @@ type scriptedCall struct {
 	serve   func() (any, error)
 }
 
-func (call scriptedCall) stall() (any, error) {
+func (call scriptedCall) stallCall() (any, error) {
 	<-call.ctx.Done()
 	return nil, call.ctx.Err()
 }

@@ -74,7 +74,7 @@ func (c *Client) WaitFeed(ctx context.Context, cursor string) error {
 				return nil
 			}
 		}
-		err = c.sleep(ctx, pollInterval)
+		err = c.sleepUnlessClosed(ctx, pollInterval)
 	}
 	return err
 }
@@ -126,11 +126,11 @@ func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, max
 			records, err := n.readLog(ctx, firstIndex, maxCount)
 			// An honest node can be one commit behind. One that is far short slows the feed.
 			if err == nil && availableCount == minFullReplyCount && len(records) < minFullReplyCount/8 {
-				c.logRanking.demote(n)
+				c.logRanking.demoteNode(n)
 			}
 			return records, err
 		},
-	}.run(ctx, c)
+	}.callNodes(ctx, c)
 }
 
 // getCursorPrefix names the cursor format and the cluster, so that a cursor of another cluster

@@ -137,8 +137,8 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 	for index, c := range f.committees {
 		c.ledger = mustGet(options.Open(f.config, index, memstore.New()))
 		for _, n := range c.nodes {
-			n.start()
-			t.Cleanup(n.stop)
+			n.startServer()
+			t.Cleanup(n.stopServer)
 		}
 	}
 	f.fakeCommittee, f.verifier = f.committees[0], mustGet(verify.New(f.config))
@@ -302,7 +302,7 @@ func (c *fakeCommittee) commitLocked(payloads [][][]byte) {
 	}
 }
 
-func (n *fakeNode) start() {
+func (n *fakeNode) startServer() {
 	n.committee.mutex.Lock()
 	key := n.committee.keys[n.index]
 	n.committee.mutex.Unlock()
@@ -310,7 +310,7 @@ func (n *fakeNode) start() {
 	go n.server.Serve(mustGet(net.Listen("tcp", n.address))) //nolint:errcheck // Serve returns at stop.
 }
 
-func (n *fakeNode) stop() {
+func (n *fakeNode) stopServer() {
 	if n.server != nil {
 		n.server.Stop()
 		n.server = nil

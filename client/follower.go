@@ -45,7 +45,7 @@ func (f *follower) addWaiter(digest claim.Digest) *waiter {
 	if len(f.waiters) == 0 {
 		f.position = max(f.position, f.committee.getCertifiedSize())
 		f.updateTargetLocked()
-		signal(f.wake)
+		sendWakeSignal(f.wake)
 	}
 	w := f.waiters[digest]
 	if w == nil {
@@ -126,7 +126,7 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
 			defer f.mutex.Unlock()
 			return f.measureLatenessLocked(position) > hedgeDelay
 		},
-	}.run(ctx, c)
+	}.callNodes(ctx, c)
 	if err != nil {
 		return err
 	}

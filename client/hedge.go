@@ -25,9 +25,9 @@ type hedgedCall[Reply any] struct {
 	mayBeAbsent bool
 }
 
-// run asks the best node, and adds the next one whenever the last has failed or is overdue. It
+// callNodes asks the best node, and adds the next one whenever the last has failed or is overdue. It
 // returns the first verified reply, and keeps retrying until ctx ends.
-func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error) {
+func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, error) {
 	type outcome struct {
 		node  *node
 		reply Reply
@@ -76,7 +76,7 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 			}
 			lastFailure = fmt.Sprintf("; last failure, from replica %d: %v", finished.node.index, finished.err)
 			outstanding.Remove(finished.node.index)
-			h.ranking.demote(finished.node)
+			h.ranking.demoteNode(finished.node)
 			if finished.node == newest {
 				askNextNode()
 			}
@@ -86,7 +86,7 @@ func (h hedgedCall[Reply]) run(ctx context.Context, c *committee) (Reply, error)
 			case newest == nil:
 				askNextNode()
 			case h.isOverdue == nil || h.isOverdue():
-				h.ranking.demote(newest)
+				h.ranking.demoteNode(newest)
 				askNextNode()
 			}
 		case <-ctx.Done():

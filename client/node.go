@@ -53,9 +53,9 @@ func newNode(committee *committee, index int) *node {
 	return n
 }
 
-// connect dials the address and pins the key that membership has for the replica, and closes the
+// dialReplica dials the address and pins the key that membership has for the replica, and closes the
 // previous connection.
-func (n *node) connect(membership *cluster.Membership) error {
+func (n *node) dialReplica(membership *cluster.Membership) error {
 	client := n.committee.client
 	address := membership.Replicas[n.index].Address
 	channel, err := transport.Dial(address, client.key, membership.Keys[n.index])
@@ -73,7 +73,7 @@ func (n *node) connect(membership *cluster.Membership) error {
 			message := n.receiveNotifications(ctx, service).Error()
 			n.watchError.Store(&message)
 			n.responsiveUntil.Store(0)
-			_ = client.sleep(ctx, watchRetryInterval)
+			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
 		}
 	})
 	return nil

@@ -61,7 +61,7 @@ type queryProgress struct {
 // something has changed, until it returns true.
 func (c *committee) runQuery(ctx context.Context, claimID string, isResolved func(*query, queryProgress) bool) error {
 	q := &query{claimID: claimID, quorum: c.quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.nodes))}
-	c.lookups.add(q)
+	c.lookups.addItem(q)
 	retryInterval := min(max(2*time.Duration(c.lookupLatency.Load()), minQueryRetryInterval), maxQueryRetryInterval)
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
@@ -72,7 +72,7 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 		case <-q.wake:
 		case <-timer.C:
 			progress.isRetry = true
-			c.lookups.add(q)
+			c.lookups.addItem(q)
 			retryInterval = min(2*retryInterval, maxQueryRetryInterval)
 			timer.Reset(retryInterval)
 		case <-ctx.Done():
@@ -104,7 +104,7 @@ func (q *query) addState(n *node, state *wire.ClaimState) {
 	}
 	q.states[n.index] = state
 	if q.replyCount >= q.quorum {
-		signal(q.wake)
+		sendWakeSignal(q.wake)
 	}
 }
 
@@ -112,7 +112,7 @@ func (q *query) addFetchOutcome(outcome fetchOutcome) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.fetched = append(q.fetched, outcome)
-	signal(q.wake)
+	sendWakeSignal(q.wake)
 }
 
 func (c *committee) sendLookups(queries []*query) {
@@ -144,14 +144,14 @@ func (n *node) sendRecordRequests(requests []recordRequest) {
 	indexes, recordIndexes := collectKeys(requests, func(r recordRequest) uint64 { return r.index })
 	ranking := n.committee.readRanking
 	failRequests := func() {
-		ranking.demote(n)
+		ranking.demoteNode(n)
 		for _, request := range requests {
 			request.query.addFetchOutcome(fetchOutcome{index: request.index})
 		}
 	}
 	isStarted := n.startCall(func(ctx context.Context) {
 		start := time.Now()
-		overdueTimer := time.AfterFunc(minQueryRetryInterval, func() { ranking.demote(n) })
+		overdueTimer := time.AfterFunc(minQueryRetryInterval, func() { ranking.demoteNode(n) })
 		records, err := n.getRecords(ctx, indexes)
 		overdueTimer.Stop()
 		if err != nil {

@@ -90,14 +90,14 @@ type recordFetch struct {
 // it returns ErrNotFound or ErrPending.
 func (c *committee) readNewest(ctx context.Context, claimID string, selectors ...selector) ([]*provenRecord, error) {
 	read := &quorumRead{committee: c, selectors: selectors, newest: make([]*provenRecord, len(selectors))}
-	if err := c.runQuery(ctx, claimID, read.advance); err != nil {
+	if err := c.runQuery(ctx, claimID, read.applyProgress); err != nil {
 		return nil, err
 	}
 	return read.newest, read.absence
 }
 
-// advance applies progress, and reports whether the read has its answer.
-func (r *quorumRead) advance(q *query, progress queryProgress) bool {
+// applyProgress applies progress, and reports whether the read has its answer.
+func (r *quorumRead) applyProgress(q *query, progress queryProgress) bool {
 	for _, outcome := range progress.fetched {
 		fetch := r.fetches[outcome.index]
 		fetch.isOutstanding = false
@@ -200,6 +200,6 @@ func (r *quorumRead) fetchReportedRecord(q *query, index uint64, reporters repli
 	if source := r.committee.readRanking.chooseNode(fetch.tried|^reporters, 1); source != nil {
 		fetch.tried.Add(source.index)
 		fetch.isOutstanding = true
-		source.recordRequests.add(recordRequest{index, q})
+		source.recordRequests.addItem(recordRequest{index, q})
 	}
 }

@@ -51,7 +51,7 @@ func (r *ranking) recordLatency(n *node, latency time.Duration) {
 	}
 }
 
-func (r *ranking) demote(n *node) {
+func (r *ranking) demoteNode(n *node) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond

@@ -127,5 +127,5 @@ func (c *committee) readHistoryPage(ctx context.Context, originalID string, firs
 		}
 		return records, nil
 	}
-	return hedgedCall[[]*provenRecord]{ranking: c.readRanking, call: readPage}.run(ctx, c)
+	return hedgedCall[[]*provenRecord]{ranking: c.readRanking, call: readPage}.callNodes(ctx, c)
 }

@@ -85,7 +85,7 @@ func TestReadDoesNotTrustFewerThanAQuorum(t *testing.T) {
 
 	for name, stale := range staleStates {
 		f.setScript(0, quorum-1, reportState(stale))
-		f.setScript(quorum-1, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+		f.setScript(quorum-1, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
 		_, err := f.newClient(clientKey, Options{ReadTimeout: shortReadTimeout}).GetLatest(f.ctx, "A")
 		require.ErrorIs(t, err, ErrUnavailable, name)
 
@@ -128,8 +128,8 @@ func TestLiarsCannotChangeOrBlockARead(t *testing.T) {
 		})
 	}
 	for name, liar := range map[string]script{
-		"stall":                  {intercept: scriptedCall.stall},
-		"withhold records":       interceptMethod("GetRecords", scriptedCall.stall),
+		"stall":                  {intercept: scriptedCall.stallCall},
+		"withhold records":       interceptMethod("GetRecords", scriptedCall.stallCall),
 		"report a future index":  reportIndex(1 << 40),
 		"report another history": reportIndex(3),
 		"report no states":       editReplies(func(reply *wire.LookupResponse) { reply.States = nil }),
@@ -248,7 +248,7 @@ func TestLiarsCannotControlTheStatus(t *testing.T) {
 		reply.Status = mustGet(json.Marshal(status))
 	}))
 	// The liars are always among the first quorum of replies.
-	f.setScript(quorum, replicaCount, interceptMethod("GetStatus", scriptedCall.stall))
+	f.setScript(quorum, replicaCount, interceptMethod("GetStatus", scriptedCall.stallCall))
 	actual, err := c.GetStatus(f.ctx)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
@@ -314,7 +314,7 @@ func TestReadDoesNotCombineTwoMoments(t *testing.T) {
 			}
 			return &wire.LookupResponse{States: []*wire.ClaimState{old}}, nil
 		}))
-		f.setScript(quorum, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+		f.setScript(quorum, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
 		result, err := test.read(writer, f.ctx, "A")
 		require.NoError(t, err, name)
 		require.Equal(t, uint64(2), result.Decision.Sequence, name)

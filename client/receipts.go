@@ -67,7 +67,7 @@ func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)
 	if isUndecided {
-		s.pending.resolve(nil)
+		s.pending.resolveAdmission(nil)
 	} else {
 		go b.committee.resolveDuplicate(s)
 	}
@@ -115,7 +115,7 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.failLocked(s, &ConflictError{Code: code})
 	default:
 		b.finishLocked(s, false)
-		go func() { s.pending.resolve(b.committee.buildConflictError(s.ctx, code, *receipt.RecordIndex)) }()
+		go func() { s.pending.resolveAdmission(b.committee.buildConflictError(s.ctx, code, *receipt.RecordIndex)) }()
 	}
 }
 

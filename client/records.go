@@ -92,7 +92,7 @@ func (c *committee) fetchRecord(ctx context.Context, index uint64) (*provenRecor
 		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
 			return n.getRecords(ctx, []uint64{index})
 		},
-	}.run(ctx, c)
+	}.callNodes(ctx, c)
 	if err != nil {
 		return nil, err
 	}

@@ -78,7 +78,7 @@ func (c *Client) enqueueAfter(ctx context.Context, subject *claim.Claim, depende
 		pending: &Pending{client: c, abandon: abandon, resolved: make(chan struct{})},
 	}
 	committee := c.findCommittee(subject.ID)
-	if err := committee.submitter.enqueue(s, dependency); err != nil {
+	if err := committee.submitter.enqueueSubmission(s, dependency); err != nil {
 		abandon(err)
 		return nil, err
 	}
@@ -128,7 +128,7 @@ func isClosed(channel <-chan struct{}) bool {
 	}
 }
 
-func (p *Pending) resolve(err error) {
+func (p *Pending) resolveAdmission(err error) {
 	p.err = err
 	close(p.resolved)
 	p.abandon(nil)
@@ -195,7 +195,7 @@ func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (i
 // resolveDuplicate reports the admission of s together with the decision that it may already
 // have. If the attempt is still pending, the follower delivers the decision.
 func (c *committee) resolveDuplicate(s *submission) {
-	resolve := sync.OnceFunc(func() { s.pending.resolve(nil) })
+	resolve := sync.OnceFunc(func() { s.pending.resolveAdmission(nil) })
 	defer resolve()
 	defer context.AfterFunc(s.ctx, resolve)()
 	lifetime := c.client.lifetime
@@ -204,7 +204,7 @@ func (c *committee) resolveDuplicate(s *submission) {
 		if err == nil {
 			c.follower.deliverRecords(newest[0])
 		}
-		if !errors.Is(err, ErrNotFound) || c.client.sleep(lifetime, minQueryRetryInterval) != nil {
+		if !errors.Is(err, ErrNotFound) || c.client.sleepUnlessClosed(lifetime, minQueryRetryInterval) != nil {
 			return
 		}
 	}

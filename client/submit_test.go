@@ -214,7 +214,7 @@ func TestWithheldSubmissionIsNeverAdmittedAfterALaterOne(t *testing.T) {
 	// Both amendments must be in one run, so the second is prepared before the first is.
 	submitter := c.committees[0].submitter
 	var recorder itemRecorder
-	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	pendings := f.enqueueAll(ctx, c, newClaim("A~1"), newClaim("A~2"))
@@ -249,7 +249,7 @@ func TestWaitThatReportsUnavailableEndsTheSubmission(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(clientKey, Options{})
 	f.decideClaim(c, newClaim("A"))
-	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stall))
+	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
 	pending := f.enqueueAll(f.ctx, c, newClaim("A~1"))[0]
 	expired, cancel := context.WithCancel(f.ctx)
 	cancel()
@@ -311,7 +311,7 @@ func TestFaultyEntryNodesAreNotTriedAgain(t *testing.T) {
 	t.Parallel()
 	for name, misbehave := range map[string]func(scriptedCall) (any, error){
 		"withhold": func(scriptedCall) (any, error) { return &wire.SubmitResponse{}, nil },
-		"stall":    scriptedCall.stall,
+		"stall":    scriptedCall.stallCall,
 		"refuse":   func(scriptedCall) (any, error) { return nil, errors.New("refused") },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -385,7 +385,7 @@ func TestFaultyLogSourcesAreReplaced(t *testing.T) {
 		return editReplies(edit).intercept
 	}
 	for name, misbehave := range map[string]func(scriptedCall) (any, error){
-		"stall": scriptedCall.stall,
+		"stall": scriptedCall.stallCall,
 		"change a record": editLog(func(reply *wire.CertifiedRecords) {
 			reply.Ranges[0].Records[0] = bytes.Replace(reply.Ranges[0].Records[0], []byte("400000"), []byte("432500"), 1)
 		}),
@@ -444,13 +444,13 @@ func TestWaitersSurviveAFullRestart(t *testing.T) {
 	admitted, err := c.Submit(f.ctx, newClaim("A"))
 	require.NoError(t, err)
 	for _, n := range f.nodes {
-		n.stop()
+		n.stopServer()
 	}
 	pendings := append(f.enqueueAll(f.ctx, c, newClaim("A~1"), newClaim("B")), admitted)
 	f.waitUntil(func() bool { return !c.IsReady() })
 	f.releaseVotes()
 	for _, n := range f.nodes[faultLimit:] {
-		n.start()
+		n.startServer()
 	}
 	for _, pending := range pendings {
 		_, err := pending.Wait(f.ctx)

@@ -37,7 +37,7 @@ func newSubmitter(committee *committee) *submitter {
 	}
 }
 
-func (b *submitter) enqueue(s, dependency *submission) error {
+func (b *submitter) enqueueSubmission(s, dependency *submission) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if cause := context.Cause(b.committee.client.lifetime); cause != nil {
@@ -107,7 +107,7 @@ func (b *submitter) scheduleLocked(h *history) {
 	if !h.isScheduled && h.unresolvedCount == 0 {
 		h.isScheduled = true
 		b.scheduled = append(b.scheduled, h)
-		signal(b.wake)
+		sendWakeSignal(b.wake)
 	}
 }
 
@@ -133,7 +133,7 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 func (b *submitter) failLocked(s *submission, err error) {
 	if !s.isFinished {
 		b.finishLocked(s, false)
-		s.pending.resolve(err)
+		s.pending.resolveAdmission(err)
 	}
 }
 
@@ -145,7 +145,7 @@ func (b *submitter) resolveLinkLocked(l *link) {
 	l.isResolved = true
 	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
 		delete(b.batches, l.batch.number)
-		signal(l.batch.delivery.wake)
+		sendWakeSignal(l.batch.delivery.wake)
 	}
 	h := l.submission.history
 	if h.unresolvedCount--; h.unresolvedCount == 0 {
@@ -168,13 +168,13 @@ func (b *submitter) dispatchSubmissions() {
 		// the pass still discards the submissions whose callers have left.
 		canSend := b.committee.hasResponsiveQuorum()
 		for _, d := range b.buildDeliveries(canSend) {
-			client.workers.Go(func() { b.deliver(d) })
+			client.workers.Go(func() { b.deliverBatch(d) })
 		}
 		interval := dispatchInterval
 		if !canSend {
 			interval = pollInterval
 		}
-		if client.sleep(client.lifetime, interval) != nil {
+		if client.sleepUnlessClosed(client.lifetime, interval) != nil {
 			return
 		}
 	}

@@ -94,8 +94,8 @@ func TestCertifiedViolationsAreDetected(t *testing.T) {
 
 func TestResponseViolationsAreDetected(t *testing.T) {
 	for _, m := range []mutation{
-		{"too few signatures", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certify(0, 1, 0, 0, 1)) }},
-		{"repeated signer", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certify(0, 1, 0, 0, 1, 1)) }},
+		{"too few signatures", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certifyRecord(0, 1, 0, 0, 1)) }},
+		{"repeated signer", promiseCertified, func(f *fixture) { f.operations["get"].Body = encodeJSON(t, f.certifyRecord(0, 1, 0, 0, 1, 1)) }},
 		{"altered checkpoint", promiseCertified, func(f *fixture) {
 			f.operations["get"].Body = bytes.Replace(f.encodeResult(0), []byte("commit 1"), []byte("commit 2"), 1)
 		}},
@@ -107,7 +107,7 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 		}},
 		{"forked log", promiseUnique, func(f *fixture) {
 			f.records[0].Verdict = "deny"
-			f.operations["latest"].Body = encodeJSON(t, f.certify(1, 3, 0, 0, 1, 2))
+			f.operations["latest"].Body = encodeJSON(t, f.certifyRecord(1, 3, 0, 0, 1, 2))
 		}},
 		{"lost record", promiseDurable, func(f *fixture) { f.operations["final feed"].Body = f.encodeList(0) }},
 		{"feed gap", promiseFeed, func(f *fixture) { f.operations["feed"].Body = f.encodeList(0, 2, 3) }},
@@ -169,8 +169,8 @@ func TestReplacedKeyCannotSignInTheNextEpoch(t *testing.T) {
 		t.Fatal(err)
 	}
 	for signer, isValid := range map[int]bool{4: true, byzantineReplica: false} {
-		result := f.certify(0, 4, 1, 0, 1, signer)
-		result.Certificate.Epochs = []certificate{f.certify(3, 4, 0, 0, 1, 2).Certificate}
+		result := f.certifyRecord(0, 4, 1, 0, 1, signer)
+		result.Certificate.Epochs = []certificate{f.certifyRecord(3, 4, 0, 0, 1, 2).Certificate}
 		if _, err := v.verifyDocument(&result); (err == nil) != isValid {
 			t.Errorf("signer %d: error %v", signer, err)
 		}

@@ -109,8 +109,8 @@ func computeTestProof(leaves [][]byte, index int) [][]byte {
 	return append(computeTestProof(own, index), computePrefixRoots(other)[len(other)][:])
 }
 
-// certify returns the record at index under a checkpoint of treeSize records.
-func (f *fixture) certify(index, treeSize, epoch int, signers ...int) document {
+// certifyRecord returns the record at index under a checkpoint of treeSize records.
+func (f *fixture) certifyRecord(index, treeSize, epoch int, signers ...int) document {
 	var leaves [][]byte
 	for _, r := range f.records[:treeSize] {
 		leaves = append(leaves, encodeJSON(f.t, r))
@@ -127,7 +127,7 @@ func (f *fixture) certify(index, treeSize, epoch int, signers ...int) document {
 }
 
 func (f *fixture) encodeResult(index int) []byte {
-	return encodeJSON(f.t, f.certify(index, index+1, 0, 0, 1, 2))
+	return encodeJSON(f.t, f.certifyRecord(index, index+1, 0, 0, 1, 2))
 }
 
 func (f *fixture) encodeList(indexes ...int) []byte {

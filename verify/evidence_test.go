@@ -111,6 +111,6 @@ func TestQuorumCannotCertifyExclusionWithoutEvidence(t *testing.T) {
 	require.ErrorContains(t, f.verifier.VerifyEvent(f.newExclusion(f.newFailedCheck(newApproval(432500)))), "passes the checker")
 
 	misdirected := record.Entry{Exclusion: &record.Exclusion{Replica: 5, Evidence: *f.newFailedCheck(newApproval(432501))}}
-	_, err := f.verifier.VerifyCertificate(new(f.certify(misdirected, 9)))
+	_, err := f.verifier.VerifyCertificate(new(f.certifyEntry(misdirected, 9)))
 	require.ErrorContains(t, err, "holds evidence against replica 6")
 }

@@ -71,8 +71,8 @@ type nodeMap map[string][]byte
 func (m nodeMap) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
 func (m nodeMap) Put(key, value []byte)          { m[string(key)] = value }
 
-// certify returns the certificate of entry as leaf 5 of 11, signed by the first signerCount replicas.
-func (f *fixture) certify(entry record.Entry, signerCount int) Certificate {
+// certifyEntry returns the certificate of entry as leaf 5 of 11, signed by the first signerCount replicas.
+func (f *fixture) certifyEntry(entry record.Entry, signerCount int) Certificate {
 	log, err := merklelog.Open(0, nodeMap{})
 	require.NoError(f.t, err)
 	encoded := record.Encode(entry)
@@ -102,7 +102,7 @@ func (f *fixture) certify(entry record.Entry, signerCount int) Certificate {
 func (f *fixture) replaceKey(replica, signerCount int) {
 	epoch := f.membership.Epoch + 1
 	key, verifierKey := deriveKey(replica, fmt.Sprint("epoch ", epoch))
-	certificate := f.certify(record.Entry{Epoch: &record.Epoch{Epoch: epoch, Replica: replica, VerifierKey: verifierKey}}, signerCount)
+	certificate := f.certifyEntry(record.Entry{Epoch: &record.Epoch{Epoch: epoch, Replica: replica, VerifierKey: verifierKey}}, signerCount)
 	certificate.Epochs = nil
 	next, err := f.membership.WithReplacement(replica, verifierKey, "")
 	require.NoError(f.t, err)
@@ -135,7 +135,7 @@ func (f *fixture) newBlockEquivocation(first, second block.Draft) *record.Eviden
 
 func (f *fixture) newExclusion(evidence *record.Evidence) *Event {
 	entry := record.Entry{Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: evidence.Replica, Evidence: *evidence}}
-	return &Event{Record: entry, Certificate: f.certify(entry, 9)}
+	return &Event{Record: entry, Certificate: f.certifyEntry(entry, 9)}
 }
 
 // newAudit returns the bundle of a semantic commit. Replica 10 abstains with a reply that is not
@@ -170,7 +170,7 @@ func (f *fixture) newAudit() *AuditBundle {
 }
 
 func (f *fixture) newResult(decided claim.Decision, signerCount int) Result {
-	return Result{Decision: decided, Certificate: f.certify(record.Entry{Decision: &decided}, signerCount)}
+	return Result{Decision: decided, Certificate: f.certifyEntry(record.Entry{Decision: &decided}, signerCount)}
 }
 
 func encodeJSON(t testing.TB, value any) []byte {

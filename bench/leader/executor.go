@@ -48,7 +48,7 @@ func (e *executor) Advance(now time.Duration) (replica.Output, error) {
 			itemCount += len(delivered.Items)
 		}
 	}
-	if output.Deadline = e.proposer.advance(now); len(e.orderer.commits) > 0 {
+	if output.Deadline = e.proposer.submitDueBlocks(now); len(e.orderer.commits) > 0 {
 		output.Deadline = now
 	}
 	return output, nil

@@ -36,7 +36,7 @@ func (g *gate) isBeyondLimit(position types.ViewAndSeq) bool {
 	return position.View > g.limit.View || position.Seq > g.limit.Seq
 }
 
-func (g *gate) open(position types.ViewAndSeq) {
+func (g *gate) raiseLimit(position types.ViewAndSeq) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isBeyondLimit(position) {

@@ -54,9 +54,9 @@ func (o *orderer) sendToLeader(own *block.Block) {
 	o.submitRequest(own.Encoded)
 }
 
-// broadcast submits an own block to every pool. Followers then forward it, and complain about a
+// broadcastBlock submits an own block to every pool. Followers then forward it, and complain about a
 // leader that omits it.
-func (o *orderer) broadcast(own *block.Block) {
+func (o *orderer) broadcastBlock(own *block.Block) {
 	o.sendToPeers(buildFrame(frameRequest, own.Encoded))
 	o.submitRequest(own.Encoded)
 }

@@ -29,7 +29,7 @@ func RunNode(ctx context.Context, options node.Options, settings Settings, stall
 		},
 	}
 	options.OpenReplica = func(config replica.Config, store storage.Store, wake func()) (node.Replica, error) {
-		if err := o.open(filepath.Join(options.DataDirectory, "wal"), store, wake, slog.With("replica", o.self)); err != nil {
+		if err := o.openConsensus(filepath.Join(options.DataDirectory, "wal"), store, wake, slog.With("replica", o.self)); err != nil {
 			return nil, err
 		}
 		return openExecutor(config, store, o)
@@ -40,7 +40,7 @@ func RunNode(ctx context.Context, options node.Options, settings Settings, stall
 	defer stopNode()
 	ordererResult := make(chan error, 1)
 	go func() {
-		ordererResult <- o.run(ctx)
+		ordererResult <- o.runConsensus(ctx)
 		stopNode()
 	}()
 	if err := node.Run(nodeContext, options); err != nil {

@@ -75,12 +75,12 @@ func newOrderer(membership *cluster.Membership, self int, key ed25519.PrivateKey
 		o.inboxes = append(o.inboxes, make(chan *smartbftprotos.Message, maxQueuedMessages))
 	}
 	// SmartBFT asks for the verification sequence once it has finished with a decision.
-	o.verifier.observeSequenceQuery = func() { o.gate.open(types.ViewAndSeq{Seq: o.sequence.Load() + 1}) }
+	o.verifier.observeSequenceQuery = func() { o.gate.raiseLimit(types.ViewAndSeq{Seq: o.sequence.Load() + 1}) }
 	return o
 }
 
-func (o *orderer) open(logDirectory string, store storage.Store, wake func(), output *slog.Logger) (err error) {
-	o.store, o.wake, o.logger = store, wake, logger{output, o.gate.open}
+func (o *orderer) openConsensus(logDirectory string, store storage.Store, wake func(), output *slog.Logger) (err error) {
+	o.store, o.wake, o.logger = store, wake, logger{output, o.gate.raiseLimit}
 	if o.log, err = wal.Create(o.logger, logDirectory, nil); err != nil {
 		return fmt.Errorf("create %s (a leader-based node starts only with an empty data directory): %w", logDirectory, err)
 	}
@@ -95,8 +95,8 @@ func (o *orderer) open(logDirectory string, store storage.Store, wake func(), ou
 	return nil
 }
 
-// run starts SmartBFT once all peers are connected, so that a slow start is no view change.
-func (o *orderer) run(ctx context.Context) error {
+// runConsensus starts SmartBFT once all peers are connected, so that a slow start is no view change.
+func (o *orderer) runConsensus(ctx context.Context) error {
 	for range o.membership.GetSize() - 1 {
 		select {
 		case <-o.connected:

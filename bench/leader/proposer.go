@@ -93,8 +93,8 @@ func (p *proposer) observeCommit(now time.Duration, blocks []*block.Block) {
 	}
 }
 
-// advance signs and submits what is due, and returns the time of the next call.
-func (p *proposer) advance(now time.Duration) (deadline time.Duration) {
+// submitDueBlocks signs and submits what is due, and returns the time of the next call.
+func (p *proposer) submitDueBlocks(now time.Duration) (deadline time.Duration) {
 	deadline = now + idleInterval
 	if len(p.votes) == 0 {
 		p.drainedAt = now
@@ -108,7 +108,7 @@ func (p *proposer) advance(now time.Duration) (deadline time.Duration) {
 	}
 	for _, own := range p.undelivered {
 		if now >= own.broadcastAt {
-			p.orderer.broadcast(own.Block)
+			p.orderer.broadcastBlock(own.Block)
 			own.broadcastAt = now + 8*settings.LeaderTimeout
 		}
 		deadline = min(deadline, own.broadcastAt)

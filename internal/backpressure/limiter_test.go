@@ -39,7 +39,7 @@ func newConstant(value float64) func(time.Duration) float64 {
 	return func(time.Duration) float64 { return value }
 }
 
-func (w workload) simulate() (result outcome) {
+func (w workload) simulateLoad() (result outcome) {
 	var (
 		limiter                   Limiter
 		random                    = rand.New(rand.NewPCG(1, 2))
@@ -90,7 +90,7 @@ func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 			result := workload{
 				capacity: newConstant(capacity), arrivalRate: newConstant(5 * capacity),
 				medianLatency: 2 * time.Second, measureFrom: 5 * time.Second, duration: time.Minute,
-			}.simulate()
+			}.simulateLoad()
 			require.Positive(t, result.refusedCount)
 			require.Greater(t, result.votesPerSecond, 0.95*capacity)
 			require.Less(t, result.maxDelay, 12*time.Second)
@@ -105,7 +105,7 @@ func TestLimitFollowsAChangeOfCapacity(t *testing.T) {
 			capacity:      func(now time.Duration) float64 { return capacities[min(1, now/(30*time.Second))] },
 			arrivalRate:   newConstant(6000),
 			medianLatency: 2 * time.Second, measureFrom: time.Minute, duration: 90 * time.Second,
-		}.simulate()
+		}.simulateLoad()
 		require.Greater(t, result.votesPerSecond, 0.95*capacities[1])
 		require.Less(t, result.finalDelay, 4*time.Second)
 	}
@@ -131,6 +131,6 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 		"partition":                {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
 	} {
 		load.duration = 70 * time.Second
-		require.Zero(t, load.simulate().refusedCount, name)
+		require.Zero(t, load.simulateLoad().refusedCount, name)
 	}
 }

@@ -92,7 +92,7 @@ func readHeader(input *bufio.Reader, options *ReadOptions) (*header, error) {
 		for _, delimiter := range delimiters {
 			if candidate := splitHeader(line, delimiter); candidate != nil {
 				candidate.rowNumber = 1 + strings.Count(strings.TrimSuffix(consumed.String(), "\n"), "\n")
-				return candidate, candidate.validate(options)
+				return candidate, candidate.validateColumns(options)
 			}
 		}
 	}
@@ -127,7 +127,7 @@ func newRecordReader(input io.Reader, delimiter rune) *csv.Reader {
 	return reader
 }
 
-func (h *header) validate(options *ReadOptions) error {
+func (h *header) validateColumns(options *ReadOptions) error {
 	missing := slices.DeleteFunc(slices.Clone(fields), func(candidate *field) bool {
 		return candidate.isOptional || slices.Contains(h.columns, candidate)
 	})

@@ -87,15 +87,15 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if r.target, err = openTarget(ctx, options); err != nil {
 		return nil, err
 	}
-	defer r.target.close()
+	defer r.target.closeCluster()
 	r.recorder, err = history.NewRecorder(r.target.config, history.Assumptions{Byzantine: r.listByzantine(), ClaimIDPrefix: r.claimIDPrefix})
 	if err != nil {
 		return nil, err
 	}
-	return r.measure(ctx)
+	return r.measureScenario(ctx)
 }
 
-func (r *run) measure(ctx context.Context) (*Report, error) {
+func (r *run) measureScenario(ctx context.Context) (*Report, error) {
 	if r.PreloadCount > 0 {
 		// The tail of the feed passes the preloaded decisions once the client has verified one.
 		if _, err := r.target.client.Get(ctx, preload.FormatClaimID(0)); err != nil {
@@ -143,7 +143,7 @@ func (r *run) playScenario(ctx context.Context, faults *faultPlayer) error {
 		faultError error
 	)
 	background.Go(func() {
-		if faultError = faults.play(loadContext); faultError != nil {
+		if faultError = faults.playEvents(loadContext); faultError != nil {
 			stopLoad()
 		}
 	})

@@ -51,8 +51,8 @@ func newFaultPlayer(r *run) *faultPlayer {
 	return player
 }
 
-// play returns when ctx ends or an event fails.
-func (p *faultPlayer) play(ctx context.Context) error {
+// playEvents returns when ctx ends or an event fails.
+func (p *faultPlayer) playEvents(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer p.readinessProbes.Wait()
 	defer cancel()

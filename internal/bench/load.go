@@ -139,7 +139,7 @@ func (r *run) submitAttempt(ctx context.Context, subject *claim.Claim, scheduled
 	reportAdmission := func() { submission.AdmittedAt = min(submission.AdmittedAt, r.getOffset()) }
 	for isRetry := false; ctx.Err() == nil; isRetry = true {
 		submission.SentAt = min(submission.SentAt, r.getOffset())
-		result, err := r.target.service.decide(ctx, subject, reportAdmission)
+		result, err := r.target.service.decideClaim(ctx, subject, reportAdmission)
 		conflict, isConflict := errors.AsType[*client.ConflictError](err)
 		switch {
 		case err == nil:

@@ -11,16 +11,16 @@ import (
 
 // service is the interface under load. Its errors are those of package client.
 type service interface {
-	// decide submits subject and waits for its result. It calls reportAdmission if it sees proof
+	// decideClaim submits subject and waits for its result. It calls reportAdmission if it sees proof
 	// of admission before the result.
-	decide(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error)
+	decideClaim(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error)
 	Get(ctx context.Context, claimID string) (*verify.Result, error)
 	GetLatest(ctx context.Context, claimID string) (*verify.Result, error)
 }
 
 type clientService struct{ *client.Client }
 
-func (s clientService) decide(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error) {
+func (s clientService) decideClaim(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error) {
 	pending, err := s.Submit(ctx, subject)
 	if err != nil {
 		return nil, err
@@ -31,9 +31,9 @@ func (s clientService) decide(ctx context.Context, subject *claim.Claim, reportA
 
 type httpService struct{ *api.Client }
 
-// decide makes one request for an original claim, as most users do. For an amendment it first
+// decideClaim makes one request for an original claim, as most users do. For an amendment it first
 // waits for the admission, which lets the history checker test submission order.
-func (s httpService) decide(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error) {
+func (s httpService) decideClaim(ctx context.Context, subject *claim.Claim, reportAdmission func()) (*verify.Result, error) {
 	if claim.GetOriginalID(subject.ID) == subject.ID {
 		return s.Decide(ctx, subject)
 	}

@@ -53,14 +53,14 @@ func openTarget(ctx context.Context, options Options) (*target, error) {
 		return nil, errors.New("--preload applies only to a temporary cluster, not to --cluster")
 	}
 	t := &target{}
-	if err := t.open(ctx, options); err != nil {
-		t.close()
+	if err := t.openCluster(ctx, options); err != nil {
+		t.closeCluster()
 		return nil, err
 	}
 	return t, nil
 }
 
-func (t *target) open(ctx context.Context, options Options) error {
+func (t *target) openCluster(ctx context.Context, options Options) error {
 	if err := t.createWorkDirectory(options); err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (t *target) open(ctx context.Context, options Options) error {
 		}
 		options.Logger.Info("cluster ready", "nodes", len(t.nodes), "directory", directory, "first_metrics_address", t.nodes[0].metricsAddress)
 	}
-	return t.connect(ctx, gateway, options)
+	return t.connectClients(ctx, gateway, options)
 }
 
 func (t *target) createWorkDirectory(options Options) (err error) {
@@ -149,7 +149,7 @@ func (t *target) createCluster(s *scenario.Scenario) error {
 	return deployment.Init(t.workDirectory, options)
 }
 
-func (t *target) connect(ctx context.Context, gateway *deployment.GatewayConfig, options Options) (err error) {
+func (t *target) connectClients(ctx context.Context, gateway *deployment.GatewayConfig, options Options) (err error) {
 	if t.client, err = client.New(t.config, gateway.Key, client.Options{Logger: options.Logger}); err != nil {
 		return err
 	}
@@ -209,7 +209,7 @@ func (t *target) getUnexpectedExits() []error {
 	return slices.Clone(t.unexpectedExits)
 }
 
-func (t *target) close() {
+func (t *target) closeCluster() {
 	for _, cleanup := range slices.Backward(t.cleanups) {
 		cleanup()
 	}

@@ -98,7 +98,7 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 	return best, found
 }
 
-func (r naiveRule) decide() decision.Result {
+func (r naiveRule) decideOutcome() decision.Result {
 	if result, found := r.findSemanticCommit(); found {
 		return result
 	}

@@ -82,7 +82,7 @@ func TestFinalOutcomeMatchesNaiveRule(t *testing.T) {
 		input.Expired = rapid.Bool().Draw(t, "expired")
 		result, certain := newRule(t, families).Evaluate(input, policy, &testFacts)
 		require.True(t, certain)
-		require.Equal(t, naiveRule{families, input, policy}.decide(), result)
+		require.Equal(t, naiveRule{families, input, policy}.decideOutcome(), result)
 		seen[string(result.Outcome)+string(result.AbortReason)] = true
 	})
 	require.Len(t, seen, 6, "expected both commits and all four abort reasons")
@@ -108,7 +108,7 @@ func TestAwaitedVotesCannotChangeACertainOutcome(t *testing.T) {
 					earlyOutcomes[early.Outcome] = true
 				}
 			}
-			final := naiveRule{families, completed, policy}.decide()
+			final := naiveRule{families, completed, policy}.decideOutcome()
 			require.Equal(t, final.Outcome, early.Outcome)
 			require.Equal(t, final.Form.Verdict, early.Form.Verdict)
 			require.Equal(t, final.Form.ReasonCodes, early.Form.ReasonCodes)

@@ -74,8 +74,8 @@ func (w *treeWriter) createClusterFile(directory string, config *cluster.Config)
 	w.createFile(GetClusterPath(directory), content, publicFileMode)
 }
 
-// finish makes the new directory entries durable, or removes them all after an error.
-func (w *treeWriter) finish() error {
+// finishTree makes the new directory entries durable, or removes them all after an error.
+func (w *treeWriter) finishTree() error {
 	var parents []string
 	for _, path := range w.createdPaths {
 		parents = append(parents, filepath.Dir(path))

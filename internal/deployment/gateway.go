@@ -30,7 +30,7 @@ func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey,
 	key := generateKey()
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, key)
-	return signing.GetPublicKey(key), writer.finish()
+	return signing.GetPublicKey(key), writer.finishTree()
 }
 
 func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey) {

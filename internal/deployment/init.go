@@ -63,7 +63,7 @@ func Init(directory string, options InitOptions) error {
 	if options.Policy == nil {
 		options.Policy = checker.GetDefaultPolicy()
 	}
-	if err := options.validate(); err != nil {
+	if err := options.validateFields(); err != nil {
 		return err
 	}
 	adminKey, clientKey := generateKey(), generateKey()
@@ -101,7 +101,7 @@ func Init(directory string, options InitOptions) error {
 	}
 	// cluster.json is written last, so that it marks a complete deployment.
 	writer.createClusterFile(directory, config)
-	return writer.finish()
+	return writer.finishTree()
 }
 
 // checkCommittee refuses a committee whose support threshold exceeds its quorum.
@@ -120,7 +120,7 @@ func (o *InitOptions) isSimulated() bool {
 	return !slices.ContainsFunc(o.Replicas, func(replica ReplicaOptions) bool { return replica.ModelSettings != nil })
 }
 
-func (o *InitOptions) validate() error {
+func (o *InitOptions) validateFields() error {
 	if o.CommitteeCount < 1 || o.CommitteeCount > math.MaxUint16 {
 		return fmt.Errorf("the committee count is %d; it must be from 1 to %d", o.CommitteeCount, math.MaxUint16)
 	}

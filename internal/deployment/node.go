@@ -72,7 +72,7 @@ func CreateNode(directory string, config *cluster.Config, options NodeOptions) (
 	}
 	var writer treeWriter
 	writer.createNodeDirectory(directory, config, key, options)
-	return verifierKey, writer.finish()
+	return verifierKey, writer.finishTree()
 }
 
 func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey, options NodeOptions) {

@@ -94,7 +94,7 @@ func (c *Codec) convertBlock(full *wire.PeerMessage) outgoingBlock {
 	}
 	converted.epoch, converted.round = message.Header.Epoch, message.Header.Round
 	if own, err := block.Decode(full.GetBlock()); err == nil {
-		c.digests.record(own)
+		c.digests.recordDigest(own)
 	}
 	if len(full.GetBlock()) > maxElidedBytes {
 		return converted
@@ -129,7 +129,7 @@ func (c *Codec) Receive(peer int, message *wire.PeerMessage, decode func(*wire.P
 		inbound, isValid = decode(message)
 	}
 	if inbound.Block != nil {
-		c.digests.record(inbound.Block)
+		c.digests.recordDigest(inbound.Block)
 	} else if elided != nil {
 		c.requestFullBlocks(peer)
 	}

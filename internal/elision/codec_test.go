@@ -40,14 +40,14 @@ func (f *fixture) signBlock(draft block.Draft) *block.Block {
 	return block.Sign(draft, f.committee.Membership, f.committee.Keys[draft.Author])
 }
 
-func (f *fixture) decode(message *wire.PeerMessage) (replica.Inbound, bool) {
+func (f *fixture) decodeMessage(message *wire.PeerMessage) (replica.Inbound, bool) {
 	parsed, err := block.Parse(message.GetBlock(), f.committee.Membership)
 	return replica.Inbound{Block: parsed}, err == nil
 }
 
 func (f *fixture) deliverBlocks(blocks ...*block.Block) {
 	for _, delivered := range blocks {
-		f.receiver.Receive(delivered.Author, wrapBlock(delivered), f.decode)
+		f.receiver.Receive(delivered.Author, wrapBlock(delivered), f.decodeMessage)
 	}
 }
 
@@ -71,7 +71,7 @@ func TestElidedBlockWaitsForParentsInTransit(t *testing.T) {
 		child := f.sendChild()
 		require.Less(t, f.toReceiver.messages[0].SizeVT(), len(child.Encoded)/2)
 		time.AfterFunc(parentTimeout/2, func() { f.deliverBlocks(f.parents...) })
-		inbound, isValid := f.receiver.Receive(0, f.toReceiver.messages[0], f.decode)
+		inbound, isValid := f.receiver.Receive(0, f.toReceiver.messages[0], f.decodeMessage)
 		require.True(t, isValid)
 		require.Equal(t, child.Reference, inbound.Block.Reference)
 		require.Empty(t, f.toSender.messages)
@@ -90,10 +90,10 @@ func TestFailedRestorationFetchesTheFullBlock(t *testing.T) {
 				f.deliverBlocks(f.signBlock(block.Draft{Round: 1, Author: 3, Watermark: 1}))
 			}
 			child := f.sendChild()
-			_, isValid := f.receiver.Receive(0, f.toReceiver.messages[0], f.decode)
+			_, isValid := f.receiver.Receive(0, f.toReceiver.messages[0], f.decodeMessage)
 			require.False(t, isValid, cause)
 			for range 3 {
-				f.sender.Receive(1, f.toSender.messages[0], f.decode)
+				f.sender.Receive(1, f.toSender.messages[0], f.decodeMessage)
 			}
 			require.Len(t, f.toReceiver.messages, 2, "repeated requests cause one transmission")
 			require.Equal(t, child.Encoded, f.toReceiver.messages[1].GetBlock(), cause)

@@ -30,7 +30,7 @@ func newDigestTable(replicaCount int) *digestTable {
 	return &digestTable{entries: make([][windowRounds]digestEntry, replicaCount)}
 }
 
-func (t *digestTable) record(verified *block.Block) {
+func (t *digestTable) recordDigest(verified *block.Block) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.entries[verified.Author][verified.Round%windowRounds] = digestEntry{verified.Epoch, verified.Round, verified.Digest}

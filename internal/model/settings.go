@@ -70,7 +70,7 @@ func ParseSettings(data []byte) (Settings, error) {
 	if err := json.Unmarshal(data, &settings, json.RejectUnknownMembers(true)); err != nil {
 		return settings, err
 	}
-	return settings, settings.validate()
+	return settings, settings.validateFields()
 }
 
 func loadConfiguration(path string) (*configuration, error) {
@@ -100,7 +100,7 @@ func resolvePath(settingsPath, path string) string {
 	return filepath.Join(filepath.Dir(settingsPath), path)
 }
 
-func (s *Settings) validate() error {
+func (s *Settings) validateFields() error {
 	switch {
 	case s.Version != SettingsVersion:
 		return fmt.Errorf("version must be %d, got %d", SettingsVersion, s.Version)

@@ -21,7 +21,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		case <-n.wakeup:
 		case <-timer.C:
 		}
-		output, current, err := n.advance()
+		output, current, err := n.advanceReplica()
 		if err != nil {
 			return fmt.Errorf("storage failed: %w", err)
 		}
@@ -32,7 +32,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		for _, subject := range output.Closed {
 			n.voter.Cancel(subject)
 		}
-		n.sessions.deliver(output.Receipts)
+		n.sessions.deliverReceipts(output.Receipts)
 		if output.Sync {
 			// After a failed fsync the page cache no longer tells what is on disk, so the node stops.
 			if err := n.store.Sync(); err != nil {
@@ -44,7 +44,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 	}
 }
 
-func (n *node) advance() (replica.Output, *view, error) {
+func (n *node) advanceReplica() (replica.Output, *view, error) {
 	n.votesMutex.Lock()
 	votes := n.finishedVotes
 	n.finishedVotes = nil
@@ -74,16 +74,16 @@ func (n *node) sendMessages(messages []replica.Message, replicaCount int) {
 	}
 }
 
-func (n *node) wake() {
+func (n *node) wakeLoop() {
 	select {
 	case n.wakeup <- struct{}{}:
 	default:
 	}
 }
 
-// receive runs on the peer's own goroutine, so blocks of different peers verify in parallel and
+// receiveMessages runs on the peer's own goroutine, so blocks of different peers verify in parallel and
 // a peer that sends too much slows only its own stream.
-func (n *node) receive(peer int, messages []*wire.PeerMessage) {
+func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 	for _, message := range messages {
 		if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
 			n.mutex.Lock()
@@ -94,14 +94,14 @@ func (n *node) receive(peer int, messages []*wire.PeerMessage) {
 			}
 		}
 	}
-	n.wake()
+	n.wakeLoop()
 }
 
 func (n *node) setConnected(peer int, connected bool) {
 	n.mutex.Lock()
 	n.replica.SetConnected(peer, connected)
 	n.mutex.Unlock()
-	n.wake()
+	n.wakeLoop()
 }
 
 func (n *node) deliverVote(vote *wire.Vote) {
@@ -111,6 +111,6 @@ func (n *node) deliverVote(vote *wire.Vote) {
 	isFirst := len(n.finishedVotes) == 1
 	n.votesMutex.Unlock()
 	if isFirst {
-		n.wake()
+		n.wakeLoop()
 	}
 }

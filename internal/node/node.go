@@ -123,7 +123,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer n.rationales.Close()
 
-	if err := n.serve(runContext, fail, listener, options); ctx.Err() == nil {
+	if err := n.serveCommittee(runContext, fail, listener, options); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -144,7 +144,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
-	}, n.store, n.wake)
+	}, n.store, n.wakeLoop)
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)
 	}
@@ -152,8 +152,8 @@ func (n *node) openReplica(open ReplicaOpener) error {
 	return nil
 }
 
-// serve connects the node and runs its event loop. All handlers have returned when it returns.
-func (n *node) serve(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
+// serveCommittee connects the node and runs its event loop. All handlers have returned when it returns.
+func (n *node) serveCommittee(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
 	n.voter = voter.New(voter.Config{
 		Advisor:      applyHook(hooks.WrapAdvisor, voter.Advisor(measuredAdvisor{voter.NewAdvisor(options.Model, n.logger), n})),
@@ -163,7 +163,7 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 	})
 	defer n.voter.Close()
 	n.prefetcher = startPrefetcher(n)
-	defer n.prefetcher.stop()
+	defer n.prefetcher.stopPrefetching()
 	stopMonitoring, err := n.serveMonitoring(fail)
 	if err != nil {
 		return err
@@ -172,7 +172,7 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
-		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receive)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
+		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receiveMessages)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
 	})
 	defer n.mesh.Close()
 	n.elision = elision.New(n.config.Replica, n.replica.GetMembership().GetSize(), n.mesh)
@@ -187,14 +187,14 @@ func (n *node) serve(ctx context.Context, fail func(error), listener net.Listene
 	n.mesh.Register(server)
 	n.rationales.Register(server)
 	wire.RegisterClientServiceServer(server, newClientService(n))
-	n.connect(n.replica.GetMembership())
+	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
 
 	n.logger.Info("node started", "address", listener.Addr().String())
 	return n.runEventLoop(ctx)
 }
 
-func (n *node) connect(membership *cluster.Membership) {
+func (n *node) connectPeers(membership *cluster.Membership) {
 	n.mesh.SetMembership(membership)
 	n.rationales.SetMembership(membership)
 }

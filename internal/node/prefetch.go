@@ -54,7 +54,7 @@ func startPrefetcher(n *node) *prefetcher {
 	return p
 }
 
-func (p *prefetcher) stop() {
+func (p *prefetcher) stopPrefetching() {
 	close(p.stopping)
 	<-p.stopped
 }

@@ -36,7 +36,7 @@ func (s *clientService) GetRecords(ctx context.Context, request *wire.RecordsReq
 	lastIndex := slices.Max(request.Indexes)
 	// The view can be one Advance older than the Lookup that reported lastIndex.
 	if lastIndex >= s.node.view.Load().logSize {
-		err := s.query(ctx, func(state *ledger.Ledger) error {
+		err := s.queryLedger(ctx, func(state *ledger.Ledger) error {
 			if lastIndex >= state.GetLogSize() {
 				return status.Errorf(codes.NotFound, "record %d is not executed; the log has %d", lastIndex, state.GetLogSize())
 			}

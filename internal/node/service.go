@@ -49,8 +49,8 @@ func newClientService(n *node) *clientService {
 	}
 }
 
-// authorize runs on every call, so a revoked key loses access on open connections too.
-func (s *clientService) authorize(ctx context.Context) error {
+// authorizeCaller runs on every call, so a revoked key loses access on open connections too.
+func (s *clientService) authorizeCaller(ctx context.Context) error {
 	switch {
 	case !s.node.view.Load().ready:
 		return errNotReady
@@ -60,9 +60,9 @@ func (s *clientService) authorize(ctx context.Context) error {
 	return nil
 }
 
-// query runs read under the node's lock if the node is ready and the caller is authorized.
-func (s *clientService) query(ctx context.Context, read func(*ledger.Ledger) error) error {
-	if err := s.authorize(ctx); err != nil {
+// queryLedger runs read under the node's lock if the node is ready and the caller is authorized.
+func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledger) error) error {
+	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
 	if err := s.queries.Acquire(ctx, 1); err != nil {
@@ -81,7 +81,7 @@ func (s *clientService) query(ctx context.Context, read func(*ledger.Ledger) err
 // readStore is query without the lock, so that a slow disk read delays no round. read may call
 // only the ledger's concurrent methods.
 func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger) error) error {
-	if err := s.authorize(ctx); err != nil {
+	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
 	if err := s.storeReads.Acquire(ctx, 1); err != nil {
@@ -105,8 +105,8 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
 	}
-	defer s.node.wake()
-	return &wire.SubmitResponse{}, s.query(ctx, func(*ledger.Ledger) error {
+	defer s.node.wakeLoop()
+	return &wire.SubmitResponse{}, s.queryLedger(ctx, func(*ledger.Ledger) error {
 		switch err := s.node.replica.Submit(item); {
 		case err == nil:
 			s.node.prefetcher.observeBatch(item.GetSubmissions())
@@ -134,7 +134,7 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 		return nil, err
 	}
 	response := &wire.LookupResponse{}
-	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
 		response.States, err = state.LookupAll(rows)
 		return err
 	})
@@ -142,7 +142,7 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 
 func (s *clientService) ListHistory(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryResponse, error) {
 	response := &wire.HistoryResponse{}
-	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
 		response.RecordIndexes, err = state.ListHistory(request.OriginalId, request.FirstSequence, int(min(request.MaxCount, maxHistoryCount)))
 		return err
 	})
@@ -150,7 +150,7 @@ func (s *clientService) ListHistory(ctx context.Context, request *wire.HistoryRe
 
 func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
 	response := &wire.StatusResponse{}
-	return response, s.query(ctx, func(state *ledger.Ledger) (err error) {
+	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
 		response.Status, err = json.Marshal(state.GetStatus(), jsontext.AllowInvalidUTF8(true))
 		return err
 	})
@@ -158,7 +158,7 @@ func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*
 
 func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
 	response := &wire.AuditResponse{}
-	return response, s.query(ctx, func(state *ledger.Ledger) error {
+	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
 		bundle, err := state.BuildAudit(request.RecordIndex)
 		if err != nil {
 			return status.Error(codes.NotFound, err.Error())
@@ -169,7 +169,7 @@ func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest
 }
 
 func (s *clientService) GetRationale(ctx context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {
-	if err := s.authorize(ctx); err != nil {
+	if err := s.authorizeCaller(ctx); err != nil {
 		return nil, err
 	}
 	locator := rationale.Locator{Segment: request.Segment}

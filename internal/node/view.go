@@ -76,5 +76,5 @@ func (n *node) publishView(current *view) {
 	if err := deployment.WriteEpochs(n.config.Directory, n.config.Committee, n.replica.GetEpochCertificates()); err != nil {
 		n.logger.Warn("cannot save the epoch certificates beside the node's key", "error", err)
 	}
-	n.connect(current.membership)
+	n.connectPeers(current.membership)
 }

@@ -51,8 +51,8 @@ func (q *receiptQueue) takeReceipts(first *wire.BatchReceipt) []*wire.BatchRecei
 	return taken
 }
 
-// register replaces any stream of the same session, which the client has abandoned.
-func (s *sessions) register(clientKey string, session uint64) (queue *receiptQueue, unregister func(), err error) {
+// registerSession replaces any stream of the same session, which the client has abandoned.
+func (s *sessions) registerSession(clientKey string, session uint64) (queue *receiptQueue, unregister func(), err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queues[clientKey]) >= maxSessionsPerKey {
@@ -81,7 +81,7 @@ func (s *sessions) register(clientKey string, session uint64) (queue *receiptQue
 	}, nil
 }
 
-func (s *sessions) deliver(receipts []ledger.ClientReceipt) {
+func (s *sessions) deliverReceipts(receipts []ledger.ClientReceipt) {
 	if len(receipts) == 0 {
 		return
 	}
@@ -97,10 +97,10 @@ func (s *sessions) deliver(receipts []ledger.ClientReceipt) {
 
 func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStreamingServer[wire.Notification]) error {
 	ctx := stream.Context()
-	if err := s.authorize(ctx); err != nil {
+	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
-	queue, unregister, err := s.node.sessions.register(string(transport.GetCallerKey(ctx)), request.Session)
+	queue, unregister, err := s.node.sessions.registerSession(string(transport.GetCallerKey(ctx)), request.Session)
 	if err != nil {
 		return err
 	}
@@ -122,7 +122,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-ticker.C:
-			if err := s.authorize(ctx); err != nil {
+			if err := s.authorizeCaller(ctx); err != nil {
 				return err
 			}
 		case receipt, isOpen := <-queue.receipts:

@@ -15,11 +15,11 @@ func TestUnreadReceiptsAreBoundedForEachKey(t *testing.T) {
 	results := make([]*wire.Receipt, batchSize)
 	deliverBatches := func(clientKey string, session uint64) {
 		for range maxQueuedReceipts {
-			s.deliver([]ledger.ClientReceipt{{ClientKey: []byte(clientKey), BatchReceipt: &wire.BatchReceipt{Session: session, Receipts: results}}})
+			s.deliverReceipts([]ledger.ClientReceipt{{ClientKey: []byte(clientKey), BatchReceipt: &wire.BatchReceipt{Session: session, Receipts: results}}})
 		}
 	}
 	registerSession := func(clientKey string, session uint64) (*receiptQueue, func()) {
-		queue, unregister, err := s.register(clientKey, session)
+		queue, unregister, err := s.registerSession(clientKey, session)
 		require.NoError(t, err)
 		return queue, unregister
 	}

@@ -181,7 +181,7 @@ func (c *testCommittee) requireRetrievable(reader int, saved []savedText) {
 func (c *testCommittee) hasShards(holder int, saved []savedText) bool {
 	replica := c.replicas[holder]
 	reader := replica.store.files.newReader()
-	defer reader.close()
+	defer reader.closeFile()
 	for _, expected := range saved {
 		stored, exists, _ := replica.store.index.findEntry(segmentID{expected.locator.Segment, uint32(expected.author)})
 		if !exists {

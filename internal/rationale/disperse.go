@@ -152,6 +152,6 @@ func (s *Service) sealSegment(segment *dispersal) {
 	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, s.selectPacker(segment), segment.texts)
 	segment.texts = nil
 	for holder, shard := range shards {
-		s.peers[holder].outbox.add(delivery{segment, shard})
+		s.peers[holder].outbox.addDelivery(delivery{segment, shard})
 	}
 }

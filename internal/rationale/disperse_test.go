@@ -144,8 +144,8 @@ func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
 	awaited, abandoned := &dispersal{done: make(chan struct{})}, &dispersal{done: make(chan struct{})}
 	awaited.waiterCount.Store(1)
 	for range 10 {
-		outbox.add(delivery{segment: abandoned})
-		outbox.add(delivery{segment: awaited})
+		outbox.addDelivery(delivery{segment: abandoned})
+		outbox.addDelivery(delivery{segment: awaited})
 	}
 	batch := outbox.takeBatch()
 	require.Len(t, batch, 10)

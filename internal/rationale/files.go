@@ -170,7 +170,7 @@ func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
 
 func (r *fileReader) readRecord(stored entry) (*wire.Shard, error) {
 	if r.file == nil || r.number != stored.file {
-		r.close()
+		r.closeFile()
 		file, err := r.files.FileSystem.Open(r.files.getPath(stored.file))
 		if err != nil {
 			return nil, err
@@ -191,7 +191,7 @@ func (r *fileReader) readRecord(stored entry) (*wire.Shard, error) {
 	return shard, err
 }
 
-func (r *fileReader) close() {
+func (r *fileReader) closeFile() {
 	if r.file != nil {
 		r.file.Close()
 		r.file = nil

@@ -57,7 +57,7 @@ func openIndex(directory string, environment storage.Environment) (*index, error
 	return &index{database: database, fail: func(error) {}}, err
 }
 
-func (x *index) close() error {
+func (x *index) closeDatabase() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	database := x.database

@@ -51,7 +51,7 @@ func newOutbox(byteLimit int) *outbox {
 	return &outbox{byteLimit: byteLimit, ready: make(chan struct{}, 1)}
 }
 
-func (o *outbox) add(next delivery) {
+func (o *outbox) addDelivery(next delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.deliveries = append(o.deliveries, next)

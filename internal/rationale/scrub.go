@@ -38,7 +38,7 @@ func (s *Service) scrubPage() (byteCount int, isFinished bool, err error) {
 		return 0, true, index.setScrubCursor(nil)
 	}
 	reader := s.store.files.newReader()
-	defer reader.close()
+	defer reader.closeFile()
 	for _, entry := range entries {
 		if _, err := s.store.readEntry(reader, entry); err != nil {
 			return 0, false, err

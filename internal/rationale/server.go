@@ -115,7 +115,7 @@ func (s shardServer) ListShards(ctx context.Context, request *wire.ListShardsReq
 // the corrupt shards that it finds.
 func (s *Service) readLocalShards(segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
 	reader := s.store.files.newReader()
-	defer reader.close()
+	defer reader.closeFile()
 	batch, byteCount := &wire.ShardBatch{}, 0
 	for _, segment := range segments {
 		shard, err := s.store.readShard(reader, getSegmentID(segment))

@@ -58,7 +58,7 @@ func openShardStore(directory string, self int, settings settings, fail func(err
 		return nil, fmt.Errorf("open the rationale store: %w", err)
 	}
 	if err := store.replayFiles(); err != nil {
-		return nil, errors.Join(fmt.Errorf("replay the shard files in %s: %w", directory, err), store.index.close())
+		return nil, errors.Join(fmt.Errorf("replay the shard files in %s: %w", directory, err), store.index.closeDatabase())
 	}
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	var firstFailure sync.Once
@@ -228,7 +228,7 @@ func (s *shardStore) readEntry(reader *fileReader, stored entry) (*wire.Shard, e
 	return shard, nil
 }
 
-func (s *shardStore) close() error {
+func (s *shardStore) closeStore() error {
 	hasFailed := s.ctx.Err() != nil
 	s.cancel()
 	<-s.stopped
@@ -238,5 +238,5 @@ func (s *shardStore) close() error {
 	} else if s.writer != nil {
 		err = s.writer.file.Close()
 	}
-	return errors.Join(err, s.index.close())
+	return errors.Join(err, s.index.closeDatabase())
 }

@@ -28,5 +28,5 @@ func (r *Replica) handleConflict(conflict consensus.Conflict) {
 }
 
 func (r *Replica) queueAccusation(evidence []byte) {
-	r.mempool.urgent.push(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
+	r.mempool.urgent.pushItem(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
 }

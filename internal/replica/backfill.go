@@ -21,7 +21,7 @@ func (r *Replica) handleArchiveResponse(peer int, response *wire.ArchiveResponse
 		return
 	}
 	accepted, err := r.ledger.ImportArchive(response)
-	if r.succeed(err) && !accepted {
+	if r.checkStorageError(err) && !accepted {
 		r.counters.RejectedResponses++
 	}
 	r.skipPeer(&r.archiveFetch)

@@ -70,7 +70,7 @@ func buildBlockKey(epoch uint32, reference block.Reference) []byte {
 	return reference.AppendKey(binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), prefixBlock), epoch))
 }
 
-func (s *blockStore) add(blocks []*block.Block) error {
+func (s *blockStore) addBlocks(blocks []*block.Block) error {
 	if len(blocks) == 0 {
 		return nil
 	}
@@ -85,12 +85,12 @@ func (s *blockStore) add(blocks []*block.Block) error {
 	return batch.Commit()
 }
 
-func (s *blockStore) get(epoch uint32, reference block.Reference) ([]byte, error) {
+func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, error) {
 	return s.store.Get(buildBlockKey(epoch, reference))
 }
 
-// scan visits the epoch's blocks from firstRound in round order. visit may keep encoded.
-func (s *blockStore) scan(epoch uint32, firstRound uint64, visit func(round uint64, encoded []byte) bool) error {
+// scanBlocks visits the epoch's blocks from firstRound in round order. visit may keep encoded.
+func (s *blockStore) scanBlocks(epoch uint32, firstRound uint64, visit func(round uint64, encoded []byte) bool) error {
 	lower, upper := epochRound{epoch, firstRound}, epochRound{epoch, ^uint64(0)}
 	if !lower.isBefore(upper) {
 		return nil
@@ -110,8 +110,8 @@ func (s *blockStore) getHighestRound(epoch uint32) uint64 {
 	return round
 }
 
-// prune deletes all blocks before firstRetained.
-func (s *blockStore) prune(firstRetained epochRound) error {
+// pruneRounds deletes all blocks before firstRetained.
+func (s *blockStore) pruneRounds(firstRetained epochRound) error {
 	if !s.retained.isBefore(firstRetained) {
 		return nil
 	}

@@ -127,7 +127,7 @@ func (r *Replica) countOwnSignatures() {
 
 func (r *Replica) sendSignature(pending *pendingCheckpoint) {
 	signature := &wire.CheckpointSignature{CommitIndex: pending.CommitIndex, Signature: pending.ownSignature}
-	r.send(Broadcast, &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}})
+	r.sendMessage(Broadcast, &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}})
 }
 
 func (r *Replica) resendSignatures() {
@@ -196,7 +196,7 @@ func (r *Replica) adoptCertified(certified Certified) {
 	}
 	if certified.StateLength > 0 && certified.CommitIndex > c.snapshot.CommitIndex {
 		c.snapshot = certified
-		r.put([]byte{keySnapshotNote}, certified.Note)
+		r.putValue([]byte{keySnapshotNote}, certified.Note)
 		r.certifyEpoch(certified)
 	}
 	c.pending = slices.DeleteFunc(c.pending, func(pending *pendingCheckpoint) bool {
@@ -209,7 +209,7 @@ func (r *Replica) adoptCertified(certified Certified) {
 
 func (r *Replica) loadCertifiedSnapshot() {
 	note, err := r.store.Get([]byte{keySnapshotNote})
-	if !r.succeed(err) || note == nil {
+	if !r.checkStorageError(err) || note == nil {
 		return
 	}
 	if certified, ok := r.verifyNote(note); ok {
@@ -221,7 +221,7 @@ func (r *Replica) loadCertifiedSnapshot() {
 // checkpoint is certified.
 func (r *Replica) sendMissingCertificates(peer int, status *wire.PeerStatus) {
 	sendNote := func(note []byte) {
-		r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
+		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
 	}
 	if chain := r.epochs.Load(); int(status.Epoch) < len(chain.certificates) {
 		sendNote([]byte(chain.certificates[status.Epoch].Checkpoint))

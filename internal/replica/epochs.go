@@ -89,7 +89,7 @@ func (r *Replica) extendEpochs(encodedCertificates [][]byte) error {
 		if err != nil {
 			return fmt.Errorf("certificate of epoch %d: %w", epoch, err)
 		}
-		r.put(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(epoch)), encoded)
+		r.putValue(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(epoch)), encoded)
 		r.discardReplacedReports(chain.memberships[epoch-1], membership)
 		r.epochs.Store(&epochChain{
 			memberships:  append(slices.Clip(chain.memberships), membership),
@@ -107,19 +107,19 @@ func (r *Replica) certifyEpoch(certified Certified) {
 	}
 	index := indexes[len(known)]
 	logRange, err := r.ledger.ReadRange(index, 1, certified.Size)
-	if !r.succeed(err) {
+	if !r.checkStorageError(err) {
 		return
 	}
 	verified, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
-	if !r.succeed(err) {
+	if !r.checkStorageError(err) {
 		return
 	}
 	encoded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: logRange.Records[0], Index: index,
 		InclusionProof: verified.ProveInclusion(index), Checkpoint: string(certified.Note),
 	})
-	if r.succeed(err) {
-		r.succeed(r.extendEpochs(append(slices.Clip(known), encoded)))
+	if r.checkStorageError(err) {
+		r.checkStorageError(r.extendEpochs(append(slices.Clip(known), encoded)))
 	}
 }
 
@@ -137,10 +137,10 @@ func (r *Replica) startEpoch() {
 	position := r.ledger.GetPosition()
 	r.core = consensus.New(r.config.Consensus, position)
 	r.catchUp.leaderRound = position.GetLeaderRound()
-	r.succeed(r.blocks.scan(epoch, r.core.GetGarbageRound()+1, func(round uint64, encoded []byte) bool {
+	r.checkStorageError(r.blocks.scanBlocks(epoch, r.core.GetGarbageRound()+1, func(round uint64, encoded []byte) bool {
 		stored, err := block.Decode(encoded)
 		if err != nil {
-			return r.succeed(fmt.Errorf("stored block of round %d is corrupt: %w", round, err))
+			return r.checkStorageError(fmt.Errorf("stored block of round %d is corrupt: %w", round, err))
 		}
 		r.core.RestoreBlock(r.now, stored)
 		// After a full restart, each author may be the only holder of its block of the last round.

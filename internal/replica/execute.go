@@ -24,7 +24,7 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 			return true
 		}
 		r.advanceRecovery()
-		if !r.propose() {
+		if !r.proposeBlock() {
 			break
 		}
 	}
@@ -38,13 +38,13 @@ func (r *Replica) applyConsensusEffects() {
 			r.noteOwnHeader(accepted.Header)
 		}
 	}
-	r.succeed(r.blocks.add(effects.Accepted))
+	r.checkStorageError(r.blocks.addBlocks(effects.Accepted))
 	for _, fetch := range effects.Fetches {
 		request := &wire.BlockRequest{Epoch: r.getActiveMembership().Epoch}
 		for _, reference := range fetch.References {
 			request.References = append(request.References, reference.ToWire())
 		}
-		r.send(fetch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
+		r.sendMessage(fetch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
 	}
 	for _, conflict := range effects.Conflicts {
 		r.handleConflict(conflict)
@@ -77,7 +77,7 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 func (r *Replica) executeCommit(commit consensus.Commit) {
 	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.leaderRound == 0
 	effects, err := r.ledger.Execute(commit.Blocks)
-	if !r.succeed(err) {
+	if !r.checkStorageError(err) {
 		return
 	}
 	r.expiry.recordCommit(r.now-r.lastCommit, r.ledger.GetAdmissionCount())

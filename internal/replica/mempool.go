@@ -39,7 +39,7 @@ func (m *mempool) takePayload() [][]byte {
 	for _, queue := range []*itemQueue{&m.urgent, &m.client} {
 		for len(queue.items) > 0 && len(payload) < block.MaxItemCount && byteCount+len(queue.items[0]) <= block.MaxPayloadBytes {
 			byteCount += len(queue.items[0])
-			payload = append(payload, queue.pop())
+			payload = append(payload, queue.popItem())
 		}
 	}
 	return payload
@@ -50,12 +50,12 @@ type itemQueue struct {
 	byteCount int
 }
 
-func (q *itemQueue) push(item []byte) {
+func (q *itemQueue) pushItem(item []byte) {
 	q.items = append(q.items, item)
 	q.byteCount += len(item)
 }
 
-func (q *itemQueue) pop() []byte {
+func (q *itemQueue) popItem() []byte {
 	item := q.items[0]
 	q.items[0], q.items = nil, q.items[1:]
 	q.byteCount -= len(item)
@@ -80,12 +80,12 @@ func (r *Replica) Submit(item *wire.Item) error {
 	case !r.ready || r.ledger.IsExcluded(r.self) || !r.isMember(r.GetMembership()):
 		return ErrUnavailable
 	case item.GetAdmin() != nil:
-		r.mempool.urgent.push(wire.Encode(&checked))
+		r.mempool.urgent.pushItem(wire.Encode(&checked))
 		return nil
 	case r.mempool.client.byteCount+size > maxClientQueueBytes:
 		return ErrQueueFull
 	}
-	r.mempool.client.push(wire.Encode(&checked))
+	r.mempool.client.pushItem(wire.Encode(&checked))
 	return nil
 }
 

@@ -36,7 +36,7 @@ func (r *Replica) SetConnected(peer int, connected bool) {
 		r.core.SetConnected(peer, connected)
 	}
 	if connected {
-		r.send(peer, r.buildStatus())
+		r.sendMessage(peer, r.buildStatus())
 		r.requestRecoveryReport(peer)
 		r.sendOwnBlock(peer)
 	}
@@ -44,7 +44,7 @@ func (r *Replica) SetConnected(peer int, connected bool) {
 
 func (r *Replica) broadcastStatus() {
 	r.lastStatus = r.now
-	r.send(Broadcast, r.buildStatus())
+	r.sendMessage(Broadcast, r.buildStatus())
 }
 
 func (r *Replica) buildStatus() *wire.PeerMessage {
@@ -65,7 +65,7 @@ func (r *Replica) handleStatus(peer int, status *wire.PeerStatus) {
 	state := &r.peers[peer]
 	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
 	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch && r.proposer.lastBlock != nil {
-		r.respond(peer, wrapBlock(r.proposer.lastBlock.Encoded))
+		r.sendResponse(peer, wrapBlock(r.proposer.lastBlock.Encoded))
 	}
 	state.status, state.statusTime = status, r.now
 	r.sendMissingCertificates(peer, status)
@@ -124,7 +124,7 @@ func (r *Replica) selectPeer(f *fetcher, isEligible func(*wire.PeerStatus) bool)
 
 func (r *Replica) sendFetch(f *fetcher, request *wire.PeerMessage) {
 	f.deadline = r.now + fetchTimeout
-	r.send(f.peer, request)
+	r.sendMessage(f.peer, request)
 }
 
 // isAwaiting reports whether a response from peer answers the outstanding request.
@@ -132,5 +132,5 @@ func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
 	return peer == f.peer && now < f.deadline
 }
 
-// abandon makes the next selectPeer choose another peer.
-func (f *fetcher) abandon() { f.deadline = 0 }
+// abandonPeer makes the next selectPeer choose another peer.
+func (f *fetcher) abandonPeer() { f.deadline = 0 }

@@ -23,15 +23,15 @@ func (r *Replica) canPropose() bool {
 	return r.core != nil && r.recovery.isComplete && r.isMember(r.getActiveMembership()) && !r.isFarBehind()
 }
 
-// propose signs the next block if consensus calls for one, and reports whether it did.
-func (r *Replica) propose() bool {
+// proposeBlock signs the next block if consensus calls for one, and reports whether it did.
+func (r *Replica) proposeBlock() bool {
 	if !r.canPropose() {
 		return false
 	}
 	if !r.ready && r.mempool.isEmpty() && len(r.proposer.undelivered) == 0 {
 		// The ledger ignores an empty item, but it makes an idle cluster commit this block at
 		// full speed, and that commit makes the replica ready.
-		r.mempool.urgent.push([]byte{})
+		r.mempool.urgent.pushItem([]byte{})
 	}
 	watermark := r.computeWatermark()
 	proposal, found := r.core.NextProposal(r.now, !r.mempool.isEmpty() || watermark > r.proposer.watermark)
@@ -57,7 +57,7 @@ func (r *Replica) propose() bool {
 		r.proposer.undelivered = append(r.proposer.undelivered, signed)
 	}
 	r.output.Sync = true
-	r.send(Broadcast, wrapBlock(signed.Encoded))
+	r.sendMessage(Broadcast, wrapBlock(signed.Encoded))
 	// A status that shares the block's envelope costs the peers no wakeup of its own.
 	if r.now-r.lastStatus >= tickInterval {
 		r.broadcastStatus()
@@ -77,7 +77,7 @@ func (r *Replica) computeWatermark() uint64 {
 
 func (r *Replica) sendOwnBlock(peer int) {
 	if r.proposer.lastBlock != nil {
-		r.send(peer, wrapBlock(r.proposer.lastBlock.Encoded))
+		r.sendMessage(peer, wrapBlock(r.proposer.lastBlock.Encoded))
 	}
 }
 
@@ -109,9 +109,9 @@ func (r *Replica) requeueBlock(own *block.Block) {
 		case *wire.Item_Vote:
 			r.requeueVote(content.Vote, slices.Clone(encoded))
 		case *wire.Item_Accusation, *wire.Item_Admin:
-			r.mempool.urgent.push(encoded)
+			r.mempool.urgent.pushItem(encoded)
 		case *wire.Item_Submissions:
-			r.mempool.client.push(encoded)
+			r.mempool.client.pushItem(encoded)
 		}
 	}
 }

@@ -51,7 +51,7 @@ func (r *Replica) requestRecoveryReports() {
 func (r *Replica) requestRecoveryReport(peer int) {
 	if peer != r.self && r.peers[peer].connected && r.isCollectingReports() {
 		request := &wire.RecoveryRequest{Incarnation: r.config.Incarnation}
-		r.send(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
+		r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
 	}
 }
 
@@ -115,7 +115,7 @@ func (r *Replica) noteOwnHeader(header *wire.BlockHeader) {
 	isOwnKey := r.isMember(r.epochs.Load().findMembership(header.Epoch))
 	if isOwnKey && header.Incarnation != r.config.Incarnation && !r.ready {
 		r.recovery.hasLostState, r.recovery.mayHaveLostVotes = true, true
-		r.put([]byte{keyLostState}, []byte{1})
+		r.putValue([]byte{keyLostState}, []byte{1})
 	}
 	if header.Incarnation != r.config.Incarnation {
 		r.startProposing()
@@ -189,6 +189,6 @@ func (r *Replica) clearLostState() {
 	r.recovery.hasLostState = false
 	batch := r.store.NewBatch()
 	batch.Delete([]byte{keyLostState})
-	r.succeed(batch.Commit())
+	r.checkStorageError(batch.Commit())
 	r.startProposing()
 }

@@ -188,22 +188,22 @@ func (r *Replica) runTick() {
 	}
 }
 
-func (r *Replica) send(peer int, content *wire.PeerMessage) {
+func (r *Replica) sendMessage(peer int, content *wire.PeerMessage) {
 	r.output.Messages = append(r.output.Messages, Message{Peer: peer, Content: content})
 }
 
-// succeed records a storage failure and reports whether err is nil.
-func (r *Replica) succeed(err error) bool {
+// checkStorageError records a storage failure and reports whether err is nil.
+func (r *Replica) checkStorageError(err error) bool {
 	if r.err == nil {
 		r.err = err
 	}
 	return err == nil
 }
 
-func (r *Replica) put(key, value []byte) {
+func (r *Replica) putValue(key, value []byte) {
 	batch := r.store.NewBatch()
 	batch.Put(key, value)
-	r.succeed(batch.Commit())
+	r.checkStorageError(batch.Commit())
 }
 
 // isMember reports whether this replica's key is the key of its index in membership.

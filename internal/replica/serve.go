@@ -26,7 +26,7 @@ func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
 	}
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_RecoveryRequest:
-		r.respond(peer, r.buildRecoveryReport(peer, content.RecoveryRequest))
+		r.sendResponse(peer, r.buildRecoveryReport(peer, content.RecoveryRequest))
 	case *wire.PeerMessage_BlockRequest:
 		r.serveBlocks(peer, content.BlockRequest)
 	case *wire.PeerMessage_RoundRequest:
@@ -34,15 +34,15 @@ func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
 	case *wire.PeerMessage_SnapshotOfferRequest:
 		if r.certifier.snapshot.Note != nil {
 			offer := &wire.SnapshotOffer{Checkpoint: r.certifier.snapshot.Note, EpochCertificates: r.GetEpochCertificates()}
-			r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
 		r.serveSnapshotChunk(peer, content.SnapshotChunkRequest)
 	case *wire.PeerMessage_LogRequest:
 		r.serveLog(peer, content.LogRequest)
 	case *wire.PeerMessage_ArchiveRequest:
-		if response, err := r.ledger.ServeArchive(content.ArchiveRequest); r.succeed(err) && response != nil {
-			r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
+		if response, err := r.ledger.ServeArchive(content.ArchiveRequest); r.checkStorageError(err) && response != nil {
+			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}
 }
@@ -54,9 +54,9 @@ func (r *Replica) serveBlocks(peer int, request *wire.BlockRequest) {
 		if err != nil || !r.hasBudget(peer) {
 			return
 		}
-		r.charge(peer, requestCostBytes/8)
-		if encoded, err := r.blocks.get(request.Epoch, reference); r.succeed(err) && encoded != nil {
-			r.respond(peer, wrapBlock(encoded))
+		r.chargeBytes(peer, requestCostBytes/8)
+		if encoded, err := r.blocks.getBlock(request.Epoch, reference); r.checkStorageError(err) && encoded != nil {
+			r.sendResponse(peer, wrapBlock(encoded))
 		}
 	}
 }
@@ -66,26 +66,26 @@ func (r *Replica) serveRounds(peer int, request *wire.RoundRequest) {
 	response := &wire.RoundResponse{}
 	var byteCount int
 	lastRound := request.GetFirstRound()
-	r.succeed(r.blocks.scan(request.GetEpoch(), request.GetFirstRound(), func(round uint64, encoded []byte) bool {
+	r.checkStorageError(r.blocks.scanBlocks(request.GetEpoch(), request.GetFirstRound(), func(round uint64, encoded []byte) bool {
 		if round != lastRound && (byteCount >= maxRoundResponseBytes || round-request.GetFirstRound() >= maxRoundsPerResponse) {
 			response.NextRound = round
 			return false
 		}
 		lastRound = round
 		byteCount += len(encoded)
-		r.respond(peer, wrapBlock(encoded))
+		r.sendResponse(peer, wrapBlock(encoded))
 		return true
 	}))
-	r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundResponse{RoundResponse: response}})
+	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundResponse{RoundResponse: response}})
 }
 
 // serveSnapshotChunk answers with empty data for a snapshot that it lacks, which moves the
 // requester to the next peer without a timeout. serveLog does the same with an empty range.
 func (r *Replica) serveSnapshotChunk(peer int, request *wire.SnapshotChunkRequest) {
 	data, err := r.ledger.ReadSnapshot(request.GetCommitIndex(), request.GetOffset())
-	if r.succeed(err) {
+	if r.checkStorageError(err) {
 		chunk := &wire.SnapshotChunk{CommitIndex: request.GetCommitIndex(), Offset: request.GetOffset(), Data: data}
-		r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
 	}
 }
 
@@ -95,14 +95,14 @@ func (r *Replica) serveLog(peer int, request *wire.LogRequest) {
 	if first < treeSize && treeSize <= r.ledger.GetLogSize() {
 		var err error
 		response.Range, err = r.ledger.ReadRange(first, min(treeSize-first, maxLogResponseRecords), treeSize)
-		r.succeed(err)
+		r.checkStorageError(err)
 	}
-	r.respond(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
+	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 }
 
-func (r *Replica) respond(peer int, response *wire.PeerMessage) {
-	r.charge(peer, response.SizeVT())
-	r.send(peer, response)
+func (r *Replica) sendResponse(peer int, response *wire.PeerMessage) {
+	r.chargeBytes(peer, response.SizeVT())
+	r.sendMessage(peer, response)
 }
 
 // chargeRequest reports whether the peer's budget admits one more request.
@@ -110,7 +110,7 @@ func (r *Replica) chargeRequest(peer int) bool {
 	if !r.hasBudget(peer) {
 		return false
 	}
-	r.charge(peer, requestCostBytes)
+	r.chargeBytes(peer, requestCostBytes)
 	return true
 }
 
@@ -118,7 +118,7 @@ func (r *Replica) hasBudget(peer int) bool {
 	return r.peers[peer].budget.TokensAt(r.getLimiterTime()) > 0
 }
 
-func (r *Replica) charge(peer, byteCount int) {
+func (r *Replica) chargeBytes(peer, byteCount int) {
 	r.peers[peer].budget.ReserveN(r.getLimiterTime(), byteCount)
 }
 

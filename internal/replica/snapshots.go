@@ -16,7 +16,7 @@ type retainedSnapshot struct {
 
 // saveSnapshot stores the ledger's state. position is nil at the end of an epoch.
 func (r *Replica) saveSnapshot(position *wire.ConsensusPosition) {
-	if _, err := r.ledger.SaveSnapshot(position); r.succeed(err) {
+	if _, err := r.ledger.SaveSnapshot(position); r.checkStorageError(err) {
 		r.adoptSnapshot()
 		r.pruneHistory()
 	}
@@ -54,6 +54,6 @@ func (r *Replica) pruneHistory() {
 }
 
 func (r *Replica) pruneBefore(oldest retainedSnapshot) {
-	r.succeed(r.ledger.PruneSnapshots(oldest.commitIndex))
-	r.succeed(r.blocks.prune(oldest.firstRound))
+	r.checkStorageError(r.ledger.PruneSnapshots(oldest.commitIndex))
+	r.checkStorageError(r.blocks.pruneRounds(oldest.firstRound))
 }

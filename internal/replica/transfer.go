@@ -35,7 +35,7 @@ func (r *Replica) startTransfer() {
 func (r *Replica) requestSnapshotOffers() {
 	if !r.transfer.hasBody {
 		request := &wire.PeerMessage_SnapshotOfferRequest{SnapshotOfferRequest: &wire.SnapshotOfferRequest{}}
-		r.send(Broadcast, &wire.PeerMessage{Kind: request})
+		r.sendMessage(Broadcast, &wire.PeerMessage{Kind: request})
 	}
 }
 
@@ -62,7 +62,7 @@ func (r *Replica) handleSnapshotOffer(peer int, offer *wire.SnapshotOffer) {
 	if r.extendEpochs(offer.EpochCertificates) == nil {
 		if certified, ok := r.verifyNote(offer.Checkpoint); ok {
 			t.target = certified
-			t.fetch.abandon()
+			t.fetch.abandonPeer()
 			return
 		}
 	}
@@ -114,7 +114,7 @@ func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
 		r.requestSnapshotChunk()
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
 		t.hasBody = true
-		t.fetch.abandon()
+		t.fetch.abandonPeer()
 	default:
 		t.body = nil
 		r.rejectResponse(&t.fetch)
@@ -145,11 +145,11 @@ func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
 		return
 	}
 	r.leaveConsensus()
-	r.succeed(r.ledger.ImportRecords(logRange.Records[logSize-logRange.FirstIndex:]))
+	r.checkStorageError(r.ledger.ImportRecords(logRange.Records[logSize-logRange.FirstIndex:]))
 	if r.ledger.GetLogSize() < t.target.Size && logRange.SizeVT() >= minResponseBytes {
 		r.requestRecords()
 	} else {
-		t.fetch.abandon()
+		t.fetch.abandonPeer()
 	}
 }
 
@@ -172,12 +172,12 @@ func (r *Replica) installSnapshot() {
 	target, body := r.transfer.target, r.transfer.body
 	r.transfer = nil
 	r.leaveConsensus()
-	if !r.succeed(r.ledger.InstallSnapshot(body)) {
+	if !r.checkStorageError(r.ledger.InstallSnapshot(body)) {
 		return
 	}
 	r.counters.StateTransfers++
 	r.lastCommit, r.snapshots = r.now, nil
-	r.catchUp.fetch.abandon()
+	r.catchUp.fetch.abandonPeer()
 	r.closeSkippedSubjects()
 	r.adoptSnapshot()
 	r.adoptCertified(target)

@@ -37,7 +37,7 @@ func (r *Replica) requeueVote(vote *wire.Vote, item []byte) {
 
 func (r *Replica) queueVote(subject claim.Digest, item []byte) {
 	r.mempool.votes[subject] = item
-	r.mempool.urgent.push(item)
+	r.mempool.urgent.pushItem(item)
 }
 
 // reserveVote reports whether the attempt still needs a vote that has not been requested.
@@ -86,7 +86,7 @@ func (r *Replica) closeSkippedSubjects() {
 func (r *Replica) becomeReady() {
 	r.ready = true
 	attempts, err := r.ledger.ListUnvoted(r.self)
-	if !r.succeed(err) {
+	if !r.checkStorageError(err) {
 		return
 	}
 	for _, attempt := range attempts {

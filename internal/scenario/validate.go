@@ -29,26 +29,26 @@ type validator struct {
 	err      error
 }
 
-func (v *validator) require(condition bool, key, format string, arguments ...any) {
+func (v *validator) requireCondition(condition bool, key, format string, arguments ...any) {
 	if !condition && v.err == nil {
 		v.err = v.lines.newError(key, format, arguments...)
 	}
 }
 
 func requireRange[T int | float64](v *validator, key string, value, minimum, maximum T) {
-	v.require(minimum <= value && value <= maximum, key, "must be between %v and %v, got %v", minimum, maximum, value)
+	v.requireCondition(minimum <= value && value <= maximum, key, "must be between %v and %v, got %v", minimum, maximum, value)
 }
 
 func (v *validator) validateScenario() error {
-	v.require(v.scenario.Duration > 0, "duration", "must be positive")
+	v.requireCondition(v.scenario.Duration > 0, "duration", "must be positive")
 	requireRange(v, "committees", v.scenario.Committees, 1, maxCommitteeCount)
 	v.validateWorkload(&v.scenario.Load)
 	v.validateModels(&v.scenario.Models)
 	for index, adversary := range v.scenario.Adversaries {
 		key := formatElementKey("adversaries", index)
 		v.validateNodes(key+".replicas", adversary.Replicas)
-		v.require(slices.Contains(Behaviors, adversary.Behavior), key+".behavior", "must be one of %s, got %q", strings.Join(Behaviors, ", "), adversary.Behavior)
-		v.require(adversary.Until == 0 || adversary.Until > adversary.From, key+".until", "must be after from (%v), got %v", adversary.From, adversary.Until)
+		v.requireCondition(slices.Contains(Behaviors, adversary.Behavior), key+".behavior", "must be one of %s, got %q", strings.Join(Behaviors, ", "), adversary.Behavior)
+		v.requireCondition(adversary.Until == 0 || adversary.Until > adversary.From, key+".until", "must be after from (%v), got %v", adversary.From, adversary.Until)
 	}
 	v.validateEvents()
 	return v.err
@@ -63,29 +63,29 @@ func (v *validator) validateWorkload(load *Workload) {
 	requireRange(v, "load.amendment_fraction", load.AmendmentFraction, 0, 1)
 	const roundingError = 1e-9
 	sum := load.DuplicateFraction + load.ConflictFraction + load.AmendmentFraction
-	v.require(sum <= 1+roundingError, "load", "duplicate_fraction, conflict_fraction and amendment_fraction must sum to at most 1, got %.6g", sum)
+	v.requireCondition(sum <= 1+roundingError, "load", "duplicate_fraction, conflict_fraction and amendment_fraction must sum to at most 1, got %.6g", sum)
 	requireRange(v, "load.reads_per_claim", load.ReadsPerClaim, 0, maxRate)
-	v.require(load.ZipfExponent > 1 && !math.IsInf(load.ZipfExponent, 0), "load.zipf_exponent", "must be finite and greater than 1, got %v", load.ZipfExponent)
+	v.requireCondition(load.ZipfExponent > 1 && !math.IsInf(load.ZipfExponent, 0), "load.zipf_exponent", "must be finite and greater than 1, got %v", load.ZipfExponent)
 }
 
 func (v *validator) validateModels(models *Models) {
 	requireRange(v, "models.rationale_bytes", models.RationaleBytes, 0, maxRationaleBytes)
 	requireRange(v, "models.shared_divergence", models.SharedDivergence, 0, 1)
-	v.require(models.SharedDivergence == 0 || len(models.Families) >= 2, "models.shared_divergence", "requires at least 2 families")
+	v.requireCondition(models.SharedDivergence == 0 || len(models.Families) >= 2, "models.shared_divergence", "requires at least 2 families")
 	v.validateProfile("models.defaults", models.Defaults)
 	replicaCount := len(v.scenario.ListReplicas())
 	for index, family := range models.Families {
 		key := formatElementKey("models.families", index)
-		v.require(namePattern.MatchString(family.Name), key+".name", "must match %s, got %q", namePattern, family.Name)
+		v.requireCondition(namePattern.MatchString(family.Name), key+".name", "must match %s, got %q", namePattern, family.Name)
 		isDuplicate := slices.ContainsFunc(models.Families[:index], func(other Family) bool { return other.Name == family.Name })
-		v.require(!isDuplicate, key+".name", "duplicate family %q", family.Name)
-		v.require(len(family.Temperatures) > 0, key+".temperatures", "must have at least one entry")
+		v.requireCondition(!isDuplicate, key+".name", "duplicate family %q", family.Name)
+		v.requireCondition(len(family.Temperatures) > 0, key+".temperatures", "must have at least one entry")
 		for member, temperature := range family.Temperatures {
 			requireRange(v, formatElementKey(key+".temperatures", member), temperature, 0, maxTemperature)
 		}
 		v.validateProfile(key, family.ApplyTo(models.Defaults))
 	}
-	v.require(replicaCount >= 1 && replicaCount <= maxReplicaCount, "models.families", "must define 1 to %d replicas, got %d", maxReplicaCount, replicaCount)
+	v.requireCondition(replicaCount >= 1 && replicaCount <= maxReplicaCount, "models.families", "must define 1 to %d replicas, got %d", maxReplicaCount, replicaCount)
 }
 
 func (v *validator) validateProfile(key string, profile Profile) {
@@ -93,17 +93,17 @@ func (v *validator) validateProfile(key string, profile Profile) {
 	requireRange(v, key+".correlation", profile.Correlation, 0, 1)
 	requireRange(v, key+".malformed_rate", profile.MalformedRate, 0, 1)
 	requireRange(v, key+".amount_jitter", profile.AmountJitter, 0, 1)
-	v.require(namePattern.MatchString(profile.PromptVersion), key+".prompt_version", "must match %s, got %q", namePattern, profile.PromptVersion)
+	v.requireCondition(namePattern.MatchString(profile.PromptVersion), key+".prompt_version", "must match %s, got %q", namePattern, profile.PromptVersion)
 	latency := profile.Latency
-	v.require(latency.Min <= latency.Median && latency.Median <= latency.P99 && latency.Median <= latency.Max, key+".latency",
+	v.requireCondition(latency.Min <= latency.Median && latency.Median <= latency.P99 && latency.Median <= latency.Max, key+".latency",
 		"must satisfy min <= median <= p99 and median <= max, got min %v, median %v, p99 %v, max %v", latency.Min, latency.Median, latency.P99, latency.Max)
 }
 
 func (v *validator) validateNodes(key string, nodes []int) {
-	v.require(len(nodes) > 0, key, "must list at least one replica")
+	v.requireCondition(len(nodes) > 0, key, "must list at least one replica")
 	nodeCount := v.scenario.Committees * len(v.scenario.ListReplicas())
 	for index, node := range nodes {
 		requireRange(v, formatElementKey(key, index), node, 0, nodeCount-1)
-		v.require(!slices.Contains(nodes[:index], node), key, "lists replica %d twice", node)
+		v.requireCondition(!slices.Contains(nodes[:index], node), key, "lists replica %d twice", node)
 	}
 }

@@ -30,7 +30,7 @@ func (v *validator) validateEvents() {
 		event, eventKey := &events[index], formatElementKey("events", index)
 		actions := slices.DeleteFunc(slices.Clone(actionKeys), func(action string) bool { return v.lines[eventKey+"."+action] == 0 })
 		if len(actions) != 1 {
-			v.require(false, eventKey, "must have exactly one of the keys %s; has %d", strings.Join(actionKeys, ", "), len(actions))
+			v.requireCondition(false, eventKey, "must have exactly one of the keys %s; has %d", strings.Join(actionKeys, ", "), len(actions))
 			return
 		}
 		action := actions[0]
@@ -42,17 +42,17 @@ func (v *validator) validateEvents() {
 			requireRange(v, key, *event.SetRate, 0, maxRate)
 		case "set_family":
 			profile, exists := profiles[event.SetFamily.Name]
-			v.require(exists, key+".name", "unknown family %q", event.SetFamily.Name)
+			v.requireCondition(exists, key+".name", "unknown family %q", event.SetFamily.Name)
 			profiles[event.SetFamily.Name] = event.SetFamily.ApplyTo(profile)
 			v.validateProfile(key, profiles[event.SetFamily.Name])
 		case "partition":
-			v.require(len(event.Partition) >= 2, key, "must have at least 2 groups")
+			v.requireCondition(len(event.Partition) >= 2, key, "must have at least 2 groups")
 			for group, nodes := range event.Partition {
 				v.validateNodes(formatElementKey(key, group), nodes)
 			}
 			v.validateNodes(key, slices.Concat(event.Partition...))
 		case "heal":
-			v.require(event.Heal, key, "must be true")
+			v.requireCondition(event.Heal, key, "must be true")
 		case "set_network":
 			requireRange(v, key+".node_mbit_s", event.SetNetwork.NodeMbitPerSecond, 0, maxRate)
 		default:
@@ -68,16 +68,16 @@ func (v *validator) validateEvents() {
 func (v *validator) applyNodeAction(key, action string, node int, state nodeState) nodeState {
 	switch action {
 	case "kill", "pause":
-		v.require(!state.isStopped, key, "node %d is stopped at that time", node)
+		v.requireCondition(!state.isStopped, key, "node %d is stopped at that time", node)
 		state.isStopped, state.isPaused = action == "kill", action == "pause"
 	case "resume":
-		v.require(state.isPaused, key, "node %d is not paused at that time", node)
+		v.requireCondition(state.isPaused, key, "node %d is not paused at that time", node)
 		state.isPaused = false
 	case "backup":
 		state.hasBackup = true
 	case "wipe", "restore", "start":
-		v.require(state.isStopped, key, "node %d is running at that time; it needs an earlier kill event", node)
-		v.require(action != "restore" || state.hasBackup, key, "node %d needs an earlier backup event", node)
+		v.requireCondition(state.isStopped, key, "node %d is running at that time; it needs an earlier kill event", node)
+		v.requireCondition(action != "restore" || state.hasBackup, key, "node %d needs an earlier backup event", node)
 		state.isStopped = action != "start"
 	}
 	return state

@@ -32,7 +32,7 @@ var batchTallyMerger = &pebble.Merger{
 	},
 }
 
-func (t *batchTally) encode() []byte {
+func (t *batchTally) encodeValue() []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, batchTallyBytes), t.count), t.highestNumber)
 }
 
@@ -47,7 +47,7 @@ func (t *batchTally) MergeNewer(value []byte) error {
 
 func (t *batchTally) MergeOlder(value []byte) error { return t.MergeNewer(value) }
 
-func (t *batchTally) Finish(bool) ([]byte, io.Closer, error) { return t.encode(), nil, nil }
+func (t *batchTally) Finish(bool) ([]byte, io.Closer, error) { return t.encodeValue(), nil, nil }
 
 // checkContinuity sets d.batchCount, or returns ErrCorrupt if a batch is missing before the last.
 func (d *Database) checkContinuity() error {
@@ -68,7 +68,7 @@ func (d *Database) commitNumbered(batch *pebble.Batch) error {
 	d.commitMutex.Lock()
 	defer d.commitMutex.Unlock()
 	d.batchCount++
-	if err := batch.Merge(continuityKey, (&batchTally{1, d.batchCount}).encode(), nil); err != nil {
+	if err := batch.Merge(continuityKey, (&batchTally{1, d.batchCount}).encodeValue(), nil); err != nil {
 		return err
 	}
 	return batch.Commit(pebble.NoSync)

@@ -117,7 +117,7 @@ func (c *Cluster) IsRunning(node int) bool { return c.nodes[node].isRunning() }
 
 // KillNode sends SIGKILL and waits for the node to exit.
 func (c *Cluster) KillNode(node int) error {
-	c.nodes[node].kill()
+	c.nodes[node].killChild()
 	return nil
 }
 
@@ -126,7 +126,7 @@ func (c *Cluster) PauseNode(node int) error {
 	if !c.IsRunning(node) {
 		return fmt.Errorf("node %d cannot be paused: it is not running", node)
 	}
-	return c.nodes[node].pause()
+	return c.nodes[node].pauseChild()
 }
 
 // ResumeNode sends SIGCONT.
@@ -134,15 +134,15 @@ func (c *Cluster) ResumeNode(node int) error {
 	if !c.IsRunning(node) {
 		return fmt.Errorf("node %d cannot be resumed: it is not running", node)
 	}
-	return c.nodes[node].resume()
+	return c.nodes[node].resumeChild()
 }
 
 // Stop shuts down the gateway and then all nodes gracefully.
 func (c *Cluster) Stop() {
-	c.gateway.stop()
+	c.gateway.stopChild()
 	var group sync.WaitGroup
 	for _, node := range c.nodes {
-		group.Go(node.stop)
+		group.Go(node.stopChild)
 	}
 	group.Wait()
 }
@@ -151,7 +151,7 @@ func (c *Cluster) Stop() {
 func (c *Cluster) Kill() {
 	var group sync.WaitGroup
 	for _, child := range append([]*process{c.gateway}, c.nodes...) {
-		group.Go(child.kill)
+		group.Go(child.killChild)
 	}
 	group.Wait()
 }

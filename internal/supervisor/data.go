@@ -27,10 +27,10 @@ func (c *Cluster) WipeNode(node int) error {
 // the copy crash-consistent.
 func (c *Cluster) BackUpNode(node int) (err error) {
 	if child := c.nodes[node]; child.isRunning() && !child.isPaused {
-		if err := child.pause(); err != nil {
+		if err := child.pauseChild(); err != nil {
 			return err
 		}
-		defer func() { err = errors.Join(err, child.resume()) }()
+		defer func() { err = errors.Join(err, child.resumeChild()) }()
 	}
 	if err := os.RemoveAll(c.getBackupDirectory(node)); err != nil {
 		return err

@@ -100,7 +100,7 @@ func (p *process) describeExit() error {
 	return fmt.Errorf("%s exited (%s)%s", p.name, p.command.ProcessState, cause)
 }
 
-func (p *process) kill() {
+func (p *process) killChild() {
 	if p.isRunning() {
 		p.isExitExpected.Store(true)
 		_ = p.command.Process.Kill()
@@ -108,23 +108,23 @@ func (p *process) kill() {
 	}
 }
 
-// stop requests a graceful shutdown and kills the child after shutdownTimeout.
-func (p *process) stop() {
+// stopChild requests a graceful shutdown and kills the child after shutdownTimeout.
+func (p *process) stopChild() {
 	if !p.isRunning() {
 		return
 	}
 	p.isExitExpected.Store(true)
 	_ = p.command.Process.Signal(syscall.SIGTERM)
-	_ = p.resume()
+	_ = p.resumeChild()
 	select {
 	case <-p.exited:
 	case <-time.After(shutdownTimeout):
-		p.kill()
+		p.killChild()
 	}
 }
 
-// pause returns once every thread of the child has stopped.
-func (p *process) pause() error {
+// pauseChild returns once every thread of the child has stopped.
+func (p *process) pauseChild() error {
 	if p.isPaused {
 		return nil
 	}
@@ -136,7 +136,7 @@ func (p *process) pause() error {
 	return err
 }
 
-func (p *process) resume() error {
+func (p *process) resumeChild() error {
 	p.isPaused = false
 	return p.command.Process.Signal(syscall.SIGCONT)
 }

@@ -22,21 +22,21 @@ func TestPausedProcessMakesNoProgressAndCanBeStopped(t *testing.T) {
 	logPath := filepath.Join(t.TempDir(), "log")
 	child, err := startProcess("writer", logPath, exec.Command("sh", "-c", "while :; do echo; done"), func(err error) { t.Error(err) })
 	require.NoError(t, err)
-	defer child.kill()
+	defer child.killChild()
 	getLogSize := func() int64 {
 		info, err := os.Stat(logPath)
 		require.NoError(t, err)
 		return info.Size()
 	}
 
-	require.NoError(t, child.pause())
+	require.NoError(t, child.pauseChild())
 	pausedSize := getLogSize()
 	time.Sleep(100 * time.Millisecond)
 	require.Equal(t, pausedSize, getLogSize())
-	require.NoError(t, child.resume())
+	require.NoError(t, child.resumeChild())
 	require.Eventually(t, func() bool { return getLogSize() > pausedSize }, time.Minute, time.Millisecond)
 
-	require.NoError(t, child.pause())
-	child.stop()
+	require.NoError(t, child.pauseChild())
+	child.stopChild()
 	require.Equal(t, "signal: terminated", child.command.ProcessState.String())
 }

@@ -32,8 +32,8 @@ func (t *task) waitUntilReady(address string) error {
 	return supervisor.WaitUntilReady(ctx, address)
 }
 
-// stop does nothing if t is nil.
-func (t *task) stop() error {
+// stopTask does nothing if t is nil.
+func (t *task) stopTask() error {
 	if t == nil {
 		return nil
 	}

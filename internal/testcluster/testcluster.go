@@ -150,7 +150,7 @@ func (c *Cluster) StopNode(nodeIndex int) {
 	c.t.Helper()
 	stopped := c.nodes[nodeIndex]
 	c.nodes[nodeIndex] = nil
-	require.NoError(c.t, stopped.stop(), "node %d", nodeIndex)
+	require.NoError(c.t, stopped.stopTask(), "node %d", nodeIndex)
 }
 
 // GetDataDirectory returns the directory that holds the node's state.
@@ -180,7 +180,7 @@ func (c *Cluster) StopGateway() {
 	c.t.Helper()
 	stopped := c.gateway
 	c.gateway = nil
-	require.NoError(c.t, stopped.stop(), "gateway")
+	require.NoError(c.t, stopped.stopTask(), "gateway")
 }
 
 // NewClient returns a ready Go client with the gateway's key. The end of the test closes it.
@@ -196,10 +196,10 @@ func (c *Cluster) NewClient() *client.Client {
 }
 
 func (c *Cluster) stopAll() {
-	err := c.gateway.stop()
+	err := c.gateway.stopTask()
 	var group errgroup.Group
 	for _, running := range c.nodes {
-		group.Go(running.stop)
+		group.Go(running.stopTask)
 	}
 	require.NoError(c.t, errors.Join(err, group.Wait()))
 }

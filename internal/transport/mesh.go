@@ -70,7 +70,7 @@ func (m *Mesh) Register(server *grpc.Server) {
 
 // Send implements Sender. Messages keep their order, except that consensus messages overtake
 // catch-up responses. A message to the node itself is dropped.
-func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].push(message) }
+func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].pushMessage(message) }
 
 // Close ends all streams. No callback is running once it returns, and none follows.
 func (m *Mesh) Close() {

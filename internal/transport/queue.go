@@ -40,8 +40,8 @@ type sendQueue struct {
 
 func newSendQueue() *sendQueue { return &sendQueue{ready: make(chan struct{}, 1)} }
 
-// push appends message, or drops it if the peer is disconnected or the lane is full.
-func (q *sendQueue) push(message *wire.PeerMessage) {
+// pushMessage appends message, or drops it if the peer is disconnected or the lane is full.
+func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
 	target := &q.consensus
 	switch message.GetKind().(type) {
 	case *wire.PeerMessage_RoundResponse, *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotOffer,

@@ -21,21 +21,21 @@ func TestQueueDropsWhatItCannotSend(t *testing.T) {
 		return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, byteCount)}}
 	}
 	queue, message := newSendQueue(), newBlockMessage(1<<20-100)
-	queue.push(message)
+	queue.pushMessage(message)
 	require.Zero(t, drainQueue(t, queue), "disconnected")
 
 	queue.addStreams(1)
 	for range 100 {
-		queue.push(message)
+		queue.pushMessage(message)
 	}
 	require.Equal(t, laneBytes>>20, drainQueue(t, queue), "full")
 
-	queue.push(message)
-	queue.push(newBlockMessage(MaxMessageBytes))
-	queue.push(newBlockMessage(MaxMessageBytes - 100))
+	queue.pushMessage(message)
+	queue.pushMessage(newBlockMessage(MaxMessageBytes))
+	queue.pushMessage(newBlockMessage(MaxMessageBytes - 100))
 	require.Equal(t, 2, drainQueue(t, queue), "oversized")
 
-	queue.push(message)
+	queue.pushMessage(message)
 	queue.addStreams(-1)
 	require.Zero(t, drainQueue(t, queue), "queued before a disconnection")
 }

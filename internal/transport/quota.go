@@ -30,8 +30,8 @@ func newQuota(isReplica func(ed25519.PublicKey) bool, replicaLimit, clientLimit 
 	return &quota{isReplica: isReplica, replicaLimit: replicaLimit, clientLimit: clientLimit, usages: map[string]*keyUsage{}}
 }
 
-// acquire takes one unit for key. Calls of release after the first have no effect.
-func (q *quota) acquire(key ed25519.PublicKey) (usage *keyUsage, release func(), err error) {
+// acquireUnit takes one unit for key. Calls of release after the first have no effect.
+func (q *quota) acquireUnit(key ed25519.PublicKey) (usage *keyUsage, release func(), err error) {
 	limit, name := q.clientLimit, string(key)
 	if q.isReplica(key) {
 		limit = q.replicaLimit
@@ -66,7 +66,7 @@ func (c limitedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, err
 	}
-	_, release, err := c.connections.acquire(getCertificateKey(information.(credentials.TLSInfo).State))
+	_, release, err := c.connections.acquireUnit(getCertificateKey(information.(credentials.TLSInfo).State))
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("too many connections: %w", err), connection.Close())
 	}

@@ -67,7 +67,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		if !isAuthorized(callerKey) {
 			return nil, status.Error(codes.PermissionDenied, "the caller's key is not authorized")
 		}
-		usage, release, err := streams.acquire(callerKey)
+		usage, release, err := streams.acquireUnit(callerKey)
 		if err != nil {
 			return nil, status.Errorf(codes.ResourceExhausted, "too many concurrent calls: %v", err)
 		}

@@ -43,7 +43,7 @@ func newCompareCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			debug.SetGCPercent(loadGeneratorGCPercent)
-			return c.run(command.Context(), paths, command.OutOrStdout())
+			return c.runScenarios(command.Context(), paths, command.OutOrStdout())
 		},
 	}
 	flags := command.Flags()
@@ -114,8 +114,8 @@ func checkSupport(s *scenario.Scenario) error {
 	return nil
 }
 
-// run completes all runs even if one breaks a promise, and then returns the violations.
-func (c *comparison) run(ctx context.Context, paths []string, output io.Writer) (violations error) {
+// runScenarios completes all runs even if one breaks a promise, and then returns the violations.
+func (c *comparison) runScenarios(ctx context.Context, paths []string, output io.Writer) (violations error) {
 	systems, err := c.listSystems()
 	if err != nil {
 		return err

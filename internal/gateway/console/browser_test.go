@@ -63,7 +63,7 @@ func startBrowser(t *testing.T) *browser {
 			}
 		}
 	}()
-	b.run(chromedp.EmulateViewport(1400, 900))
+	b.runActions(chromedp.EmulateViewport(1400, 900))
 	return b
 }
 
@@ -73,29 +73,29 @@ func (b *browser) listErrors() []string {
 	return slices.Clone(b.errors)
 }
 
-func (b *browser) run(steps ...chromedp.Action[chromedp.Void]) {
+func (b *browser) runActions(steps ...chromedp.Action[chromedp.Void]) {
 	b.t.Helper()
 	ctx, cancel := context.WithTimeout(b.ctx, waitTimeout)
 	defer cancel()
 	require.NoError(b.t, chromedp.Do(ctx, steps...))
 }
 
-func (b *browser) evaluate(expression string) any {
+func (b *browser) evaluateScript(expression string) any {
 	b.t.Helper()
 	value, err := chromedp.Run(b.ctx, chromedp.Evaluate[any](expression))
 	require.NoError(b.t, err)
 	return value
 }
 
-// click does not hold a node across calls, because the live pages replace theirs.
-func (b *browser) click(selector string) {
+// clickElement does not hold a node across calls, because the live pages replace theirs.
+func (b *browser) clickElement(selector string) {
 	b.t.Helper()
-	b.evaluate(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
+	b.evaluateScript(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
 }
 
 func (b *browser) submitForm(selector, value string) {
 	b.t.Helper()
-	b.run(chromedp.SendKeys(chromedp.CSS(selector+" input"), value+kb.Enter))
+	b.runActions(chromedp.SendKeys(chromedp.CSS(selector+" input"), value+kb.Enter))
 }
 
 // readTexts returns the text content of each visible element that matches selector.
@@ -125,7 +125,7 @@ func (b *browser) downloadFile(selector string) []byte {
 		Behavior: devtools.SetDownloadBehaviorBehaviorAllow, DownloadPath: directory,
 	})
 	require.NoError(b.t, err)
-	b.run(chromedp.Click(chromedp.CSS(selector)))
+	b.runActions(chromedp.Click(chromedp.CSS(selector)))
 	var content []byte
 	require.Eventually(b.t, func() bool {
 		// The browser renames the file when it is complete.

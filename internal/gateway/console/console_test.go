@@ -70,7 +70,7 @@ func TestConsoleInBrowser(t *testing.T) {
 	}
 
 	// Without the token the console shows the sign-in form and no data.
-	b.run(chromedp.Navigate(running.GatewayURL))
+	b.runActions(chromedp.Navigate(running.GatewayURL))
 	b.waitForTexts("h1, h2, nav a", "Sign in")
 	b.saveScreenshot("sign-in")
 	b.submitForm("#sign-in", "wrong-token")
@@ -88,8 +88,8 @@ func TestConsoleInBrowser(t *testing.T) {
 	decideClaim("HOSTILE~1", 1, claim.SemanticCommit)
 	checkPage := func(name string) {
 		b.saveScreenshot(name)
-		require.Equal(t, false, b.evaluate(`"injected" in window || document.querySelector(".injected, main script") !== null`), name)
-		require.Equal(t, false, b.evaluate("document.documentElement.scrollWidth > document.documentElement.clientWidth"), "%s is wider than the window", name)
+		require.Equal(t, false, b.evaluateScript(`"injected" in window || document.querySelector(".injected, main script") !== null`), name)
+		require.Equal(t, false, b.evaluateScript("document.documentElement.scrollWidth > document.documentElement.clientWidth"), "%s is wider than the window", name)
 	}
 
 	// The overview updates without a reload.
@@ -103,10 +103,10 @@ func TestConsoleInBrowser(t *testing.T) {
 	require.Contains(t, b.readTexts("#families bdi"), markup)
 	checkPage("overview")
 
-	b.click("#review a")
+	b.clickElement("#review a")
 	b.waitForTexts("#queue a", "SPREAD", "SPLIT-1")
 	checkPage("queue")
-	b.click("#queue a")
+	b.clickElement("#queue a")
 	b.waitForTexts("h1 .badge, #decision", "Verdict commit", "Approve, no amount")
 	checkPage("verdict-commit")
 
@@ -125,11 +125,11 @@ func TestConsoleInBrowser(t *testing.T) {
 	require.Len(t, b.readTexts("#amounts .marker"), 11)
 	require.Contains(t, b.readTexts("#amounts .marker")[0], "Replica 11: $3,000.00")
 	require.Contains(t, b.readTexts("#evidence td"), "Failed check")
-	b.click(".rationale:first-child button:nth-child(4)")
-	b.click(".rationale:last-child button:nth-child(11)")
+	b.clickElement(".rationale:first-child button:nth-child(4)")
+	b.clickElement(".rationale:last-child button:nth-child(11)")
 	require.Equal(t, []string{"reply 3 " + hostileText, "\ufffd" + markup}, b.readTexts("#rationales pre"))
 	checkPage("claim")
-	b.click(".rationale:first-child button:nth-child(3)")
+	b.clickElement(".rationale:first-child button:nth-child(3)")
 	require.Equal(t, []string{"prose\n" + hostileText}, b.readTexts("#rationales p.quoted"))
 	checkPage("claim-prose")
 	verifier, err := verify.New(running.Config)
@@ -138,7 +138,7 @@ func TestConsoleInBrowser(t *testing.T) {
 		_, err = verifier.VerifyDocument(document)
 		require.NoError(t, err)
 	}
-	b.run(chromedp.EmulateViewport(420, 900))
+	b.runActions(chromedp.EmulateViewport(420, 900))
 	checkPage("claim-narrow")
 
 	b.submitForm("#search", "UNKNOWN")
@@ -148,20 +148,20 @@ func TestConsoleInBrowser(t *testing.T) {
 	checkPage("invalid-id")
 
 	// An outage is visible, and a restarted gateway rebuilds the queue from the log.
-	b.click(`nav a[href="#/queue"]`)
+	b.clickElement(`nav a[href="#/queue"]`)
 	b.waitForTexts("#queue a", "SPREAD", "SPLIT-1")
 	running.StopGateway()
 	b.waitForTexts("#error", "Failed to fetch. Retrying; any data below is out of date.")
 	running.StartGateway()
 	b.waitForTexts("#error, #queue td:is(:first-child, :nth-child(2))", "earlier", "SPREAD", "earlier", "SPLIT-1")
 
-	b.click("#sign-out")
+	b.clickElement("#sign-out")
 	b.waitForTexts("h1, h2", "Sign in")
-	require.Equal(t, true, b.evaluate(`sessionStorage.length + localStorage.length === 0 && document.cookie === ""`))
+	require.Equal(t, true, b.evaluateScript(`sessionStorage.length + localStorage.length === 0 && document.cookie === ""`))
 	require.Empty(t, b.listErrors())
 
 	// The content security policy stops HTML parsing even if a page attempts it.
-	require.Equal(t, "TypeError", b.evaluate(`try { document.body.innerHTML = "<b></b>"; "parsed" } catch (error) { error.name }`))
+	require.Equal(t, "TypeError", b.evaluateScript(`try { document.body.innerHTML = "<b></b>"; "parsed" } catch (error) { error.name }`))
 
 	response, err := http.Get(running.GatewayURL + "/v1/activity")
 	require.NoError(t, err)

@@ -46,7 +46,7 @@ func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
 
 func (m *Monitor) takeSample(ctx context.Context) {
 	statuses, err := m.source.GetStatus(ctx)
-	m.update(func(a *activity) { a.takeSample(time.Now(), statuses, err) })
+	m.updateActivity(func(a *activity) { a.takeSample(time.Now(), statuses, err) })
 }
 
 func (m *Monitor) readFeed(ctx context.Context) {
@@ -55,10 +55,10 @@ func (m *Monitor) readFeed(ctx context.Context) {
 		var page client.Page
 		if page, err = m.source.ReadFeed(ctx, m.cursor, feedPageSize); err == nil {
 			m.cursor, isBehind = page.Cursor, len(page.Results)+len(page.Events) >= shortPageSize
-			m.update(func(a *activity) { a.addPage(time.Now(), page) })
+			m.updateActivity(func(a *activity) { a.addPage(time.Now(), page) })
 		}
 	}
-	m.update(func(a *activity) { a.feedErr = err })
+	m.updateActivity(func(a *activity) { a.feedErr = err })
 }
 
 // startFeed sets the cursor, unless an earlier call has.
@@ -70,23 +70,23 @@ func (m *Monitor) startFeed(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.update(func(a *activity) { a.startLog(statuses) })
+	m.updateActivity(func(a *activity) { a.startLog(statuses) })
 	m.cursor, err = m.source.GetTailCursor(ctx, backfillRecordCount)
 	return err
 }
 
 // ObserveLatency records the time from one submission to its verified certificate.
 func (m *Monitor) ObserveLatency(latency time.Duration) {
-	m.update(func(a *activity) { a.addLatency(latency) })
+	m.updateActivity(func(a *activity) { a.addLatency(latency) })
 }
 
 // GetReport returns the recent activity. It holds claim IDs and payouts.
 func (m *Monitor) GetReport() (report Report) {
-	m.update(func(a *activity) { report = a.buildReport() })
+	m.updateActivity(func(a *activity) { report = a.buildReport() })
 	return report
 }
 
-func (m *Monitor) update(modify func(*activity)) {
+func (m *Monitor) updateActivity(modify func(*activity)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	modify(m.activity)

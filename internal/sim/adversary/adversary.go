@@ -45,14 +45,14 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmod
 		isActive := func() bool { return adversary.IsActive(clock()) }
 		switch adversary.Behavior {
 		case "equivocate":
-			newEquivocator(self).install(&hooks, isActive)
+			newEquivocator(self).installHooks(&hooks, isActive)
 		case "stall":
-			newStaller(self, s).install(&hooks, isActive)
+			newStaller(self, s).installHooks(&hooks, isActive)
 		case "withhold":
-			newWithholder(self).install(&hooks, isActive)
+			newWithholder(self).installHooks(&hooks, isActive)
 		case "forge":
-			newPeerForger(self).install(&hooks, isActive)
-			newClientForger().install(&hooks, isActive)
+			newPeerForger(self).installHooks(&hooks, isActive)
+			newClientForger().installHooks(&hooks, isActive)
 		default:
 			hooks.WrapAdvisor = chainWrappers(hooks.WrapAdvisor, func(inner voter.Advisor) voter.Advisor {
 				return liar.WrapAdvisor(inner, adversary.Behavior, self.getNodeNumber(config.Replica), s, world, clock)

@@ -12,8 +12,8 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-// install adds b to hooks, around the behaviors that are already there.
-func (b behavior) install(hooks *node.Hooks, isActive func() bool) {
+// installHooks adds b to hooks, around the behaviors that are already there.
+func (b behavior) installHooks(hooks *node.Hooks, isActive func() bool) {
 	if b.send != nil {
 		hooks.WrapSender = chainWrappers(hooks.WrapSender, func(next transport.Sender) transport.Sender {
 			return switchedSender{next, b, isActive}

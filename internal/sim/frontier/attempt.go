@@ -53,23 +53,23 @@ func (r *run) submitClaim() {
 	open.silent = r.driver.stopped | open.liars[liar.Mute]
 
 	forms, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
-		r.box.load(forms)
+		r.box.loadForms(forms)
 		result, _ := r.rule.Evaluate(decision.Input{Ballots: r.box.ballots}, r.box.policy, &open.facts)
 		return result
 	})
 	r.sendVotes(open, forms, promptVersions)
 
-	r.box.load(dropInvalidForms(open, forms))
+	r.box.loadForms(dropInvalidForms(open, forms))
 	for index := range r.comparisons {
 		rule := &r.comparisons[index]
 		if isRuleSpecific {
 			forms, _ = r.chooseForms(open, func(forms []claim.Form) decision.Result {
-				r.box.load(forms)
-				return rule.decide(&r.box)
+				r.box.loadForms(forms)
+				return rule.decideOutcome(&r.box)
 			})
-			r.box.load(dropInvalidForms(open, forms))
+			r.box.loadForms(dropInvalidForms(open, forms))
 		}
-		r.countOutcome(&r.report.Rules[index+1], open, rule.decide(&r.box))
+		r.countOutcome(&r.report.Rules[index+1], open, rule.decideOutcome(&r.box))
 	}
 }
 

@@ -52,8 +52,8 @@ type ballotBox struct {
 	grouping           decision.Grouping
 }
 
-// load replaces the votes with forms, in which the zero form is no answer.
-func (b *ballotBox) load(forms []claim.Form) {
+// loadForms replaces the votes with forms, in which the zero form is no answer.
+func (b *ballotBox) loadForms(forms []claim.Form) {
 	b.ballots, b.approving, b.denying = b.ballots[:0], 0, 0
 	for replica, form := range forms {
 		ballot := decision.Ballot{Cast: true, Form: form}
@@ -71,7 +71,7 @@ func (b *ballotBox) load(forms []claim.Form) {
 	b.grouping.Build(b.ballots, b.approving|b.denying, b.policy)
 }
 
-func (r *comparisonRule) decide(box *ballotBox) decision.Result {
+func (r *comparisonRule) decideOutcome(box *ballotBox) decision.Result {
 	if form, supporters := r.findForm(box); supporters != 0 {
 		return decision.Result{Outcome: claim.SemanticCommit, Form: form}
 	}
@@ -110,7 +110,7 @@ func (r *comparisonRule) findFormPerCode(box *ballotBox) (claim.Form, bool) {
 		codes = append(codes, ballot.Form.ReasonCodes...)
 	}
 	reduced := ballotBox{families: box.families, policy: box.policy, active: box.active}
-	reduced.load(withoutCodes)
+	reduced.loadForms(withoutCodes)
 	form, supporters := r.findForm(&reduced)
 	slices.Sort(codes)
 	for _, code := range slices.Compact(codes) {
