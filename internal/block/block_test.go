@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/merklelog"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -64,7 +65,7 @@ func TestParseRejectsInvalidBlocks(t *testing.T) {
 	require.ErrorContains(t, err, "no valid signature")
 }
 
-// VerifyItem uses the library's verifier, so this also compares the payload root with RFC 6962.
+// VerifyInclusion uses the library's verifier, so this also compares the payload root with RFC 6962.
 func TestItemProofsVerifyForEveryPayloadSize(t *testing.T) {
 	membership, keys := newCommittee("origin")
 	draft := newDraft()
@@ -76,8 +77,8 @@ func TestItemProofsVerifyForEveryPayloadSize(t *testing.T) {
 		require.NoError(t, err)
 		for index, item := range draft.Items {
 			proof := block.ProveItem(draft.Items, index)
-			require.NoError(t, block.VerifyItem(header, item, index, proof))
-			require.Error(t, block.VerifyItem(header, []byte("other"), index, proof))
+			require.NoError(t, merklelog.VerifyInclusion(item, uint64(index), proof, uint64(header.ItemCount), [32]byte(header.PayloadRoot)))
+			require.Error(t, merklelog.VerifyInclusion([]byte("other"), uint64(index), proof, uint64(header.ItemCount), [32]byte(header.PayloadRoot)))
 		}
 	}
 }

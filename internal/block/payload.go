@@ -2,13 +2,9 @@ package block
 
 import (
 	"crypto/sha256"
-	"fmt"
 	"math/bits"
 
-	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
-
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // hashItems returns the RFC 6962 root of items. It hashes into arrays because it runs once for
@@ -47,15 +43,4 @@ func ProveItem(items [][]byte, index int) [][]byte {
 	}
 	sibling := hashItems(items[:split])
 	return append(ProveItem(items[split:], index-split), sibling[:])
-}
-
-// VerifyItem checks that item is at index in the payload of header. It does not verify header.
-func VerifyItem(header *wire.BlockHeader, item []byte, index int, inclusionProof [][]byte) error {
-	hasher := rfc6962.DefaultHasher
-	err := proof.VerifyInclusion(hasher, uint64(index), uint64(header.GetItemCount()),
-		hasher.HashLeaf(item), inclusionProof, header.GetPayloadRoot())
-	if err != nil {
-		return fmt.Errorf("item %d is not in the signed payload: %w", index, err)
-	}
-	return nil
 }

@@ -30,7 +30,8 @@ type proposer struct {
 }
 
 // StartProposing enables NextProposal, which never returns a round below firstRound, nor one at
-// or below GetOwnRound. If backfill is false, the first proposal is in the current round.
+// or below that of an own block that the core has been given. If backfill is false, the first
+// proposal is in the current round.
 func (c *Core) StartProposing(firstRound uint64, backfill bool) {
 	c.proposer.isStarted, c.proposer.firstRound, c.proposer.backfill = true, firstRound, backfill
 }

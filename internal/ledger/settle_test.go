@@ -31,7 +31,7 @@ func (f *fixture) skipRounds(roundCount uint64, authors []int) Effects {
 func TestExpiryNeedsAQuorumOfWatermarks(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.executeWatermarks(listRange(0, replicaCount), 1<<60)
-	require.Zero(t, f.GetWatermark(0), "a watermark cannot pass a future admission")
+	require.Zero(t, f.state.Replicas[0].Watermark, "a watermark cannot pass a future admission")
 
 	first, second := f.admitClaim("A", 1), f.admitClaim("B", 1)
 	f.executeRound(listRange(0, 5), encodeVote(first, approval))
