@@ -1,5 +1,5 @@
 # Replica 0, SmartBFT's first leader, delays blocks or omits two honest replicas' votes. Model
-# latency is constant, so all latency above 500 ms is the service's own.
+# latency is constant, so the service causes whatever exceeds 500 ms.
 name: leader-stalls
 seed: 521
 duration: 8s

@@ -13,8 +13,8 @@ func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "audit CLAIM_ID",
 		Short: "Write the audit bundle of a claim",
-		Long: `Write the claim, the signed votes, the rationales, the policy and the certificate to standard
-output as JSON. "quorate verify" recomputes the decision from them offline.`,
+		Long: `Print a JSON bundle with everything behind a decision: certificate, policy, claim, signed votes
+and rationales. "quorate verify" recomputes the decision from it offline.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addGatewayFlags(command)

@@ -11,7 +11,7 @@ import (
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",
-		Short: "Decide claims on a temporary 13-node cluster while one replica lies and one is killed",
+		Short: "Decide claims on a temporary 13-node cluster with one lying and one crashed replica",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			executable, err := os.Executable()

@@ -15,8 +15,8 @@ func newGatewayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gateway DIR/gateway",
 		Short: "Run an HTTP gateway",
-		Long: `Run a gateway until interrupted. Its bearer token is in DIR/gateway/token. An address that is
-not on the loopback interface requires TLS.`,
+		Long: `Run a gateway until interrupted. Callers authenticate with the content of DIR/gateway/token.
+An address that is not on the loopback interface requires TLS.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := deployment.LoadGateway(arguments[0])

@@ -24,8 +24,8 @@ func newInitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "init DIR",
 		Short: "Create the keys and configuration of a cluster",
-		Long: `Write DIR/cluster.json, DIR/node-N, DIR/gateway and DIR/admin. Each subdirectory is
-self-contained and holds only its own secrets. No file is ever overwritten.
+		Long: `Create DIR/cluster.json and a directory for each role: node-N, gateway and admin. Each can be
+moved to its machine alone, and has no secret of another role. No file is ever overwritten.
 
 Without --models the cluster runs simulated models and marks its decisions as simulated.`,
 		Args: cobra.ExactArgs(1),

@@ -23,8 +23,8 @@ func newUpCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "up DIR",
 		Short: "Run every node and a gateway on this machine",
-		Long: `Run init unless DIR holds a cluster, then run every node and a gateway as child processes
-until interrupted. A child that exits later is reported and not restarted.`,
+		Long: `Start the nodes and the gateway of DIR, each in its own process, and stop them on an interrupt.
+If DIR has no cluster, one is created. A process that exits later is reported and not restarted.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			directory := arguments[0]

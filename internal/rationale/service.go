@@ -1,7 +1,7 @@
 // Package rationale keeps the models' raw replies, which never enter a block.
 //
-// An author batches its replies into segments, compresses each, and Reed-Solomon codes it so that
-// any f+1 of n shards rebuild it. Replica i holds shard i. A reply counts as saved once n-f
+// An author batches its replies into segments, compresses each, and Reed-Solomon codes it into n
+// shards, of which f+1 suffice. Replica i holds shard i. A reply counts as saved once n-f
 // replicas have fsynced their shards, so it survives any f faulty or lost disks.
 //
 // A holder accepts a shard only from its author, and never replaces it with one of another root.

@@ -10,7 +10,7 @@
 // it sends Output.Messages and before it calls Advance again. Every message leaves through an
 // Output, so nothing that the replica signed is visible before it is on disk.
 //
-// An old disk looks like a current one, so every start passes through three stages:
+// A replica cannot detect a rolled-back disk, and therefore always starts in three stages:
 //
 //   - recovering: it signs nothing until it has reached the rounds that a quorum reports
 //     (recovery.go), by fetching rounds (catchup.go) or a certified snapshot (transfer.go);

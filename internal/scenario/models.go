@@ -13,7 +13,7 @@ type Models struct {
 
 // Profile holds the parameters of a family's answers.
 type Profile struct {
-	// Divergence is the probability that a member's answer differs in meaning from the reference answer.
+	// Divergence is the probability that a member disagrees with the reference answer beyond wording.
 	Divergence float64 `yaml:"divergence"`
 	// Correlation is the fraction of Divergence in which all members give the same answer.
 	Correlation   float64 `yaml:"correlation"`

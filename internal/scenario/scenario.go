@@ -1,5 +1,5 @@
-// Package scenario loads the YAML files that describe the simulated models,
-// the adversaries, the load and the faults of a run.
+// Package scenario loads the YAML files that define a benchmark: its load, model profiles,
+// Byzantine replicas and fault schedule.
 package scenario
 
 import (

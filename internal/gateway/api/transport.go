@@ -25,7 +25,7 @@ const (
 )
 
 // ErrUnreachable means that no complete response arrived from the gateway. Such an error also
-// matches client.ErrUnavailable: the outcome is unknown and a retry is safe.
+// matches client.ErrUnavailable: the request may have taken effect, and can be sent again.
 var ErrUnreachable = errors.New("no response from the gateway")
 
 type unreachableError struct{ cause error }
