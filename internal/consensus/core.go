@@ -119,9 +119,6 @@ func (c *Core) GetHighestRound() uint64 { return c.dag.getHighestRound() }
 // GetGarbageRound returns the highest round whose blocks the core ignores.
 func (c *Core) GetGarbageRound() uint64 { return c.dag.garbageRound }
 
-// GetOwnRound returns the highest round of any own block that the core has been given.
-func (c *Core) GetOwnRound() uint64 { return c.proposer.ownRound }
-
 // HasBlock reports whether the block of reference is accepted or buffered.
 func (c *Core) HasBlock(reference block.Reference) bool {
 	if found := c.dag.findVertex(reference); found != nil {

@@ -142,9 +142,6 @@ func (l *Ledger) GetCommitIndex() uint64 { return l.state.CommitIndex }
 // GetAdmissionCount returns the number of attempts ever admitted.
 func (l *Ledger) GetAdmissionCount() uint64 { return l.state.AdmissionCount }
 
-// GetWatermark returns the highest watermark of replica that has been executed.
-func (l *Ledger) GetWatermark(replica int) uint64 { return l.state.Replicas[replica].Watermark }
-
 // GetOldestOpenIndex returns the lowest admission index of an open tally, if there is one.
 func (l *Ledger) GetOldestOpenIndex() (uint64, bool) {
 	oldest := l.openTallies.Front()
