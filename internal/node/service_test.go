@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -48,4 +49,22 @@ func TestClientServiceRefusesInvalidCalls(t *testing.T) {
 	_, unknownKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	requireCode(codes.Unavailable)(dialFirstNode(t, c, unknownKey).Lookup(ctx, lookup))
+}
+
+// A restarted node's disk may be old, so it must not answer until a quorum has brought it up to date.
+func TestRestartedNodeRefusesReadsUntilItHasRecovered(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	for index := range c.Nodes {
+		c.StopNode(index)
+	}
+	c.StartNode(0)
+	c.StartNode(1)
+	service, lookup := dialFirstNode(t, c, c.Gateway.Key), &wire.LookupRequest{ClaimIds: []string{"A"}}
+	_, err := service.Lookup(t.Context(), lookup, grpc.WaitForReady(true))
+	require.ErrorContains(t, err, "the node is recovering")
+
+	c.StartNode(2)
+	c.WaitUntilNodeReady(0)
+	_, err = service.Lookup(t.Context(), lookup)
+	require.NoError(t, err)
 }
