@@ -186,7 +186,7 @@ func (s *Service) Close() {
 	s.cancel()
 	s.links.Close()
 	s.workers.Wait()
-	if err := s.store.closeStore(); err != nil {
+	if err := s.store.Close(); err != nil {
 		s.config.Logger.Error("closing the rationale store failed", "error", err)
 	}
 }

@@ -228,7 +228,7 @@ func (s *shardStore) readEntry(reader *fileReader, stored entry) (*wire.Shard, e
 	return shard, nil
 }
 
-func (s *shardStore) closeStore() error {
+func (s *shardStore) Close() error {
 	hasFailed := s.ctx.Err() != nil
 	s.cancel()
 	<-s.stopped

@@ -65,7 +65,7 @@ func listStoredNumbers(t *testing.T, store *shardStore, end int) (numbers []int)
 func createStoreDisk(t *testing.T, shardCount int) *vfs.MemFS {
 	disk := vfs.NewCrashableMem()
 	store := openTestStore(t, disk)
-	defer store.closeStore()
+	defer store.Close()
 	appendTestShards(t, store, 0, shardCount)
 	return disk.CrashClone(vfs.CrashCloneCfg{})
 }
@@ -74,7 +74,7 @@ func requireRecovery(t *testing.T, disk vfs.FS, confirmedCount int) {
 	store := openTestStore(t, disk)
 	appendTestShards(t, store, 20, 21)
 	require.Subset(t, listStoredNumbers(t, store, 21), append(listRange(0, confirmedCount), 20))
-	require.NoError(t, store.closeStore())
+	require.NoError(t, store.Close())
 }
 
 // The crashes include torn writes, and files whose directory entry was not synced.
@@ -86,7 +86,7 @@ func TestStoreCrashAtEveryOperation(t *testing.T) {
 			appendTestShards(t, store, number, number+1)
 			confirm()
 		}
-		require.NoError(t, store.closeStore())
+		require.NoError(t, store.Close())
 	})
 	require.Equal(t, 7, crashes[len(crashes)-1].ConfirmedCount)
 	for _, crash := range crashes {
@@ -107,7 +107,7 @@ func TestStoreCrashDuringRecovery(t *testing.T) {
 	crashes := faultfs.ListCrashes(disk, func(fileSystem vfs.FS, _ func()) {
 		store := openTestStore(t, fileSystem)
 		require.Equal(t, listRange(0, 4), listStoredNumbers(t, store, 5))
-		require.NoError(t, store.closeStore())
+		require.NoError(t, store.Close())
 	})
 	for _, crash := range crashes {
 		requireRecovery(t, crash.Disk, 4)
@@ -123,7 +123,7 @@ func TestReplayContinuesAfterCorruptRecord(t *testing.T) {
 		})
 		store := openTestStore(t, disk)
 		require.Equal(t, []int{1}, listStoredNumbers(t, store, 2))
-		require.NoError(t, store.closeStore())
+		require.NoError(t, store.Close())
 	}
 }
 
@@ -136,7 +136,7 @@ func TestRestartReadsOnlyLastFile(t *testing.T) {
 		}
 		return nil
 	})))
-	defer store.closeStore()
+	defer store.Close()
 	require.EqualValues(t, 1, openedCount.Load())
 	require.Equal(t, listRange(0, 20), listStoredNumbers(t, store, 20))
 }
@@ -155,7 +155,7 @@ func TestOpenRefusesNewerFileVersion(t *testing.T) {
 func TestReaderChecksEveryByteOfFile(t *testing.T) {
 	disk := vfs.NewMem()
 	store := openTestStore(t, disk)
-	defer store.closeStore()
+	defer store.Close()
 	_, err := store.appendShards([]*wire.Shard{{Segment: 1, Data: []byte("data")}})
 	require.NoError(t, err)
 	stored, _, err := store.index.findEntry(segmentID{number: 1})
