@@ -36,6 +36,9 @@ type node struct {
 	certifiedSize   atomic.Uint64
 	// headroom is nil while the node sets no limit.
 	headroom atomic.Pointer[uint32]
+	// unprovenCount counts the claims that this node has admitted, and so has left out of its
+	// headroom, while their admission still lacks a quorum.
+	unprovenCount atomic.Int64
 
 	isFetchingEpochs atomic.Bool
 	outstandingCalls atomic.Int32
@@ -94,7 +97,6 @@ func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServ
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}
-		n.headroom.Store(notification.Headroom)
 		n.responsiveUntil.Store(int64(time.Since(clockOrigin) + notificationTimeout))
 		if notification.Epoch > c.getEpoch() {
 			n.fetchEpochs()
@@ -102,6 +104,7 @@ func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServ
 		for _, receipt := range notification.Receipts {
 			c.submitter.countReceipt(n, receipt)
 		}
+		n.headroom.Store(notification.Headroom)
 	}
 }
 
@@ -113,7 +116,7 @@ func (n *node) isResponsive() bool {
 
 func (n *node) isOverloaded(unadmittedCount int) bool {
 	headroom := n.headroom.Load()
-	return headroom != nil && int64(*headroom) <= int64(unadmittedCount) && n.isResponsive()
+	return headroom != nil && int64(*headroom) <= max(0, int64(unadmittedCount)-n.unprovenCount.Load()) && n.isResponsive()
 }
 
 // startCall runs call in the background with callTimeout. It returns false, without running call,

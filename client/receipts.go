@@ -54,6 +54,9 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 }
 
 func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
+	if !l.tally.admitted.Contains(n.index) {
+		n.unprovenCount.Add(1)
+	}
 	l.tally.admitted.Add(n.index)
 	if receipt.RecordIndex == nil {
 		l.tally.undecided.Add(n.index)

@@ -143,6 +143,9 @@ func (b *submitter) resolveLinkLocked(l *link) {
 		return
 	}
 	l.isResolved = true
+	for index := range l.tally.admitted.All() {
+		b.committee.nodes[index].unprovenCount.Add(-1)
+	}
 	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
 		delete(b.batches, l.batch.number)
 		sendWakeSignal(l.batch.delivery.wake)

@@ -26,7 +26,7 @@ Only the last was built.
 
 - The signal is the vote delay, from the model's reply to the executed vote, sampled 20 times a
   second. From 1 s, a node limits its outstanding votes to its vote rate times (model latency + 3 s),
-  and to at least 2,500. A stall does not lower the rate estimate.
+  and to at least 3,000. A stall does not lower the rate estimate.
 - Without congestion the limit is twice that and at least 16,384, to bound a cold start.
 - A node reports a count, its headroom, with every receipt. A client subtracts the claims that it has
   not yet seen admitted, so a burst cannot pass between two reports. It refuses when f+1 nodes have
@@ -57,6 +57,14 @@ stall made the client resend all waiting batches. The probe rule followed from i
 busy machine showed few extra bytes, but goodput has not been measured again on a quiet one. Admissions
 under overload also still come in waves about 6 s apart; a longer average of the vote rate is the
 next thing to try.
+
+With a floor of 2,500, which the table was measured with, `chaos.yaml` (80 claims/s, at most 2,000
+in flight) had 279 needless refusals. A claim that a node had admitted, but that lacked a quorum of
+receipts, counted both at that node and in the client. In a 25 s partition, subtracting those cut the refusals
+from 404 to 192 and 194. A floor of 3,000, which leaves room for late votes, gave 0, 0 and 16, and none in
+`chaos.yaml`. One delayed vote still made all later ones count as outstanding; with each sample
+counted by itself, three seeds had no refusal.
+The higher floor adds about 1.5 s of latency to an overloaded four-core machine (estimated). `long-tail.yaml` had no refusal.
 
 ## Limits
 

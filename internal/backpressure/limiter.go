@@ -10,6 +10,7 @@ package backpressure
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,8 +25,8 @@ const (
 	releaseTime      = 10 * time.Second
 	// queueingAllowance is what admission and voting may together add to the latency of a claim.
 	queueingAllowance = 3 * time.Second
-	// minLimit holds a burst of 2,000 claims beside the peak load, however slow the machine.
-	minLimit = 2500
+	// minLimit holds 2,000 claims in flight and the late votes on decided ones, on any machine.
+	minLimit = 3000
 	// Without congestion the limit is a multiple of the usual one, and at least minUncongestedLimit.
 	// That bounds the work which is accepted in the seconds before the first replies show overload.
 	uncongestedLimitFactor = 2
@@ -42,7 +43,7 @@ const (
 	latencyAveragingCount = 1024
 )
 
-// probe is one sampled reply. Votes are executed in nearly the order of their replies.
+// probe is one sampled reply, which stands for the replyCount replies since the previous sample.
 type probe struct {
 	subject    claim.Digest
 	replyTime  time.Duration
@@ -55,6 +56,7 @@ type Limiter struct {
 	// An attempt is counted in callCount, and then between executedCount and replyCount.
 	callCount, replyCount, executedCount int
 	probes                               []probe
+	probedCount                          int
 	nextProbeTime                        time.Duration
 
 	modelLatency      time.Duration
@@ -88,7 +90,8 @@ func (l *Limiter) FinishCall(now, latency time.Duration, computeSubject func() c
 	l.modelLatency += (latency - l.modelLatency) / time.Duration(min(l.replyCount, latencyAveragingCount))
 	if now >= l.nextProbeTime {
 		l.nextProbeTime = now + probeInterval
-		l.probes = append(l.probes, probe{computeSubject(), now, l.replyCount})
+		l.probes = append(l.probes, probe{computeSubject(), now, l.replyCount - l.probedCount})
+		l.probedCount = l.replyCount
 	}
 }
 
@@ -98,9 +101,13 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	previousCount := l.executedCount
-	for len(l.probes) > 0 && !needsVote(l.probes[0].subject) {
-		l.executedCount, l.probes = l.probes[0].replyCount, l.probes[1:]
-	}
+	l.probes = slices.DeleteFunc(l.probes, func(sample probe) bool {
+		if needsVote(sample.subject) {
+			return false
+		}
+		l.executedCount += sample.replyCount
+		return true
+	})
 	if l.executedCount > previousCount {
 		gap := min(max(now-l.lastExecutionTime, time.Microsecond), maxRateGap).Seconds()
 		weight := -math.Expm1(-gap / rateAveragingTime.Seconds())

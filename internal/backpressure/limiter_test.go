@@ -94,7 +94,9 @@ func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 			require.Positive(t, result.refusedCount)
 			require.Greater(t, result.votesPerSecond, 0.95*capacity)
 			require.Less(t, result.maxDelay, 12*time.Second)
-			require.Less(t, result.finalDelay, 7*time.Second)
+			// On a slow machine the floor sets the delay: its work, less the time inside the model.
+			floorDelay := time.Duration(minLimit/capacity*float64(time.Second)) - 2*time.Second
+			require.Less(t, result.finalDelay, max(queueingAllowance+time.Second, floorDelay))
 		})
 	}
 }
