@@ -107,9 +107,25 @@ Submissions include retries. A claim that got `429` keeps its first submission t
    failures of 1c, 7b and 8a; no response contradicted them.
 
 Commit aa09564 fixes both, and run A was repeated with the same seed and schedule. Two things in the
-harness changed between the runs, and no check did. The recorder now makes the same final reads 50 at
+harness changed between the runs. The recorder made the same final reads 50 at
 a time, beside the final feed. And the script that swaps a replica's key now waits for the old process
 to exit: the first time, the new node found its port in use and replica 5 stayed down.
+
+## Review of the change to the final reads
+
+The design review, which had no part in the checker, examined that change. The version with 8
+readers was never committed, so the evidence is the code and the reports of both runs of A.
+
+No assertion changed: the sample is still 400 claims, 7b counts 400 assertions in both reports, 8b
+applies its 10 s to each request, and 1c compares the whole feed whenever it is read. **But 50
+readers did loosen the check.** The final reads share a deadline of 60 s. That allows a mean of 1.2 s
+per claim with 8 readers and 7.5 s with 50, so the audits of 4 s would have passed unfixed, in 32 s.
+The repeat of run A therefore shows the fix of failure 1, and not that of failure 2.
+
+The recorder is back at 8 readers; the final feed still runs beside them. On one loaded machine at
+537133e (11 claims/s for 40 s, seed 4711, replica 10 withholding and node 5 killed) the final reads
+took 10.8 s, and their 400 audits a median of 0.19 s and at most 0.45 s. No check failed; check 4 had no
+exclusion to examine.
 
 ## Slow, though no promise is broken
 

@@ -19,7 +19,7 @@ const exampleClaimJSON = `{
   "claim_id": "CLM-2027-000123", "loss_date": "2027-01-03", "claimed_cents": 482500,
   "coverage": {"type": "auto", "limit_cents": 2500000, "deductible_cents": 50000,
                "effective_from": "2026-06-01", "effective_to": "2027-05-31"},
-  "narrative": "Rear-ended at a red light."
+  "narrative": "A delivery van reversed into the parked car."
 }`
 
 type resultDocument map[string]map[string]any
