@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	blockSize      = 32
-	blockCount     = 480
-	firstGuardPort = 16384
+	blockSize  = 32
+	blockCount = 180
+	// The range ends below 16384, where the ephemeral ports of some systems begin.
+	firstGuardPort = 10240
 	firstBlockPort = firstGuardPort + blockCount
 )
 

@@ -34,3 +34,11 @@ func TestAcquireRefusesMorePortsThanExist(t *testing.T) {
 	_, err := Acquire(blockSize*blockCount + 1)
 	require.ErrorContains(t, err, "consecutive ports")
 }
+
+func TestLeasesLieBelowEveryEphemeralRange(t *testing.T) {
+	lease, err := Acquire(blockSize)
+	require.NoError(t, err)
+	defer lease.Release()
+	require.Less(t, lease.FirstPort+blockSize, 16384)
+	require.LessOrEqual(t, firstBlockPort+blockCount*blockSize, 16384)
+}
