@@ -1,0 +1,105 @@
+# The DAG against a leader-based protocol
+
+## Question and answer
+
+A team that needs ordered votes would more likely embed a leader-based library than write a DAG.
+`bench/` runs the same node over SmartBFT 1.0.2 (`bench/README.md`). The aim for the DAG was twice
+the goodput or half the p99. **It reaches neither.**
+
+- Below capacity, SmartBFT with the best setting for each case has the lower p99 in every case: by
+  about 55 ms when healthy, by 1% to 2% at peak with or without a killed leader, and by 0.5 s under
+  a stalling leader if it rotates after each decision. With a fixed leader it is worse there.
+- At capacity the DAG decides 12% more claims (median, 3,000/s offered), with a lower p99 in all
+  six pairs. At peak it uses about a third less CPU. After a kill its median pause is 0.4 s, not 1.0 s.
+- Ordering is a small part of both the wait and the CPU. The models set the p99, and the rationale
+  path and the ledger, which both systems share, set the capacity.
+
+Neither is better overall on these figures, and the DAG stays. SmartBFT's latency gain is under 1%
+of a wait of 7.5 s. It needed three different settings for its best results, while the DAG ran with
+one. Under overload it changed views without any fault in five of six runs, even with a timeout of
+4 s. The SmartBFT node also omits work that a product needs: it does not fsync a request before
+sending it, and has no restart, state transfer or epoch change.
+
+## Final runs
+
+Commit `9f1b83c088e1`, 32 cores of an AMD EPYC (virtual), otherwise idle, 13 processes and the load
+on it. The systems alternate, with `--seed-offset` 1000, 2000 and 3000; each cell lists the three
+runs in that order. No run had a violation. Times are milliseconds.
+
+| Case | System | p50 | p99 | Longest pause | CPU per claim |
+|---|---|---|---|---|---|
+| `overhead.yaml --duration 12s` (models: 500) | DAG | 606, 602, 604 | 626, 626, 626 | | 397, 377, 418 |
+| | SmartBFT | 539, 532, 534 | 573, 557, 576 | | 487, 475, 492 |
+| `bench/scenarios/peak.yaml` | DAG | 3232, 3217, 3213 | 7394, 7926, 7573 | 922, 349, 510 | 44, 35, 42 |
+| | SmartBFT | 3177, 3125, 3124 | 7284, 7784, 7462 | 967, 316, 508 | 64, 58, 63 |
+| `leader-killed.yaml` | DAG | 3327, 3339, 3359 | 7453, 7174, 7949 | 1169, 367, 328 | 41, 38, 37 |
+| | SmartBFT | 3273, 3281, 3295 | 7413, 7099, 7827 | 1212, 1040, 1032 | 57, 54, 54 |
+| `leader-stalls.yaml` (models: 500) | DAG; delays and omits | 621, 621, 620 | 1565, 1512, 1523 | 909, 926, 920 | 178, 156, 142 |
+| | SmartBFT; delays | 1447, 1447, 1437 | 1671, 1681, 1674 | 889, 514, 426 | 114, 109, 96 |
+| | SmartBFT, `decisions_per_leader: 1`; delays | 697, 664, 669 | 990, 982, 981 | 456, 465, 458 | 195, 191, 172 |
+| | SmartBFT; omits | 555, 557, 560 | 817, 596, 795 | 103, 132, 125 | 289, 275, 252 |
+
+The pause includes gaps between arrivals, which reach about 1 s in the healthy runs too. A delaying
+fixed leader was never replaced and slowed every claim. An omitting one was replaced after one view
+change, and at least 99.1% of claims were still semantic commits. The DAG's p99 under a stall equals
+its one delay of 900 ms, and its p50 is almost unchanged; whether that delay recurs in a run longer
+than 8 s was not measured.
+
+`capacity.yaml --duration 18s`; SmartBFT with `leader_timeout: 4s, block_interval: 50ms, batch_interval: 20ms`:
+
+| Offered | System | Decided/s | p99 | Refused | CPU per claim | Consensus KB per claim | Leader timeouts |
+|---|---|---|---|---|---|---|---|
+| 3,000/s | DAG | 2228, 2282, 2211 | 9882, 11615, 10097 | 5715, 4760, 5629 | 10.8, 11.1, 10.5 | 34, 34, 34 | 0, 0, 0 |
+| | SmartBFT | 1995, 1968, 2007 | 10987, 12221, 10572 | 9288, 10481, 9368 | 11.4, 11.8, 11.2 | 52, 50, 49 | 13, 13, 0 |
+| 4,000/s | DAG | 1799, 2324, 2290 | 9152, 12893, 11915 | 32328, 20589, 20618 | 15.1, 10.2, 9.8 | 35, 34, 34 | 0, 0, 9 |
+| | SmartBFT | 2008, 2129, 1961 | 14515, 13668, 14040 | 25546, 24267, 24623 | 11.7, 12.2, 11.0 | 51, 58, 60 | 13, 13, 26 |
+
+One view change counts 13. Both systems refused load at both rates, so these are goodputs under
+backpressure, not the highest rates without refusal. The runs are short: the measured window starts
+at 3.6 s, before the pipeline is full, which lowers both systems' figures. The cause of SmartBFT's
+view changes here was not examined; a longer timeout or larger proposals might remove them.
+
+## Tuning
+
+These are single runs of 6 to 12 s on a machine with a load average of 60 to 200. They show only
+large effects.
+
+| Setting | Overhead p99 at 11/s | CPU per claim | Consensus KB per claim |
+|---|---|---|---|
+| `block_interval: 20ms, batch_interval: 5ms` (default) | 106 | 562 | 183 |
+| `2ms`, `1ms` | 123 | 583 | 187 |
+| `10ms`, `2ms` | 134 | 572 | 184 |
+| `20ms`, `20ms` | 134 | 481 | 155 |
+| default, `decisions_per_leader: 3` | 161 | 536 | 226 |
+
+| Setting, with `leader_timeout: 4s` | p99 at 2,000/s | CPU per claim | Consensus KB per claim |
+|---|---|---|---|
+| default intervals | 7403 | 14.6 | 47 |
+| `50ms`, `50ms` | 7687 | 12.7 | 44 |
+| `100ms`, `100ms`, `batch_count: 13` | 7759, with refusals | 13.0 | 42 |
+| `50ms`, `50ms`, `decisions_per_leader: 3` | 7433 | 13.9 | 77 |
+
+- **Timeout.** At 1,500/s and 1 s, two followers complained alone, which stops their view, and the
+  p99 was 19.7 s. With 4 s and `block_interval: 50ms` nobody complained, and it was 7.7 s. With
+  500 ms the pause after a kill was 0.8 s instead of 1.05 s. The default equals the DAG's least
+  leader timeout, 1 s.
+- **Rotation** under a delaying leader: p99 1822 when off, 1510 at 3 decisions, 1245 at 1. With a
+  killed leader the pause was 1.05 s when off and 1.12 s at 3.
+
+## Integration choices
+
+None of these was measured by itself.
+
+- A request goes to a fixed leader first, and to all pools only after a quarter of the timeout.
+- Ordering runs outside the node's lock, so it overlaps execution. Each block is verified once.
+- SmartBFT discards messages that are early. A gate holds them until it has reached their view and
+  sequence number. Before the gate covered views, a follower lost a new view's first messages.
+- Blocks with submissions are announced at low rates, so that both systems call the models early.
+
+## What failed
+
+With proposals of up to 8 MiB, several runs under a burst or at 1,500/s stopped deciding after a view
+change began. A NewView message holds two proposals from each of nine nodes, which can exceed the
+transport's limit of 16 MiB, and the in-flight proposal had only 40 ms for all nodes to join.
+Proposals are now at most 2 MiB, large messages are compressed, and the view change ticks at an
+eighth of the timeout. The three changes were made together, and no later run stopped.
