@@ -24,7 +24,7 @@ functions were exported methods, or had callers only in tests.
 | Finding | Change |
 |---|---|
 | Consensus, the decision rule and the client each had a bit set of replicas | `internal/replicaset` |
-| Nine copies of a sleep that a context cancels | `internal/delay` |
+| Nine packages had their own sleep that a context cancels | `internal/delay` |
 | Key derivation in seven fixtures, and five accessors for a public key | `simkeys` and `signing.GetPublicKey`; the derived keys are unchanged |
 | `block.VerifyItem` was tested, but the verifier uses `merklelog.VerifyInclusion` | Deleted; the test now checks the function that runs |
 | Two getters with no caller in the product, and a file of placeholder imports | Deleted, and the modules tidied |
