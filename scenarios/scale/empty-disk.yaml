@@ -2,7 +2,7 @@
 # At this rate its peers have pruned round 1 by then, as a preloaded log requires.
 name: empty-disk
 seed: 45
-duration: 66s
+duration: 110s
 load: {rate: 2000, max_in_flight: 50000}
 models: {rationale_bytes: 200}
 events:
