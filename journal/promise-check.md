@@ -71,7 +71,9 @@ again at its end.
 | Excluded replica replaced with a new key | 5 at 136 | 2 at 132 | |
 | Machine replaced by an empty one | 12 at about 185 | 4 at about 185 | |
 
-## Results
+## Results of the first pass
+
+The [final pass](#the-final-pass) is below.
 
 | | A, first | A, repeated | B | C |
 |---|---|---|---|---|
@@ -127,7 +129,7 @@ The recorder is back at 8 readers; the final feed still runs beside them. On one
 took 10.8 s, and their 400 audits a median of 0.19 s and at most 0.45 s. No check failed; check 4 had no
 exclusion to examine.
 
-## Slow, though no promise is broken
+## Slow in the first pass, though no promise is broken
 
 - In run B the node with a 56 s old disk took 34.6 s to be ready, and the one with an empty disk 17 s.
   Only the second installed a snapshot.
@@ -135,3 +137,58 @@ exclusion to examine.
   the end of run B), and the gateways answered `429` to about 15% of the submission requests.
 - In run A the nodes used 66 to 75% of their 2 cores in the last half minute of the load.
   The cause was not profiled.
+
+## The final pass
+
+A, B and C ran once each at commit 6ca9482, with the recorder's 8 final readers and seeds 70301,
+70302 and 70303. Machine sizes, loads, Byzantine replicas and fault times were those of the method.
+The faults were permuted over the honest nodes, and the random ones were drawn again.
+
+| Fault | A | B | C |
+|---|---|---|---|
+| Clocks an hour ahead, behind | 11, 0 | 4, 9 | |
+| Power loss, random node | 4 | 3 | |
+| Power loss, all nodes\* | yes | yes | yes |
+| Power loss, then an empty disk | 8 | 3 | |
+| Power loss, then an old disk | 6 | 0 | |
+| Pause | 2 and 7 | 2 | |
+| Two-way partition | 1, 2, 8, 9, 10, 12 against the rest and the gateways\* | 5 and 10 isolated | 2, 5, 7, 10, 12 against 1, 3, 6, 8\* |
+| One-way partition | 3 and 11 cannot send | 3, 5, 7, 9, 10, 11 cannot send to the other seven\* | |
+| Disk at 20 operations/s | 12 | 12 | |
+| Full disk | 4 | 6 | |
+| Policy change | yes | yes | yes |
+| Excluded replica replaced with a new key | 5 | 2 | |
+| Machine replaced by an empty one | 3 | 7 | |
+
+The empty machine's node started as the load ended, so only the final reads overlap its recovery.
+
+| | A | B | C |
+|---|---|---|---|
+| Requests | 10,515 | 265,009 | 98,265 |
+| Submissions | 2,476 | 117,788 | 43,076 |
+| of which `409`, `429`, `503` | 112, 0, 3 | 4,727, 4,274, 0 | 1,997, 524, 17 |
+| Claim reads | 3,801 | 137,036 | 51,761 |
+| Audit bundles verified | 728 | 737 | 494 |
+| Feed requests | 2,888 | 8,835 | 2,678 |
+| Semantic commits | 2,045 | 93,828 | 34,466 |
+| Verdict commits | 56 | 1,895 | 800 |
+| Aborts | 50 | 1,862 | 1,016 |
+| Excluded | 5 | 2 | 11 |
+| Ever abstaining | none | none | 0, which flips |
+| Decided within 30 s | 2,150 of 2,150 | 97,549 of 97,549 | 36,263 of 36,263 |
+| Latency p50, p99, maximum (s), as in 5a | 3.7, 8.1, 10.6 | 3.8, 8.7, 13.1 | 5.0, 14.7, 21.0 |
+| Longest time without a decision (s) | 11.8 | 7.3 | 8.5 |
+| 1a, 1b, 1c, 1d | pass | pass | pass |
+| 2a, 2b, 3a, 3b, 4 | pass | pass | pass |
+| 5a, 5b, 6 | pass | pass | pass |
+| 7a, 7b, 8a, 8b | pass | pass | pass |
+
+No check had a violation. Run A completed its 400 final audits with 8 readers and a withholding
+replica, which shows the fix of failure 2. Both nodes with a full disk stopped with "no space left on
+device" and recovered after a restart. No other node exited by itself or logged an error.
+
+- One audit in B began 0.1 s before all nodes lost power, and returned `200` after 4 s without the
+  rationales of three honest replicas. Check 7b applies to the final reads only, so it does not count this.
+- C's p99 was 14.7 s, against 11.1 s in the first pass. The cause was not profiled; median CPU use
+  was 88% around the power loss.
+- The gateways answered `429` to 3.6% of B's submission requests and 1.2% of C's.
