@@ -4,20 +4,19 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
-// rationaleTimeout bounds the search for a rationale that its author may have withheld.
-const rationaleTimeout = 4 * time.Second
-
-// GetAudit returns the verified audit bundle of the result that Get returns. A rationale that no
-// node can supply is absent; see verify.AuditBundle.ListMissingRationales.
+// GetAudit returns the verified audit bundle of the result that Get returns. A rationale is absent
+// only if a quorum of nodes report it as withheld; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
@@ -35,13 +34,12 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 	if err != nil {
 		return nil, err
 	}
-	var fetches sync.WaitGroup
+	fetches, ctx := errgroup.WithContext(ctx)
 	for position := range bundle.Votes {
-		fetches.Go(func() { committee.fetchRationale(ctx, &bundle.Votes[position]) })
+		fetches.Go(func() error { return committee.fetchRationale(ctx, &bundle.Votes[position]) })
 	}
-	fetches.Wait()
-	if ctx.Err() != nil {
-		return nil, newUnavailableError(context.Cause(ctx))
+	if err := fetches.Wait(); err != nil {
+		return nil, err
 	}
 	return bundle, nil
 }
@@ -71,13 +69,11 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 }
 
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
-func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) {
+func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) error {
 	request := vote.NewRationaleRequest()
 	if request == nil {
-		return
+		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, rationaleTimeout)
-	defer cancel()
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
 		ranking: c.rationaleRanking, mayBeAbsent: true,
@@ -96,5 +92,8 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	}.callNodes(ctx, c)
 	if err == nil {
 		vote.SetRationale(text)
+	} else if status.Code(err) != codes.NotFound {
+		return err
 	}
+	return nil
 }

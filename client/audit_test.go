@@ -25,11 +25,11 @@ func TestWithheldRationaleIsRequestedOnceFromEachNode(t *testing.T) {
 	require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
 }
 
-func TestReadTimeoutCoversTheRationalesOfAnAudit(t *testing.T) {
+func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t)
 	f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
 	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stallCall))
-	_, err := f.newClient(clientKey, Options{ReadTimeout: rationaleTimeout / 2}).GetAudit(f.ctx, "A")
+	_, err := f.newClient(clientKey, Options{}).GetAudit(f.ctx, "A")
 	require.ErrorIs(t, err, ErrUnavailable)
 }

@@ -182,8 +182,12 @@ func (s *clientService) GetRationale(ctx context.Context, request *wire.Rational
 	}
 	defer s.retrievals.Release(1)
 	text, err := s.node.rationales.Retrieve(ctx, int(request.Author), locator)
-	if err != nil {
+	switch {
+	case err == nil:
+		return &wire.RationaleResponse{Text: text}, nil
+	case errors.Is(err, rationale.ErrUnavailable) && !errors.Is(err, rationale.ErrNoQuorum):
 		return nil, status.Error(codes.NotFound, err.Error())
+	default:
+		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &wire.RationaleResponse{Text: text}, nil
 }

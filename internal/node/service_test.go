@@ -68,3 +68,14 @@ func TestRestartedNodeRefusesReadsUntilItHasRecovered(t *testing.T) {
 	_, err = service.Lookup(t.Context(), lookup)
 	require.NoError(t, err)
 }
+
+func TestRationaleIsNotFoundOnlyIfItsHoldersAnswer(t *testing.T) {
+	c := testcluster.Start(t, testcluster.Options{})
+	service, request := dialFirstNode(t, c, c.Gateway.Key), &wire.RationaleRequest{Author: 1, Segment: 1, Digest: make([]byte, 32)}
+	_, err := service.GetRationale(t.Context(), request)
+	require.Equal(t, codes.NotFound, status.Code(err), "%v", err)
+	c.StopNode(2)
+	c.StopNode(3)
+	_, err = service.GetRationale(t.Context(), request)
+	require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+}

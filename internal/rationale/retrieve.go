@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
@@ -16,6 +17,9 @@ const (
 	// reconnectionTimeout is how long a retrieval retries while needed holders do not answer. A
 	// call fails at once during a connection's backoff, also if the holder has just returned.
 	reconnectionTimeout = 2 * time.Second
+	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
+	// the faulty holders never answer.
+	retrievalTimeout = 3 * time.Second
 )
 
 // Retrieve rebuilds the reply of replica author from the committee's shards. The result always
@@ -40,8 +44,10 @@ func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, 
 	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
 	var result collection
+	collectContext, cancel := context.WithTimeout(ctx, retrievalTimeout)
+	defer cancel()
 	for start := time.Now(); ; {
-		result = s.collectShards(ctx, segments, func(set []*wire.Shard) bool {
+		result = s.collectShards(collectContext, segments, func(set []*wire.Shard) bool {
 			text, err = s.coder.decodeText(set, locator.Digest, loadDictionary)
 			return err == nil
 		})[0]
@@ -55,6 +61,8 @@ func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, 
 		return text, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case err == nil && !result.isSettled(s.coder.dataShardCount) && result.answerCount < cluster.ComputeQuorum(len(s.peers)):
+		err = ErrNoQuorum
 	case err == nil:
 		err = fmt.Errorf("%d replicas answered with %d matching shards, and %d are needed",
 			result.answerCount, result.largestSetSize, s.coder.dataShardCount)

@@ -37,6 +37,9 @@ var (
 	ErrClosed = errors.New("the rationale service has stopped")
 	// ErrUnavailable means that the reachable replicas cannot rebuild a reply.
 	ErrUnavailable = errors.New("the rationale is unavailable")
+	// ErrNoQuorum accompanies ErrUnavailable when too few replicas answered to tell whether the
+	// reply exists.
+	ErrNoQuorum = errors.New("fewer than a quorum of replicas answered")
 )
 
 // Config configures Open.
