@@ -11,7 +11,7 @@ Machine: 32 cores of an AMD EPYC (virtual), 128 GiB, otherwise idle; 13 nodes an
 | `overhead.yaml --duration 25s`, three runs | overhead p50 167, 166, 167 ms; p99 188, 186, 187 ms |
 | CPU of all nodes at 11 claims/s | 4.66, 4.36, 4.46 cores |
 | Consensus bytes per claim at 11 claims/s | 424, 427, 423 KB |
-| Highest sustained rate | see `throughput.md` |
+| Highest sustained rate | about 1,600 decisions/s: 1,595 at 1,750 offered and 1,640 at 2,000; it collapsed at 3,000 (`throughput.md`) |
 
 The same `peak.yaml` on a machine with a load average of 130 gave p99 9.7 s and 2 leader timeouts,
 with no violation. Latency figures from a busy machine are worthless, and none is used elsewhere.

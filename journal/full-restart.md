@@ -23,3 +23,11 @@ machine. Time from the start of the processes to the next decision:
 |---|---|---|
 | before | 2.5 s | no decision before the next kill, 5.8 s later |
 | after | 1.6 s | 2.5 s |
+
+## A slow heal on a small machine
+
+`chaos.yaml` on 8 vCPUs, which 13 nodes and the fault proxy saturate, took 6.2 s to decide again
+after the 25 s partition; the limit is 5 s. On 32 vCPUs it took 0.65 s. The partition alone, pinned
+to 8 cores, gave its first decision after 1.0 s, but then ran only 5 rounds in 3 s while 2,000 held
+claims were admitted at once. The client resends each held batch every 8 s, so those blocks probably
+hold each claim about three times. That is not confirmed, and nothing was changed for it.
