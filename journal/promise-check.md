@@ -73,7 +73,7 @@ again at its end.
 
 ## Results of the first pass
 
-The [final pass](#the-final-pass) is below.
+The [second pass](#the-second-pass) and the [third pass](#the-third-pass) are below.
 
 | | A, first | A, repeated | B | C |
 |---|---|---|---|---|
@@ -138,7 +138,7 @@ exclusion to examine.
 - In run A the nodes used 66 to 75% of their 2 cores in the last half minute of the load.
   The cause was not profiled.
 
-## The final pass
+## The second pass
 
 A, B and C ran once each at commit 6ca9482, with the recorder's 8 final readers and seeds 70301,
 70302 and 70303. Machine sizes, loads, Byzantine replicas and fault times were those of the method.
@@ -192,3 +192,35 @@ device" and recovered after a restart. No other node exited by itself or logged 
 - C's p99 was 14.7 s, against 11.1 s in the first pass. The cause was not profiled; median CPU use
   was 88% around the power loss.
 - The gateways answered `429` to 3.6% of B's submission requests and 1.2% of C's.
+
+## The third pass
+
+Commit 059e0fe refuses an audit whose rationales are unreachable. A, B and C ran once each at that
+commit, with seeds 70401, 70402 and 70403, unchanged checks and the fault table of the method. The
+random faults were drawn again: power loss on node 3 in A; power loss on 11 and a pause of 6 in B.
+
+| | A | B | C |
+|---|---|---|---|
+| Requests | 10,435 | 266,514 | 97,484 |
+| Submissions | 2,473 | 119,889 | 42,600 |
+| of which `409`, `429`, `503` | 105, 0, 1 | 4,907, 5,467, 11 | 1,941, 426, 4 |
+| Claim reads | 3,782 | 137,792 | 51,450 |
+| Feed requests | 2,830 | 7,483 | 2,684 |
+| Audit bundles verified | 722 | 728 | 497 |
+| of which without an honest rationale | 0 | 0 | 0 |
+| Audits refused with `503` | 14 | 1 | 1 |
+| Semantic commits, verdict commits, aborts | 2,056, 35, 40 | 93,349, 2,293, 2,368 | 34,417, 761, 921 |
+| Excluded | 5 | 2 | 11 |
+| Ever abstaining | none | none | 0, which flips |
+| Decided within 30 s | 2,131 of 2,131 | 97,974 of 97,974 | 36,088 of 36,088 |
+| Latency p50, p99, maximum (s), as in 5a | 3.6, 8.4, 10.7 | 3.9, 8.9, 13.5 | 4.9, 13.0, 17.9 |
+| Longest time without a decision (s) | 12.8 | 7.4 | 7.3 |
+| All 16 checks | pass | pass | pass |
+
+No check had a violation. Both nodes with a full disk stopped with "no space left on device" and
+recovered after a restart. No other node exited by itself or logged an error.
+
+Every refused audit began during an outage and ended after 8 s. The second pass had one incomplete
+bundle in 1,959, and no schedule deliberately starts an outage between an audit's read and its
+rationale requests. These runs therefore show no regression, but do not prove the fix on their own;
+`TestAuditIsRefusedWhenRationalesAreUnreachable` covers that case.
