@@ -3,6 +3,7 @@ package client
 import (
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
@@ -30,6 +31,7 @@ func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
 	f := newFixture(t)
 	f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
 	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stallCall))
-	_, err := f.newClient(clientKey, Options{}).GetAudit(f.ctx, "A")
+	_, err := f.newClient(clientKey, Options{ReadTimeout: 2 * time.Second}).GetAudit(f.ctx, "A")
 	require.ErrorIs(t, err, ErrUnavailable)
+	require.NoError(t, f.ctx.Err(), "ReadTimeout must end the call before the caller's context does")
 }

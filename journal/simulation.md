@@ -58,7 +58,7 @@ took 2.4 s of virtual time at the median, at most 9.8 s at p99 in any part, and 
 | epochs, policy changes | 15,685, 21,066 | state transfers, restarts inside one | 32,346, 1,781 |
 | exclusions, false accusations | 3,509, 124,124 | rejected responses | 4,114 |
 
-The final build, commit 6ca9482, ran the new seeds 900,000 to 919,999 once, in four parts of 5,000 on
+Commit 6ca9482, ran the new seeds 900,000 to 919,999 once, in four parts of 5,000 on
 four machines of 8 cores. It had no violation in 9,897 runs of 4 replicas, 6,093 of 7 and 4,010 of 13.
 They covered 431,435 decisions, 3,485,848 quorum reads, 103,134 crashes that lost writes and 35,274
 state transfers. Recovery took 2.4 s at the median, at most 9.8 s at p99 in any part, and at most 17 s.
