@@ -30,6 +30,19 @@ A 1 KB claim costs the gateway 0.23 ms of CPU on two cores (0.5 ms when the runt
 time. It takes 5% of the gateway's CPU at 1,300 claims/s, 12 µs a record, and stays as it is. No other
 function stands out.
 
+## Refusals during an upload
+
+**Problem.** A claim one byte over the limit sometimes got `broken pipe` instead of its 413. The server closed
+the socket with unread data, so the kernel sent a reset. A client that writes its whole request before it reads
+showed the extent: 35 of 70 combinations of refusal and body failed. Every 24 MiB body was reset, and a 400, 401,
+404 or 405 waited without a timeout for a small body that never came.
+
+| option | verdict |
+|---|---|
+| Drop `Connection: close` | net/http then waits for a body below 256 KiB before it answers, and resets a larger one after 500 ms. |
+| Flush the response, then drain in the handler | A response without `Content-Length` ends only when the handler returns, and net/http's own 400 and 431 have no handler. |
+| Close the write side, then discard input within limits | Chosen, in `internal/httpserver`, for all three HTTP servers: 70 of 70 pass. |
+
 ## Reads
 
 Every query ran under the lock that consensus needs, including the disk reads of up to 1,024 records with

@@ -15,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
+	"github.com/lorvane/quorate/internal/httpserver"
 )
 
 const (
@@ -73,13 +74,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
 	serveErrors := make(chan error, 1)
-	go func() {
-		if tlsConfig != nil {
-			serveErrors <- server.ServeTLS(listener, "", "")
-		} else {
-			serveErrors <- server.Serve(listener)
-		}
-	}()
+	go func() { serveErrors <- httpserver.Serve(server, listener) }()
 	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "cluster", config.Cluster.ID)
 	select {
 	case err := <-serveErrors:

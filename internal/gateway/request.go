@@ -80,7 +80,6 @@ func (r *request) readClaim() (*claim.Claim, error) {
 // readBody reads no more than maxBytes of the body, and none of it if the declared length is larger.
 func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
 	if r.ContentLength > maxBytes {
-		r.writer.Header().Set("Connection", "close")
 		return nil, errTooLarge
 	}
 	controller := http.NewResponseController(r.writer)

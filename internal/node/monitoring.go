@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/lorvane/quorate/internal/httpserver"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -90,6 +91,6 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
-	go func() { fail(server.Serve(listener)) }()
+	go func() { fail(httpserver.Serve(server, listener)) }()
 	return func() { _ = server.Close() }, nil
 }

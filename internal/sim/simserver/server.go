@@ -15,6 +15,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/httpserver"
 	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -63,13 +64,17 @@ func Serve(ctx context.Context, listener net.Listener, s *scenario.Scenario) err
 	start := time.Now()
 	httpServer := &http.Server{Handler: NewHandler(s, func() time.Duration { return time.Since(start) }), ReadHeaderTimeout: 10 * time.Second}
 	defer context.AfterFunc(ctx, func() { _ = httpServer.Close() })()
-	if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := httpserver.Serve(httpServer, listener); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
 }
 
 func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.Request) {
+	if httpRequest.ContentLength > maxRequestBytes {
+		writeError(writer, http.StatusBadRequest, "invalid_request", fmt.Sprintf("the request body is too large: the limit is %d bytes", maxRequestBytes))
+		return
+	}
 	var request completionRequest
 	if err := json.UnmarshalRead(http.MaxBytesReader(writer, httpRequest.Body, maxRequestBytes), &request); err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid_request", err.Error())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/httpserver/uploadtest"
 	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -62,4 +64,10 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 	require.ErrorContains(t, err, "HTTP 404")
 	_, err = askServer("replica-0", true, &claim.Claim{})
 	require.ErrorContains(t, err, "HTTP 400")
+
+	t.Run("oversized request", func(t *testing.T) {
+		request, err := http.NewRequest(http.MethodPost, fmt.Sprintf("http://%s/v1/chat/completions", listener.Addr()), nil)
+		require.NoError(t, err)
+		uploadtest.RequireRefusal(t, request, maxRequestBytes, http.StatusBadRequest, "too large")
+	})
 }

@@ -1,0 +1,53 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"sync"
+	"time"
+)
+
+// A closed connection discards input for at most lingerTimeout and maxLingerBytes.
+const (
+	lingerTimeout  = 30 * time.Second
+	maxLingerBytes = 256 << 20
+)
+
+// lingeringListener accepts TCP connections that close in stages, as RFC 9112, section 9.6 advises.
+type lingeringListener struct {
+	net.Listener
+	timeout  time.Duration
+	maxBytes int64
+}
+
+func (l *lingeringListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &lingeringConnection{TCPConn: connection.(*net.TCPConn), listener: l}, nil
+}
+
+type lingeringConnection struct {
+	*net.TCPConn
+	listener  *lingeringListener
+	closeOnce sync.Once
+}
+
+// Close closes the write side and returns. The socket is released in the background.
+func (c *lingeringConnection) Close() (err error) {
+	c.closeOnce.Do(func() {
+		err = c.CloseWrite()
+		go c.discardInput()
+	})
+	return err
+}
+
+// discardInput releases the socket when the client has closed its side or a limit is reached.
+func (c *lingeringConnection) discardInput() {
+	defer c.TCPConn.Close()
+	// A read deadline would not be a bound, because a handler that is still running can reset it.
+	defer time.AfterFunc(c.listener.timeout, func() { _ = c.TCPConn.Close() }).Stop()
+	_ = c.SetReadDeadline(time.Time{})
+	_, _ = io.CopyN(io.Discard, c.TCPConn, c.listener.maxBytes)
+}
