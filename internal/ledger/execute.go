@@ -122,6 +122,9 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		if author.Excluded {
 			break
 		}
+		if index%warmedItemCount == 0 {
+			e.warmTallies(delivered.Items[index:])
+		}
 		e.state.ReplayMicroseconds += itemMicroseconds + uint64(len(encoded)/payloadBytesPerMicrosecond)
 		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
 		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
@@ -159,5 +162,6 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	// The watermark of an excluded author counts. Consensus still uses its blocks, so ignoring it
 	// could stop expiry while commits continue, and a quorum of watermarks has an honest majority.
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
-	return nil
+	// A batch for the whole commit would outgrow the CPU cache.
+	return e.commitBatch()
 }

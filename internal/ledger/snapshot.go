@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/lorvane/quorate/internal/wire"
@@ -28,27 +29,42 @@ func (l *Ledger) GetSnapshotInfo() SnapshotInfo {
 // GetPosition returns the consensus position of that snapshot; nil is the start of the epoch.
 func (l *Ledger) GetPosition() *wire.ConsensusPosition { return l.position }
 
-// SaveSnapshot makes the current state the one that Open returns, in one unsynced batch.
+// SaveSnapshot makes the current state the one that Open returns. It does not sync.
 func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, error) {
 	if l.IsImporting() {
 		return SnapshotInfo{}, fmt.Errorf("the ledger cannot save commit %d during a state transfer", l.state.CommitIndex)
 	}
 	l.position = position
-	if err := l.writeSnapshot(l.encodeSnapshot()); err != nil {
+	if err := l.writeSnapshot(l.encodeSnapshot); err != nil {
 		return SnapshotInfo{}, err
 	}
 	return l.GetSnapshotInfo(), nil
 }
 
-func (l *Ledger) writeSnapshot(body []byte) error {
-	chunkIndex := uint64(0)
-	for chunk := range slices.Chunk(body, snapshotChunkBytes) {
-		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, chunkIndex), chunk)
-		chunkIndex++
+// writeSnapshot stores the concatenation of parts. It commits each chunk while that is still in
+// the CPU cache; no chunk is in use until the last batch commits the manifest.
+func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
+	hasher, length := sha256.New(), uint64(0)
+	var pending bytes.Buffer
+	writeChunk := func() error {
+		chunk := pending.Next(snapshotChunkBytes)
+		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/snapshotChunkBytes), chunk)
+		hasher.Write(chunk)
+		length += uint64(len(chunk))
+		return l.commitBatch()
+	}
+	for part := range parts {
+		for pending.Write(part); pending.Len() > snapshotChunkBytes; {
+			if err := writeChunk(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := writeChunk(); err != nil {
+		return err
 	}
 	l.writeChangedRows()
-	digest := sha256.Sum256(body)
-	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, uint64(len(body)), digest[:]
+	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
 	l.manifest.ImportedLogSize = nil
 	return l.commitWithManifest()
 }
@@ -114,5 +130,5 @@ func (l *Ledger) InstallSnapshot(body []byte) error {
 	if state.ArchiveSize > archiveSize {
 		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{FirstIndex: archiveSize, EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest})
 	}
-	return l.writeSnapshot(body)
+	return l.writeSnapshot(slices.Chunk(body, snapshotChunkBytes))
 }

@@ -28,9 +28,9 @@ func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 	}
 }
 
-// encodeSnapshot returns the encoding of a wire.LedgerSnapshot. It appends the tallies, the last
-// field, one at a time, so that their votes never all exist in stored form.
-func (l *Ledger) encodeSnapshot() []byte {
+// encodeSnapshot yields the encoding of a wire.LedgerSnapshot in parts, which share a buffer. Each
+// tally, an element of the last field, is one part.
+func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 	root := l.GetLogRoot()
 	snapshot := &wire.LedgerSnapshot{
 		Version: formatVersion, Position: l.position, State: l.state, LogSize: l.GetLogSize(), LogRoot: root[:],
@@ -38,25 +38,25 @@ func (l *Ledger) encodeSnapshot() []byte {
 		Calibration: l.calibration.Encode(),
 	}
 	policyDigests := []claim.Digest{l.policy.GetDigest()}
-	voteCount := 0
 	for open := range l.iterateTallies {
-		voteCount += len(open.votes)
 		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
 			policyDigests = append(policyDigests, policyDigest)
 			snapshot.Policies = append(snapshot.Policies, open.policy.GetDocument())
 		}
 	}
-	const typicalTallyBytes, typicalVoteBytes = 320, 96
-	body := slices.Grow(wire.Encode(snapshot), typicalTallyBytes*l.openTallies.Len()+typicalVoteBytes*voteCount)
+	part := wire.Encode(snapshot)
 	element := &wire.LedgerSnapshot{Tallies: make([]*wire.Tally, 1)}
 	for open := range l.iterateTallies {
+		if !yield(part) {
+			return
+		}
 		policyDigest := open.policy.GetDigest()
 		open.Facts, open.PolicyDigest, open.Votes = encodeFacts(&open.facts), policyDigest[:], l.voteBuffer.convertVotes(open.votes)
 		element.Tallies[0] = open.Tally
-		body = wire.Append(body, element)
+		part = wire.Append(part[:0], element)
 		open.Facts, open.PolicyDigest, open.Votes = nil, nil, nil
 	}
-	return body
+	yield(part)
 }
 
 func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {

@@ -55,17 +55,10 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 
 // isValidForm runs the checker, except for the rules that an earlier vote has passed with the same input.
 func (t *tally) isValidForm(form claim.Form) bool {
-	differsOnlyInPayout := false
-	for index := range t.votes {
+	for index := len(t.votes) - 1; index >= 0; index-- {
 		if other := &t.votes[index]; other.verdict == form.Verdict && slices.Equal(other.labels.reasonCodes, form.ReasonCodes) {
-			if other.payoutCents == form.PayoutCents {
-				return true
-			}
-			differsOnlyInPayout = true
+			return other.payoutCents == form.PayoutCents || t.policy.CheckPayout(&t.facts, form) == nil
 		}
-	}
-	if differsOnlyInPayout {
-		return t.policy.CheckPayout(&t.facts, form) == nil
 	}
 	return form.Verdict == claim.NoVerdict || t.policy.Check(&t.facts, form) == nil
 }

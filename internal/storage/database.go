@@ -19,6 +19,9 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 // minBlobValueBytes separates blocks, archive entries and records from their keys, but no index row.
 const minBlobValueBytes = 256
 
+// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole block.
+const maxRetainedBatchBytes = 4 << 20
+
 // DatabaseOptions configures OpenDatabase.
 type DatabaseOptions struct {
 	Environment
@@ -153,7 +156,9 @@ func (d *Database) ContainsKeys(keys [][]byte) ([]bool, error) {
 }
 
 // NewBatch implements Store.
-func (d *Database) NewBatch() Batch { return databaseBatch{d, d.engine.NewBatch()} }
+func (d *Database) NewBatch() Batch {
+	return databaseBatch{d, d.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))}
+}
 
 // Sync implements Store. Concurrent calls share one fsync.
 func (d *Database) Sync() error {
