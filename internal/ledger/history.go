@@ -154,11 +154,16 @@ func (l *Ledger) indexDecision(history *wire.ClaimRow, decided *claim.Decision, 
 	return nil
 }
 
-// writeChangedRows moves the changed rows into the batch, which must also hold a manifest that
-// names the current log size.
-func (l *Ledger) writeChangedRows() {
-	for _, claimID := range slices.Sorted(maps.Keys(l.changedRows)) {
-		l.getBatch().Put(buildNameKey(prefixClaim, claimID), wire.Encode(l.changedRows[claimID]))
+// commitChangedRows stores the changed rows together with the manifest, which must name the
+// current log size.
+func (l *Ledger) commitChangedRows() error {
+	claimIDs := slices.Sorted(maps.Keys(l.changedRows))
+	values := make([][]byte, len(claimIDs))
+	for index, claimID := range claimIDs {
+		values[index] = wire.Encode(l.changedRows[claimID])
+		l.getBatch().Put(buildNameKey(prefixClaim, claimID), values[index])
 	}
 	clear(l.changedRows)
+	defer l.rowCache.updateRows(claimIDs, values)
+	return l.commitWithManifest()
 }

@@ -90,7 +90,6 @@ func (l *Ledger) loadManifest() error {
 
 func (l *Ledger) commitWithManifest() error {
 	l.getBatch().Put([]byte{prefixManifest}, wire.Encode(l.manifest))
-	defer l.rowGeneration.Add(1)
 	return l.commitBatch()
 }
 

@@ -16,7 +16,6 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
-	"sync/atomic"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -58,10 +57,7 @@ type Ledger struct {
 	log      *merklelog.Log
 	// changedRows holds the claim rows that have changed since the last snapshot.
 	changedRows map[string]*wire.ClaimRow
-	// rowGeneration grows after each batch that can hold claim rows.
-	rowGeneration atomic.Uint64
-	// prefetchedRows is set during LookupAll.
-	prefetchedRows map[string][]byte
+	rowCache    *rowCache
 
 	state       *wire.LedgerState
 	membership  *cluster.Membership
@@ -111,7 +107,7 @@ func (o Options) Open(config *cluster.Config, committee int, store storage.Store
 	o.MaxOpenTallies = cmp.Or(o.MaxOpenTallies, defaultMaxOpenTallies)
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
-		store: store, changedRows: map[string]*wire.ClaimRow{},
+		store: store, changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(),
 		membership: membership, ballots: make([]decision.Ballot, membership.GetSize()),
 		observations: make([]calibration.Observation, membership.GetSize()),
 	}

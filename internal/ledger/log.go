@@ -91,9 +91,8 @@ func (l *Ledger) ImportRecords(records [][]byte) error {
 			return err
 		}
 	}
-	l.writeChangedRows()
 	l.manifest.ImportedLogSize = new(l.GetLogSize())
-	return l.commitWithManifest()
+	return l.commitChangedRows()
 }
 
 func (l *Ledger) indexImportedRecord(entry record.Entry, recordIndex uint64) error {

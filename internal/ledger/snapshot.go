@@ -63,10 +63,9 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	if err := writeChunk(); err != nil {
 		return err
 	}
-	l.writeChangedRows()
 	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
 	l.manifest.ImportedLogSize = nil
-	return l.commitWithManifest()
+	return l.commitChangedRows()
 }
 
 // ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of

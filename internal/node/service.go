@@ -125,18 +125,17 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 	if err := checkCount("claim_ids", len(request.ClaimIds), maxLookupCount); err != nil {
 		return nil, err
 	}
-	var rows *ledger.PrefetchedRows
-	err := s.readStore(ctx, func(state *ledger.Ledger) (err error) {
-		rows, err = state.PrefetchRows(request.ClaimIds)
-		return err
-	})
-	if err != nil {
+	if err := s.readStore(ctx, func(state *ledger.Ledger) error { return state.PrefetchRows(request.ClaimIds) }); err != nil {
 		return nil, err
 	}
-	response := &wire.LookupResponse{}
+	response := &wire.LookupResponse{States: make([]*wire.ClaimState, len(request.ClaimIds))}
 	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
-		response.States, err = state.LookupAll(rows)
-		return err
+		for index, claimID := range request.ClaimIds {
+			if response.States[index], err = state.Lookup(claimID); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
