@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"runtime"
 	"runtime/debug"
 
 	"golang.org/x/sys/unix"
@@ -18,5 +19,7 @@ func requestHugePages() {
 		chunks[index] = make([]byte, hugePageChunkBytes)
 		_ = unix.Madvise(chunks[index], unix.MADV_HUGEPAGE)
 	}
+	// A chunk that was collected early would be reused, and zeroed, for a later one.
+	runtime.KeepAlive(chunks)
 	debug.FreeOSMemory()
 }
