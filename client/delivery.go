@@ -21,8 +21,8 @@ const (
 	// The resend timeout is three times the usual admission latency, within these bounds.
 	minResendTimeout = 400 * time.Millisecond
 	maxResendTimeout = 2 * time.Second
-	// After maxQueuedTimeouts a delivery is resent in any case, so that an entry node cannot delay
-	// it by admitting older ones slowly.
+	// After maxQueuedTimeouts without a stall a delivery is resent in any case, so that an entry node
+	// cannot delay it by admitting older ones slowly.
 	maxQueuedTimeouts = 4
 )
 
@@ -175,13 +175,14 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 func (b *submitter) claimResend(sendTime time.Time, timeout time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.newestAdmittedSendTime.After(sendTime.Add(timeout/4)) || time.Since(sendTime) >= maxQueuedTimeouts*timeout {
+	queuedTime := min(time.Since(sendTime), time.Since(b.lastProbeTime))
+	if b.newestAdmittedSendTime.After(sendTime.Add(timeout/4)) || queuedTime >= maxQueuedTimeouts*timeout {
 		return true
 	}
-	if time.Since(b.lastProgressTime) < timeout {
+	if min(time.Since(b.lastAdmissionTime), time.Since(b.lastProbeTime)) < timeout {
 		return false
 	}
-	b.lastProgressTime = time.Now()
+	b.lastProbeTime = time.Now()
 	return true
 }
 
@@ -203,8 +204,8 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 func (b *submitter) recordAdmission(firstSendTime, lastSendTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.lastProgressTime = time.Now()
-	b.admissionLatency += (min(b.lastProgressTime.Sub(firstSendTime), maxResendTimeout) - b.admissionLatency) / 8
+	b.lastAdmissionTime = time.Now()
+	b.admissionLatency += (min(b.lastAdmissionTime.Sub(firstSendTime), maxResendTimeout) - b.admissionLatency) / 8
 	if lastSendTime.After(b.newestAdmittedSendTime) {
 		b.newestAdmittedSendTime = lastSendTime
 	}

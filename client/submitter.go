@@ -23,9 +23,9 @@ type submitter struct {
 	unadmittedCount, unadmittedBytes int
 	// admissionLatency is a moving average over deliveries.
 	admissionLatency time.Duration
-	// lastProgressTime is when a delivery was last resolved or sent as a probe, and
-	// newestAdmittedSendTime is the latest time at which a resolved delivery was sent.
-	lastProgressTime, newestAdmittedSendTime time.Time
+	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
+	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
+	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
 }
 
 func newSubmitter(committee *committee) *submitter {
