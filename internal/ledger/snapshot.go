@@ -10,7 +10,8 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-const snapshotChunkBytes = 1 << 20
+// SnapshotChunkBytes is the size of every chunk of a snapshot except the last.
+const SnapshotChunkBytes = 1 << 20
 
 // SnapshotInfo identifies a snapshot body. It is zero before the first snapshot.
 type SnapshotInfo struct {
@@ -47,14 +48,14 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 	hasher, length := sha256.New(), uint64(0)
 	var pending bytes.Buffer
 	writeChunk := func() error {
-		chunk := pending.Next(snapshotChunkBytes)
-		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/snapshotChunkBytes), chunk)
+		chunk := pending.Next(SnapshotChunkBytes)
+		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/SnapshotChunkBytes), chunk)
 		hasher.Write(chunk)
 		length += uint64(len(chunk))
 		return l.commitBatch()
 	}
 	for part := range parts {
-		for pending.Write(part); pending.Len() > snapshotChunkBytes; {
+		for pending.Write(part); pending.Len() > SnapshotChunkBytes; {
 			if err := writeChunk(); err != nil {
 				return err
 			}
@@ -71,10 +72,10 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 // ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of
 // commitIndex, or nil if the node has no such chunk.
 func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
-	if offset%snapshotChunkBytes != 0 {
+	if offset%SnapshotChunkBytes != 0 {
 		return nil, nil
 	}
-	return l.store.Get(buildChunkKey(commitIndex, offset/snapshotChunkBytes))
+	return l.store.Get(buildChunkKey(commitIndex, offset/SnapshotChunkBytes))
 }
 
 // PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one.
@@ -129,5 +130,5 @@ func (l *Ledger) InstallSnapshot(body []byte) error {
 	if state.ArchiveSize > archiveSize {
 		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{FirstIndex: archiveSize, EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest})
 	}
-	return l.writeSnapshot(slices.Chunk(body, snapshotChunkBytes))
+	return l.writeSnapshot(slices.Chunk(body, SnapshotChunkBytes))
 }

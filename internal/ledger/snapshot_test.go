@@ -152,7 +152,7 @@ func TestLargeSnapshotSpansChunks(t *testing.T) {
 	position := &wire.ConsensusPosition{LeaderRound: 9}
 	info, err := f.SaveSnapshot(position)
 	require.NoError(t, err)
-	require.Greater(t, info.Length, uint64(snapshotChunkBytes))
+	require.Greater(t, info.Length, uint64(SnapshotChunkBytes))
 	f.restartLedger()
 	require.Equal(t, info, f.GetSnapshotInfo())
 	require.True(t, position.EqualVT(f.GetPosition()))

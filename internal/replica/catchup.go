@@ -12,9 +12,9 @@ const (
 	fetchLagRounds = 4
 	// proposalLagRounds is the lag at which new blocks would be too old to be of use.
 	proposalLagRounds = 16
-	// defaultTransferLagRecords is about a second of replay. Importing a record takes a twentieth
-	// of the time of executing its claim and votes.
-	defaultTransferLagRecords = 4096
+	// defaultTransferLagRecords is about 1.5 s of replay, and more than a loaded committee decides
+	// between two snapshots. Importing a record takes an eighth of the time of executing its claim and votes.
+	defaultTransferLagRecords = 16384
 	// maxOptionalTransfers allows one transfer for the bulk of the lag and one for the lag that
 	// arose meanwhile. Without a limit, a busy replica could repeat transfers and never catch up.
 	maxOptionalTransfers = 2
@@ -44,16 +44,27 @@ func (r *Replica) isStalled() bool {
 	return r.now-r.lastCommit > r.config.Consensus.HeartbeatInterval+time.Second
 }
 
-func (r *Replica) advanceCatchUp() {
-	if r.core == nil || r.recovery.isComplete && !r.isStalled() && !r.isBehind(fetchLagRounds) {
-		return
-	}
-	epoch, garbageRound := r.getActiveMembership().Epoch, r.core.GetGarbageRound()
-	needed := epochRound{epoch, max(garbageRound+1, min(r.catchUp.leaderRound, r.core.GetHighestRound()))}
+func (r *Replica) needsCatchUp() bool {
+	return r.core != nil && (!r.recovery.isComplete || r.isStalled() || r.isBehind(fetchLagRounds))
+}
+
+// getFirstNeededRound skips the rounds that the DAG holds and that only await execution, as after
+// a restart. Consensus fetches single blocks that those rounds lack.
+func (r *Replica) getFirstNeededRound() uint64 {
+	oldestRound, highestRound := r.core.GetGarbageRound()+1, r.core.GetHighestRound()
 	if r.isStalled() {
 		// Any block above the garbage-collection round may be the missing one.
-		needed.round = garbageRound + 1
+		return oldestRound
 	}
+	return max(oldestRound, min(r.catchUp.leaderRound, highestRound), highestRound-min(highestRound, fetchLagRounds))
+}
+
+func (r *Replica) advanceCatchUp() {
+	if !r.needsCatchUp() {
+		return
+	}
+	epoch := r.getActiveMembership().Epoch
+	needed := epochRound{epoch, r.getFirstNeededRound()}
 	hasPruned := func(status *wire.PeerStatus) bool {
 		return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
 	}
@@ -93,8 +104,8 @@ func (r *Replica) handleRoundResponse(peer int, response *wire.RoundResponse) {
 		return
 	}
 	nextRound := response.GetNextRound()
-	if nextRound > r.catchUp.requestedRound && nextRound <= r.core.GetHighestRound()+1 {
-		r.requestRounds(nextRound)
+	if nextRound > r.catchUp.requestedRound && nextRound <= r.core.GetHighestRound()+1 && r.needsCatchUp() {
+		r.requestRounds(max(nextRound, r.getFirstNeededRound()))
 	} else if !r.isStalled() {
 		// During a stall the request runs to its timeout, which paces the next one.
 		r.catchUp.fetch.deadline = min(r.catchUp.fetch.deadline, r.now+tickInterval/5)

@@ -15,7 +15,10 @@ const (
 	maxRoundResponseBytes = 2 << 20
 	maxRoundsPerResponse  = 32
 	maxRequestedBlocks    = 256
-	maxLogResponseRecords = 8192
+	// A log request covers the records up to the next multiple of logSegmentRecords, so that the
+	// requester knows where its next request begins. A segment of decisions has about 2 MiB.
+	logSegmentRecords         = 4096
+	maxLogResponsesPerRequest = 4
 )
 
 // serveRequest answers the requests of peers that recover or catch up. It answers in every
@@ -91,13 +94,27 @@ func (r *Replica) serveSnapshotChunk(peer int, request *wire.SnapshotChunkReques
 
 func (r *Replica) serveLog(peer int, request *wire.LogRequest) {
 	first, treeSize := request.GetFirstIndex(), request.GetTreeSize()
-	response := &wire.LogResponse{TreeSize: treeSize}
-	if first < treeSize && treeSize <= r.ledger.GetLogSize() {
-		var err error
-		response.Range, err = r.ledger.ReadRange(first, min(treeSize-first, maxLogResponseRecords), treeSize)
-		r.checkStorageError(err)
+	sendRange := func(logRange *wire.LogRange) {
+		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
+		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
+	if first >= treeSize || treeSize > r.ledger.GetLogSize() {
+		sendRange(nil)
+		return
+	}
+	end := min(treeSize, computeSegmentEnd(first))
+	for responseCount := 0; first < end && responseCount < maxLogResponsesPerRequest; responseCount++ {
+		logRange, err := r.ledger.ReadRange(first, end-first, treeSize)
+		if !r.checkStorageError(err) {
+			return
+		}
+		first += uint64(len(logRange.Records))
+		sendRange(logRange)
+	}
+}
+
+func computeSegmentEnd(recordIndex uint64) uint64 {
+	return (recordIndex/logSegmentRecords + 1) * logSegmentRecords
 }
 
 func (r *Replica) sendResponse(peer int, response *wire.PeerMessage) {

@@ -5,13 +5,20 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/merklelog"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-// minResponseBytes is the least that a response must carry unless it is the last one. It keeps
-// a faulty peer from prolonging a transfer with valid but tiny responses.
-const minResponseBytes = 64 << 10
+const (
+	// minResponseBytes is the least that a response must carry unless it is the last one to its
+	// request. It keeps a faulty peer from prolonging a transfer with valid but tiny responses.
+	minResponseBytes = 64 << 10
+	// A response waits for a round and an fsync of its sender, so a transfer keeps about 8 MiB
+	// requested. The peer answers in order, and each response renews the timeout.
+	maxRequestedChunks  = 8
+	maxRequestedRecords = 4 * logSegmentRecords
+)
 
 // transfer replaces the ledger's state with a certified snapshot when peers have pruned the
 // blocks that it needs. The snapshot is fetched first, because peers soon prune it too, and then
@@ -23,6 +30,8 @@ type transfer struct {
 	// hasBody means that body matches the digest in target.
 	hasBody bool
 	fetch   fetcher
+	// requestedEnd is the byte offset, or with hasBody the record index, up to which fetch.peer was asked.
+	requestedEnd uint64
 	// offeredAt limits each peer to one verified offer per half tick.
 	offeredAt map[int]time.Duration
 }
@@ -85,18 +94,23 @@ func (r *Replica) advanceTransfer() {
 		// Every peer is asked in turn, whatever its status: the honest signers of the target hold
 		// its data, but faulty peers may be the only ones that know it to be certified.
 	case t.hasBody:
+		t.requestedEnd = 0
 		r.requestRecords()
 	default:
 		// The digest covers only the whole body, so all chunks come from one peer.
-		t.body = nil
-		r.requestSnapshotChunk()
+		t.body, t.requestedEnd = nil, 0
+		r.requestSnapshotChunks()
 	}
 }
 
-func (r *Replica) requestSnapshotChunk() {
+func (r *Replica) requestSnapshotChunks() {
 	t := r.transfer
-	request := &wire.SnapshotChunkRequest{CommitIndex: t.target.CommitIndex, Offset: uint64(len(t.body))}
-	r.sendFetch(&t.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
+	t.fetch.deadline = r.now + fetchTimeout
+	end := min(t.target.StateLength, uint64(len(t.body))+maxRequestedChunks*ledger.SnapshotChunkBytes)
+	for ; t.requestedEnd < end; t.requestedEnd += ledger.SnapshotChunkBytes {
+		request := &wire.SnapshotChunkRequest{CommitIndex: t.target.CommitIndex, Offset: t.requestedEnd}
+		r.sendMessage(t.fetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
+	}
 }
 
 func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
@@ -110,8 +124,8 @@ func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
 	case len(chunk.Data) == 0:
 		t.body = nil
 		r.skipPeer(&t.fetch)
-	case !isComplete && len(chunk.Data) >= minResponseBytes:
-		r.requestSnapshotChunk()
+	case !isComplete && len(chunk.Data) == ledger.SnapshotChunkBytes:
+		r.requestSnapshotChunks()
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
 		t.hasBody = true
 		t.fetch.abandonPeer()
@@ -122,8 +136,13 @@ func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
 }
 
 func (r *Replica) requestRecords() {
-	request := &wire.LogRequest{FirstIndex: r.ledger.GetLogSize(), TreeSize: r.transfer.target.Size}
-	r.sendFetch(&r.transfer.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
+	t, logSize := r.transfer, r.ledger.GetLogSize()
+	t.fetch.deadline = r.now + fetchTimeout
+	end := min(t.target.Size, logSize+maxRequestedRecords)
+	for t.requestedEnd = max(t.requestedEnd, logSize); t.requestedEnd < end; t.requestedEnd = computeSegmentEnd(t.requestedEnd) {
+		request := &wire.LogRequest{FirstIndex: t.requestedEnd, TreeSize: t.target.Size}
+		r.sendMessage(t.fetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
+	}
 }
 
 func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
@@ -132,12 +151,14 @@ func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
 		return
 	}
 	logRange, logSize := response.GetRange(), r.ledger.GetLogSize()
-	if len(logRange.GetRecords()) == 0 {
+	// A gap means that the peer dropped a request, or reached the byte limit of one.
+	if len(logRange.GetRecords()) == 0 || logRange.FirstIndex > logSize {
 		r.skipPeer(&t.fetch)
 		return
 	}
-	if logRange.FirstIndex > logSize || logRange.FirstIndex+uint64(len(logRange.Records)) <= logSize {
-		r.rejectResponse(&t.fetch)
+	end := logRange.FirstIndex + uint64(len(logRange.Records))
+	if end <= logSize {
+		// Commits have extended the log since the request.
 		return
 	}
 	if _, err := merklelog.VerifyRange(logRange, t.target.Size, t.target.Root); err != nil {
@@ -146,7 +167,7 @@ func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
 	}
 	r.leaveConsensus()
 	r.checkStorageError(r.ledger.ImportRecords(logRange.Records[logSize-logRange.FirstIndex:]))
-	if r.ledger.GetLogSize() < t.target.Size && logRange.SizeVT() >= minResponseBytes {
+	if end < t.target.Size && (end%logSegmentRecords == 0 || logRange.SizeVT() >= minResponseBytes) {
 		r.requestRecords()
 	} else {
 		t.fetch.abandonPeer()
