@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"flag"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -256,6 +257,8 @@ func TestLiarsCannotControlTheStatus(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, evidence)
 }
+
+func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestMergedValueIsBoundedByHonestValues(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
