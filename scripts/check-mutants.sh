@@ -90,7 +90,7 @@ expect_violation support-threshold-of-7 validity 13
 replace_text internal/ledger/admission.go '!bytes.Equal(predecessor, state.HeadDigest)' 'false'
 expect_violation no-predecessor-check order 4
 
-replace_text internal/consensus/decide.go 'leader = ancestor.certified' 'leader = nil'
+replace_text internal/consensus/decide.go 'slots[certified.Author].committed = certified' '_ = certified'
 expect_violation indirect-rule-always-skips agreement 4
 
 replace_text internal/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'

@@ -105,7 +105,7 @@ func (c *Core) checkSurplus(offered candidate) (surplusBytes int, isAllowed bool
 	surplusBytes = len(b.Encoded) + entryCostBytes
 	stallDuration := c.now - c.admission.lastCommitTime
 	limit := c.config.MaxBufferBytes + surplusBytesPerSecond*int(stallDuration/time.Second)
-	// Peers that have committed the last leader of an epoch propose no more, so a certifier that
+	// Peers that have committed the last round of an epoch propose no more, so a certifier that
 	// they counted may never be referenced.
 	mayBeNeeded := c.buffer.isRequired(b.Reference) || stallDuration > 2*c.config.HeartbeatInterval
 	return surplusBytes, mayBeNeeded && c.admission.surplusBytes[offered.sender]+surplusBytes <= limit
@@ -126,11 +126,7 @@ func (c *Core) acceptBlock(accepted candidate, surplusBytes int) {
 
 	state := c.dag.insertVertex(v)
 	c.pacemaker.recordRound(b.Author, b.Round)
-	if state.hasQuorum {
-		if len(state.slots[b.Author]) == 1 {
-			c.recordLateBlock(v, c.now-state.quorumTime)
-		}
-	} else if state.authors.Count() >= c.quorum {
+	if !state.hasQuorum && state.authors.Count() >= c.quorum {
 		state.hasQuorum, state.quorumTime = true, c.now
 		c.dag.quorumRound = max(c.dag.quorumRound, b.Round)
 		if b.Round == c.proposer.proposedRound {

@@ -52,6 +52,8 @@ func generateDAG(random *rand.Rand, replicaCount int, roundCount uint64) []*bloc
 type naiveRule struct {
 	config Config
 	blocks []*block.Block
+	// certifications caches certifiesBlock.
+	certifications map[[2]*block.Block]bool
 }
 
 func (r naiveRule) hasQuorum(round uint64, matches func(*block.Block) bool) bool {
@@ -64,10 +66,17 @@ func (r naiveRule) hasQuorum(round uint64, matches func(*block.Block) bool) bool
 	return len(authors) >= cluster.ComputeQuorum(r.config.ReplicaCount)
 }
 
-func (r naiveRule) certifiesLeader(certifier, leader *block.Block) bool {
-	return certifier.Round == leader.Round+2 && r.hasQuorum(leader.Round+1, func(b *block.Block) bool {
-		return slices.Contains(certifier.Parents, b.Reference) && slices.Contains(b.Parents, leader.Reference)
-	})
+func (r naiveRule) certifiesBlock(certifier, candidate *block.Block) bool {
+	if certifier.Round != candidate.Round+2 {
+		return false
+	}
+	pair := [2]*block.Block{certifier, candidate}
+	if _, isCached := r.certifications[pair]; !isCached {
+		r.certifications[pair] = r.hasQuorum(candidate.Round+1, func(b *block.Block) bool {
+			return slices.Contains(certifier.Parents, b.Reference) && slices.Contains(b.Parents, candidate.Reference)
+		})
+	}
+	return r.certifications[pair]
 }
 
 func (r naiveRule) listHistory(root *block.Block) []*block.Block {
@@ -84,28 +93,29 @@ func (r naiveRule) listHistory(root *block.Block) []*block.Block {
 	return history
 }
 
-func (r naiveRule) decideSlot(round uint64) (leader *block.Block, isDecided bool) {
-	isInSlot := func(b block.Reference) bool { return b.Round == round && b.Author == r.config.GetLeader(round) }
+func (r naiveRule) decideSlot(round uint64, author int) (candidate *block.Block, isDecided bool) {
+	isInSlot := func(b block.Reference) bool { return b.Round == round && b.Author == author }
 	proposed := slices.DeleteFunc(slices.Clone(r.blocks), func(b *block.Block) bool { return !isInSlot(b.Reference) })
-	for _, leader := range proposed {
-		if r.hasQuorum(round+2, func(b *block.Block) bool { return r.certifiesLeader(b, leader) }) {
-			return leader, true
+	for _, candidate := range proposed {
+		if r.hasQuorum(round+2, func(b *block.Block) bool { return r.certifiesBlock(b, candidate) }) {
+			return candidate, true
 		}
 	}
 	if r.hasQuorum(round+1, func(b *block.Block) bool { return !slices.ContainsFunc(b.Parents, isInSlot) }) {
 		return nil, true
 	}
 	for anchorRound := round + 3; anchorRound <= r.blocks[len(r.blocks)-1].Round; anchorRound++ {
-		anchor, isDecided := r.decideSlot(anchorRound)
+		anchor, isDecided := r.decideSlot(anchorRound, r.config.GetLeader(anchorRound))
 		if !isDecided {
 			break
 		}
 		if anchor == nil {
 			continue
 		}
-		for _, leader := range proposed {
-			if slices.ContainsFunc(r.listHistory(anchor), func(b *block.Block) bool { return r.certifiesLeader(b, leader) }) {
-				return leader, true
+		history := r.listHistory(anchor)
+		for _, candidate := range proposed {
+			if slices.ContainsFunc(history, func(b *block.Block) bool { return r.certifiesBlock(b, candidate) }) {
+				return candidate, true
 			}
 		}
 		return nil, true
@@ -118,15 +128,21 @@ func (r naiveRule) listCommits() [][]block.Reference {
 	delivered := map[block.Reference]bool{}
 	var previousRound uint64
 	for round := uint64(1); ; round++ {
-		leader, isDecided := r.decideSlot(round)
-		if !isDecided {
-			return commits
+		var history []*block.Block
+		for author := range r.config.ReplicaCount {
+			committed, isDecided := r.decideSlot(round, author)
+			if !isDecided {
+				return commits
+			}
+			if committed != nil {
+				history = append(history, r.listHistory(committed)...)
+			}
 		}
-		if leader == nil {
+		if history == nil {
 			continue
 		}
 		var commit []block.Reference
-		for _, b := range r.listHistory(leader) {
+		for _, b := range history {
 			if !delivered[b.Reference] && b.Round+r.config.GarbageDepth > previousRound {
 				commit, delivered[b.Reference] = append(commit, b.Reference), true
 			}
@@ -146,7 +162,7 @@ func TestCommitsMatchNaiveRule(t *testing.T) {
 		config := NewConfig([]int{4, 5, 7, 13}[seed%4], 0)
 		config.GarbageDepth = 1 + random.Uint64N(6)
 		blocks := generateDAG(random, config.ReplicaCount, 30)
-		expected := naiveRule{config, blocks}.listCommits()
+		expected := naiveRule{config, blocks, map[[2]*block.Block]bool{}}.listCommits()
 		for _, shuffleDistance := range []int{1, 3 * config.ReplicaCount, len(blocks)} {
 			actual := runShuffled(random, config, blocks, shuffleDistance)
 			require.LessOrEqual(t, len(actual), len(expected), "seed %d", seed)

@@ -10,13 +10,14 @@ import (
 type Config struct {
 	ReplicaCount int
 	Self         int
-	// GarbageDepth is the number of rounds retained below the last committed leader.
+	// GarbageDepth is the number of rounds retained below the last commit.
 	GarbageDepth uint64
 	// MinRoundInterval separates own proposals while work is pending.
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration
-	// MinLeaderTimeout must exceed the scheduling and fsync stalls of a healthy node.
+	// MinLeaderTimeout applies once a whole rotation of leaders has passed without a commit. It
+	// must exceed the scheduling and fsync stalls of a healthy node.
 	MinLeaderTimeout time.Duration
 	// MaxLeaderTimeout caps both the adaptation to network delay and the back-off.
 	MaxLeaderTimeout time.Duration
@@ -47,6 +48,6 @@ func ComputeGarbageRound(config Config, position *wire.ConsensusPosition) uint64
 	return config.computeGarbageRound(position.GetLeaderRound())
 }
 
-func (c Config) computeGarbageRound(leaderRound uint64) uint64 {
-	return leaderRound - min(leaderRound, c.GarbageDepth)
+func (c Config) computeGarbageRound(committedRound uint64) uint64 {
+	return committedRound - min(committedRound, c.GarbageDepth)
 }

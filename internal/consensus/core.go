@@ -45,8 +45,9 @@ type Core struct {
 	proposer  proposer
 	effects   Effects
 
-	// leaderRound is the round of the last leader that NextCommit returned.
-	leaderRound uint64
+	// committedRound is the round of the last commit that NextCommit returned.
+	committedRound   uint64
+	skippedSlotCount uint64
 	// needsDecision is set when a block was accepted after the last call of decideSlots.
 	needsDecision bool
 	// now is the latest time that the caller has passed in.
@@ -59,14 +60,14 @@ type Core struct {
 // All peers start as connected.
 func New(config Config, position *wire.ConsensusPosition) *Core {
 	c := &Core{
-		config:      config,
-		quorum:      cluster.ComputeQuorum(config.ReplicaCount),
-		dag:         newDAG(config.ReplicaCount, ComputeGarbageRound(config, position)),
-		buffer:      newBuffer(config),
-		admission:   newAdmission(config),
-		pacemaker:   newPacemaker(config),
-		proposer:    proposer{deadline: NoDeadline},
-		leaderRound: position.GetLeaderRound(),
+		config:         config,
+		quorum:         cluster.ComputeQuorum(config.ReplicaCount),
+		dag:            newDAG(config.ReplicaCount, ComputeGarbageRound(config, position)),
+		buffer:         newBuffer(config),
+		admission:      newAdmission(config),
+		pacemaker:      newPacemaker(config),
+		proposer:       proposer{deadline: NoDeadline},
+		committedRound: position.GetLeaderRound(),
 	}
 	for _, encoded := range position.GetDelivered() {
 		reference, err := block.ParseReference(encoded)
@@ -129,6 +130,9 @@ func (c *Core) HasBlock(reference block.Reference) bool {
 
 // GetLeaderTimeoutCount returns the number of proposals that waited until a timeout expired.
 func (c *Core) GetLeaderTimeoutCount() uint64 { return c.pacemaker.timeoutCount }
+
+// GetSkippedSlotCount returns the number of skipped slots in the commits that NextCommit returned.
+func (c *Core) GetSkippedSlotCount() uint64 { return c.skippedSlotCount }
 
 // GetLeaderTimeout returns the current leader timeout, including the back-off.
 func (c *Core) GetLeaderTimeout() time.Duration {

@@ -17,9 +17,9 @@ type vertex struct {
 	// parents omits those at or below the garbage round, and is nil once delivered.
 	parents []*vertex
 
-	// supported and certified are leader blocks of the previous round and the one before it.
-	supported, certified *vertex
-	// supporters and certifiers are set on leader blocks.
+	// certified holds the blocks, two rounds below, that this one certifies.
+	certified []*vertex
+	// supporters and certifiers are the authors of such blocks in the next two rounds.
 	supporters, certifiers replicaset.Set
 
 	isDelivered bool
@@ -29,23 +29,34 @@ type vertex struct {
 	isWork bool
 	// sponsor is the sender that was charged surplusBytes for the vertex.
 	sponsor, surplusBytes int
-	traversal             uint64
+	// visitCount is valid while traversal is the DAG's.
+	traversal  uint64
+	visitCount int
 }
 
-// roundState holds the vertices of one round and the state of its leader slot.
-type roundState struct {
-	// slots holds the vertices of each author in order of acceptance.
-	slots   [][]*vertex
-	authors replicaset.Set
-	// quorumTime is when authors became a quorum; it is valid if hasQuorum.
-	quorumTime time.Duration
-	hasQuorum  bool
-
-	// nonSupporters have a block in the next round that references no leader block.
+// slot is the state of one author and round.
+type slot struct {
+	// vertices is in order of acceptance.
+	vertices []*vertex
+	// nonSupporters have a block in the next round that references none of this slot.
 	nonSupporters replicaset.Set
 	isDecided     bool
 	// committed is nil in a skipped or undecided slot.
 	committed *vertex
+}
+
+// roundState holds the slots of one round, indexed by author.
+type roundState struct {
+	slots            []slot
+	authors          replicaset.Set
+	undeliveredCount int
+	// quorumTime is when authors became a quorum; it is valid if hasQuorum.
+	quorumTime time.Duration
+	hasQuorum  bool
+}
+
+func (r *roundState) isDecided() bool {
+	return !slices.ContainsFunc(r.slots, func(s slot) bool { return !s.isDecided })
 }
 
 // dag holds the vertices above garbageRound.
@@ -75,7 +86,7 @@ func (d *dag) getRound(round uint64) *roundState {
 
 func (d *dag) getSlot(round uint64, author int) []*vertex {
 	if state := d.getRound(round); state != nil {
-		return state.slots[author]
+		return state.slots[author].vertices
 	}
 	return nil
 }
@@ -91,11 +102,14 @@ func (d *dag) findVertex(reference block.Reference) *vertex {
 
 func (d *dag) insertVertex(inserted *vertex) *roundState {
 	for d.getHighestRound() < inserted.Round {
-		d.rounds = append(d.rounds, &roundState{slots: make([][]*vertex, d.replicaCount)})
+		d.rounds = append(d.rounds, &roundState{slots: make([]slot, d.replicaCount)})
 	}
 	state := d.getRound(inserted.Round)
-	state.slots[inserted.Author] = append(state.slots[inserted.Author], inserted)
+	state.slots[inserted.Author].vertices = append(state.slots[inserted.Author].vertices, inserted)
 	state.authors.Add(inserted.Author)
+	if !inserted.isDelivered {
+		state.undeliveredCount++
+	}
 	return state
 }
 
@@ -133,6 +147,15 @@ func (d *dag) startTraversal() { d.traversal++ }
 
 func (d *dag) isVisited(v *vertex) bool { return v.traversal == d.traversal }
 
+// countVisit returns the number of its calls for v in this traversal.
+func (d *dag) countVisit(v *vertex) int {
+	if !d.isVisited(v) {
+		v.traversal, v.visitCount = d.traversal, 0
+	}
+	v.visitCount++
+	return v.visitCount
+}
+
 // visitHistory calls visit for root and its ancestors that are undelivered, above the garbage
 // round and not yet visited in this traversal. It skips the parents of a vertex for which visit
 // returns false.
@@ -153,10 +176,10 @@ func (d *dag) removeRounds(garbageRound uint64, remove func(*vertex)) {
 	count := int(garbageRound - d.garbageRound)
 	for _, state := range d.rounds[:count] {
 		for _, slot := range state.slots {
-			for _, removed := range slot {
+			for _, removed := range slot.vertices {
 				remove(removed)
 				// Retained vertices may point here; the pointers must not chain back to round 1.
-				removed.block, removed.parents, removed.supported, removed.certified = nil, nil, nil, nil
+				removed.block, removed.parents, removed.certified = nil, nil, nil
 			}
 		}
 	}

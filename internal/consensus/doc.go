@@ -17,10 +17,15 @@
 //
 // # Commit rule
 //
-// The leader of round r is replica r mod n. A block of round r+1 supports the leader block that
-// it references, and a block of round r+2 certifies that leader block if it references a quorum
-// of supporters. A valid block has at most one parent per author and round, and every count is
-// over distinct authors, so at most one block of a slot is ever certified, however many its
-// leader signs. Timeouts, lateness and pacing only choose when this node proposes: no commit
-// depends on them.
+// Every author has a slot in every round. A block of round r+1 supports the blocks of round r that
+// it references, and a block of round r+2 certifies a block if it references a quorum of its
+// supporters. A valid block has at most one parent per author and round, and every count is over
+// distinct authors, so at most one block of a slot is ever certified, however many its author signs.
+//
+// A quorum of certifiers commits a slot, and a quorum of blocks that support none of it skips it.
+// Any other slot of round r is decided by the anchor: the first leader slot from round r+3 that is
+// not skipped. The leader of round r is replica r mod n. A round is one commit, once all its slots
+// and all earlier rounds are decided.
+//
+// Timeouts and pacing only choose when this node proposes: no commit depends on them.
 package consensus

@@ -25,6 +25,8 @@ type testNetwork struct {
 	equivocators replicaset.Set
 	// hasLoad gives every node payload in every round.
 	hasLoad bool
+	// onDeliver is optional and observes every delivered block.
+	onDeliver func(node int, delivered *block.Block)
 }
 
 type testNode struct {
@@ -101,6 +103,9 @@ func (n *testNetwork) stepNode(index int) {
 			node.commitTimes = append(node.commitTimes, n.now)
 			for _, delivered := range commit.Blocks {
 				node.itemCount += len(delivered.Items)
+				if n.onDeliver != nil {
+					n.onDeliver(index, delivered)
+				}
 			}
 		}
 		proposal, found := node.core.NextProposal(n.now, n.hasLoad || node.hasPayload)

@@ -61,14 +61,17 @@ func (c *Core) selectParents(round uint64) []block.Reference {
 	omitted := c.listEquivocators()
 	canOmit := c.canOmitAuthors(round-1, omitted)
 	for author, slot := range c.dag.getRound(round - 1).slots {
-		if len(slot) > 0 && (!canOmit || !omitted.Contains(author)) {
-			addParent(slices.MaxFunc(slot, func(left, right *vertex) int { return scoreParent(left) - scoreParent(right) }))
+		if len(slot.vertices) > 0 && (!canOmit || !omitted.Contains(author)) {
+			addParent(slices.MaxFunc(slot.vertices, func(left, right *vertex) int { return c.scoreParent(left) - c.scoreParent(right) }))
 		}
 	}
 	maxParentCount := block.MaxParentsPerReplica * c.config.ReplicaCount
 	for older := round - 2; older > c.dag.garbageRound; older-- {
+		if c.dag.getRound(older).undeliveredCount == 0 {
+			continue
+		}
 		for author, slot := range c.dag.getRound(older).slots {
-			for _, v := range slot {
+			for _, v := range slot.vertices {
 				if !v.isDelivered && !v.isReached && !c.dag.isVisited(v) && !(omitted | c.excluded).Contains(author) && len(parents) < maxParentCount {
 					addParent(v)
 					break
@@ -81,16 +84,20 @@ func (c *Core) selectParents(round uint64) []block.Reference {
 }
 
 // scoreParent ranks the blocks of an equivocator by their contribution to commits.
-func scoreParent(v *vertex) int {
+func (c *Core) scoreParent(v *vertex) int {
 	score := v.supporters.Count()
-	if v.supported != nil {
-		score += 2 * v.supported.supporters.Count()
+	for _, parent := range v.parents {
+		if parent.Round == v.Round-1 && c.isLeaderBlock(parent) {
+			score += 2 * parent.supporters.Count()
+		}
 	}
-	if v.certified != nil {
+	if slices.ContainsFunc(v.certified, c.isLeaderBlock) {
 		score++
 	}
 	return score
 }
+
+func (c *Core) isLeaderBlock(v *vertex) bool { return v.Author == c.config.GetLeader(v.Round) }
 
 func (c *Core) markAncestorsReached(own *vertex) {
 	c.dag.startTraversal()

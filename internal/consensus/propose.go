@@ -62,18 +62,18 @@ func (c *Core) NextProposal(now time.Duration, hasPayload bool) (Proposal, bool)
 
 // selectRound returns the lowest round that needs an own block and has a quorum of parents.
 //
-// A round r below the quorum round is omitted only if slot r-2 is decided. Otherwise a scheduler
-// could make honest nodes jump so that no slot ever gets a quorum of certifiers. The quorum
+// A round r below the quorum round is omitted only if the leader slot of r-2 is decided. Otherwise a scheduler
+// could make honest nodes jump so that no anchor ever gets a quorum of certifiers. The quorum
 // round itself is never omitted, because peers may be waiting for this node as its leader or
 // as a supporter.
 func (c *Core) selectRound() (uint64, bool) {
 	p := &c.proposer
-	round := max(p.firstRound, p.ownRound+1, p.proposedRound+1, c.leaderRound+1)
+	round := max(p.firstRound, p.ownRound+1, p.proposedRound+1, c.committedRound+1)
 	if !p.backfill {
 		round = max(round, c.dag.quorumRound)
 	}
 	c.decideSlots()
-	for round < c.dag.quorumRound && (round <= 2 || c.isSlotDecided(round-2)) {
+	for round < c.dag.quorumRound && (round <= 2 || c.isLeaderSlotDecided(round-2)) {
 		round++
 	}
 	if round == 1 {

@@ -35,7 +35,7 @@ func TestHealthyClusterWithStallsHasNoTimeout(t *testing.T) {
 	}
 }
 
-func TestSimultaneousFailuresCostOneTimeout(t *testing.T) {
+func TestSimultaneousFailuresCostNoTimeout(t *testing.T) {
 	for offset := range 13 {
 		network := newLoadedNetwork()
 		network.runFor(time.Duration(offset) * 20 * time.Millisecond)
@@ -43,9 +43,9 @@ func TestSimultaneousFailuresCostOneTimeout(t *testing.T) {
 			node.resumeTime = time.Hour
 		}
 		commitCount, longestPause := network.measureCommits(4 * time.Second)
-		require.Less(t, longestPause, 1200*time.Millisecond)
-		require.Greater(t, commitCount, 90)
-		require.LessOrEqual(t, network.countTimeouts(), uint64(9))
+		require.Less(t, longestPause, 100*time.Millisecond)
+		require.Greater(t, commitCount, 190)
+		require.Zero(t, network.countTimeouts())
 	}
 }
 
@@ -59,6 +59,7 @@ func TestStallingLeadersAreNotAwaited(t *testing.T) {
 		{"every block", 950 * time.Millisecond, func(uint64, int) bool { return true }, 950},
 		{"leader blocks", 950 * time.Millisecond, func(round uint64, author int) bool { return int(round%13) == author }, 950},
 		{"every fifth leader block", 950 * time.Millisecond, func(round uint64, author int) bool { return int(round%65) == author }, 950},
+		{"within the grace period", minGracePeriod, func(uint64, int) bool { return true }, 950},
 		{"short delay", 100 * time.Millisecond, func(round uint64, author int) bool { return int(round%13) == author }, 900},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -74,9 +75,44 @@ func TestStallingLeadersAreNotAwaited(t *testing.T) {
 			commitCount, longestPause := network.measureCommits(30 * time.Second)
 			t.Logf("first 10 s: %d commits, pause %v; next 30 s: %d commits, pause %v", initialCount, initialPause, commitCount, longestPause)
 			require.Greater(t, commitCount, test.minCommits)
-			require.Less(t, longestPause, 250*time.Millisecond)
+			require.Less(t, max(initialPause, longestPause), 100*time.Millisecond)
 		})
 	}
+}
+
+func TestBlocksAreDeliveredAfterTwoFurtherRounds(t *testing.T) {
+	for _, silentCount := range []int{0, 4} {
+		network := newLoadedNetwork()
+		for _, node := range network.nodes[:silentCount] {
+			node.resumeTime = time.Hour
+		}
+		network.runFor(200 * time.Millisecond)
+		deliveredCount := 0
+		network.onDeliver = func(node int, delivered *block.Block) {
+			require.Equal(t, delivered.Round+2, network.nodes[node].core.GetHighestRound())
+			deliveredCount++
+		}
+		network.runFor(time.Second)
+		require.Greater(t, deliveredCount, 45*9*9)
+		require.InDelta(t, 60*silentCount, network.nodes[12].core.GetSkippedSlotCount(), float64(3*silentCount))
+	}
+}
+
+// Four replicas reach only half of their peers in time, which leaves their slots undecided in every
+// round. Their leader slots are 3 rounds apart, so each is the anchor of the one before.
+func TestUndecidedSlotsCauseNoBackoff(t *testing.T) {
+	network := newLoadedNetwork()
+	getHonestDelay := network.getDelay
+	network.getDelay = func(sender, receiver int, sent *block.Block) time.Duration {
+		if sender%3 == 0 && sender < 12 && receiver%2 == 0 {
+			return 30 * time.Millisecond
+		}
+		return getHonestDelay(sender, receiver, sent)
+	}
+	commitCount, longestPause := network.measureCommits(10 * time.Second)
+	require.Greater(t, commitCount, 480)
+	require.Less(t, longestPause, 400*time.Millisecond)
+	require.Zero(t, network.countTimeouts())
 }
 
 func TestEquivocatorsDoNotSlowRounds(t *testing.T) {
@@ -173,7 +209,7 @@ func TestIdleClusterWakesForOnePayload(t *testing.T) {
 		longestLatency = max(longestLatency, network.now-startTime)
 	}
 	t.Logf("longest latency %v", longestLatency)
-	require.Less(t, longestLatency, 120*time.Millisecond)
+	require.Less(t, longestLatency, 70*time.Millisecond)
 
 	round := network.nodes[0].core.GetHighestRound()
 	network.runFor(10 * time.Second)

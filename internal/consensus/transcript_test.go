@@ -3,6 +3,7 @@ package consensus
 import (
 	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -173,20 +174,25 @@ func (s *transcript) signProposals(hasPayload bool) []string {
 func (s *transcript) formatSlots() []string {
 	var output []string
 	s.core.decideSlots()
-	for round := s.core.leaderRound + 1; round <= s.core.GetHighestRound(); round++ {
-		state := s.core.dag.getRound(round)
-		decision, rule := "skip", "indirect"
-		if state.committed != nil {
-			decision = "commit " + s.names[state.committed.Reference]
+	for round := s.core.committedRound + 1; round <= s.core.GetHighestRound(); round++ {
+		namesByDecision := map[string][]string{}
+		for author, slot := range s.core.dag.getRound(round).slots {
+			decision, name := "skip", fmt.Sprintf("%c%d", 'A'+author, round)
+			if slot.committed != nil {
+				decision, name = "commit", s.names[slot.committed.Reference]
+			}
+			if !slot.isDecided {
+				decision = "undecided"
+			} else if _, isDirect := s.core.applyDirectRule(&slot); !isDirect {
+				decision = "indirect " + decision
+			}
+			namesByDecision[decision] = append(namesByDecision[decision], name)
 		}
-		if _, isDirect := s.core.applyDirectRule(round); isDirect {
-			rule = "direct"
+		var groups []string
+		for _, decision := range slices.Sorted(maps.Keys(namesByDecision)) {
+			groups = append(groups, decision+" "+strings.Join(namesByDecision[decision], " "))
 		}
-		if !state.isDecided {
-			output = append(output, fmt.Sprintf("%d: undecided", round))
-		} else {
-			output = append(output, fmt.Sprintf("%d: %s %s", round, rule, decision))
-		}
+		output = append(output, strings.Join(groups, "; "))
 	}
 	return output
 }
@@ -194,7 +200,7 @@ func (s *transcript) formatSlots() []string {
 func (s *transcript) takeCommits() []string {
 	var output []string
 	for commit, found := s.core.NextCommit(); found; commit, found = s.core.NextCommit() {
-		line := s.names[commit.Leader] + " delivers " + s.formatBlocks(commit.Blocks...)
+		line := fmt.Sprintf("round %d delivers %s", commit.Round, s.formatBlocks(commit.Blocks...))
 		if len(commit.Collected) > 0 {
 			line += "; collected " + s.formatBlocks(commit.Collected...)
 		}

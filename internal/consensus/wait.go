@@ -3,12 +3,11 @@ package consensus
 import (
 	"time"
 
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/replicaset"
 )
 
 const (
-	// commitLatencyRounds bounds the distance from a committed leader to the quorum round, with
+	// commitLatencyRounds bounds the distance from a committed round to the quorum round, with
 	// an indirect decision in between, when no slot is skipped.
 	commitLatencyRounds = 6
 	// roundsPerBackoffLevel is the number of rounds that a direct commit needs.
@@ -19,77 +18,90 @@ const (
 // faulty leaders alone cannot cause. It is measured in rounds and not in time, so an outage does
 // not raise it and the first commit resets it.
 func (c *Core) computeBackoffLevel() int {
-	firstBackoffRound := c.leaderRound + commitLatencyRounds + uint64(c.config.ReplicaCount)
+	firstBackoffRound := c.committedRound + commitLatencyRounds + uint64(c.config.ReplicaCount)
 	if c.dag.quorumRound < firstBackoffRound {
 		return 0
 	}
 	return 1 + int((c.dag.quorumRound-firstBackoffRound)/roundsPerBackoffLevel)
 }
 
-// computeWaitEnd returns the time until which the proposal of round waits for blocks of the
-// previous round: for its leader, for a quorum of supporters of the slot before it, and for a
-// quorum without equivocators.
+// computeWaitEnd returns the time until which the proposal of round waits for the missing blocks
+// of the previous round. Each gets the grace period. During a back-off the blocks that a commit
+// needs get the leader timeout, on which liveness rests.
 func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	if round == 1 {
 		return 0
 	}
-	previous := round - 1
-	c.recordTimeouts(previous)
-
-	var awaited replicaset.Set
-	for peer := range c.config.ReplicaCount {
-		if c.isAwaited(peer, previous) && c.now < c.computePeerDeadline(peer) {
-			awaited.Add(peer)
-		}
+	p, previous := &c.pacemaker, round-1
+	if timedOut := p.blockers &^ c.listAwaited(previous, c.GetLeaderTimeout()); p.blockedRound == previous && timedOut&c.listMissing(previous) != 0 {
+		p.timeoutCount++
 	}
-	equivocators := c.listEquivocators()
-	awaited &^= equivocators
-	blockers := awaited
-	if !c.canCompleteQuorum(c.dag.getRound(previous).authors&^equivocators, awaited) && !c.canAwaitedCompleteSupport(previous-1, awaited) {
-		blockers &= 1 << c.config.GetLeader(previous)
+	p.blockers, p.blockedRound = c.listBlockers(previous), previous
+	awaited, timeout := p.blockers, c.GetLeaderTimeout()
+	if awaited == 0 {
+		timeout = p.computeGracePeriod()
+		awaited = c.listAwaited(previous, timeout)
 	}
-	c.pacemaker.blockers, c.pacemaker.blockedRound = blockers, previous
-
+	if awaited == 0 {
+		return 0
+	}
 	// The earliest deadline is when the set must be evaluated again.
 	waitEnd := NoDeadline
 	for peer := range c.config.ReplicaCount {
-		if blockers.Contains(peer) {
-			waitEnd = min(waitEnd, c.computePeerDeadline(peer))
+		if awaited.Contains(peer) {
+			waitEnd = min(waitEnd, c.computePeerDeadline(peer, timeout))
 		}
-	}
-	if blockers == 0 {
-		return 0
 	}
 	return waitEnd
 }
 
-// isAwaited reports whether peer has yet to send its block of round and is worth waiting for.
-func (c *Core) isAwaited(peer int, round uint64) bool {
-	latestRound := c.pacemaker.latestRounds[peer]
-	if peer == c.config.Self || latestRound >= round || (c.disconnected | c.excluded).Contains(peer) {
-		return false
+// listBlockers returns, during a back-off, the leader of round and the peers that could complete
+// the support of the previous leader.
+func (c *Core) listBlockers(round uint64) replicaset.Set {
+	if c.computeBackoffLevel() == 0 {
+		return 0
 	}
-	if c.computeBackoffLevel() > 0 {
-		return true
+	awaited := c.listAwaited(round, c.GetLeaderTimeout())
+	if c.canAwaitedCompleteSupport(round-1, awaited) {
+		return awaited
 	}
-	// A peer without any block is still starting.
-	return latestRound > 0 && !c.pacemaker.isMarkedLate(c.now, peer, cluster.ComputeFaultLimit(c.config.ReplicaCount))
+	return awaited & (1 << c.config.GetLeader(round))
 }
 
-// computePeerDeadline starts the timeout at the quorum of the first round that peer has missed.
-// Replicas that fail together therefore cost one timeout in total, not one per leader slot.
-func (c *Core) computePeerDeadline(peer int) time.Duration {
+// listMissing returns the peers that have yet to send their block of round and are worth waiting for.
+func (c *Core) listMissing(round uint64) replicaset.Set {
+	var missing replicaset.Set
+	for peer, latestRound := range c.pacemaker.latestRounds {
+		missing.SetMember(peer, peer != c.config.Self && latestRound < round)
+	}
+	return missing &^ (c.disconnected | c.excluded | c.listEquivocators())
+}
+
+// listAwaited returns the missing peers whose timeout has not expired.
+func (c *Core) listAwaited(round uint64, timeout time.Duration) replicaset.Set {
+	awaited := c.listMissing(round)
+	for peer := range c.config.ReplicaCount {
+		if awaited.Contains(peer) && c.now >= c.computePeerDeadline(peer, timeout) {
+			awaited.SetMember(peer, false)
+		}
+	}
+	return awaited
+}
+
+// computePeerDeadline starts timeout at the quorum of the first round that peer has missed.
+// Replicas that fail together therefore cost one timeout in total, and one that stays behind none.
+func (c *Core) computePeerDeadline(peer int, timeout time.Duration) time.Duration {
 	missed := c.dag.getRound(c.pacemaker.latestRounds[peer] + 1)
 	if missed == nil || !missed.hasQuorum {
 		return 0
 	}
-	return missed.quorumTime + c.GetLeaderTimeout()
+	return missed.quorumTime + timeout
 }
 
 // canAwaitedCompleteSupport reports whether the slot of round lacks a quorum of supporters that
 // the blocks of awaited could provide.
 func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaset.Set) bool {
-	if round <= c.leaderRound {
+	if round <= c.committedRound {
 		return false
 	}
 	canComplete := false
@@ -97,41 +109,7 @@ func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaset.Set) b
 		if leader.supporters.Count() >= c.quorum {
 			return false
 		}
-		canComplete = canComplete || c.canCompleteQuorum(leader.supporters, awaited)
+		canComplete = canComplete || (leader.supporters|awaited).Count() >= c.quorum
 	}
 	return canComplete
-}
-
-// canCompleteQuorum reports whether present is no quorum, and is one together with awaited.
-func (c *Core) canCompleteQuorum(present, awaited replicaset.Set) bool {
-	return present.Count() < c.quorum && (present|awaited).Count() >= c.quorum
-}
-
-// recordTimeouts charges the blockers of round whose deadline has passed.
-func (c *Core) recordTimeouts(round uint64) {
-	p := &c.pacemaker
-	if p.blockedRound != round || p.blockers == 0 {
-		return
-	}
-	hasTimedOut := false
-	for peer := range c.config.ReplicaCount {
-		if p.blockers.Contains(peer) && c.isAwaited(peer, round) && c.now >= c.computePeerDeadline(peer) {
-			p.addLateness(c.now, peer, c.GetLeaderTimeout())
-			hasTimedOut = true
-		}
-	}
-	if hasTimedOut {
-		p.timeoutCount++
-	}
-}
-
-// recordLateBlock charges the author of a block that arrived delay after its round's quorum, if
-// a proposal waited for it. A leader block is charged in any case, so that a replica that is
-// always late stays marked without ever being awaited again.
-func (c *Core) recordLateBlock(late *vertex, delay time.Duration) {
-	p := &c.pacemaker
-	wasAwaited := late.Round == p.blockedRound && p.blockers.Contains(late.Author)
-	if late.Author != c.config.Self && (wasAwaited || late.Author == c.config.GetLeader(late.Round)) {
-		p.addLateness(c.now, late.Author, delay)
-	}
 }

@@ -53,6 +53,7 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_vote_delay_seconds", "Age of the oldest model reply whose vote the ledger has not executed.",
 		func(*view) float64 { return n.limiter.GetVoteDelay().Seconds() })
 	addCounter("quorate_leader_timeouts_total", "Rounds in which the leader timeout expired.", func(v *view) uint64 { return v.counters.LeaderTimeouts })
+	addCounter("quorate_skipped_slots_total", "Blocks that were missing or too late to commit in their own round.", func(v *view) uint64 { return v.counters.SkippedSlots })
 	addCounter("quorate_incarnation_conflicts_total", "Conflicting blocks or votes from different process starts of one replica.",
 		func(v *view) uint64 { return v.counters.IncarnationConflicts })
 	addCounter("quorate_state_transfers_total", "Snapshots installed from peers.", func(v *view) uint64 { return v.counters.StateTransfers })

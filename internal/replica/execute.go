@@ -81,7 +81,7 @@ func (r *Replica) executeCommit(commit consensus.Commit) {
 		return
 	}
 	r.expiry.recordCommit(r.now-r.lastCommit, r.ledger.GetAdmissionCount())
-	r.lastCommit, r.catchUp.leaderRound = r.now, commit.Leader.Round
+	r.lastCommit, r.catchUp.leaderRound = r.now, commit.Round
 	r.applyLedgerEffects(effects)
 
 	for _, delivered := range commit.Blocks {

@@ -65,6 +65,8 @@ type Output struct {
 // Counters count events since Open.
 type Counters struct {
 	LeaderTimeouts uint64
+	// SkippedSlots are blocks that were missing or too late to commit in their own round.
+	SkippedSlots uint64
 	// IncarnationConflicts are conflicting blocks or votes that are not evidence.
 	IncarnationConflicts uint64
 	StateTransfers       uint64
@@ -227,6 +229,7 @@ func (r *Replica) GetCounters() Counters {
 	counters := r.counters
 	if r.core != nil {
 		counters.LeaderTimeouts += r.core.GetLeaderTimeoutCount()
+		counters.SkippedSlots += r.core.GetSkippedSlotCount()
 	}
 	return counters
 }

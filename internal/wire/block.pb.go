@@ -257,7 +257,7 @@ func (x *Block) GetItems() [][]byte {
 // ConsensusPosition is the consensus state that follows from the commit sequence alone.
 type ConsensusPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Round of the last committed leader; 0 before the first commit of an epoch.
+	// Round of the last commit; 0 before the first commit of an epoch.
 	LeaderRound uint64 `protobuf:"varint,1,opt,name=leader_round,json=leaderRound,proto3" json:"leader_round,omitempty"`
 	// Delivered blocks above the garbage-collection round, sorted by (round, author, digest).
 	Delivered     []*BlockReference `protobuf:"bytes,2,rep,name=delivered,proto3" json:"delivered,omitempty"`
