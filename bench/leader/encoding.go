@@ -21,8 +21,6 @@ const (
 	frameCompressedConsensus
 	frameFetchRequest
 	frameFetchResponse
-	// frameAnnouncement shows a block with submissions to the node, which starts model calls early.
-	frameAnnouncement
 )
 
 func wrapFrame(frame []byte) *wire.PeerMessage {

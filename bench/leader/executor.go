@@ -101,10 +101,6 @@ func (e *executor) AddVote(vote *wire.Vote) {
 }
 
 func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {
-	if frame := content.GetBlock(); len(frame) > 0 {
-		announced, err := e.orderer.verifier.parseBlock(frame[1:])
-		return replica.Inbound{Content: content, Block: announced}, err == nil
-	}
 	return replica.Inbound{Content: content}, true
 }
 

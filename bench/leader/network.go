@@ -84,7 +84,7 @@ func (o *orderer) wrapReceiver(next node.Receiver) node.Receiver {
 	return func(peer int, messages []*wire.PeerMessage) {
 		messages = slices.DeleteFunc(messages, func(message *wire.PeerMessage) bool {
 			frame := message.GetBlock()
-			if len(frame) == 0 || frame[0] == frameAnnouncement {
+			if len(frame) == 0 {
 				return false
 			}
 			o.receiveFrame(peer, frame[0], frame[1:])

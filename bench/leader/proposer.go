@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/replica"
@@ -20,16 +18,13 @@ const (
 	// lasts roundInterval, and a replica that is maxRoundLag behind sends an empty block.
 	roundInterval = 20 * time.Millisecond
 	maxRoundLag   = 16
-	// announcedBytesPerSecond corresponds to the rate up to which a node starts model calls early.
-	announcedBytesPerSecond = 256 << 10
 )
 
 // proposer signs this replica's votes and submissions into blocks and submits them as requests.
 type proposer struct {
-	config              replica.Config
-	orderer             *orderer
-	ledger              *ledger.Ledger
-	announcementLimiter *rate.Limiter
+	config  replica.Config
+	orderer *orderer
+	ledger  *ledger.Ledger
 
 	votes, submissions [][]byte
 	queuedBytes        int
@@ -59,8 +54,7 @@ type admissionCount struct {
 }
 
 func newProposer(config replica.Config, o *orderer, state *ledger.Ledger) *proposer {
-	limiter := rate.NewLimiter(announcedBytesPerSecond, announcedBytesPerSecond/4)
-	return &proposer{config: config, orderer: o, ledger: state, announcementLimiter: limiter}
+	return &proposer{config: config, orderer: o, ledger: state}
 }
 
 func (p *proposer) addVote(item []byte) {
@@ -138,7 +132,7 @@ func (p *proposer) computeWatermark() uint64 {
 }
 
 func (p *proposer) submitBlock(now time.Duration) {
-	hasSubmissions, round := len(p.submissions) > 0, p.highestRound
+	round := p.highestRound
 	if p.queuedBytes > 0 && now >= p.roundRaisedAt+roundInterval {
 		round++
 	}
@@ -154,9 +148,6 @@ func (p *proposer) submitBlock(now time.Duration) {
 	}
 	if delay > 0 {
 		p.orderer.sendToLeader(signed)
-	}
-	if hasSubmissions && p.announcementLimiter.AllowN(time.Now(), len(signed.Encoded)) {
-		p.orderer.sendToPeers(buildFrame(frameAnnouncement, signed.Encoded))
 	}
 }
 

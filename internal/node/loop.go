@@ -39,7 +39,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 				return fmt.Errorf("fsync failed: %w", err)
 			}
 		}
-		n.sendMessages(output.Messages, current.membership.GetSize())
+		n.sendMessages(output.Messages)
 		timer.Reset(output.Deadline - n.getTime())
 	}
 }
@@ -60,16 +60,20 @@ func (n *node) advanceReplica() (replica.Output, *view, error) {
 	return output, n.captureView(n.view.Load()), err
 }
 
-func (n *node) sendMessages(messages []replica.Message, replicaCount int) {
+func (n *node) sendMessages(messages []replica.Message) {
 	for _, message := range messages {
-		if message.Peer != replica.Broadcast {
+		if message.Peer == replica.Broadcast {
+			n.broadcastMessage(message.Content)
+		} else {
 			n.sender.Send(message.Peer, message.Content)
-			continue
 		}
-		for peer := range replicaCount {
-			if peer != n.config.Replica {
-				n.sender.Send(peer, message.Content)
-			}
+	}
+}
+
+func (n *node) broadcastMessage(content *wire.PeerMessage) {
+	for peer := range n.view.Load().membership.GetSize() {
+		if peer != n.config.Replica {
+			n.sender.Send(peer, content)
 		}
 	}
 }
@@ -85,13 +89,12 @@ func (n *node) wakeLoop() {
 // a peer that sends too much slows only its own stream.
 func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 	for _, message := range messages {
-		if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
+		if batch := message.GetAnnouncedBatch(); batch != nil {
+			n.prefetcher.observeBatch(batch)
+		} else if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
 			n.mutex.Lock()
 			n.replica.Receive(n.getTime(), peer, inbound)
 			n.mutex.Unlock()
-			if inbound.Block != nil {
-				n.prefetcher.observeBlock(inbound.Block)
-			}
 		}
 	}
 	n.wakeLoop()

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/signing"
 	"github.com/lorvane/quorate/internal/wire"
@@ -19,11 +18,11 @@ const (
 	maxPrefetchesPerSecond = 200
 	// rememberedClaimCount claims are prefetched at most once, however often a peer replays them.
 	rememberedClaimCount = 16384
-	// submissionsFieldTag is the first byte of an encoded wire.Item that holds a submission batch.
-	submissionsFieldTag = 2<<3 | 2
+	// bytesPerPrefetch of a batch count as one more prefetch, because an announced batch is sent twice.
+	bytesPerPrefetch = 16 << 10
 )
 
-// prefetcher starts the model call when a signed submission is first seen, before it is ordered.
+// prefetcher starts the model call when a node announces a signed submission, before it is ordered.
 // It is only an optimization, so it drops whatever it cannot handle at once.
 type prefetcher struct {
 	node    *node
@@ -59,22 +58,23 @@ func (p *prefetcher) stopPrefetching() {
 	<-p.stopped
 }
 
-func (p *prefetcher) observeBlock(received *block.Block) {
-	for _, encoded := range received.Items {
-		var item wire.Item
-		if len(encoded) > 0 && encoded[0] == submissionsFieldTag && p.limiter.Tokens() >= 1 &&
-			ledger.IsItemDecodable(encoded) && item.UnmarshalVTUnsafe(encoded) == nil {
-			p.observeBatch(item.GetSubmissions())
-		}
+// observeBatch reports whether batch is within the rate limit.
+func (p *prefetcher) observeBatch(batch *wire.SubmissionBatch) bool {
+	count := len(batch.GetSubmissions())
+	if count == 0 || !p.limiter.AllowN(time.Now(), count+batch.SizeVT()/bytesPerPrefetch) {
+		return false
 	}
+	select {
+	case p.batches <- batch:
+	default:
+	}
+	return true
 }
 
-func (p *prefetcher) observeBatch(batch *wire.SubmissionBatch) {
-	if count := len(batch.GetSubmissions()); count > 0 && p.limiter.AllowN(time.Now(), count) {
-		select {
-		case p.batches <- batch:
-		default:
-		}
+// announceBatch shows the peers a batch that this node has queued, without waiting for a round.
+func (p *prefetcher) announceBatch(batch *wire.SubmissionBatch) {
+	if p.observeBatch(batch) {
+		p.node.broadcastMessage(&wire.PeerMessage{Kind: &wire.PeerMessage_AnnouncedBatch{AnnouncedBatch: batch}})
 	}
 }
 

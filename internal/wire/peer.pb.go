@@ -125,6 +125,7 @@ type PeerMessage struct {
 	//	*PeerMessage_CertifiedCheckpoint
 	//	*PeerMessage_ElidedBlock
 	//	*PeerMessage_FullBlocksRequest
+	//	*PeerMessage_AnnouncedBatch
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -338,6 +339,15 @@ func (x *PeerMessage) GetFullBlocksRequest() *FullBlocksRequest {
 	return nil
 }
 
+func (x *PeerMessage) GetAnnouncedBatch() *SubmissionBatch {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_AnnouncedBatch); ok {
+			return x.AnnouncedBatch
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -420,6 +430,11 @@ type PeerMessage_FullBlocksRequest struct {
 	FullBlocksRequest *FullBlocksRequest `protobuf:"bytes,19,opt,name=full_blocks_request,json=fullBlocksRequest,proto3,oneof"`
 }
 
+type PeerMessage_AnnouncedBatch struct {
+	// A client's batch that the sender has queued, so that the receiver can ask its model early.
+	AnnouncedBatch *SubmissionBatch `protobuf:"bytes,20,opt,name=announced_batch,json=announcedBatch,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CheckpointSignature) isPeerMessage_Kind() {}
@@ -457,6 +472,8 @@ func (*PeerMessage_CertifiedCheckpoint) isPeerMessage_Kind() {}
 func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_AnnouncedBatch) isPeerMessage_Kind() {}
 
 // ElidedBlock is a block without its references to the previous round, which the receiver
 // restores from the blocks that it holds.
@@ -1281,10 +1298,10 @@ var File_quorate_v1_peer_proto protoreflect.FileDescriptor
 const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/peer.proto\x12\n" +
-	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
+	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x96\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xde\n" +
 	"\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
@@ -1307,7 +1324,8 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x123\n" +
 	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
 	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
-	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequestB\x06\n" +
+	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12F\n" +
+	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatchB\x06\n" +
 	"\x04kind\"v\n" +
 	"\vElidedBlock\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
@@ -1403,9 +1421,10 @@ var file_quorate_v1_peer_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 17: quorate.v1.SnapshotChunk
 	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
 	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
-	(*BlockReference)(nil),       // 20: quorate.v1.BlockReference
-	(*BlockHeader)(nil),          // 21: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 22: quorate.v1.LogRange
+	(*SubmissionBatch)(nil),      // 20: quorate.v1.SubmissionBatch
+	(*BlockReference)(nil),       // 21: quorate.v1.BlockReference
+	(*BlockHeader)(nil),          // 22: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 23: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
@@ -1426,16 +1445,17 @@ var file_quorate_v1_peer_proto_depIdxs = []int32{
 	19, // 15: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
 	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
 	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
-	20, // 18: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	21, // 19: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	22, // 20: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	1,  // 21: quorate.v1.PeerService.Stream:input_type -> quorate.v1.Envelope
-	0,  // 22: quorate.v1.PeerService.Stream:output_type -> quorate.v1.Heartbeat
-	22, // [22:23] is the sub-list for method output_type
-	21, // [21:22] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 18: quorate.v1.PeerMessage.announced_batch:type_name -> quorate.v1.SubmissionBatch
+	21, // 19: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
+	22, // 20: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	23, // 21: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	1,  // 22: quorate.v1.PeerService.Stream:input_type -> quorate.v1.Envelope
+	0,  // 23: quorate.v1.PeerService.Stream:output_type -> quorate.v1.Heartbeat
+	23, // [23:24] is the sub-list for method output_type
+	22, // [22:23] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1445,6 +1465,7 @@ func file_quorate_v1_peer_proto_init() {
 	}
 	file_quorate_v1_archive_proto_init()
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_item_proto_init()
 	file_quorate_v1_log_proto_init()
 	file_quorate_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*PeerMessage_Block)(nil),
@@ -1466,6 +1487,7 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_CertifiedCheckpoint)(nil),
 		(*PeerMessage_ElidedBlock)(nil),
 		(*PeerMessage_FullBlocksRequest)(nil),
+		(*PeerMessage_AnnouncedBatch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
