@@ -3,7 +3,6 @@ package rationale
 import (
 	"bufio"
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,7 +12,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -29,7 +27,8 @@ import (
 // The marker is random and never leaves the node. A replay searches for it to continue after a
 // corrupt record, and a peer cannot plant a record inside its shard data.
 //
-// A process never writes to the files of an earlier one, so a torn tail needs no repair.
+// Zeros pad the file to a multiple of blockBytes. A process never writes to the files of an earlier
+// one, so a torn tail needs no repair.
 const (
 	fileMagic         = "QRTSHARD"
 	fileVersion       = 1
@@ -70,59 +69,6 @@ func (f shardFiles) listNumbers() ([]uint64, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
-}
-
-// fileWriter appends to one file.
-type fileWriter struct {
-	file   vfs.File
-	marker [markerBytes]byte
-	// end is the position after the buffered records.
-	end    position
-	buffer []byte
-}
-
-// createFile creates a file with a number above lastNumber and makes its name durable. Numbers
-// come from the clock, so that a position is not reused after the disk is lost or rolled back.
-func (f shardFiles) createFile(lastNumber uint64) (*fileWriter, error) {
-	writer := &fileWriter{end: position{max(lastNumber+1, uint64(time.Now().UnixNano())), fileHeaderBytes}}
-	_, _ = rand.Read(writer.marker[:])
-	writer.buffer = append(binary.BigEndian.AppendUint32([]byte(fileMagic), fileVersion), writer.marker[:]...)
-	writer.buffer = binary.BigEndian.AppendUint32(writer.buffer, crc32.Checksum(writer.buffer, checksumTable))
-	var err error
-	if writer.file, err = f.FileSystem.Create(f.getPath(writer.end.file), vfs.WriteCategoryUnspecified); err != nil {
-		return nil, err
-	}
-	if err := storage.SyncDirectory(f.FileSystem, f.directory); err != nil {
-		return nil, errors.Join(err, writer.file.Close())
-	}
-	return writer, nil
-}
-
-// addRecord buffers shard and returns its index entry.
-func (w *fileWriter) addRecord(shard *wire.Shard) entry {
-	length, start := recordHeaderBytes+shard.SizeVT(), len(w.buffer)
-	w.buffer = slices.Grow(w.buffer, length)[:start+length]
-	record := w.buffer[start:]
-	payload := record[recordHeaderBytes:]
-	if _, err := shard.MarshalToSizedBufferVT(payload); err != nil {
-		panic(err) // The buffer has the size that the encoder asked for.
-	}
-	copy(record, w.marker[:])
-	binary.BigEndian.PutUint32(record[markerBytes:], uint32(len(payload)))
-	binary.BigEndian.PutUint32(record[markerBytes+4:], crc32.Checksum(payload, checksumTable))
-	added := newEntry(shard, w.end, length)
-	w.end.offset += uint32(length)
-	return added
-}
-
-// syncRecords makes the buffered records durable.
-func (w *fileWriter) syncRecords() error {
-	_, err := w.file.Write(w.buffer)
-	w.buffer = w.buffer[:0]
-	if err != nil {
-		return err
-	}
-	return w.file.SyncData()
 }
 
 var errCorruptHeader = errors.New("the file header is torn or corrupt")

@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"bytes"
 	"path/filepath"
 	"testing"
 	"time"
@@ -106,7 +107,12 @@ func TestScrubberRepairsDamagedFiles(t *testing.T) {
 	t.Parallel()
 	damages := map[string]func(*testing.T, vfs.FS, string){
 		// Any other record may have been superseded by a repeated delivery.
-		"flipped bit in the last record": func(t *testing.T, disk vfs.FS, path string) { faultfs.EditFile(t, disk, path, faultfs.FlipBit(0.99)) },
+		"flipped bit in the last record": func(t *testing.T, disk vfs.FS, path string) {
+			faultfs.EditFile(t, disk, path, func(content []byte) []byte {
+				content[len(bytes.TrimRight(content, "\x00"))-1] ^= 1
+				return content
+			})
+		},
 		"truncated": func(t *testing.T, disk vfs.FS, path string) {
 			faultfs.EditFile(t, disk, path, func(content []byte) []byte { return content[:len(content)/2] })
 		},

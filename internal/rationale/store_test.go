@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"bytes"
 	"encoding/binary"
 	"hash/crc32"
 	"log/slog"
@@ -94,10 +95,32 @@ func TestStoreCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
+// The in-memory file system accepts writes of any alignment, and direct I/O does not.
+func TestStoreWritesUnalignedRecordsToRealDisk(t *testing.T) {
+	t.Parallel()
+	directory, settings := t.TempDir(), newDefaultSettings()
+	settings.environment = settings.environment.WithDefaults()
+	store, err := openShardStore(directory, 0, settings, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	for number := range 12 {
+		appendTestShards(t, store, number, number+1)
+		// Each read caches the partial last block, which the next write must invalidate.
+		require.Equal(t, listRange(0, number+1), listStoredNumbers(t, store, 12))
+	}
+	require.NoError(t, store.Close())
+	require.NoError(t, vfs.Default.RemoveAll(filepath.Join(directory, indexName)))
+	store, err = openShardStore(directory, 0, settings, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer store.Close()
+	require.Equal(t, listRange(0, 12), listStoredNumbers(t, store, 12))
+}
+
 func TestStoreCrashDuringRecovery(t *testing.T) {
 	t.Parallel()
 	disk := createStoreDisk(t, 5)
-	faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[1], func(content []byte) []byte { return content[:len(content)-100] })
+	faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[1], func(content []byte) []byte {
+		return content[:len(bytes.TrimRight(content, "\x00"))-100]
+	})
 	indexPath := filepath.Join(testDirectory, indexName)
 	for _, path := range faultfs.ListFiles(t, disk, indexPath, "") {
 		if strings.HasPrefix(filepath.Base(path), "MANIFEST") {

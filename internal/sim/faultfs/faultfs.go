@@ -27,7 +27,7 @@ type Failure struct {
 
 // The failures after which a node must stop.
 var (
-	FullDisk   = Failure{"full disk", []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite}, syscall.ENOSPC}
+	FullDisk   = Failure{"full disk", []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpFileWriteAt}, syscall.ENOSPC}
 	FailedSync = Failure{"failed fsync", []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData}, syscall.EIO}
 )
 
