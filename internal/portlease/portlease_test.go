@@ -2,10 +2,13 @@ package portlease
 
 import (
 	"net"
+	"os/exec"
+	"runtime"
 	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 )
 
 func TestLeasesAreDisjoint(t *testing.T) {
@@ -28,6 +31,24 @@ func TestCheckAddressReportsPortInUse(t *testing.T) {
 	require.NoError(t, err)
 	defer listener.Close()
 	require.ErrorIs(t, CheckAddress(listener.Addr().String()), syscall.EADDRINUSE)
+}
+
+func TestCheckAddressLeavesThePortFreeWhileChildrenStart(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux can shut down a listening socket")
+	}
+	lease, err := Acquire(1)
+	require.NoError(t, err)
+	defer lease.Release()
+	children, ctx := errgroup.WithContext(t.Context())
+	for range 200 {
+		children.Go(exec.Command("true").Run)
+	}
+	go func() { _ = children.Wait() }() // Wait cancels ctx.
+	for ctx.Err() == nil {
+		require.NoError(t, CheckAddress(lease.GetAddress(0)))
+	}
+	require.NoError(t, children.Wait())
 }
 
 func TestAcquireRefusesMorePortsThanExist(t *testing.T) {
