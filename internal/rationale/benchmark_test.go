@@ -44,13 +44,10 @@ func BenchmarkEncodeTexts(b *testing.B) {
 		b.Run(fmt.Sprintf("texts=%d", textCount), func(b *testing.B) {
 			coder, err := newCoder(13)
 			require.NoError(b, err)
-			packer := newPlainPacker()
-			if textCount == 1 {
-				packer = newDictionaryPacker(Locator{Segment: 1}, bytes.Join(generateReplies(1007)[1000:], nil)[:dictionaryBytes])
-			}
+			vocabulary, _ := buildVocabulary(bytes.Join(generateReplies(1050)[1000:], nil))
 			replyCount, byteCount := 0, 0
 			for b.Loop() {
-				shards := coder.encodeTexts(segmentID{}, packer, replies[replyCount%len(replies):][:textCount])
+				shards := coder.encodeTexts(segmentID{}, vocabulary, replies[replyCount%len(replies):][:textCount])
 				replyCount, byteCount = replyCount+textCount, byteCount+13*shards[0].SizeVT()
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(replyCount), "µs/reply")

@@ -166,13 +166,16 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 	reader, text := committee.replicas[0], []byte("text")
 	digest := sha256.Sum256(text)
 	clients := []wire.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
-	encodeTexts := func(number uint64, packer *packer, texts ...[]byte) []*wire.Shard {
-		return reader.coder.encodeTexts(segmentID{number, author}, packer, texts)
+	encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) []*wire.Shard {
+		return reader.coder.encodeTexts(segmentID{number, author}, vocabulary, texts)
 	}
+	prose := generateProse(1, 1000)
+	selfReferring, _ := buildVocabulary(prose)
+	selfReferring.locator = Locator{3, digest}
 	for expectedMessage, shards := range map[string][]*wire.Shard{
-		"size exceeds":                 encodeTexts(1, reader.plainPacker, text, make([]byte, 4*maxSegmentBytes)),
-		"no reply with the digest":     encodeTexts(2, reader.plainPacker, []byte("another text")),
-		"depend on another dictionary": encodeTexts(3, newDictionaryPacker(Locator{3, digest}, text), text),
+		"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
+		"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
+		"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
 		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
 		"decode the segment":           buildShards(segmentID{5, author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 	} {
@@ -217,16 +220,6 @@ func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
 	shards := buildShards(segmentID{}, [][]byte{{1}, {2}, {3}, {4}})
 	_, err = coder.rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
 	require.ErrorContains(t, err, "do not match the root")
-}
-
-func FuzzExtractText(f *testing.F) {
-	text := generateText(1, 300)
-	newDictionaryPacker(Locator{Segment: 1}, text).packSegment([][]byte{text[:9], text}, func(segment []byte) { f.Add(append([]byte{}, segment...)) })
-	f.Fuzz(func(t *testing.T, segment []byte) {
-		if extracted, err := extractText(segment, sha256.Sum256(text), func(Locator) ([]byte, error) { return text, nil }); err == nil {
-			require.Equal(t, text, extracted)
-		}
-	})
 }
 
 func TestAuthorCannotExceedDiskQuota(t *testing.T) {

@@ -31,9 +31,9 @@ func newCoder(replicaCount int) (*coder, error) {
 	return &coder{code, replicaCount, dataShardCount}, err
 }
 
-// encodeTexts returns the shards of a segment that holds texts.
-func (c *coder) encodeTexts(id segmentID, packer *packer, texts [][]byte) (shards []*wire.Shard) {
-	packer.packSegment(texts, func(segment []byte) { shards = c.encodeSegment(id, segment) })
+// encodeTexts returns the shards of a segment that holds texts. vocabulary may be nil.
+func (c *coder) encodeTexts(id segmentID, vocabulary *vocabulary, texts [][]byte) (shards []*wire.Shard) {
+	packSegment(texts, vocabulary, func(segment []byte) { shards = c.encodeSegment(id, segment) })
 	return shards
 }
 
@@ -96,12 +96,12 @@ func (c *coder) checkShard(shard *wire.Shard, holder int) error {
 }
 
 // decodeText returns the reply with digest from a shard set.
-func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte, loadDictionary dictionaryLoader) ([]byte, error) {
+func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte, loadVocabulary vocabularyLoader) ([]byte, error) {
 	data := listShardData(shards)
 	if err := c.code.ReconstructData(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	return extractText(bytes.Join(data[:c.dataShardCount], nil), digest, loadDictionary)
+	return extractText(bytes.Join(data[:c.dataShardCount], nil), digest, loadVocabulary)
 }
 
 // rebuildShard returns the shard of holder from a shard set with one root. It fails if the author

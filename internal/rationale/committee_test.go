@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/portlease"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -139,6 +140,10 @@ func generateText(seed, byteCount int) []byte {
 		text[index] = byte('a' + random.IntN(16))
 	}
 	return text
+}
+
+func generateProse(seed, byteCount int) []byte {
+	return []byte(simmodel.GenerateClaim(1, uint64(seed), byteCount).Narrative)
 }
 
 func (c *testCommittee) newContext() context.Context {

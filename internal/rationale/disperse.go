@@ -24,10 +24,12 @@ var errSegmentConflict = errors.New("the segment number is already in use")
 
 // dispersal is one segment, from its first reply until a quorum has stored it.
 type dispersal struct {
-	// texts and byteCount belong to the batcher, and then to the sealer, which sets number.
+	// These fields belong to the batcher, and then to the sealer.
 	texts     [][]byte
 	byteCount int
 	number    uint64
+	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
+	hasVocabulary bool
 
 	waiterCount, storedCount, conflictCount atomic.Int32
 	// done is closed once err is final.
@@ -62,7 +64,7 @@ func newBatcher() batcher {
 	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
 }
 
-func (b *batcher) addText(text []byte) *dispersal {
+func (b *batcher) addText(text []byte, isVocabulary bool) *dispersal {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.unsealed) == 0 || b.unsealed[len(b.unsealed)-1].isFull() {
@@ -72,6 +74,7 @@ func (b *batcher) addText(text []byte) *dispersal {
 	open := b.unsealed[len(b.unsealed)-1]
 	open.texts = append(open.texts, text)
 	open.byteCount += len(text)
+	open.hasVocabulary = open.hasVocabulary || isVocabulary
 	open.waiterCount.Add(1)
 	if open.isFull() {
 		notifyChannel(b.filled)
@@ -93,12 +96,16 @@ func (b *batcher) takeSegments(onlyFull bool) []*dispersal {
 // Disperse returns once a quorum of replicas has fsynced the shards that hold text. It retries
 // through failures and partitions until ctx ends. The caller must not modify text afterwards.
 func (s *Service) Disperse(ctx context.Context, text []byte) (Locator, error) {
+	return s.disperseText(ctx, text, false)
+}
+
+func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bool) (Locator, error) {
 	if len(text) > MaxTextBytes {
 		return Locator{}, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
 	}
 	digest := sha256.Sum256(text)
 	for s.ctx.Err() == nil {
-		segment := s.batcher.addText(text)
+		segment := s.batcher.addText(text, isVocabulary)
 		select {
 		case <-segment.done:
 			if segment.err == nil {
@@ -149,7 +156,7 @@ func (s *Service) runBatcher() {
 }
 
 func (s *Service) sealSegment(segment *dispersal) {
-	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, s.selectPacker(segment), segment.texts)
+	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, s.selectVocabulary(segment), segment.texts)
 	segment.texts = nil
 	for holder, shard := range shards {
 		s.peers[holder].outbox.addDelivery(delivery{segment, shard})

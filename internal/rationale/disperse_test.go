@@ -92,27 +92,34 @@ func TestConcurrentRepliesShareSegments(t *testing.T) {
 	require.ErrorContains(t, err, "the limit is")
 }
 
-func TestDictionarySurvivesItsAuthor(t *testing.T) {
+func TestVocabulariesSurviveTheirAuthor(t *testing.T) {
 	t.Parallel()
-	committee := startTestCommittee(t, 4)
-	author, text := committee.replicas[0], generateText(1, 20_000)
-	disperseText := func() (savedText, uint32) {
+	committee := newTestCommittee(t, 4)
+	committee.replicas[0].settings.sampleBytes = 100_000
+	committee.startReplicas(0, 1, 2, 3)
+	author := committee.replicas[0]
+	var saved []savedText
+	disperseText := func() (recordBytes uint32) {
+		text := generateProse(len(saved), 20_000)
 		locator, err := author.Disperse(committee.newContext(), text)
 		require.NoError(t, err)
-		saved := savedText{0, locator, text}
-		committee.waitForShards([]savedText{saved}, 0)
+		saved = append(saved, savedText{0, locator, text})
+		committee.waitForShards(saved[len(saved)-1:], 0)
 		stored, _, err := author.store.index.findEntry(segmentID{locator.Segment, 0})
 		require.NoError(t, err)
-		return saved, stored.length
+		return stored.length
 	}
-	_, plainLength := disperseText()
-	for author.smallPacker.Load() == author.plainPacker {
-		disperseText()
+	plainBytes := disperseText()
+	// The second vocabulary is dispersed while the first is in use.
+	for range 2 {
+		author.skippedSampleCount.Store(0)
+		for previous := author.vocabulary.Load(); author.vocabulary.Load() == previous; {
+			disperseText()
+		}
+		require.Less(t, disperseText(), plainBytes*3/4)
 	}
-	saved, length := disperseText()
-	require.Less(t, length, plainLength/10)
 	committee.stopReplicas(0)
-	committee.requireRetrievable(1, []savedText{saved})
+	committee.requireRetrievable(1, saved)
 }
 
 func TestRepeatedSegmentNumberOverwritesNothing(t *testing.T) {

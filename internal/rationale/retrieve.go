@@ -14,9 +14,6 @@ import (
 
 const (
 	maxConcurrentRetrievals = 16
-	// reconnectionTimeout is how long a retrieval retries while needed holders do not answer. A
-	// call fails at once during a connection's backoff, also if the holder has just returned.
-	reconnectionTimeout = 2 * time.Second
 	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
 	// the faulty holders never answer.
 	retrievalTimeout = 3 * time.Second
@@ -32,27 +29,29 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 		return nil, err
 	}
 	defer s.retrievals.Release(1)
-	return s.rebuildText(ctx, author, locator, func(dictionary Locator) ([]byte, error) {
-		return s.rebuildText(ctx, author, dictionary, func(Locator) ([]byte, error) {
-			return nil, errors.New("a dictionary must not depend on another dictionary")
+	deadline := time.Now().Add(retrievalTimeout)
+	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
+		return s.rebuildText(ctx, deadline, author, vocabulary, func(Locator) ([]byte, error) {
+			return nil, errors.New("a vocabulary must not depend on another vocabulary")
 		})
 	})
 }
 
-func (s *Service) rebuildText(ctx context.Context, author int, locator Locator, loadDictionary dictionaryLoader) ([]byte, error) {
+// rebuildText retries until deadline while needed holders do not answer, because a call fails at
+// once during a connection's backoff, also if the holder has just returned.
+func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author int, locator Locator, loadVocabulary vocabularyLoader) ([]byte, error) {
 	var text []byte
 	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
 	var result collection
-	collectContext, cancel := context.WithTimeout(ctx, retrievalTimeout)
+	collectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for start := time.Now(); ; {
+	for {
 		result = s.collectShards(collectContext, segments, func(set []*wire.Shard) bool {
-			text, err = s.coder.decodeText(set, locator.Digest, loadDictionary)
+			text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
 			return err == nil
 		})[0]
-		if err != nil || result.isSettled(s.coder.dataShardCount) || time.Since(start) > reconnectionTimeout ||
-			!delay.Sleep(ctx, transport.StreamRetryInterval) {
+		if err != nil || result.isSettled(s.coder.dataShardCount) || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
 			break
 		}
 	}

@@ -1,12 +1,15 @@
 package rationale
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"sync"
 
+	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -21,96 +24,145 @@ const (
 	maxSegmentBytes = targetSegmentBytes + MaxTextBytes + 64<<10
 	// sealerCount is the number of segments that are compressed in parallel.
 	sealerCount = 4
-	// plainWindowBytes keeps the matches in the CPU cache. A window of 2 MiB saves 1.4% of the bytes.
-	plainWindowBytes = 128 << 10
+	// windowBytes keeps the matches in the CPU cache. A window of 2 MiB saves 1.4% of the bytes.
+	windowBytes = 128 << 10
 )
 
-// A segment is a header and a zstd frame. The frame holds the replies, each after its length as
-// a varint. Integers in the header are big-endian.
+// A segment is a header and a body. Integers in the header are big-endian.
 //
-//	version (1) | frame length (4) | dictionary segment (8) | dictionary digest (32)
+//	version (1) | body length (4) | vocabulary segment (8) | vocabulary digest (32)
 //
-// The last two fields locate the frame's raw dictionary among the author's replies, or are zero.
+// The last two fields locate a vocabulary among the author's replies, or are zero. The content is
+// the replies, each after its length as a varint. Without a vocabulary, the body is the content
+// as a zstd frame. With one, it is the content's tokenStreams:
+//
+//	varint length | symbols, DEFLATE | varint length | offsets | literals, zstd frame
 const (
 	segmentVersion     = 1
 	segmentHeaderBytes = 45
-	// dictionaryID marks a zstd frame that needs a dictionary.
-	dictionaryID = 1
 )
 
-var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
-// packer compresses segments with one dictionary or none. It is safe for concurrent use.
+// packer holds the state and the buffers that compress one segment.
 type packer struct {
-	dictionary Locator
-	encoder    *zstd.Encoder
+	zstdEncoder     *zstd.Encoder
+	huffmanEncoder  *flate.Writer
+	streams         tokenStreams
+	symbols         bytes.Buffer
+	content, packed []byte
 }
 
-func newPacker(dictionary Locator, options ...zstd.EOption) *packer {
+var packers = sync.Pool{New: func() any {
 	// The shard hashes make the frame checksum redundant.
-	encoder, err := zstd.NewWriter(nil, append(options, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))...)
-	if err != nil {
+	zstdEncoder, zstdErr := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+		zstd.WithWindowSize(windowBytes), zstd.WithEncoderCRC(false), zstd.WithAllLitEntropyCompression(true))
+	huffmanEncoder, huffmanErr := flate.NewWriter(nil, flate.HuffmanOnly)
+	if err := errors.Join(zstdErr, huffmanErr); err != nil {
 		panic(err) // The options are constants.
 	}
-	return &packer{dictionary, encoder}
-}
-
-func newPlainPacker() *packer {
-	return newPacker(Locator{}, zstd.WithEncoderConcurrency(sealerCount), zstd.WithWindowSize(plainWindowBytes))
-}
-
-func newDictionaryPacker(locator Locator, content []byte) *packer {
-	return newPacker(locator, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(2*dictionaryBytes),
-		zstd.WithEncoderDictRaw(dictionaryID, content))
-}
+	return &packer{zstdEncoder: zstdEncoder, huffmanEncoder: huffmanEncoder}
+}}
 
 // packSegment calls use with the segment that holds texts. The bytes are valid during the call.
-func (p *packer) packSegment(texts [][]byte, use func(segment []byte)) {
-	plain, packed := segmentBuffers.Get().(*[]byte), segmentBuffers.Get().(*[]byte)
-	defer segmentBuffers.Put(plain)
-	defer segmentBuffers.Put(packed)
-	*plain = (*plain)[:0]
-	for _, text := range texts {
-		*plain = protowire.AppendBytes(*plain, text)
+// vocabulary may be nil.
+func packSegment(texts [][]byte, vocabulary *vocabulary, use func(segment []byte)) {
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	if vocabulary == nil || !p.packTokens(texts, vocabulary) {
+		p.content = p.content[:0]
+		for _, text := range texts {
+			p.content = protowire.AppendBytes(p.content, text)
+		}
+		p.packed = p.zstdEncoder.EncodeAll(p.content, appendHeader(p.packed[:0], Locator{}))
 	}
-	header := binary.BigEndian.AppendUint64(append((*packed)[:0], segmentVersion, 0, 0, 0, 0), p.dictionary.Segment)
-	*packed = p.encoder.EncodeAll(*plain, append(header, p.dictionary.Digest[:]...))
-	binary.BigEndian.PutUint32((*packed)[1:], uint32(len(*packed)-segmentHeaderBytes))
-	use(*packed)
+	binary.BigEndian.PutUint32(p.packed[1:], uint32(len(p.packed)-segmentHeaderBytes))
+	use(p.packed)
 }
 
-// dictionaryLoader returns the content of the author's dictionary at a locator.
-type dictionaryLoader func(Locator) ([]byte, error)
+func appendHeader(segment []byte, vocabulary Locator) []byte {
+	segment = binary.BigEndian.AppendUint64(append(segment, segmentVersion, 0, 0, 0, 0), vocabulary.Segment)
+	return append(segment, vocabulary.Digest[:]...)
+}
 
-// unpackSegment returns the decompressed frame of segment, which may be followed by padding.
-func unpackSegment(segment []byte, loadDictionary dictionaryLoader) ([]byte, error) {
+// packTokens sets p.packed and returns true, unless vocabulary does not fit texts.
+func (p *packer) packTokens(texts [][]byte, vocabulary *vocabulary) bool {
+	streams := &p.streams
+	*streams = tokenStreams{streams.symbols[:0], streams.offsets[:0], streams.literals[:0]}
+	byteCount := 0
+	for _, text := range texts {
+		var length [binary.MaxVarintLen64]byte
+		vocabulary.encodeText(streams, binary.AppendUvarint(length[:0], uint64(len(text))))
+		vocabulary.encodeText(streams, text)
+		byteCount += len(text)
+	}
+	// Beyond the first limit zstd alone is smaller. The second keeps within maxSegmentBytes.
+	if len(streams.literals) > byteCount/4 || len(streams.symbols)+len(streams.offsets)+len(streams.literals) > byteCount {
+		return false
+	}
+	p.symbols.Reset()
+	p.huffmanEncoder.Reset(&p.symbols)
+	_, err := p.huffmanEncoder.Write(streams.symbols)
+	if err := errors.Join(err, p.huffmanEncoder.Close()); err != nil {
+		panic(err) // A write to a bytes.Buffer does not fail.
+	}
+	p.packed = protowire.AppendBytes(appendHeader(p.packed[:0], vocabulary.locator), p.symbols.Bytes())
+	p.packed = p.zstdEncoder.EncodeAll(streams.literals, protowire.AppendBytes(p.packed, streams.offsets))
+	return true
+}
+
+// vocabularyLoader returns the stored form of the author's vocabulary at a locator.
+type vocabularyLoader func(Locator) ([]byte, error)
+
+// unpackSegment returns the content of segment, which may be followed by padding.
+func unpackSegment(segment []byte, loadVocabulary vocabularyLoader) ([]byte, error) {
 	if len(segment) < segmentHeaderBytes || segment[0] != segmentVersion {
 		return nil, fmt.Errorf("the segment is not of format version %d", segmentVersion)
 	}
-	frame, frameBytes := segment[segmentHeaderBytes:], binary.BigEndian.Uint32(segment[1:])
-	if uint64(frameBytes) > uint64(len(frame)) {
-		return nil, fmt.Errorf("the segment declares %d bytes and has %d", frameBytes, len(frame))
+	body, bodyBytes := segment[segmentHeaderBytes:], binary.BigEndian.Uint32(segment[1:])
+	if uint64(bodyBytes) > uint64(len(body)) {
+		return nil, fmt.Errorf("the segment declares %d bytes and has %d", bodyBytes, len(body))
 	}
-	options := []zstd.DOption{zstd.WithDecoderMaxMemory(maxSegmentBytes), zstd.WithDecoderConcurrency(1)}
-	if dictionary := (Locator{binary.BigEndian.Uint64(segment[5:]), [32]byte(segment[13:])}); dictionary != (Locator{}) {
-		content, err := loadDictionary(dictionary)
-		if err != nil {
-			return nil, fmt.Errorf("load the dictionary: %w", err)
+	locator := Locator{binary.BigEndian.Uint64(segment[5:]), [32]byte(segment[13:])}
+	if locator == (Locator{}) {
+		return decompressFrame(body[:bodyBytes])
+	}
+	streams, err := unpackTokens(body[:bodyBytes])
+	if err != nil {
+		return nil, err
+	}
+	stored, err := loadVocabulary(locator)
+	if err != nil {
+		return nil, fmt.Errorf("load the vocabulary: %w", err)
+	}
+	return decodeTokens(streams, stored)
+}
+
+func unpackTokens(body []byte) (streams tokenStreams, err error) {
+	for _, stream := range []*[]byte{&streams.symbols, &streams.offsets} {
+		var consumed int
+		if *stream, consumed = protowire.ConsumeBytes(body); consumed < 0 {
+			return streams, errors.New("the body is truncated")
 		}
-		options = append(options, zstd.WithDecoderDictRaw(dictionaryID, content))
+		body = body[consumed:]
 	}
-	decoder, err := zstd.NewReader(nil, options...)
+	if streams.symbols, err = io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(streams.symbols)), maxSegmentBytes)); err != nil {
+		return streams, err
+	}
+	streams.literals, err = decompressFrame(body)
+	return streams, err
+}
+
+func decompressFrame(frame []byte) ([]byte, error) {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxSegmentBytes), zstd.WithDecoderConcurrency(1))
 	if err != nil {
 		return nil, err
 	}
 	defer decoder.Close()
-	return decoder.DecodeAll(frame[:frameBytes], nil)
+	return decoder.DecodeAll(frame, nil)
 }
 
 // extractText returns the reply with digest from segment.
-func extractText(segment []byte, digest [32]byte, loadDictionary dictionaryLoader) ([]byte, error) {
-	plain, err := unpackSegment(segment, loadDictionary)
+func extractText(segment []byte, digest [32]byte, loadVocabulary vocabularyLoader) ([]byte, error) {
+	plain, err := unpackSegment(segment, loadVocabulary)
 	if err != nil {
 		return nil, fmt.Errorf("decompress the segment: %w", err)
 	}

@@ -64,9 +64,11 @@ type settings struct {
 	fileBytes int64
 	// backlogBytes bounds the shards that are kept for one slow peer after a quorum has answered.
 	backlogBytes int
-	// baseQuotaBytes is each author's disk quota before any admission. It covers dictionaries,
+	// baseQuotaBytes is each author's disk quota before any admission. It covers vocabularies,
 	// repeated deliveries and the attempts that this node has yet to execute.
 	baseQuotaBytes uint64
+	// sampleBytes is the amount of replies from which a vocabulary is built.
+	sampleBytes int
 	// pollInterval separates the requests for a peer's new shards.
 	pollInterval time.Duration
 	// scrubInterval separates the passes that verify every local shard.
@@ -76,7 +78,7 @@ type settings struct {
 
 func newDefaultSettings() settings {
 	return settings{
-		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20,
+		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 1 << 20,
 		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
 	}
 }
@@ -100,10 +102,11 @@ type Service struct {
 	peers          []*peer
 
 	batcher batcher
-	// smallPacker is plainPacker until the first dictionary has been built from samples.
-	plainPacker *packer
-	smallPacker atomic.Pointer[packer]
-	samples     chan [][]byte
+	// vocabulary is nil until the first one has been built from samples.
+	vocabulary atomic.Pointer[vocabulary]
+	samples    chan [][]byte
+	// skippedSampleCount is the number of segments that precede the next sample.
+	skippedSampleCount atomic.Int64
 	// retrievals and repairs bound the memory of the segments that are being rebuilt.
 	retrievals, repairs *semaphore.Weighted
 	repairLimiter       *rate.Limiter
@@ -133,12 +136,11 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	config.Logger = settings.environment.Logger
 	s := &Service{
 		config: config, settings: settings, batcher: newBatcher(),
-		plainPacker: newPlainPacker(), samples: make(chan [][]byte, sealerCount),
+		samples:       make(chan [][]byte, sealerCount),
 		retrievals:    semaphore.NewWeighted(maxConcurrentRetrievals),
 		repairs:       semaphore.NewWeighted(1),
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 	}
-	s.smallPacker.Store(s.plainPacker)
 	var err error
 	if s.coder, err = newCoder(membership.GetSize()); err != nil {
 		return nil, err
@@ -166,7 +168,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	s.SetMembership(membership)
 	s.workers.Go(s.runBatcher)
 	s.workers.Go(s.runLocalDelivery)
-	s.workers.Go(s.runDictionaryBuilder)
+	s.workers.Go(s.runVocabularyBuilder)
 	s.workers.Go(s.runScrubber)
 	s.workers.Go(func() { s.runRepair(s.ctx, config.Self, nil) })
 	return s, nil

@@ -1,0 +1,129 @@
+package rationale
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// packTexts returns the segment of texts with the vocabulary of sample, and that vocabulary.
+func packTexts(sample []byte, texts ...[]byte) (segment []byte, loadVocabulary vocabularyLoader) {
+	vocabulary, stored := buildVocabulary(sample)
+	vocabulary.locator.Segment = 1
+	packSegment(texts, vocabulary, func(packed []byte) { segment = bytes.Clone(packed) })
+	return segment, func(Locator) ([]byte, error) { return stored, nil }
+}
+
+func hasVocabularyLocator(segment []byte) bool { return binary.BigEndian.Uint64(segment[5:]) != 0 }
+
+func requireTokenRoundTrip(t *testing.T, sample, text []byte) {
+	vocabulary, stored := buildVocabulary(sample)
+	var streams tokenStreams
+	vocabulary.encodeText(&streams, text)
+	decoded, err := decodeTokens(streams, stored)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(text, decoded), "sample %q, text %q, decoded %q", sample[:min(len(sample), 200)], text[:min(len(text), 200)], decoded[:min(len(decoded), 200)])
+}
+
+func TestTokensRoundTripForAnyBytes(t *testing.T) {
+	t.Parallel()
+	random := rand.New(rand.NewPCG(1, 2))
+	// The alphabet has the bytes on both sides of each boundary of readToken.
+	const alphabet = "\x00\x01 /0a\x7f\x80\xaf\xb0\xff"
+	for range 500 {
+		subset := make([]byte, 1+random.IntN(6))
+		for index := range subset {
+			subset[index] = alphabet[random.IntN(len(alphabet))]
+		}
+		text := make([]byte, random.IntN(1<<random.IntN(14)))
+		for index := range text {
+			text[index] = subset[random.IntN(len(subset))]
+		}
+		requireTokenRoundTrip(t, text[:random.IntN(len(text)+1)], text)
+	}
+}
+
+func TestFullVocabularyRoundTrips(t *testing.T) {
+	t.Parallel()
+	var text []byte
+	for number := range 4 * maxEntryCount {
+		text = fmt.Appendf(text, " %d", number)
+	}
+	_, stored := buildVocabulary(text)
+	require.Len(t, stored, maxEntryCount*tokenBytes)
+	requireTokenRoundTrip(t, text, text)
+}
+
+// The bytes follow docs/stored-formats.md, not the encoder.
+func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
+	stored := make([]byte, 400*tokenBytes)
+	for index, token := range map[int]string{1: "The", 127: " claimant"[:8], 128: " was", 128 + 256 + 2: " paid"} {
+		copy(stored[index*tokenBytes:], token)
+	}
+	text, err := decodeTokens(tokenStreams{[]byte{1, 127, 248, 128, 129, 255, 0}, []byte{0, 2}, []byte("t $1,234.")}, stored)
+	require.NoError(t, err)
+	require.Equal(t, "The claimant was paid $1,234.\x00", string(text))
+
+	for expectedMessage, streams := range map[string]tokenStreams{
+		"literal stream is truncated": {symbols: []byte{249}, literals: []byte("a")},
+		"offset stream is truncated":  {symbols: []byte{128}},
+		"none has index 400":          {symbols: []byte{129}, offsets: []byte{16}},
+		"size exceeds":                {symbols: bytes.Repeat([]byte{127}, maxSegmentBytes/4)},
+	} {
+		_, err := decodeTokens(streams, stored)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+}
+
+func TestSegmentUsesVocabularyOnlyIfItFits(t *testing.T) {
+	t.Parallel()
+	prose := generateProse(1, 200_000)
+	// Every token of delimiters has one byte, and its code has two.
+	delimiters := generateText(1, MaxTextBytes)
+	for index := range delimiters {
+		delimiters[index] &= 0x0f
+	}
+	for name, test := range map[string]struct {
+		texts          [][]byte
+		usesVocabulary bool
+	}{
+		"prose":            {[][]byte{generateProse(2, 20_000), {}, []byte("short"), generateProse(3, 300_000)}, true},
+		"unknown tokens":   {[][]byte{generateText(1, 20_000)}, false},
+		"expanding tokens": {[][]byte{delimiters}, false},
+		"empty reply":      {[][]byte{{}}, false},
+	} {
+		segment, loadVocabulary := packTexts(append(prose, delimiters[:200]...), test.texts...)
+		require.Equal(t, test.usesVocabulary, hasVocabularyLocator(segment), name)
+		var expected []byte
+		for _, text := range test.texts {
+			expected = protowire.AppendBytes(expected, text)
+		}
+		content, err := unpackSegment(append(segment, 0, 0, 0), loadVocabulary)
+		require.NoError(t, err, name)
+		require.True(t, bytes.Equal(expected, content), name)
+	}
+}
+
+func FuzzTokenRoundTrip(f *testing.F) {
+	f.Add(generateProse(1, 300), generateProse(2, 300))
+	f.Fuzz(requireTokenRoundTrip)
+}
+
+func FuzzExtractText(f *testing.F) {
+	text := generateProse(1, 2000)
+	segment, loadVocabulary := packTexts(text, text[:9], text)
+	plainSegment, _ := packTexts(nil, text)
+	f.Add(segment)
+	f.Add(plainSegment)
+	f.Fuzz(func(t *testing.T, segment []byte) {
+		if extracted, err := extractText(segment, sha256.Sum256(text), loadVocabulary); err == nil {
+			require.Equal(t, text, extracted)
+		}
+	})
+}

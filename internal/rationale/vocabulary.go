@@ -1,0 +1,132 @@
+package rationale
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math/bits"
+	"slices"
+)
+
+// A text is split into tokens of at most tokenBytes, and each token becomes one symbol byte:
+//
+//	below firstPageSymbol     the vocabulary entry with that index
+//	below firstLiteralSymbol  entry 128 + 256*(symbol-128) + the next offset byte
+//	otherwise                 the next symbol-247 literal bytes
+//
+// A vocabulary is stored as its entries, most frequent first, each zero-padded to tokenBytes.
+const (
+	tokenBytes         = 8
+	firstPageSymbol    = 128
+	firstLiteralSymbol = 256 - tokenBytes
+	maxEntryCount      = firstPageSymbol + (firstLiteralSymbol-firstPageSymbol)<<8
+	slotBits           = 16
+)
+
+// tokenStreams holds an encoded text. Each stream has its own distribution of bytes.
+type tokenStreams struct{ symbols, offsets, literals []byte }
+
+// vocabulary maps frequent tokens to codes. It is immutable, so all sealers share its cache lines.
+type vocabulary struct {
+	locator Locator
+	// codes is indexed by hashToken. A code is a symbol, or a page symbol times 256 plus an offset.
+	codes [1 << slotBits]uint16
+	// tokens is indexed by code. An unused slot of codes refers to entry 0.
+	tokens [1 << 16]uint64
+}
+
+// readToken returns the token at the start of the 8 bytes of window, zero-padded, and its length.
+// A token ends before the next byte below '0', which covers white space and most punctuation.
+func readToken(window uint64) (token uint64, length int) {
+	const highBits, zeroDigits = 0x8080808080808080, 0x3030303030303030
+	delimiters := ^((window | highBits) - zeroDigits | window) & (highBits &^ 0xff)
+	return window & ((delimiters&-delimiters)>>7 - 1), bits.TrailingZeros64(delimiters) >> 3
+}
+
+func hashToken(token uint64) uint64 { return token * 0x9e3779b97f4a7c15 >> (64 - slotBits) }
+
+// buildVocabulary returns the vocabulary of sample and its stored form.
+func buildVocabulary(sample []byte) (v *vocabulary, stored []byte) {
+	// The space guarantees that entry 0 exists.
+	counts := map[uint64]int{' ': 1}
+	for len(sample) >= tokenBytes {
+		token, length := readToken(binary.LittleEndian.Uint64(sample))
+		counts[token]++
+		sample = sample[length:]
+	}
+	v = &vocabulary{}
+	var isSlotUsed [1 << slotBits]bool
+	for _, token := range slices.SortedFunc(maps.Keys(counts), func(a, b uint64) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
+		// Of two tokens with one hash, the rarer remains a literal.
+		if code, slot := len(stored)/tokenBytes, hashToken(token); code < maxEntryCount && !isSlotUsed[slot] {
+			if code >= firstPageSymbol {
+				code += firstPageSymbol<<8 - firstPageSymbol
+			}
+			v.codes[slot], v.tokens[code], isSlotUsed[slot] = uint16(code), token, true
+			stored = binary.LittleEndian.AppendUint64(stored, token)
+		}
+	}
+	return v, stored
+}
+
+// encodeText appends text to streams.
+func (v *vocabulary) encodeText(streams *tokenStreams, text []byte) {
+	symbols, offsets := growUnused(&streams.symbols, len(text)), growUnused(&streams.offsets, len(text))
+	symbolCount, offsetCount, position := 0, 0, 0
+	for ; position+tokenBytes <= len(text); symbolCount++ {
+		token, length := readToken(binary.LittleEndian.Uint64(text[position : position+tokenBytes]))
+		position += length
+		code := uint(v.codes[hashToken(token)])
+		if v.tokens[code] != token {
+			symbols[symbolCount] = byte(firstLiteralSymbol - 1 + length)
+			streams.literals = binary.LittleEndian.AppendUint64(streams.literals, token)[:len(streams.literals)+length]
+			continue
+		}
+		// Half of the tokens have an offset, so a branch would be mispredicted.
+		hasOffset := code >> 15
+		symbols[symbolCount], offsets[offsetCount] = byte(code>>(hasOffset*8)), byte(code)
+		offsetCount += int(hasOffset)
+	}
+	streams.symbols, streams.offsets = streams.symbols[:len(streams.symbols)+symbolCount], streams.offsets[:len(streams.offsets)+offsetCount]
+	if tail := text[position:]; len(tail) > 0 {
+		streams.symbols, streams.literals = append(streams.symbols, byte(firstLiteralSymbol-1+len(tail))), append(streams.literals, tail...)
+	}
+}
+
+// growUnused returns byteCount bytes of capacity after the end of *buffer.
+func growUnused(buffer *[]byte, byteCount int) []byte {
+	*buffer = slices.Grow(*buffer, byteCount)
+	return (*buffer)[len(*buffer):][:byteCount]
+}
+
+// decodeTokens returns the text in streams, given the stored form of its vocabulary.
+func decodeTokens(streams tokenStreams, stored []byte) (text []byte, err error) {
+	for _, symbol := range streams.symbols {
+		index := int(symbol)
+		switch {
+		case len(text) > maxSegmentBytes:
+			return nil, fmt.Errorf("the decoded size exceeds %d bytes", maxSegmentBytes)
+		case symbol >= firstLiteralSymbol:
+			length := index - firstLiteralSymbol + 1
+			if length > len(streams.literals) {
+				return nil, errors.New("the literal stream is truncated")
+			}
+			text, streams.literals = append(text, streams.literals[:length]...), streams.literals[length:]
+			continue
+		case symbol >= firstPageSymbol:
+			if len(streams.offsets) == 0 {
+				return nil, errors.New("the offset stream is truncated")
+			}
+			index, streams.offsets = firstPageSymbol+(index-firstPageSymbol)<<8+int(streams.offsets[0]), streams.offsets[1:]
+		}
+		if index >= len(stored)/tokenBytes {
+			return nil, fmt.Errorf("the vocabulary has %d entries, so none has index %d", len(stored)/tokenBytes, index)
+		}
+		// A zero byte is a delimiter, so only the first byte of a token can be zero.
+		token := binary.LittleEndian.Uint64(stored[index*tokenBytes:])
+		text = binary.LittleEndian.AppendUint64(text, token)[:len(text)+(bits.Len64(token|1)+7)/8]
+	}
+	return text, nil
+}
