@@ -13,7 +13,7 @@ import (
 // Responsiveness is judged by comparing a replica with the others, never with a clock, so a new,
 // idle or wholly stalled committee suspects nobody. A round lasts at least 20 ms.
 const (
-	// maxSilentRounds is the number of rounds without a delivered block that makes a replica silent.
+	// maxSilentRounds is the age of its newest delivered block above which a replica is silent.
 	maxSilentRounds = 40
 	// A replica is mute if, since its latest vote, maxMissedQuorums tallies have reached a quorum
 	// of votes and maxMuteRounds have passed since the first did, or maxMissedExpiries have expired.
@@ -85,7 +85,8 @@ func (l *Ledger) isMute(replica *wire.ReplicaState) bool {
 		replica.MissedQuorumCount >= maxMissedQuorums && l.state.RoundClock-replica.FirstMissClock >= maxMuteRounds
 }
 
-// observeBlocks advances the round clock to the commit of blocks, and marks their authors as seen.
+// observeBlocks advances the round clock to the commit of blocks, and marks each author as seen in
+// the round of its block, so that one whose blocks all arrive long after their rounds is silent.
 func (l *Ledger) observeBlocks(blocks []*block.Block) {
 	for _, delivered := range blocks {
 		if delivered.Round > l.state.HighestRound {
@@ -94,7 +95,8 @@ func (l *Ledger) observeBlocks(blocks []*block.Block) {
 		}
 	}
 	for _, delivered := range blocks {
-		l.state.Replicas[delivered.Author].LastBlockClock = l.state.RoundClock
+		author, age := l.state.Replicas[delivered.Author], l.state.HighestRound-delivered.Round
+		author.LastBlockClock = max(author.LastBlockClock, l.state.RoundClock-min(age, l.state.RoundClock))
 	}
 }
 

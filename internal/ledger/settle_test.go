@@ -69,7 +69,9 @@ func TestSilentReplicasStopDelayingDecisions(t *testing.T) {
 	require.Equal(t, record.FaultBudget{Limit: 4, Unresponsive: 4}, f.GetStatus().FaultBudget)
 
 	f.executeCommit(f.signDraft(block.Draft{Round: 2, Author: 0}))
-	require.Equal(t, []int{4, 7, 10}, f.listUnresponsive(), "a late block also counts")
+	require.Equal(t, []int{0, 4, 7, 10}, f.listUnresponsive(), "the block is older than maxSilentRounds")
+	f.executeCommit(f.signDraft(block.Draft{Round: f.state.HighestRound - maxSilentRounds, Author: 0}))
+	require.Equal(t, []int{4, 7, 10}, f.listUnresponsive(), "a late block within maxSilentRounds counts")
 }
 
 func TestIdleCommitteeSuspectsNobody(t *testing.T) {
