@@ -41,7 +41,7 @@ simulated cluster that has no model.json uses the simulator.`,
 				return err
 			}
 			options.DataDirectory = cmp.Or(dataDirectory, options.DataDirectory)
-			launch.ConfigureGarbageCollector()
+			launch.ConfigureRuntime(command.Context())
 			return node.Run(command.Context(), options)
 		},
 	}

@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+// UntilMultiple returns the time until the wall clock next reads a multiple of period. Periodic work
+// that is scheduled this way shares one wakeup of the process, which costs more than the work.
+func UntilMultiple(period time.Duration) time.Duration {
+	now := time.Now()
+	return now.Truncate(period).Add(period).Sub(now)
+}
+
 // Sleep returns after duration or when ctx ends. It reports whether ctx is still active.
 func Sleep(ctx context.Context, duration time.Duration) bool {
 	if duration > 0 {

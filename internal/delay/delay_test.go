@@ -21,3 +21,11 @@ func TestSleepEndsWithTheDurationOrTheContext(t *testing.T) {
 		require.False(t, Sleep(ctx, 0))
 	})
 }
+
+func TestUntilMultipleIsPositiveAndAligned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		require.Equal(t, time.Second, UntilMultiple(time.Second))
+		time.Sleep(1300 * time.Millisecond)
+		require.Equal(t, 700*time.Millisecond, UntilMultiple(time.Second))
+	})
+}

@@ -1,6 +1,7 @@
 package launch
 
 import (
+	"context"
 	"os"
 	"runtime/debug"
 )
@@ -13,8 +14,9 @@ const (
 	nodeMemoryLimitBytes = 1500 << 20
 )
 
-// ConfigureGarbageCollector sets the defaults of a node process. GOGC and GOMEMLIMIT override them.
-func ConfigureGarbageCollector() {
+// ConfigureRuntime sets the defaults of a node process. GOGC and GOMEMLIMIT override them, and
+// GOMAXPROCS is an upper bound.
+func ConfigureRuntime(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(nodeGCPercent)
 	}
@@ -22,4 +24,5 @@ func ConfigureGarbageCollector() {
 		debug.SetMemoryLimit(nodeMemoryLimitBytes)
 	}
 	requestHugePages()
+	go scaleProcessors(ctx)
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
@@ -105,8 +106,8 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		return err
 	}
 	defer unregister()
-	ticker := time.NewTicker(notificationInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(notificationInterval)
+	defer timer.Stop()
 	var receipts []*wire.BatchReceipt
 	for {
 		current := s.node.view.Load()
@@ -121,7 +122,8 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		select {
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
-		case <-ticker.C:
+		case <-timer.C:
+			timer.Reset(delay.UntilMultiple(notificationInterval))
 			if err := s.authorizeCaller(ctx); err != nil {
 				return err
 			}

@@ -7,6 +7,8 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/delay"
 )
 
 // InboundSlot admits one inbound stream of one peer at a time. The newest stream wins, because
@@ -45,14 +47,12 @@ func (s *InboundSlot) Serve(ctx context.Context, link *Link, receive, sendHeartb
 		case <-ctx.Done():
 		}
 	}()
-	ticker := time.NewTicker(HeartbeatInterval)
-	defer ticker.Stop()
 	for {
 		if err := sendHeartbeat(); err != nil {
 			return err
 		}
 		select {
-		case <-ticker.C:
+		case <-time.After(delay.UntilMultiple(HeartbeatInterval)):
 		case err := <-result:
 			return err
 		case <-ctx.Done():

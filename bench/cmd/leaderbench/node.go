@@ -36,7 +36,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			s.Seed = seed
-			launch.ConfigureGarbageCollector()
+			launch.ConfigureRuntime(command.Context())
 			clock := launch.NewClock(command.Context(), loadStartPath)
 			options, err := launch.NewNodeOptions(config, s, clock)
 			if err != nil {
