@@ -2,28 +2,15 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/supervisor"
 )
 
-func main() {
-	supervisor.ExitWithSupervisor()
-	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// Restoring the default handlers lets a second signal end a shutdown that hangs.
-	context.AfterFunc(ctx, stopSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "quorate:", err)
-		os.Exit(1)
-	}
-}
+func main() { supervisor.RunMain("quorate", newRootCommand().ExecuteContext) }
 
 func newRootCommand() *cobra.Command {
 	var logLevel string

@@ -2,26 +2,12 @@
 package main
 
 import (
-	"context"
-	"fmt"
-	"os"
-	"os/signal"
-	"syscall"
-
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/supervisor"
 )
 
-func main() {
-	supervisor.ExitWithSupervisor()
-	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stopSignals)
-	if err := newRootCommand().ExecuteContext(ctx); err != nil {
-		fmt.Fprintln(os.Stderr, "leaderbench:", err)
-		os.Exit(1)
-	}
-}
+func main() { supervisor.RunMain("leaderbench", newRootCommand().ExecuteContext) }
 
 func newRootCommand() *cobra.Command {
 	root := newCompareCommand()
