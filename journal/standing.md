@@ -32,11 +32,26 @@ needs a majority of the CUSUMs. The baseline changes only together with a record
 | one member every 30 s | 45 s, 54 s, when two of four have changed | −3.2 to +3.0 | 0 |
 | two families | 8.5 s, 9.8 s | −4.2 to +2.5 | 0 |
 
-On a running cluster the jump with no new version took 15.6 s and 14.5 s with one seed, the first
-time on a machine at ten times its capacity, and 7.8 s and 9.2 s with two others. The limit is the
-sample count: the third of four members must gather five excess errors. A leave-one-out statistic
-("any other member diverged") carries about 1.8 times the information per claim, and is the next
-thing to try.
+That table used CUSUM limits of 4.9 votes upwards (from 3%) and 7 downwards. On a running cluster
+they gave 15.6 s for one jump and 17.1 s for one return, against a goal of 15 s. The limit is the
+sample count: the third of four members must gather the excess. A Monte Carlo model of the
+detectors alone, with the largest family's temperatures and 20,000 changes per row, compared lower
+limits with statistics that pool the other members and fire only if every such pool does:
+
+| change | statistic | limit | claims to detect: median, p99 | above 80 claims | false alarms per million claims |
+|---|---|---|---|---|---|
+| up | majority of members | 4.9 | 31, 77 | 0.75% | 0.2 |
+| | | 4 | 26, 66 | 0.27% | 2.4 |
+| | mean of the others | 3.5 | 24, 60 | 0.04% | 3.6 |
+| | any of the others | 4 | 17, 43 | 0 | 1.1 |
+| down | majority of members | 7 | 59, 95 | 5.5% | 0.1 |
+| | | 5 | 41, 73 | 0.30% | 1.0; 12 in a family of three |
+| | mean of the others | 4 | 35, 64 | 0.06% | 0 |
+| | any of the others | 5 | 34, 72 | 0.33% | 0 |
+
+Pooling detects a jump sooner, but lets two liars in a family of four restart its baseline at
+will. The limits are now 4.2 and 5.5, on the majority. A false alarm costs one record and a
+baseline that is noisy for a few hundred claims.
 
 Considered and not built: comparing a replica with its siblings on the same claim. It has no lag,
 but it makes the published baseline irrelevant to standing, and the lag proved harmless.

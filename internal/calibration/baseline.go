@@ -129,10 +129,11 @@ func updateRate(replica *wire.ReplicaCalibration, isDivergent bool, baseline, sp
 	replica.DecreaseSum = min(max(replica.DecreaseSum+baseline*55/100-sample, 0), 2*decreaseLimit)
 }
 
-const decreaseLimit = 7 * oneVote
+// The limits trade detection delay against false alarms; see journal/standing.md.
+const decreaseLimit = 550 * percent
 
 // computeIncreaseLimit grows with the baseline, as the variance of a sample does.
-func computeIncreaseLimit(baseline int64) int64 { return 4*oneVote + 30*baseline }
+func computeIncreaseLimit(baseline int64) int64 { return 330*percent + 30*baseline }
 
 func (s *State) detectRateChange(representatives replicaset.Set, baseline int64) (cause string) {
 	increaseCount, decreaseCount := 0, 0

@@ -35,10 +35,10 @@ func TestBaselineFollowsAFamily(t *testing.T) {
 		detection, settledAt time.Duration
 		baseline             float64
 	}{
-		{"jump", "{at: 60s, set_family: {name: a, divergence: 0.25}}", calibration.CauseIncrease, 9 * time.Second, 120 * time.Second, 0.25},
+		{"jump", "{at: 60s, set_family: {name: a, divergence: 0.25}}", calibration.CauseIncrease, 7 * time.Second, 120 * time.Second, 0.25},
 		{"ramp", "{at: 60s, set_family: {name: a, divergence: 0.25, prompt_version: v2, ramp: 60s}}", calibration.CausePromptVersion, 3 * time.Second, 180 * time.Second, 0.25},
 		{"rollout", "{at: 60s, set_family: {name: a, divergence: 0.25, prompt_version: v2, rollout: 120s}}", "", 63 * time.Second, 210 * time.Second, 0.25},
-		{"return", "{at: 0s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: a, divergence: 0.03}}", "", 9 * time.Second, 120 * time.Second, 0.03},
+		{"return", "{at: 0s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: a, divergence: 0.03}}", calibration.CauseDecrease, 7 * time.Second, 120 * time.Second, 0.03},
 		{"two families", "{at: 60s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: b, divergence: 0.25}}", calibration.CauseIncrease, 9 * time.Second, 120 * time.Second, 0.25},
 	} {
 		for seed := range 10 {
