@@ -18,29 +18,42 @@ import (
 )
 
 const (
-	// The limit applies from a vote delay of congestedDelay, until the delay has stayed below
-	// uncongestedDelay for releaseTime.
+	// A node is congested from a vote delay of congestedDelay, and overloaded from overloadedDelay.
+	// It stays so until the delay has been below uncongestedDelay for releaseTime.
 	congestedDelay   = time.Second
+	overloadedDelay  = 2 * time.Second
 	uncongestedDelay = 500 * time.Millisecond
 	releaseTime      = 10 * time.Second
 	// queueingAllowance is what admission and voting may together add to the latency of a claim.
 	queueingAllowance = 3 * time.Second
 	// minLimit holds 2,000 claims in flight and the late votes on decided ones, on any machine.
 	minLimit = 3000
-	// Without congestion the limit is a multiple of the usual one, and at least minUncongestedLimit.
-	// That bounds the work which is accepted in the seconds before the first replies show overload.
-	uncongestedLimitFactor = 2
-	minUncongestedLimit    = 16384
+	// growthFactor multiplies the limit of a node that is not overloaded, because the vote rate
+	// lags a rising load by the model latency.
+	growthFactor = 2
+	// The cold-start limit applies until congestion. It bounds the work that is accepted before the
+	// first replies show overload. That work grows with the replies, so it bounds their expected bytes.
+	coldStartReplyBytes = 256 << 20
+	maxColdStartLimit   = 40_000
 	// minUncongestedHeadroom bounds what a client may send before any of it has been admitted.
-	minUncongestedHeadroom = 4096
+	minUncongestedHeadroom = 8192
+	// An overloaded node spreads its admissions with a token bucket, at pacingFactor times the
+	// capacity. Clients deduct their unadmitted claims, so its depth covers the admission latency.
+	pacingFactor = 1.5
+	pacingDepth  = 2500 * time.Millisecond
 
 	probeInterval = 50 * time.Millisecond
 	// rateAveragingTime is the time constant of the vote rate. A gap between executed votes counts
 	// as at most maxRateGap, because a partition is no evidence of a lower capacity.
-	rateAveragingTime = 2 * time.Second
+	rateAveragingTime = time.Second
 	maxRateGap        = time.Second
-	// latencyAveragingCount is the number of replies over which the model latency is averaged.
-	latencyAveragingCount = 1024
+	// The capacity follows the vote rate with these time constants. The rate peaks while a queue
+	// drains and collapses in a stall, and a limit that followed either would admit claims in waves.
+	capacityRiseTime = 3 * time.Second
+	capacityFallTime = 8 * time.Second
+	// replyAveragingTime is the time constant of the means over replies. It exceeds a model's
+	// latency, because the last replies to a burst are the slowest.
+	replyAveragingTime = 10 * time.Second
 )
 
 // probe is one sampled reply, which stands for the replyCount replies since the previous sample.
@@ -59,12 +72,18 @@ type Limiter struct {
 	probedCount                          int
 	nextProbeTime                        time.Duration
 
-	modelLatency      time.Duration
-	votesPerSecond    float64
-	lastExecutionTime time.Duration
-	voteDelay         time.Duration
-	// limitedUntil is after the time of the last Update while the limit applies, and 0 otherwise.
-	limitedUntil time.Duration
+	// replyWeight is the number of replies in the two means, discounted by their age at lastReplyTime.
+	replyWeight, meanLatencySeconds, meanReplyBytes float64
+	lastReplyTime                                   time.Duration
+	// Both rates are in votes per second.
+	voteRate, capacity float64
+	lastExecutionTime  time.Duration
+	voteDelay          time.Duration
+	// congestedUntil is after lastUpdateTime while the node is congested, and 0 otherwise.
+	congestedUntil time.Duration
+	isOverloaded   bool
+	tokenCount     float64
+	lastUpdateTime time.Duration
 }
 
 // StartCall counts a call of the model. FinishCall or AbandonCall must follow.
@@ -72,6 +91,7 @@ func (l *Limiter) StartCall() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.callCount++
+	l.tokenCount = max(0, l.tokenCount-1)
 }
 
 // AbandonCall ends a call that leads to no vote.
@@ -82,12 +102,15 @@ func (l *Limiter) AbandonCall() {
 }
 
 // FinishCall ends a call that leads to a vote. It calls computeSubject for a sample of the calls.
-func (l *Limiter) FinishCall(now, latency time.Duration, computeSubject func() claim.Digest) {
+func (l *Limiter) FinishCall(now, latency time.Duration, replyBytes int, computeSubject func() claim.Digest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.callCount--
 	l.replyCount++
-	l.modelLatency += (latency - l.modelLatency) / time.Duration(min(l.replyCount, latencyAveragingCount))
+	l.replyWeight += 1 - l.replyWeight*computeWeight(max(0, now-l.lastReplyTime), replyAveragingTime)
+	l.lastReplyTime = max(l.lastReplyTime, now)
+	l.meanLatencySeconds += (latency.Seconds() - l.meanLatencySeconds) / l.replyWeight
+	l.meanReplyBytes += (float64(replyBytes) - l.meanReplyBytes) / l.replyWeight
 	if now >= l.nextProbeTime {
 		l.nextProbeTime = now + probeInterval
 		l.probes = append(l.probes, probe{computeSubject(), now, l.replyCount - l.probedCount})
@@ -109,20 +132,38 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 		return true
 	})
 	if l.executedCount > previousCount {
-		gap := min(max(now-l.lastExecutionTime, time.Microsecond), maxRateGap).Seconds()
-		weight := -math.Expm1(-gap / rateAveragingTime.Seconds())
-		l.votesPerSecond += weight * (float64(l.executedCount-previousCount)/gap - l.votesPerSecond)
+		l.updateCapacity(l.executedCount-previousCount, min(max(now-l.lastExecutionTime, time.Microsecond), maxRateGap))
 		l.lastExecutionTime = now
 	}
 	l.voteDelay = 0
 	if len(l.probes) > 0 {
 		l.voteDelay = now - l.probes[0].replyTime
 	}
-	if l.voteDelay >= congestedDelay || l.voteDelay >= uncongestedDelay && l.limitedUntil != 0 {
-		l.limitedUntil = now + releaseTime
-	} else if now >= l.limitedUntil {
-		l.limitedUntil = 0
+	if l.voteDelay >= congestedDelay || l.voteDelay >= uncongestedDelay && l.congestedUntil != 0 {
+		l.congestedUntil = now + releaseTime
+	} else if now >= l.congestedUntil {
+		l.congestedUntil = 0
 	}
+	l.isOverloaded = l.congestedUntil != 0 && (l.isOverloaded || l.voteDelay >= overloadedDelay)
+	l.tokenCount = min(l.tokenCount+pacingFactor*l.capacity*(now-l.lastUpdateTime).Seconds(), l.capacity*pacingDepth.Seconds())
+	l.lastUpdateTime = now
+}
+
+func (l *Limiter) updateCapacity(voteCount int, gap time.Duration) {
+	l.voteRate += computeWeight(gap, rateAveragingTime) * (float64(voteCount)/gap.Seconds() - l.voteRate)
+	switch {
+	case l.voteRate < l.capacity:
+		l.capacity += computeWeight(gap, capacityFallTime) * (l.voteRate - l.capacity)
+	case l.isOverloaded:
+		l.capacity += computeWeight(gap, capacityRiseTime) * (l.voteRate - l.capacity)
+	default:
+		l.capacity = l.voteRate
+	}
+}
+
+// computeWeight returns the weight of a sample that covers gap in an exponential moving average.
+func computeWeight(gap, timeConstant time.Duration) float64 {
+	return -math.Expm1(-gap.Seconds() / timeConstant.Seconds())
 }
 
 // GetHeadroom returns the number of claims that the node can accept beyond those admitted so far.
@@ -130,12 +171,17 @@ func (l *Limiter) GetHeadroom() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	outstandingCount := l.callCount + l.replyCount - l.executedCount
-	limit := int(l.votesPerSecond * (l.modelLatency + queueingAllowance).Seconds())
-	if l.limitedUntil != 0 {
-		return max(0, max(minLimit, limit)-outstandingCount)
+	limit := int(l.capacity * (l.meanLatencySeconds + queueingAllowance.Seconds()))
+	switch {
+	case l.isOverloaded:
+		limit = min(limit, outstandingCount+int(l.tokenCount))
+	case l.congestedUntil != 0:
+		limit *= growthFactor
+	default:
+		coldStartLimit := int(min(maxColdStartLimit, coldStartReplyBytes/max(1, l.meanReplyBytes)))
+		limit = min(max(coldStartLimit, growthFactor*limit), outstandingCount+max(minUncongestedHeadroom, outstandingCount))
 	}
-	limit = max(minUncongestedLimit, uncongestedLimitFactor*limit)
-	return max(0, min(limit-outstandingCount, max(minUncongestedHeadroom, outstandingCount)))
+	return max(0, max(minLimit, limit)-outstandingCount)
 }
 
 // GetVoteDelay returns the age, at the last Update, of the oldest reply whose vote is not executed.

@@ -1,6 +1,7 @@
 package backpressure
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math"
@@ -15,8 +16,8 @@ import (
 )
 
 const (
-	step             = 10 * time.Millisecond
-	consensusLatency = 100 * time.Millisecond
+	step                    = 10 * time.Millisecond
+	defaultConsensusLatency = 100 * time.Millisecond
 )
 
 // workload describes a node in simulated time: a model with a log-normal latency, followed by one
@@ -24,6 +25,9 @@ const (
 type workload struct {
 	capacity, arrivalRate   func(now time.Duration) float64
 	medianLatency, duration time.Duration
+	// Zero selects defaultConsensusLatency, and replies of 20 KB.
+	consensusLatency time.Duration
+	replyBytes       int
 	// Votes are counted from measureFrom.
 	measureFrom time.Duration
 }
@@ -31,6 +35,8 @@ type workload struct {
 type outcome struct {
 	refusedCount   int
 	votesPerSecond float64
+	// admittedCounts has an element for each second.
+	admittedCounts []int
 	// maxDelay covers the whole run, and finalDelay is the vote delay at its end.
 	maxDelay, finalDelay time.Duration
 }
@@ -48,6 +54,7 @@ func (w workload) simulateLoad() (result outcome) {
 		executedCount, unadmitted int
 		arrivals, budget          float64
 	)
+	result.admittedCounts = make([]int, w.duration/time.Second)
 	for now := step; now < w.duration; now += step {
 		headroom := limiter.GetHeadroom()
 		for arrivals += w.arrivalRate(now) * step.Seconds(); arrivals >= 1; arrivals-- {
@@ -61,16 +68,17 @@ func (w workload) simulateLoad() (result outcome) {
 			latency := time.Duration(float64(w.medianLatency)*math.Exp(0.6*random.NormFloat64())).Truncate(step) + step
 			latenciesByReplyTime[now+latency] = append(latenciesByReplyTime[now+latency], latency)
 			limiter.StartCall()
+			result.admittedCounts[now/time.Second]++
 		}
 		for _, latency := range latenciesByReplyTime[now] {
-			limiter.FinishCall(now, latency, func() (subject claim.Digest) {
+			limiter.FinishCall(now, latency, cmp.Or(w.replyBytes, 20_000), func() (subject claim.Digest) {
 				binary.BigEndian.PutUint64(subject[:], uint64(len(replyTimes)))
 				return subject
 			})
 			replyTimes = append(replyTimes, now)
 		}
 		delete(latenciesByReplyTime, now)
-		readyCount, _ := slices.BinarySearch(replyTimes, now-consensusLatency)
+		readyCount, _ := slices.BinarySearch(replyTimes, now-cmp.Or(w.consensusLatency, defaultConsensusLatency))
 		budget = math.Mod(budget, 1) + w.capacity(now)*step.Seconds()
 		count := min(int(budget), readyCount-executedCount)
 		executedCount += count
@@ -85,7 +93,7 @@ func (w workload) simulateLoad() (result outcome) {
 }
 
 func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
-	for _, capacity := range []float64{300, 1000, 5000} {
+	for _, capacity := range []float64{300, 1000, 2500, 5000} {
 		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
 			result := workload{
 				capacity: newConstant(capacity), arrivalRate: newConstant(5 * capacity),
@@ -97,6 +105,8 @@ func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 			// On a slow machine the floor sets the delay: its work, less the time inside the model.
 			floorDelay := time.Duration(minLimit/capacity*float64(time.Second)) - 2*time.Second
 			require.Less(t, result.finalDelay, max(queueingAllowance+time.Second, floorDelay))
+			steadyCounts := result.admittedCounts[30:]
+			require.Greater(t, float64(slices.Min(steadyCounts)), 0.7*capacity, "admissions come in waves: %v", steadyCounts)
 		})
 	}
 }
@@ -126,13 +136,23 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 		}
 		return 300
 	}
+	// The queue of each stall drains before the next one.
+	newStalls := func(now time.Duration) float64 {
+		if now%(10*time.Second) > 8500*time.Millisecond {
+			return 0
+		}
+		return 5200
+	}
 	for name, load := range map[string]workload{
-		"cold start near capacity": {capacity: newConstant(5000), arrivalRate: newConstant(4800), medianLatency: 2 * time.Second},
-		"slow models":              {capacity: newConstant(5000), arrivalRate: newConstant(1500), medianLatency: 8 * time.Second},
-		"burst on a slow machine":  {capacity: newConstant(100), arrivalRate: newBurst, medianLatency: 2 * time.Second},
-		"partition":                {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
+		"cold start near capacity":      {capacity: newConstant(5000), arrivalRate: newConstant(4800), medianLatency: 2 * time.Second},
+		"cold start with short replies": {capacity: newConstant(10_500), arrivalRate: newConstant(10_000), medianLatency: 2 * time.Second, replyBytes: 200, consensusLatency: 800 * time.Millisecond},
+		"cold start with slow rounds":   {capacity: newConstant(4200), arrivalRate: newConstant(4000), medianLatency: 2 * time.Second, consensusLatency: 800 * time.Millisecond},
+		"stalls near capacity":          {capacity: newStalls, arrivalRate: newConstant(4000), medianLatency: 2 * time.Second, consensusLatency: 500 * time.Millisecond},
+		"slow models":                   {capacity: newConstant(5000), arrivalRate: newConstant(1500), medianLatency: 8 * time.Second},
+		"burst on a slow machine":       {capacity: newConstant(100), arrivalRate: newBurst, medianLatency: 2 * time.Second},
+		"partition":                     {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
 	} {
 		load.duration = 70 * time.Second
-		require.Zero(t, load.simulateLoad().refusedCount, name)
+		t.Run(name, func(t *testing.T) { require.Zero(t, load.simulateLoad().refusedCount) })
 	}
 }

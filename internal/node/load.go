@@ -19,7 +19,7 @@ const (
 
 	undecidedCountLimit = 60_000
 	claimBytesLimit     = 256 << 20
-	replyBytesLimit     = 128 << 20
+	replyBytesLimit     = 160 << 20
 	queuedBytesLimit    = 8 << 20
 )
 
@@ -63,7 +63,7 @@ func (a measuredAdvisor) Advise(ctx context.Context, subject *claim.Claim, polic
 		return advice
 	}
 	now := a.node.getTime()
-	limiter.FinishCall(now, now-start, func() claim.Digest {
+	limiter.FinishCall(now, now-start, len(advice.Reply), func() claim.Digest {
 		facts := subject.GetFacts()
 		return claim.ComputeSubject(facts.ComputeDigest(), facts.Attempt, policy.GetDigest())
 	})
