@@ -50,7 +50,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	options.Environment = options.WithDefaults()
 	database := &Database{path: path, options: options}
 	engineOptions := &pebble.Options{
-		FS:     markerOrderingFS{options.FileSystem},
+		FS:     reopeningFS{markerOrderingFS{options.FileSystem}},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
