@@ -8,9 +8,9 @@ import (
 // batcher groups items so that flush runs at most once per interval, or once per maxCount items.
 // An item that arrives after an idle interval is flushed at once. flush must not block.
 type batcher[Item any] struct {
-	interval time.Duration
-	maxCount int
-	flush    func([]Item)
+	getInterval func() time.Duration
+	maxCount    int
+	flush       func([]Item)
 
 	mutex sync.Mutex
 	items []Item
@@ -18,8 +18,8 @@ type batcher[Item any] struct {
 	isCollecting bool
 }
 
-func newBatcher[Item any](interval time.Duration, maxCount int, flush func([]Item)) *batcher[Item] {
-	return &batcher[Item]{interval: interval, maxCount: maxCount, flush: flush}
+func newBatcher[Item any](getInterval func() time.Duration, maxCount int, flush func([]Item)) *batcher[Item] {
+	return &batcher[Item]{getInterval: getInterval, maxCount: maxCount, flush: flush}
 }
 
 func (b *batcher[Item]) addItem(item Item) {
@@ -47,7 +47,7 @@ func (b *batcher[Item]) flushAndUnlock(startsInterval bool) {
 	b.items = nil
 	if startsInterval {
 		b.isCollecting = true
-		time.AfterFunc(b.interval, b.endInterval)
+		time.AfterFunc(b.getInterval(), b.endInterval)
 	}
 	b.mutex.Unlock()
 	b.flush(items)

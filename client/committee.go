@@ -82,7 +82,7 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 	c.logRanking = newRanking(c.nodes, 20*time.Millisecond)
 	c.readRanking = newRanking(c.nodes, 50*time.Millisecond)
 	c.rationaleRanking = newRanking(c.nodes, hedgeDelay)
-	c.lookups = newBatcher(lookupInterval, maxLookupCount, c.sendLookups)
+	c.lookups = newBatcher(c.getLookupInterval, maxLookupCount, c.sendLookups)
 	c.follower = newFollower(c)
 	c.submitter = newSubmitter(c)
 

@@ -10,10 +10,12 @@ import (
 )
 
 const (
-	// dispatchInterval bounds the rate of batches, each of which costs every node a signature
-	// verification. A submission after an idle interval leaves at once.
-	dispatchInterval = 4 * time.Millisecond
-	maxBatchBytes    = 500 << 10
+	// The dispatch interval bounds the rate of batches, each of which costs every node a signature
+	// verification and a receipt. It is a sixteenth of the admission latency, within these bounds. A
+	// submission after an idle interval leaves at once.
+	minDispatchInterval = 4 * time.Millisecond
+	maxDispatchInterval = 25 * time.Millisecond
+	maxBatchBytes       = 500 << 10
 	// submissionOverheadBytes covers the predecessor and the framing of one submission.
 	submissionOverheadBytes = 48
 	// maxRunBytes is what one history can submit per consensus round trip.
@@ -162,7 +164,7 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 		case <-refused:
 			c.entryRanking.demoteNode(entry)
-			_ = c.client.sleepUnlessClosed(c.client.lifetime, dispatchInterval)
+			_ = c.client.sleepUnlessClosed(c.client.lifetime, minDispatchInterval)
 		case <-c.client.lifetime.Done():
 		}
 		return false

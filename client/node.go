@@ -52,7 +52,7 @@ type connection struct {
 
 func newNode(committee *committee, index int) *node {
 	n := &node{committee: committee, index: index}
-	n.recordRequests = newBatcher(recordRequestInterval, maxRecordCount, n.sendRecordRequests)
+	n.recordRequests = newBatcher(func() time.Duration { return committee.getLookupInterval() / 2 }, maxRecordCount, n.sendRecordRequests)
 	return n
 }
 

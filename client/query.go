@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	lookupInterval = 2 * time.Millisecond
-	maxLookupCount = 1024
+	minLookupInterval = 2 * time.Millisecond
+	maxLookupInterval = 25 * time.Millisecond
+	maxLookupCount    = 1024
 	// maxStateBytes bounds the encoding of an honest node's state of one claim ID.
 	maxStateBytes = 128 + 64*claim.MaxAttempt
 	// An unresolved query asks the nodes again after an interval that doubles between these bounds.
@@ -113,6 +114,12 @@ func (q *query) addFetchOutcome(outcome fetchOutcome) {
 	defer q.mutex.Unlock()
 	q.fetched = append(q.fetched, outcome)
 	sendWakeSignal(q.wake)
+}
+
+// getLookupInterval lengthens the interval as the nodes become busy. A batch costs a call to every
+// node whatever its size, and the added wait averages a quarter of the latency.
+func (c *committee) getLookupInterval() time.Duration {
+	return min(max(time.Duration(c.lookupLatency.Load())/2, minLookupInterval), maxLookupInterval)
 }
 
 func (c *committee) sendLookups(queries []*query) {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/lorvane/quorate/internal/checkpoint"
 	"github.com/lorvane/quorate/internal/merklelog"
@@ -14,7 +13,6 @@ import (
 )
 
 const (
-	recordRequestInterval = time.Millisecond
 	// maxRecordCount limits the indexes of one GetRecords call.
 	maxRecordCount = 256
 	// maxLogReadCount limits the records of one ReadLog call.

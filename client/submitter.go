@@ -173,7 +173,7 @@ func (b *submitter) dispatchSubmissions() {
 		for _, d := range b.buildDeliveries(canSend) {
 			client.workers.Go(func() { b.deliverBatch(d) })
 		}
-		interval := dispatchInterval
+		interval := b.getDispatchInterval()
 		if !canSend {
 			interval = pollInterval
 		}
@@ -181,6 +181,12 @@ func (b *submitter) dispatchSubmissions() {
 			return
 		}
 	}
+}
+
+func (b *submitter) getDispatchInterval() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return min(max(b.admissionLatency/16, minDispatchInterval), maxDispatchInterval)
 }
 
 func (b *submitter) buildDeliveries(canSend bool) []*delivery {

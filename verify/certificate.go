@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -54,7 +55,7 @@ type Event struct {
 type Verifier struct {
 	config      *cluster.Config
 	genesis     map[string]*cluster.Membership // by origin
-	checkpoints *lru.Cache[cacheKey, checkpoint.Checkpoint]
+	checkpoints *lru.Cache[cacheKey, checkpointCheck]
 	nextEpochs  *lru.Cache[cacheKey, *cluster.Membership]
 }
 
@@ -75,7 +76,7 @@ func New(config *cluster.Config) (*Verifier, error) {
 		verifier.genesis[membership.Origin] = membership
 	}
 	var checkpointsErr, epochsErr error
-	verifier.checkpoints, checkpointsErr = lru.New[cacheKey, checkpoint.Checkpoint](cacheSize)
+	verifier.checkpoints, checkpointsErr = lru.New[cacheKey, checkpointCheck](cacheSize)
 	verifier.nextEpochs, epochsErr = lru.New[cacheKey, *cluster.Membership](cacheSize)
 	return verifier, errors.Join(checkpointsErr, epochsErr)
 }
@@ -192,14 +193,21 @@ func (v *Verifier) resolveEpochs(certificate *Certificate) ([]*cluster.Membershi
 	return memberships, nil
 }
 
+// checkpointCheck verifies one note, once. The results of a commit arrive together, on many goroutines.
+type checkpointCheck func() (checkpoint.Checkpoint, error)
+
 func (v *Verifier) verifyCheckpoint(signedNote string, membership *cluster.Membership) (checkpoint.Checkpoint, error) {
 	key := cacheKey{membership, signedNote}
-	if verified, found := v.checkpoints.Get(key); found {
-		return verified, nil
+	check, found := v.checkpoints.Get(key)
+	if !found {
+		check = sync.OnceValues(func() (checkpoint.Checkpoint, error) { return verifyCheckpoint(signedNote, membership) })
+		if concurrent, found, _ := v.checkpoints.PeekOrAdd(key, check); found {
+			check = concurrent
+		}
 	}
-	verified, err := verifyCheckpoint(signedNote, membership)
-	if err == nil {
-		v.checkpoints.Add(key, verified)
+	verified, err := check()
+	if err != nil {
+		v.checkpoints.Remove(key)
 	}
 	return verified, err
 }
