@@ -2,7 +2,7 @@
 # Times `quorate submit` against a temporary 13-node cluster whose models take 500 ms.
 # Usage: scripts/time-submit.sh QUORATE [BASE_PORT]. It uses the 27 ports from BASE_PORT.
 set -euo pipefail
-quorate=$1 base_port=${2:-17400} hot_row_count=${HOT_ROW_COUNT:-10000} concurrency=${CONCURRENCY:-1000}
+quorate=$1 base_port=${2:-17400} hot_row_count=${HOT_ROW_COUNT:-10000} concurrency=${CONCURRENCY:-2000}
 directory=$(mktemp -d)
 address=127.0.0.1:$((base_port + 26))
 "$quorate" up "$directory/cluster" --scenario "$(dirname "$0")/../scenarios/scale/small-claims.yaml" \

@@ -47,7 +47,7 @@ func newSubmitCommand() *cobra.Command {
 	set.Bool("json", false, "print results with certificates as JSON Lines (the default)")
 	set.BoolVar(&flags.useCSV, "csv", false, "print decisions and row errors as CSV, without certificates")
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the parsed claims as JSON Lines and submit nothing")
-	set.IntVar(&flags.submit.Concurrency, "concurrency", 1000, "maximum number of claims that await a decision")
+	set.IntVar(&flags.submit.Concurrency, "concurrency", 2000, "maximum number of claims that await a decision")
 	set.DurationVar(&flags.submit.RetryTimeout, "retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
 	set.StringVar(&flags.read.Encoding, "encoding", "utf-8", "encoding of a file without a byte-order mark, such as windows-1252")
 	set.StringVar(&flags.read.DateOrder, "date-order", "", "order of CSV dates such as 01/02/2027: dmy or mdy")
