@@ -88,9 +88,6 @@ func (o *orderer) openConsensus(logDirectory string, store storage.Store, wake f
 		Config: o.settings.buildConfiguration(o.self), Metadata: &smartbftprotos.ViewMetadata{}, WAL: o.log, Logger: o.logger,
 		Application: o, Assembler: o, Comm: o, Synchronizer: o,
 		Signer: o.verifier, Verifier: o.verifier, RequestInspector: o.verifier,
-		Scheduler: time.Tick(heartbeatTickInterval),
-		// A view change waits two ticks for all nodes before it commits an in-flight proposal.
-		ViewChangerTicker: time.Tick(o.settings.LeaderTimeout / 8),
 	}
 	return nil
 }
@@ -105,6 +102,11 @@ func (o *orderer) runConsensus(ctx context.Context) error {
 			return nil
 		}
 	}
+	// SmartBFT takes the time from its ticks. A ticker that predates the wait above would hold a stale
+	// tick, and the wait would count as the leader's silence.
+	o.engine.Scheduler = time.Tick(heartbeatTickInterval)
+	// A view change waits two ticks for all nodes before it commits an in-flight proposal.
+	o.engine.ViewChangerTicker = time.Tick(o.settings.LeaderTimeout / 8)
 	if err := o.engine.Start(); err != nil {
 		return err
 	}
