@@ -49,7 +49,9 @@ func editResponses(edit func(response any)) []grpc.ServerOption {
 	}
 }
 
-// dialHolder connects to holder with the key that has seed.
+// dialHolder connects to holder with the key that has seed. Unlike a replica, the client does not
+// repeat a call whose connection timed out. Its tests are therefore not parallel: the handshakes of the
+// other tests' committees can stall this process for longer than the transport's silence timeout.
 func (c *testCommittee) dialHolder(keySeed, holder int, options ...grpc.DialOption) wire.ShardServiceClient {
 	connection, err := transport.Dial(c.membership.Replicas[holder].Address, simkeys.DeriveReplicaKey(keySeed), c.membership.Keys[holder], options...)
 	require.NoError(c.t, err)
@@ -120,7 +122,6 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 }
 
 func TestHolderRefusesInvalidShards(t *testing.T) {
-	t.Parallel()
 	const sender, holder = 3, 1
 	committee := newTestCommittee(t, 4)
 	committee.startReplicas(0, 1, 2)
@@ -159,7 +160,6 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 }
 
 func TestRetrieveRefusesInvalidSegments(t *testing.T) {
-	t.Parallel()
 	const author = 3
 	committee := newTestCommittee(t, 4)
 	committee.startReplicas(0, 1, 2)
@@ -192,7 +192,6 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 }
 
 func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
-	t.Parallel()
 	committee := newTestCommittee(t, 4)
 	var responseCount atomic.Int32
 	committee.replicas[0].serverOptions = editResponses(func(response any) {
@@ -223,7 +222,6 @@ func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
 }
 
 func TestAuthorCannotExceedDiskQuota(t *testing.T) {
-	t.Parallel()
 	const author, baseQuotaBytes = 3, 100_000
 	committee := newTestCommittee(t, 4)
 	committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
