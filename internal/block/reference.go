@@ -45,6 +45,11 @@ func (r Reference) AppendKey(buffer []byte) []byte {
 	return append(buffer, r.Digest[:]...)
 }
 
+// BuildID returns the storage name of a block. IDs sort by epoch and then as Compare does.
+func BuildID(epoch uint32, reference Reference) []byte {
+	return reference.AppendKey(binary.BigEndian.AppendUint32(make([]byte, 0, 48), epoch))
+}
+
 func hashReferences(references []Reference) []byte {
 	buffer := make([]byte, 0, 1024)
 	for _, reference := range references {

@@ -17,13 +17,14 @@ var ErrNotArchived = errors.New("the archive entry has not been back-filled on t
 // maxResponseBytes ends a log range or an archive response; its last element may exceed it.
 const maxResponseBytes = 1 << 20
 
-func (l *Ledger) appendArchiveEntry(entry *wire.ArchiveEntry) {
+// chainArchiveEntry appends entry to the hash chain. The next call overwrites the encoding.
+func (l *Ledger) chainArchiveEntry(entry *wire.ArchiveEntry) (index uint64, encoded []byte) {
 	entry.PreviousDigest = l.state.ArchiveDigest
 	l.entryBuffer = wire.Append(l.entryBuffer[:0], entry)
-	l.writeArchiveEntry(l.state.ArchiveSize, l.entryBuffer, entry)
 	digest := sha256.Sum256(l.entryBuffer)
 	l.state.ArchiveDigest = digest[:]
 	l.state.ArchiveSize++
+	return l.state.ArchiveSize - 1, l.entryBuffer
 }
 
 func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry) {
@@ -37,7 +38,9 @@ func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Arc
 func (l *Ledger) archiveTally(closed *tally) {
 	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
 	closed.Facts, closed.PolicyDigest = nil, nil
-	l.appendArchiveEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed.Tally}})
+	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed.Tally}}
+	index, encoded := l.chainArchiveEntry(entry)
+	l.writeArchiveEntry(index, encoded, entry)
 }
 
 func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
@@ -51,6 +54,9 @@ func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
 	entry := &wire.ArchiveEntry{}
 	if err := entry.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode archive entry %d: %w", index, err)
+	}
+	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
+		return entry, l.restoreItems(archived)
 	}
 	return entry, nil
 }
@@ -71,13 +77,13 @@ func (l *Ledger) ServeArchive(request *wire.ArchiveRequest) (*wire.ArchiveRespon
 	response := &wire.ArchiveResponse{EndIndex: request.GetEndIndex()}
 	byteCount := 0
 	for end := request.GetEndIndex(); end > request.GetFirstIndex() && byteCount < maxResponseBytes; end-- {
-		encoded, err := l.store.Get(buildIndexKey(prefixArchive, end-1))
-		if err != nil {
+		entry, err := l.readArchiveEntry(end - 1)
+		if errors.Is(err, ErrNotArchived) {
+			break
+		} else if err != nil {
 			return nil, err
 		}
-		if encoded == nil {
-			break
-		}
+		encoded := wire.Encode(entry)
 		response.Entries = append(response.Entries, encoded)
 		byteCount += len(encoded)
 	}

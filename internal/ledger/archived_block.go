@@ -23,11 +23,8 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 			Epoch: header.Epoch, Round: header.Round, Author: header.Author, Incarnation: header.Incarnation,
 			Watermark: header.Watermark, Signature: header.Signature, ParentsDigest: header.ParentsDigest, ItemCount: header.ItemCount,
 		},
-		Items:       make([][]byte, len(retainedIndexes)),
+		Items:       selectItems(delivered.Items, retainedIndexes),
 		ItemIndexes: retainedIndexes,
-	}
-	for position, index := range retainedIndexes {
-		archived.Items[position] = delivered.Items[index]
 	}
 	if nodeIDs := listOmittedNodes(archived); nodeIDs != nil {
 		tree := payloadTree{}
@@ -38,7 +35,22 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 			archived.OmittedHashes = append(archived.OmittedHashes, tree.computeHash(nodeID))
 		}
 	}
-	l.appendArchiveEntry(&wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}})
+	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
+	archiveIndex, encoded := l.chainArchiveEntry(entry)
+	l.shared.addCredit(delivered.Author, archived.Items)
+	if blockID := block.BuildID(delivered.Epoch, delivered.Reference); l.shared.knownIDs.Contains(string(blockID)) {
+		archived.Items, archived.SharedBlockId = nil, blockID
+		encoded = wire.Encode(entry)
+	}
+	l.writeArchiveEntry(archiveIndex, encoded, entry)
+}
+
+func selectItems(items [][]byte, indexes []uint32) [][]byte {
+	selected := make([][]byte, len(indexes))
+	for position, index := range indexes {
+		selected[position] = items[index]
+	}
+	return selected
 }
 
 // listOmittedNodes returns the largest perfect subtrees that hold no retained item.

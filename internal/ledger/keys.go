@@ -13,15 +13,16 @@ const formatVersion = 1
 
 // The first byte of each key. docs/stored-formats.md describes the rows.
 const (
-	prefixArchive  = 'a'
-	prefixClaim    = 'c'
-	prefixManifest = 'm'
-	prefixTreeNode = 'n'
-	prefixPolicy   = 'p'
-	prefixSequence = 'q'
-	prefixRecord   = 'r'
-	prefixSnapshot = 's'
-	prefixTally    = 't'
+	prefixArchive     = 'a'
+	prefixSharedBlock = 'b'
+	prefixClaim       = 'c'
+	prefixManifest    = 'm'
+	prefixTreeNode    = 'n'
+	prefixPolicy      = 'p'
+	prefixSequence    = 'q'
+	prefixRecord      = 'r'
+	prefixSnapshot    = 's'
+	prefixTally       = 't'
 )
 
 func buildIndexKey(prefix byte, index uint64) []byte {

@@ -58,6 +58,7 @@ type Ledger struct {
 	// changedRows holds the claim rows that have changed since the last snapshot.
 	changedRows map[string]*wire.ClaimRow
 	rowCache    *rowCache
+	shared      sharedBlocks
 
 	state       *wire.LedgerState
 	membership  *cluster.Membership
@@ -107,7 +108,7 @@ func (o Options) Open(config *cluster.Config, committee int, store storage.Store
 	o.MaxOpenTallies = cmp.Or(o.MaxOpenTallies, defaultMaxOpenTallies)
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
-		store: store, changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(),
+		store: store, changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), shared: newSharedBlocks(membership.GetSize()),
 		membership: membership, ballots: make([]decision.Ballot, membership.GetSize()),
 		observations: make([]calibration.Observation, membership.GetSize()),
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -40,13 +41,15 @@ func parseEpochRound(key []byte) epochRound {
 // restart replays from the last snapshot, and the source from which peers catch up.
 type blockStore struct {
 	store storage.Store
+	// ledger holds the shared blocks, whose own rows are empty.
+	ledger *ledger.Ledger
 	// highest holds the header of each author's highest block, or nil.
 	highest  []*wire.BlockHeader
 	retained epochRound
 }
 
-func openBlockStore(store storage.Store, replicaCount int) (*blockStore, error) {
-	s := &blockStore{store: store, highest: make([]*wire.BlockHeader, replicaCount)}
+func openBlockStore(store storage.Store, state *ledger.Ledger, replicaCount int) (*blockStore, error) {
+	s := &blockStore{store: store, ledger: state, highest: make([]*wire.BlockHeader, replicaCount)}
 	for author := range s.highest {
 		encoded, err := store.Get([]byte{prefixHeader, byte(author)})
 		if err != nil {
@@ -67,7 +70,7 @@ func openBlockStore(store storage.Store, replicaCount int) (*blockStore, error) 
 }
 
 func buildBlockKey(epoch uint32, reference block.Reference) []byte {
-	return reference.AppendKey(binary.BigEndian.AppendUint32(append(make([]byte, 0, 64), prefixBlock), epoch))
+	return append([]byte{prefixBlock}, block.BuildID(epoch, reference)...)
 }
 
 func (s *blockStore) addBlocks(blocks []*block.Block) error {
@@ -76,7 +79,11 @@ func (s *blockStore) addBlocks(blocks []*block.Block) error {
 	}
 	batch := s.store.NewBatch()
 	for _, added := range blocks {
-		batch.Put(buildBlockKey(added.Epoch, added.Reference), added.Encoded)
+		value := added.Encoded
+		if s.ledger.ShareBlock(batch, added) {
+			value = nil
+		}
+		batch.Put(buildBlockKey(added.Epoch, added.Reference), value)
 		if getHeaderRound(s.highest[added.Author]).isBefore(getHeaderRound(added.Header)) {
 			s.highest[added.Author] = added.Header
 			batch.Put([]byte{prefixHeader, byte(added.Author)}, wire.Encode(added.Header))
@@ -86,7 +93,12 @@ func (s *blockStore) addBlocks(blocks []*block.Block) error {
 }
 
 func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, error) {
-	return s.store.Get(buildBlockKey(epoch, reference))
+	key := buildBlockKey(epoch, reference)
+	value, err := s.store.Get(key)
+	if value == nil || len(value) > 0 {
+		return value, err
+	}
+	return s.ledger.ReadSharedBlock(key[1:])
 }
 
 // scanBlocks visits the epoch's blocks from firstRound in round order. visit may keep encoded.
@@ -95,9 +107,14 @@ func (s *blockStore) scanBlocks(epoch uint32, firstRound uint64, visit func(roun
 	if !lower.isBefore(upper) {
 		return nil
 	}
-	return s.store.Scan(lower.toKey(), upper.toKey(), func(key, value []byte) bool {
-		return visit(parseEpochRound(key).round, bytes.Clone(value))
+	var readError error
+	err := s.store.Scan(lower.toKey(), upper.toKey(), func(key, value []byte) bool {
+		if value = bytes.Clone(value); len(value) == 0 {
+			value, readError = s.ledger.ReadSharedBlock(key[1:])
+		}
+		return readError == nil && visit(parseEpochRound(key).round, value)
 	})
+	return cmp.Or(err, readError)
 }
 
 func (s *blockStore) getHighestRound(epoch uint32) uint64 {

@@ -2,7 +2,7 @@ package replica
 
 // The replica's rows in the store. The ledger owns the lower-case prefixes.
 const (
-	// prefixBlock + epoch + reference holds an encoded block.
+	// prefixBlock + epoch + reference holds an encoded block, or nothing for a shared block.
 	prefixBlock = 'B'
 	// prefixEpoch + epoch holds the JSON certificate of the record that began the epoch.
 	prefixEpoch = 'E'

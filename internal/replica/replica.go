@@ -118,7 +118,7 @@ func Open(config Config, store storage.Store, now time.Duration) (*Replica, erro
 		return nil, err
 	}
 	size := config.Consensus.ReplicaCount
-	blocks, err := openBlockStore(store, size)
+	blocks, err := openBlockStore(store, state, size)
 	if err != nil {
 		return nil, err
 	}

@@ -124,6 +124,8 @@ type ArchivedBlock struct {
 	ItemIndexes []uint32 `protobuf:"varint,3,rep,packed,name=item_indexes,json=itemIndexes,proto3" json:"item_indexes,omitempty"`
 	// The compact range of each run of omitted items, from left to right.
 	OmittedHashes [][]byte `protobuf:"bytes,4,rep,name=omitted_hashes,json=omittedHashes,proto3" json:"omitted_hashes,omitempty"`
+	// Only in a node's own store, instead of the items: the ID of the shared block that holds them.
+	SharedBlockId []byte `protobuf:"bytes,5,opt,name=shared_block_id,json=sharedBlockId,proto3" json:"shared_block_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -182,6 +184,13 @@ func (x *ArchivedBlock) GetItemIndexes() []uint32 {
 func (x *ArchivedBlock) GetOmittedHashes() [][]byte {
 	if x != nil {
 		return x.OmittedHashes
+	}
+	return nil
+}
+
+func (x *ArchivedBlock) GetSharedBlockId() []byte {
+	if x != nil {
+		return x.SharedBlockId
 	}
 	return nil
 }
@@ -302,12 +311,13 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
 	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tallyB\x06\n" +
-	"\x04kind\"\xa0\x01\n" +
+	"\x04kind\"\xc8\x01\n" +
 	"\rArchivedBlock\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +
 	"\x05items\x18\x02 \x03(\fR\x05items\x12!\n" +
 	"\fitem_indexes\x18\x03 \x03(\rR\vitemIndexes\x12%\n" +
-	"\x0eomitted_hashes\x18\x04 \x03(\fR\romittedHashes\"N\n" +
+	"\x0eomitted_hashes\x18\x04 \x03(\fR\romittedHashes\x12&\n" +
+	"\x0fshared_block_id\x18\x05 \x01(\fR\rsharedBlockId\"N\n" +
 	"\x0eArchiveRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +

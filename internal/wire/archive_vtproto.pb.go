@@ -136,6 +136,9 @@ func (this *ArchivedBlock) EqualVT(that *ArchivedBlock) bool {
 			return false
 		}
 	}
+	if string(this.SharedBlockId) != string(that.SharedBlockId) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -320,6 +323,13 @@ func (m *ArchivedBlock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SharedBlockId) > 0 {
+		i -= len(m.SharedBlockId)
+		copy(dAtA[i:], m.SharedBlockId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SharedBlockId)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.OmittedHashes) > 0 {
 		for iNdEx := len(m.OmittedHashes) - 1; iNdEx >= 0; iNdEx-- {
@@ -535,6 +545,10 @@ func (m *ArchivedBlock) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.SharedBlockId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -946,6 +960,40 @@ func (m *ArchivedBlock) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OmittedHashes = append(m.OmittedHashes, make([]byte, postIndex-iNdEx))
 			copy(m.OmittedHashes[len(m.OmittedHashes)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedBlockId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedBlockId = append(m.SharedBlockId[:0], dAtA[iNdEx:postIndex]...)
+			if m.SharedBlockId == nil {
+				m.SharedBlockId = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -1526,6 +1574,37 @@ func (m *ArchivedBlock) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.OmittedHashes = append(m.OmittedHashes, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedBlockId", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SharedBlockId = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -94,6 +94,11 @@ func (s *simulation) checkAudits() {
 			s.failCheck(CheckAudit, "record %d of %v: %v", index, m, err)
 		}
 		s.countSituation(SituationAudit, 1)
+		// The keys of shared blocks start with "b".
+		_ = m.store.Scan([]byte("b"), []byte("c"), func(_, _ []byte) bool {
+			s.countSituation(SituationSharedBlock, 1)
+			return true
+		})
 	}
 }
 

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"fmt"
 	"math/bits"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -79,7 +80,8 @@ func (s *simulation) addSubmission(h *history, claimID string, attempt int) *sub
 			ID: claimID, Attempt: attempt, LossDate: "2026-03-01", ClaimedCents: initialMaxPayoutCents,
 			Coverage: claim.Coverage{Type: "property", LimitCents: initialMaxPayoutCents, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31"},
 		},
-		Narrative: "Water damage.",
+		// A long narrative makes its block large enough for the ledger to share it.
+		Narrative: strings.Repeat("Water damage.", 1+len(s.client.submissions)%2*400),
 	}}
 	facts := added.claim.GetFacts()
 	h.submissions, s.client.submissions[facts.ComputeDigest()] = append(h.submissions, added), added

@@ -49,6 +49,7 @@ const (
 	SituationReplayedSubmission  Situation = "replayed-submission"
 	SituationQuorumRead          Situation = "quorum-read"
 	SituationAudit               Situation = "audit"
+	SituationSharedBlock         Situation = "shared-block"
 	SituationExclusion           Situation = "exclusion"
 	SituationReinstatement       Situation = "reinstatement"
 	SituationEpoch               Situation = "epoch"

@@ -78,7 +78,7 @@ func TestSeeds(t *testing.T) {
 			SituationExclusion, SituationReinstatement, SituationEpoch, SituationPolicyChange, SituationLostWrites,
 			SituationStorageFailure, SituationCrashInTransfer, SituationFullRestart, SituationWipe, SituationRollback,
 			SituationDetectedLoss, SituationHonestConflict, SituationIncarnationConflict, SituationStateTransfer,
-			SituationRejectedResponse, SituationFalseAccusation, SituationLeaderTimeout)
+			SituationSharedBlock, SituationRejectedResponse, SituationFalseAccusation, SituationLeaderTimeout)
 	}
 }
 
