@@ -31,6 +31,12 @@ func Verify(key ed25519.PublicKey, domain Domain, origin string, digest [32]byte
 	return VerifyMessage(key, buildMessage(domain, origin, digest), signature)
 }
 
+// VerifyMessage applies the cofactorless verification equation of RFC 8032, which is also the
+// rule of OpenSSL and therefore of most third-party verifiers.
+func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+}
+
 func buildMessage(domain Domain, origin string, digest [32]byte) []byte {
 	message := make([]byte, 0, len(domain)+len(origin)+len(digest)+2)
 	message = append(append(message, domain...), 0)
