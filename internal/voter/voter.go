@@ -39,11 +39,10 @@ type Config struct {
 // Voter runs one goroutine for each attempt that awaits this replica's vote.
 type Voter struct {
 	config Config
-	ctx    context.Context
-	stop   context.CancelFunc
 	group  sync.WaitGroup
 
 	mutex sync.Mutex
+	// tasks is nil after Close.
 	tasks map[claim.Digest]*task
 	// prefetchCount is the number of tasks whose attempt is not yet admitted.
 	prefetchCount int
@@ -53,7 +52,7 @@ type Voter struct {
 }
 
 type task struct {
-	cancel context.CancelFunc
+	cancel, cancelAdvice context.CancelFunc
 	// admitted is closed at admission. It is nil if the task began after admission.
 	admitted     chan struct{}
 	isPrefetched bool
@@ -61,8 +60,7 @@ type task struct {
 
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
-	ctx, stop := context.WithCancel(context.Background())
-	return &Voter{config: config, ctx: ctx, stop: stop, tasks: map[claim.Digest]*task{}}
+	return &Voter{config: config, tasks: map[claim.Digest]*task{}}
 }
 
 // Start begins the vote on an admitted attempt, or lets a prefetch of it continue.
@@ -83,7 +81,7 @@ func (v *Voter) Start(attempt *ledger.Attempt) {
 func (v *Voter) Prefetch(attempt *ledger.Attempt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.tasks[attempt.Subject] != nil || v.prefetchCount >= maxPrefetchCount {
+	if v.tasks == nil || v.tasks[attempt.Subject] != nil || v.prefetchCount >= maxPrefetchCount {
 		return
 	}
 	prefetched := &task{admitted: make(chan struct{}), isPrefetched: true}
@@ -110,8 +108,13 @@ func (v *Voter) Cancel(subject claim.Digest) {
 
 // startTask requires v.mutex.
 func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
-	var ctx context.Context
-	ctx, started.cancel = context.WithCancel(v.ctx)
+	if v.tasks == nil {
+		return
+	}
+	// The contexts have no parent, whose lock and map of children would cost more than they do.
+	var ctx, adviceContext context.Context
+	ctx, started.cancel = context.WithCancel(context.Background())
+	adviceContext, started.cancelAdvice = context.WithTimeout(context.Background(), v.config.ModelTimeout)
 	v.tasks[attempt.Subject] = started
 	subject := attempt.Subject
 	v.group.Go(func() {
@@ -120,7 +123,7 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 			defer v.mutex.Unlock()
 			v.removeTask(subject, started)
 		}()
-		advice := v.requestAdvice(ctx, attempt)
+		advice := v.requestAdvice(adviceContext, attempt)
 		if started.admitted != nil {
 			select {
 			case <-started.admitted:
@@ -137,7 +140,9 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 
 // removeTask requires v.mutex.
 func (v *Voter) removeTask(subject claim.Digest, removed *task) {
+	// In this order, advice that was canceled never becomes a vote.
 	removed.cancel()
+	removed.cancelAdvice()
 	if removed.isPrefetched {
 		removed.isPrefetched = false
 		v.prefetchCount--
@@ -155,13 +160,16 @@ func (v *Voter) GetBacklog() (claimBytes, replyBytes int64) {
 
 // Close abandons all votes and waits for their goroutines.
 func (v *Voter) Close() {
-	v.stop()
+	v.mutex.Lock()
+	for subject, running := range v.tasks {
+		v.removeTask(subject, running)
+	}
+	v.tasks = nil
+	v.mutex.Unlock()
 	v.group.Wait()
 }
 
 func (v *Voter) requestAdvice(ctx context.Context, attempt *ledger.Attempt) Advice {
-	ctx, cancel := context.WithTimeout(ctx, v.config.ModelTimeout)
-	defer cancel()
 	size := int64(len(attempt.Claim.Narrative))
 	v.claimBytes.Add(size)
 	defer v.claimBytes.Add(-size)

@@ -115,3 +115,21 @@ func TestPrefetchedAnswerIsUsedOnlyAfterAdmission(t *testing.T) {
 		})
 	}
 }
+
+func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
+	for _, abandon := range []func(*fixture){
+		func(f *fixture) { f.voter.Cancel(f.attempt.Subject); f.voter.group.Wait() },
+		func(f *fixture) { f.voter.Close(); f.voter.Start(f.attempt); f.voter.Prefetch(f.attempt) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFixture(t, validReply, time.Minute), time.Now()
+			f.voter.Start(f.attempt)
+			synctest.Wait()
+			abandon(f)
+			require.Zero(t, time.Since(start))
+			time.Sleep(time.Hour)
+			require.Empty(t, f.votes)
+			require.EqualValues(t, 1, f.callCount.Load())
+		})
+	}
+}

@@ -11,13 +11,13 @@ const (
 	// last byte of the cell holds the word's length.
 	cellBytes = 16
 	// One random byte selects a word of a class.
-	classSize        = 256
+	maxClassSize     = 256
 	maxSentenceWords = 24
 	// proseSlackBytes is the capacity that appendProse needs beyond its output.
 	proseSlackBytes = maxSentenceWords * cellBytes
 )
 
-type wordClass [classSize][cellBytes]byte
+type wordClass [][cellBytes]byte
 
 // sentencePatterns lists the word classes of each sentence; see newWordClasses.
 var sentencePatterns = []string{
@@ -31,11 +31,11 @@ var sentencePatterns = []string{
 	"O n v d n p d n # 9 p d a n @ .",
 }
 
-var getGrammar = sync.OnceValue(func() [][]*wordClass {
+var getGrammar = sync.OnceValue(func() [][]wordClass {
 	classes := newWordClasses()
-	var grammar [][]*wordClass
+	var grammar [][]wordClass
 	for _, pattern := range sentencePatterns {
-		var sentence []*wordClass
+		var sentence []wordClass
 		for symbol := range strings.FieldsSeq(pattern) {
 			sentence = append(sentence, classes[symbol])
 		}
@@ -44,11 +44,11 @@ var getGrammar = sync.OnceValue(func() [][]*wordClass {
 	return grammar
 })
 
-// newWordClass fills a class by repeating words, each preceded by prefix.
-func newWordClass(prefix string, words []string) *wordClass {
-	class := new(wordClass)
+// newWordClass returns the class of words, each preceded by prefix.
+func newWordClass(prefix string, words []string) wordClass {
+	class := make(wordClass, len(words))
 	for index := range class {
-		class[index][cellBytes-1] = byte(copy(class[index][:cellBytes-1], prefix+words[index%len(words)]))
+		class[index][cellBytes-1] = byte(copy(class[index][:cellBytes-1], prefix+words[index]))
 	}
 	return class
 }
@@ -64,7 +64,7 @@ func appendProse(text []byte, random stream, size int) []byte {
 			if index%8 == 0 {
 				selectors = random.drawUint64()
 			}
-			cell := &class[byte(selectors)]
+			cell := &class[int(byte(selectors))*len(class)/maxClassSize]
 			selectors >>= 8
 			*(*[cellBytes]byte)(buffer[offset:]) = *cell
 			offset += int(cell[cellBytes-1])

@@ -1,7 +1,6 @@
 package simmodel
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -95,7 +94,7 @@ func appendPayout(text []byte, random *stream, form claim.Form) []byte {
 	if random.drawBernoulli(0.3) {
 		return appendQuoted(text, formatDollars(form.PayoutCents))
 	}
-	text = fmt.Appendf(text, "%d.%02d", form.PayoutCents/100, form.PayoutCents%100)
+	text = appendCents(strconv.AppendInt(text, form.PayoutCents/100, 10), form.PayoutCents)
 	if form.PayoutCents%10 == 0 && random.drawBernoulli(0.5) {
 		return text[:len(text)-1]
 	}
@@ -108,7 +107,12 @@ func formatDollars(cents int64) string {
 	for index := len(dollars) - 3; index > 0; index -= 3 {
 		dollars = dollars[:index] + "," + dollars[index:]
 	}
-	return fmt.Sprintf("$%s.%02d", dollars, cents%100)
+	return string(appendCents([]byte("$"+dollars), cents))
+}
+
+// appendCents appends the decimal point and the last two digits of cents.
+func appendCents(text []byte, cents int64) []byte {
+	return append(text, '.', byte('0'+cents/10%10), byte('0'+cents%10))
 }
 
 func appendCodes(text []byte, random *stream, material []string) []byte {

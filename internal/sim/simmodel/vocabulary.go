@@ -30,16 +30,16 @@ const (
 
 // newWordClasses returns the word class of each symbol of sentencePatterns.
 // Amounts, dates and identifiers raise the entropy to that of real prose.
-func newWordClasses() map[string]*wordClass {
+func newWordClasses() map[string]wordClass {
 	var random stream
 	var amounts, dates, identifiers, suffixes []string
-	for range classSize {
+	for range maxClassSize {
 		amounts = append(amounts, formatDollars(int64(random.drawIndex(300_000))))
 		dates = append(dates, firstLossDate.AddDate(0, 0, random.drawIndex(365)).Format("on Jan 2"))
 		identifiers = append(identifiers, fmt.Sprintf("%c-%d", 'A'+random.drawIndex(26), random.drawIndex(100)))
 		suffixes = append(suffixes, fmt.Sprintf("%03d", random.drawIndex(1000)))
 	}
-	return map[string]*wordClass{
+	return map[string]wordClass{
 		"O": newWordClass("", strings.Fields(openers)),
 		"d": newWordClass(" ", strings.Fields(determiners)),
 		"c": newWordClass(", ", strings.Fields(conjunctions)),
