@@ -16,8 +16,8 @@ import (
 // Segments that are not full are sealed at most once per sealInterval, after a burst. A reply on
 // a lightly loaded node therefore waits for nothing, and a busy node makes large segments.
 const (
-	sealInterval = 25 * time.Millisecond
-	sealBurst    = 3
+	sealInterval = 50 * time.Millisecond
+	sealBurst    = 8
 )
 
 var errSegmentConflict = errors.New("the segment number is already in use")
