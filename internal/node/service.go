@@ -24,8 +24,6 @@ const (
 	maxConcurrentQueries = 2
 	// maxConcurrentStoreReads bounds the client queries that read the store without the lock.
 	maxConcurrentStoreReads = 8
-	// maxConcurrentRetrievals bounds the memory of rationale segments that are being rebuilt.
-	maxConcurrentRetrievals = 16
 )
 
 var (
@@ -39,13 +37,11 @@ type clientService struct {
 	node       *node
 	queries    *semaphore.Weighted
 	storeReads *semaphore.Weighted
-	retrievals *semaphore.Weighted
 }
 
 func newClientService(n *node) *clientService {
 	return &clientService{
 		node: n, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
-		retrievals: semaphore.NewWeighted(maxConcurrentRetrievals),
 	}
 }
 
@@ -176,10 +172,6 @@ func (s *clientService) GetRationale(ctx context.Context, request *wire.Rational
 		return nil, status.Errorf(codes.InvalidArgument, "author is %d and digest has %d bytes", request.Author, len(request.Digest))
 	}
 	copy(locator.Digest[:], request.Digest)
-	if err := s.retrievals.Acquire(ctx, 1); err != nil {
-		return nil, status.FromContextError(err).Err()
-	}
-	defer s.retrievals.Release(1)
 	text, err := s.node.rationales.Retrieve(ctx, int(request.Author), locator)
 	switch {
 	case err == nil:
