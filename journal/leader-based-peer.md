@@ -103,3 +103,14 @@ change began. A NewView message holds two proposals from each of nine nodes, whi
 transport's limit of 16 MiB, and the in-flight proposal had only 40 ms for all nodes to join.
 Proposals are now at most 2 MiB, large messages are compressed, and the view change ticks at an
 eighth of the timeout. The three changes were made together, and no later run stopped.
+
+The test with a partitioned follower stopped deciding in 21 of 210 runs with 24 clusters on 8 cores.
+The tickers were created before the wait for peers, so their first tick was stale and a slow start
+counted as the leader's silence. A follower then complained alone and stopped its view. With the
+tickers created at the engine's start, 2 of 222 runs stopped.
+
+The remaining stops follow a view change and are in SmartBFT 1.0.2, the newest version that was available.
+In one, the logs match a deadlock that the source allows: a view that is aborted after it has queued a decision
+no longer waits for the delivery, and the controller then blocks for good in `decide`. In the other, the
+three live nodes stayed in different views. The omitting leader's test stopped in 1 of 371 such runs, and
+once a node never became ready.
