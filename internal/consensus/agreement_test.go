@@ -54,6 +54,8 @@ type naiveRule struct {
 	blocks []*block.Block
 	// certifications caches certifiesBlock.
 	certifications map[[2]*block.Block]bool
+	// histories caches listHistory.
+	histories map[*block.Block][]*block.Block
 }
 
 func (r naiveRule) hasQuorum(round uint64, matches func(*block.Block) bool) bool {
@@ -80,6 +82,9 @@ func (r naiveRule) certifiesBlock(certifier, candidate *block.Block) bool {
 }
 
 func (r naiveRule) listHistory(root *block.Block) []*block.Block {
+	if history, isCached := r.histories[root]; isCached {
+		return history
+	}
 	reached := map[block.Reference]bool{root.Reference: true}
 	var history []*block.Block
 	for _, b := range slices.Backward(r.blocks) {
@@ -90,6 +95,7 @@ func (r naiveRule) listHistory(root *block.Block) []*block.Block {
 			}
 		}
 	}
+	r.histories[root] = history
 	return history
 }
 
@@ -162,7 +168,7 @@ func TestCommitsMatchNaiveRule(t *testing.T) {
 		config := NewConfig([]int{4, 5, 7, 13}[seed%4], 0)
 		config.GarbageDepth = 1 + random.Uint64N(6)
 		blocks := generateDAG(random, config.ReplicaCount, 30)
-		expected := naiveRule{config, blocks, map[[2]*block.Block]bool{}}.listCommits()
+		expected := naiveRule{config, blocks, map[[2]*block.Block]bool{}, map[*block.Block][]*block.Block{}}.listCommits()
 		for _, shuffleDistance := range []int{1, 3 * config.ReplicaCount, len(blocks)} {
 			actual := runShuffled(random, config, blocks, shuffleDistance)
 			require.LessOrEqual(t, len(actual), len(expected), "seed %d", seed)
@@ -184,6 +190,10 @@ func runShuffled(random *rand.Rand, config Config, blocks []*block.Block, shuffl
 		other := min(index+random.IntN(shuffleDistance), len(queue)-1)
 		queue[index], queue[other] = queue[other], queue[index]
 	}
+	blocksByReference := map[block.Reference]*block.Block{}
+	for _, b := range blocks {
+		blocksByReference[b.Reference] = b
+	}
 	core := New(config, nil)
 	var commits [][]block.Reference
 	var stored []*block.Block
@@ -197,7 +207,7 @@ func runShuffled(random *rand.Rand, config Config, blocks []*block.Block, shuffl
 		stored = append(stored, effects.Accepted...)
 		for _, fetch := range effects.Fetches {
 			for _, reference := range fetch.References {
-				if fetched := blocks[slices.IndexFunc(blocks, func(b *block.Block) bool { return b.Reference == reference })]; !slices.Contains(queue, fetched) {
+				if fetched := blocksByReference[reference]; !slices.Contains(queue, fetched) {
 					queue = append(queue, fetched)
 				}
 			}

@@ -9,6 +9,7 @@ func (c *Core) countSupport(v *vertex) {
 		return
 	}
 	var supported replicaset.Set
+	v.certified = make([]*vertex, 0, c.config.ReplicaCount)
 	c.dag.startTraversal()
 	for _, parent := range v.parents {
 		if parent.Round != v.Round-1 {
