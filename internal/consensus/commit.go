@@ -67,7 +67,9 @@ func (c *Core) deliverHistory(decided *roundState) []*block.Block {
 	}
 	slices.SortFunc(history, func(left, right *vertex) int { return left.Compare(right.Reference) })
 	blocks := make([]*block.Block, len(history))
+	c.lastCommitItemCount = 0
 	for index, delivered := range history {
+		c.lastCommitItemCount += len(delivered.block.Items)
 		blocks[index] = delivered.block
 		delivered.block, delivered.parents, delivered.isDelivered = removePayload(delivered.block), nil, true
 		c.dag.getRound(delivered.Round).undeliveredCount--

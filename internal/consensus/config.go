@@ -12,7 +12,7 @@ type Config struct {
 	Self         int
 	// GarbageDepth is the number of rounds retained below the last commit.
 	GarbageDepth uint64
-	// MinRoundInterval separates own proposals while work is pending.
+	// MinRoundInterval separates own proposals while work is pending. Load at most doubles it.
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration

@@ -46,8 +46,9 @@ type Core struct {
 	effects   Effects
 
 	// committedRound is the round of the last commit that NextCommit returned.
-	committedRound   uint64
-	skippedSlotCount uint64
+	committedRound      uint64
+	skippedSlotCount    uint64
+	lastCommitItemCount int
 	// needsDecision is set when a block was accepted after the last call of decideSlots.
 	needsDecision bool
 	// now is the latest time that the caller has passed in.

@@ -25,6 +25,8 @@ type testNetwork struct {
 	equivocators replicaset.Set
 	// hasLoad gives every node payload in every round.
 	hasLoad bool
+	// extraItemCount is added to the one item of a payload.
+	extraItemCount int
 	// onDeliver is optional and observes every delivered block.
 	onDeliver func(node int, delivered *block.Block)
 }
@@ -114,7 +116,7 @@ func (n *testNetwork) stepNode(index int) {
 		}
 		signed := newTestBlock(proposal.Round, index, 0, proposal.Parents)
 		if n.hasLoad || node.hasPayload {
-			signed.Items, node.hasPayload = [][]byte{nil}, false
+			signed.Items, node.hasPayload = make([][]byte, 1+n.extraItemCount), false
 		}
 		n.blocks[signed.Reference] = signed
 		node.core.AddBlock(n.now, index, signed)

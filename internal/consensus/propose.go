@@ -8,6 +8,9 @@ import (
 	"github.com/lorvane/quorate/internal/replicaset"
 )
 
+// busyRoundItemCount items in a round double the round interval.
+const busyRoundItemCount = 1000
+
 // Proposal is the next block that the caller must sign.
 type Proposal struct {
 	Round uint64
@@ -83,6 +86,13 @@ func (c *Core) selectRound() (uint64, bool) {
 	return round, previous != nil && previous.hasQuorum
 }
 
+// computeRoundInterval lengthens the rounds of a busy cluster, up to twice the minimum. The fixed
+// cost of a round then competes with the claims for CPU (journal/consensus.md).
+func (c *Core) computeRoundInterval() time.Duration {
+	minimum := c.config.MinRoundInterval
+	return minimum + minimum*time.Duration(min(c.lastCommitItemCount, busyRoundItemCount))/busyRoundItemCount
+}
+
 // computePacingEnd returns the earliest time for a proposal in round, which has no quorum yet.
 func (c *Core) computePacingEnd(round uint64, hasPayload bool) time.Duration {
 	var proposers replicaset.Set
@@ -95,7 +105,7 @@ func (c *Core) computePacingEnd(round uint64, hasPayload bool) time.Duration {
 		return 0
 	case hasPayload || c.admission.workCount > 0 || proposers&^c.excluded != 0:
 		// A peer that has proposed in round cannot propose new payload until round completes.
-		return c.proposer.proposalTime + c.config.MinRoundInterval
+		return c.proposer.proposalTime + c.computeRoundInterval()
 	default:
 		return c.dag.getRound(round-1).quorumTime + c.config.HeartbeatInterval
 	}

@@ -115,6 +115,16 @@ func TestUndecidedSlotsCauseNoBackoff(t *testing.T) {
 	require.Zero(t, network.countTimeouts())
 }
 
+func TestLoadAtMostDoublesTheRoundInterval(t *testing.T) {
+	network := newLoadedNetwork()
+	for _, test := range []struct{ extraItemCount, expectedCommitCount int }{{busyRoundItemCount / 26, 33}, {busyRoundItemCount, 25}, {0, 49}} {
+		network.extraItemCount = test.extraItemCount
+		network.runFor(200 * time.Millisecond)
+		commitCount, _ := network.measureCommits(time.Second)
+		require.InDelta(t, test.expectedCommitCount, commitCount, 1)
+	}
+}
+
 func TestEquivocatorsDoNotSlowRounds(t *testing.T) {
 	for _, isExcluded := range []bool{true, false} {
 		for _, maxDelay := range []time.Duration{3 * time.Millisecond, 40 * time.Millisecond} {
