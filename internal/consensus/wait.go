@@ -26,8 +26,8 @@ func (c *Core) computeBackoffLevel() int {
 }
 
 // computeWaitEnd returns the time until which the proposal of round waits for the missing blocks
-// of the previous round. Each gets the grace period. During a back-off the blocks that a commit
-// needs get the leader timeout, on which liveness rests.
+// of the previous round. Each gets the grace period, and a blocker gets the leader timeout, on
+// which liveness rests.
 func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	if round == 1 {
 		return 0
@@ -55,17 +55,21 @@ func (c *Core) computeWaitEnd(round uint64) time.Duration {
 	return waitEnd
 }
 
-// listBlockers returns, during a back-off, the leader of round and the peers that could complete
-// the support of the previous leader.
+// listBlockers returns the peers that could complete a quorum without equivocators in round. During
+// a back-off it returns the leader of round and the peers that could complete the support of the
+// previous leader.
 func (c *Core) listBlockers(round uint64) replicaset.Set {
-	if c.computeBackoffLevel() == 0 {
-		return 0
-	}
 	awaited := c.listAwaited(round, c.GetLeaderTimeout())
-	if c.canAwaitedCompleteSupport(round-1, awaited) {
+	switch {
+	case c.canCompleteQuorum(c.dag.getRound(round).authors&^c.listEquivocators(), awaited):
 		return awaited
+	case c.computeBackoffLevel() == 0:
+		return 0
+	case c.canAwaitedCompleteSupport(round-1, awaited):
+		return awaited
+	default:
+		return awaited & (1 << c.config.GetLeader(round))
 	}
-	return awaited & (1 << c.config.GetLeader(round))
 }
 
 // listMissing returns the peers that have yet to send their block of round and are worth waiting for.
@@ -109,7 +113,12 @@ func (c *Core) canAwaitedCompleteSupport(round uint64, awaited replicaset.Set) b
 		if leader.supporters.Count() >= c.quorum {
 			return false
 		}
-		canComplete = canComplete || (leader.supporters|awaited).Count() >= c.quorum
+		canComplete = canComplete || c.canCompleteQuorum(leader.supporters, awaited)
 	}
 	return canComplete
+}
+
+// canCompleteQuorum reports whether present is no quorum, and is one together with awaited.
+func (c *Core) canCompleteQuorum(present, awaited replicaset.Set) bool {
+	return present.Count() < c.quorum && (present|awaited).Count() >= c.quorum
 }
