@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	blockSize  = 32
-	blockCount = 180
+	blockSize  = 8
+	blockCount = 680
 	// The range ends below 16384, where the ephemeral ports of some systems begin.
 	firstGuardPort = 10240
 	firstBlockPort = firstGuardPort + blockCount
