@@ -235,7 +235,13 @@ func TestWithheldSubmissionIsNeverAdmittedAfterALaterOne(t *testing.T) {
 		require.ErrorIs(t, pending.WaitAdmitted(), ErrUnavailable)
 	}
 
-	f.setScript(0, replicaCount, script{})
+	// A resend of the batch can still be in transit, and must be withheld too.
+	f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+		if call.request.(*wire.Item).GetSubmissions().BatchNumber == withheld.GetSubmissions().BatchNumber {
+			return &wire.SubmitResponse{}, nil
+		}
+		return call.serve()
+	}))
 	f.decideClaim(c, newClaim("A~3"))
 	f.orderItem(withheld)
 	// The retry makes the predecessor of A~2 the last submission of the history again.
