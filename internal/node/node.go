@@ -173,6 +173,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
 		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receiveMessages)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
+		ReportUnreachable: func(peer int, err error) { n.logger.Warn("peer is unreachable", "peer", peer, "error", err) },
 	})
 	defer n.mesh.Close()
 	n.elision = elision.New(n.config.Replica, n.replica.GetMembership().GetSize(), n.mesh)

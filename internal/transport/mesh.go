@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"sync"
@@ -16,6 +17,9 @@ import (
 
 // StreamRetryInterval separates the attempts to open a stream on a working connection.
 const StreamRetryInterval = 200 * time.Millisecond
+
+// defaultUnreachableTimeout exceeds a restart of a peer, which needs no warning.
+const defaultUnreachableTimeout = 10 * time.Second
 
 // Sender sends messages to peers, at most once each.
 type Sender interface {
@@ -37,6 +41,10 @@ type MeshConfig struct {
 	SetConnected func(peer int, connected bool)
 	// SentBytes counts encoded envelopes. It may be nil.
 	SentBytes prometheus.Counter
+	// ReportUnreachable receives the last connection error, once for each outage of peer that lasts
+	// unreachableTimeout. It may be nil.
+	ReportUnreachable  func(peer int, err error)
+	unreachableTimeout time.Duration
 }
 
 // Mesh keeps one outbound and one inbound message stream with each peer.
@@ -96,10 +104,26 @@ func (m *Mesh) runLink(link *Link) {
 	}
 }
 
+// openStream waits for a connection. gRPC reveals a connection error only to a call that is
+// canceled or does not wait, so the first call is canceled after unreachableTimeout.
+func (m *Mesh) openStream(ctx context.Context, link *Link) (wire.PeerService_StreamClient, error) {
+	client := wire.NewPeerServiceClient(link.Connection)
+	firstCtx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(cmp.Or(m.config.unreachableTimeout, defaultUnreachableTimeout), cancel)
+	stream, err := client.Stream(firstCtx, grpc.WaitForReady(true))
+	if timer.Stop() {
+		return stream, err
+	}
+	if err != nil && m.config.ReportUnreachable != nil {
+		m.config.ReportUnreachable(link.Peer, err)
+	}
+	return client.Stream(ctx, grpc.WaitForReady(true))
+}
+
 func (m *Mesh) runOutboundStream(link *Link) {
 	ctx, cancel := context.WithCancel(link.Context)
 	defer cancel()
-	stream, err := wire.NewPeerServiceClient(link.Connection).Stream(ctx, grpc.WaitForReady(true))
+	stream, err := m.openStream(ctx, link)
 	if err != nil {
 		return
 	}

@@ -96,6 +96,30 @@ func newSignatureMessage(commitIndex uint64) *wire.PeerMessage {
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: &wire.CheckpointSignature{CommitIndex: commitIndex}}}
 }
 
+func TestMeshReportsTheCauseOfAnOutageAndReconnects(t *testing.T) {
+	t.Parallel()
+	membership, listeners := newMembership(t, 4)
+	// Replica 1 runs with a wrong key, and replica 2 starts only after its outage is reported.
+	startNode(t, 1, simkeys.DeriveReplicaKey(9), membership, listeners[1], nil)
+	var reports [4]atomic.Pointer[error]
+	observer := &testNode{}
+	observer.Mesh = NewMesh(MeshConfig{
+		Key: simkeys.DeriveReplicaKey(0), unreachableTimeout: 2 * time.Second,
+		SetConnected: func(peer int, connected bool) { observer.connected[peer].Store(connected) },
+		ReportUnreachable: func(peer int, err error) {
+			if reports[peer].Swap(&err) != nil && peer == 1 {
+				t.Errorf("the outage of peer %d is reported twice", peer)
+			}
+		},
+	})
+	observer.SetMembership(membership)
+	defer observer.Close()
+	require.Eventually(t, func() bool { return reports[1].Load() != nil && reports[2].Load() != nil }, testTimeout, 5*time.Millisecond)
+	require.ErrorContains(t, *reports[1].Load(), "has key")
+	startNode(t, 2, simkeys.DeriveReplicaKey(2), membership, listeners[2], nil)
+	observer.waitUntilConnected(t, 2, true)
+}
+
 func TestMeshDeliversInOrder(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
