@@ -1,11 +1,14 @@
 package model
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
+	"regexp"
 	"strings"
 	"text/template"
 	"time"
@@ -49,16 +52,24 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 	// variables, so one provider's key is never sent to another.
 	service := openai.NewChatCompletionService(
 		option.WithBaseURL(config.BaseURL), option.WithAPIKey(config.apiKey), option.WithHTTPClient(client),
-		option.WithMaxRetries(*config.MaxRetries), option.WithMiddleware(limitResponseSize))
+		option.WithMaxRetries(*config.MaxRetries), option.WithMiddleware(bufferResponse))
 	return &endpoint{config: config, prompt: prompt, service: service, allowSimulator: allowSimulator}, nil
 }
 
-func limitResponseSize(request *http.Request, next option.MiddlewareNext) (*http.Response, error) {
+// bufferResponse reads up to maxResponseBytes inside the SDK's retry loop, so that
+// a connection that fails during the body is retried like any other.
+func bufferResponse(request *http.Request, next option.MiddlewareNext) (*http.Response, error) {
 	response, err := next(request)
-	if err == nil {
-		response.Body = http.MaxBytesReader(nil, response.Body, maxResponseBytes)
+	if err != nil {
+		return response, err
 	}
-	return response, err
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return nil, &url.Error{Op: "Read", URL: request.URL.String(), Err: err}
+	}
+	response.Body = io.NopCloser(bytes.NewReader(body))
+	return response, nil
 }
 
 // requestCompletion returns the reply's text. Beside an error it returns any
@@ -81,7 +92,8 @@ func (e *endpoint) requestCompletion(ctx context.Context, subject *claim.Claim, 
 	if e.config.MaxCompletionTokens > 0 {
 		request.MaxCompletionTokens = openai.Int(e.config.MaxCompletionTokens)
 	}
-	var options []option.RequestOption
+	var response *http.Response
+	options := []option.RequestOption{option.WithResponseInto(&response)}
 	if deadline, ok := ctx.Deadline(); ok {
 		// A Retry-After beyond the deadline fails the call immediately, so the
 		// other replicas do not wait for this abstention.
@@ -89,7 +101,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, subject *claim.Claim, 
 	}
 	completion, err := e.service.New(ctx, request, options...)
 	if err != nil {
-		return "", sanitizeError(ctx, err)
+		return "", e.sanitizeError(ctx, response, err)
 	}
 	return e.extractText(completion)
 }
@@ -101,11 +113,23 @@ var markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`)
 
 func quoteClaim(subject *claim.Claim) string { return markupEscaper.Replace(string(subject.Encode())) }
 
-// sanitizeError removes the response body from err, because a provider may
-// repeat the key or the claim in it, and the caller logs the error.
-func sanitizeError(ctx context.Context, err error) error {
-	if status, ok := errors.AsType[*openai.Error](err); ok {
-		return fmt.Errorf("model endpoint returned HTTP %d %s", status.StatusCode, http.StatusText(status.StatusCode))
+// errorIdentifierPattern matches values such as context_length_exceeded, and no sentence or number.
+var errorIdentifierPattern = regexp.MustCompile(`^[A-Za-z_.]{1,48}$`)
+
+// sanitizeError omits the provider's message, which may repeat the key or the
+// claim, because the caller logs the error. response may be nil.
+func (e *endpoint) sanitizeError(ctx context.Context, response *http.Response, err error) error {
+	if response != nil && response.StatusCode >= http.StatusBadRequest {
+		details := []string{http.StatusText(response.StatusCode)}
+		if body, ok := errors.AsType[*openai.Error](err); ok {
+			for _, field := range []struct{ name, value string }{{"type", body.Type}, {"code", body.Code}, {"param", body.Param}} {
+				containsKey := e.config.apiKey != "" && strings.Contains(field.value, e.config.apiKey)
+				if errorIdentifierPattern.MatchString(field.value) && !containsKey {
+					details = append(details, field.name+"="+field.value)
+				}
+			}
+		}
+		return fmt.Errorf("model endpoint returned HTTP %d %s", response.StatusCode, strings.Join(details, " "))
 	}
 	if ctx.Err() != nil {
 		return ctx.Err()

@@ -22,3 +22,10 @@ type Model interface {
 	// an abstention; the fields of Reply may be set beside it.
 	Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (Reply, error)
 }
+
+// ConcurrencyLimited is implemented by a Model that queues the calls beyond a limit. A queued call
+// consumes its claim's timeout, so a node asks clients to stay within the limit.
+type ConcurrencyLimited interface {
+	// GetHeadroom returns the number of further calls that would start without queuing.
+	GetHeadroom() int
+}

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -27,6 +28,8 @@ type reloadable struct {
 	allowSimulator bool
 	client         *http.Client
 	limiter        *semaphore.Weighted
+	// callCount includes the queued calls.
+	callCount atomic.Int64
 
 	mutex        sync.Mutex
 	current      *endpoint
@@ -52,6 +55,8 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 }
 
 func (r *reloadable) Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (Reply, error) {
+	r.callCount.Add(1)
+	defer r.callCount.Add(-1)
 	current := r.getEndpoint()
 	reply := Reply{PromptVersion: current.config.PromptVersion}
 	weight := limiterCapacity / current.config.MaxConcurrency
@@ -65,6 +70,10 @@ func (r *reloadable) Ask(ctx context.Context, subject *claim.Claim, policy *chec
 	}
 	reply.Text = []byte(text)
 	return reply, err
+}
+
+func (r *reloadable) GetHeadroom() int {
+	return int(max(0, r.getEndpoint().config.MaxConcurrency-r.callCount.Load()))
 }
 
 func (r *reloadable) getEndpoint() *endpoint {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
@@ -136,6 +137,8 @@ func TestUnusableResponsesAreErrors(t *testing.T) {
 	}{
 		{editCompletion(`"stop"`, `"length"`), ErrIncomplete, "answer"},
 		{editCompletion(`"stop"`, `"content_filter"`), ErrIncomplete, "answer"},
+		{editCompletion(`"stop"`, `"tool_calls"`), ErrIncomplete, "answer"},
+		{editCompletion(`"stop"`, `"function_call"`), ErrIncomplete, "answer"},
 		{editCompletion(`"stop"`, `null`), ErrIncomplete, "answer"},
 		{editCompletion(`"answer"`, `null,"refusal":"No."`), ErrRefused, "No."},
 		{editCompletion(`"answer"`, `null`), ErrEmptyResponse, ""},
@@ -191,6 +194,44 @@ func TestRetries(t *testing.T) {
 	}
 }
 
+func TestErrorsNameTheStatusAndIdentifiersOnly(t *testing.T) {
+	const identifierKey = "lower_case_key"
+	for body, expectedSuffix := range map[string]string{
+		// OpenAI sends a string as the code, and llama.cpp a number.
+		`{"error":{"message":"Dent","type":"invalid_request_error","param":"temperature","code":"unsupported_value"}}`: " type=invalid_request_error code=unsupported_value param=temperature",
+		`{"error":{"code":400,"message":"Dent","type":"exceed_context_size_error","n_ctx":4096}}`:                      " type=exceed_context_size_error",
+		`{"error":{"message":"Dent","type":"BadRequestError","param":null,"code":400}}`:                                " type=BadRequestError",
+		`{"error":{"type":"A dent","code":"CLM-1","param":"key_` + identifierKey + `"}}`:                               "",
+		`{"error":"Dent"}`:               "",
+		`{"error":null}`:                 "",
+		`[{"error":{"message":"Dent"}}]`: "",
+		`<html>Dent`:                     "",
+		``:                               "",
+	} {
+		f := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(writer, body)
+		})
+		f.writeFile("key", identifierKey)
+		_, err := askModel(t.Context(), f.openModel(`"api_key_file":"key"`))
+		assert.EqualError(t, err, "model endpoint returned HTTP 400 Bad Request"+expectedSuffix, body)
+	}
+}
+
+func TestInterruptedResponseIsRetried(t *testing.T) {
+	var requestCount atomic.Int32
+	f := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
+		if requestCount.Add(1) <= 2 {
+			writer.Header().Set("Content-Length", "1000")
+		}
+		fmt.Fprint(writer, goodCompletion)
+	})
+	_, err := askModel(t.Context(), f.openModel(`"max_retries":0`))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	_, err = askModel(t.Context(), f.openModel(`"max_retries":1`))
+	require.NoError(t, err)
+}
+
 func TestConcurrencyLimit(t *testing.T) {
 	arrivals, release := make(chan struct{}, 10), make(chan struct{})
 	source := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
@@ -202,7 +243,8 @@ func TestConcurrencyLimit(t *testing.T) {
 		fmt.Fprint(writer, goodCompletion)
 	}).openModel(`"max_concurrency":3`)
 	var group sync.WaitGroup
-	for range 3 {
+	for callCount := range 3 {
+		require.Equal(t, 3-callCount, source.GetHeadroom())
 		group.Go(func() { _, _ = askModel(t.Context(), source) })
 		<-arrivals
 	}
@@ -211,8 +253,10 @@ func TestConcurrencyLimit(t *testing.T) {
 	_, err := askModel(ctx, source)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.Empty(t, arrivals)
+	require.Zero(t, source.GetHeadroom())
 	close(release)
 	group.Wait()
+	require.Equal(t, 3, source.GetHeadroom())
 	_, err = askModel(t.Context(), source)
 	require.NoError(t, err)
 }
@@ -239,6 +283,11 @@ func TestReloadAppliesOnlyValidSettings(t *testing.T) {
 	requireReply("Bearer rotated true", "v2")
 	f.writeFile("model.json", "{")
 	requireReply("Bearer rotated true", "v2")
+
+	// A new limit applies before the next call, which may be the first of a burst.
+	f.writeSettings(`"max_concurrency":5`)
+	source.lastLoadTime = source.lastLoadTime.Add(-reloadInterval)
+	require.Equal(t, 5, source.GetHeadroom())
 }
 
 // OpenReloadable opens no connection, so these URLs are never contacted.

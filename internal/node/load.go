@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/voter"
 )
 
@@ -39,7 +40,11 @@ func (n *node) getHeadroom() uint32 {
 	if n.getLoad() >= overloadLoad {
 		return 0
 	}
-	return uint32(max(0, min(n.limiter.GetHeadroom(), undecidedCountLimit-n.view.Load().undecidedCount)))
+	headroom := min(n.limiter.GetHeadroom(), undecidedCountLimit-n.view.Load().undecidedCount)
+	if limited, ok := n.model.(model.ConcurrencyLimited); ok {
+		headroom = min(headroom, limited.GetHeadroom())
+	}
+	return uint32(max(0, headroom))
 }
 
 // updateLimiter requires n.mutex.

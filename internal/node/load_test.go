@@ -3,6 +3,11 @@ package node_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -119,4 +124,47 @@ func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	_, err = enqueueClaims(ctx, cluster.NewClient(), 0, 50)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return submitBatch() == codes.ResourceExhausted }, overloadTimeout, 20*time.Millisecond)
+}
+
+func TestClusterRefusesClaimsThatWouldQueueForTheModel(t *testing.T) {
+	const maxConcurrency = 3
+	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+	defer cancel()
+	unblocked := make(chan struct{})
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		select {
+		case <-unblocked:
+		case <-ctx.Done():
+		}
+		writer.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(writer, `{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)
+	}))
+	t.Cleanup(server.Close)
+	path := filepath.Join(t.TempDir(), "model.json")
+	settings := fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","max_concurrency":%d}`, server.URL, maxConcurrency)
+	require.NoError(t, os.WriteFile(path, settings, 0o600))
+	submitter := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
+		var err error
+		options.Model, err = model.OpenReloadable(path, false)
+		require.NoError(t, err)
+	}}).NewClient()
+
+	// The first admission proves that the client has received the headroom of a quorum.
+	pendings, err := enqueueClaims(ctx, submitter, 0, 1)
+	require.NoError(t, err)
+	require.NoError(t, pendings[0].WaitAdmitted())
+	more, err := enqueueClaims(ctx, submitter, 1, 100)
+	require.ErrorIs(t, err, client.ErrOverloaded)
+
+	close(unblocked)
+	for _, pending := range append(pendings, more...) {
+		result, err := pending.Wait(ctx)
+		require.NoError(t, err)
+		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)
+	}
+	require.Eventually(t, func() bool {
+		_, err = submitter.Decide(ctx, testcluster.NewClaim(100))
+		return !errors.Is(err, client.ErrOverloaded)
+	}, overloadTimeout, 50*time.Millisecond)
+	require.NoError(t, err)
 }

@@ -62,6 +62,7 @@ type node struct {
 	logger    *slog.Logger
 	startTime time.Time
 	store     storage.Store
+	model     model.Model
 	metrics   *metrics
 
 	// mutex serializes all calls of replica and its ledger, except Decode, GetMembership,
@@ -103,7 +104,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 
-	n := &node{config: config, logger: options.Logger, startTime: time.Now(), store: directory.Store, wakeup: make(chan struct{}, 1)}
+	n := &node{config: config, logger: options.Logger, startTime: time.Now(), store: directory.Store, model: options.Model, wakeup: make(chan struct{}, 1)}
 	if n.logger == nil {
 		n.logger = slog.Default()
 	}

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -51,6 +52,11 @@ func (a *modelAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy 
 	reply, err := a.source.Ask(ctx, subject, policy)
 	advice := Advice{PromptVersion: reply.PromptVersion, Reply: reply.Text}
 	if err != nil && ctx.Err() != nil {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			a.logSampler.Do(func() {
+				a.logger.Warn("model call timed out; lower max_concurrency in model.json or raise expiry in node.json")
+			})
+		}
 		advice.AbstentionReason = ReasonModelTimeout
 		return advice
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -96,6 +97,20 @@ func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 			require.Zero(t, vote.PayoutCents)
 		})
 	}
+}
+
+func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
+	var output strings.Builder
+	f := newFixture(t, validReply, time.Minute)
+	advisor := NewAdvisor(f, slog.New(slog.NewTextHandler(&output, nil)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	require.Empty(t, output.String())
+	ctx, cancel = context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	require.Contains(t, output.String(), "model call timed out")
 }
 
 func TestPrefetchedAnswerIsUsedOnlyAfterAdmission(t *testing.T) {
