@@ -1,4 +1,5 @@
 # Example Prometheus alert rules. docs/runbooks.md has a section for each alert.
+# They expect the jobs quorate-node and quorate-gateway of docs/deployment.md.
 groups:
   - name: quorate
     rules:
@@ -7,6 +8,11 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations: {summary: "Committee {{ $labels.committee }} cannot decide or answer reads."}
+      - alert: QuorateGatewayDown
+        expr: up{job="quorate-gateway"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Gateway {{ $labels.instance }} is down, and with it the metrics of the cluster."}
       - alert: QuorateFaultBudgetSpent
         expr: quorate_fault_budget_remaining <= 0
         for: 2m
@@ -50,7 +56,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "Two processes signed conflicting messages with one replica key."}
       - alert: QuorateOverloaded
-        expr: avg_over_time(quorate_vote_delay_seconds[2m]) > 1 or quorate_load >= 1
+        expr: avg_over_time(quorate_vote_delay_seconds[2m]) > 1 or min_over_time(quorate_headroom[1m]) == 0
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} asks gateways to refuse new claims."}
