@@ -63,12 +63,14 @@ func (a measuredAdvisor) Advise(ctx context.Context, subject *claim.Claim, polic
 	limiter, start := &a.node.limiter, a.node.getTime()
 	limiter.StartCall()
 	advice := a.inner.Advise(ctx, subject, policy)
+	latency := a.node.getTime() - start
+	// Before the admission the ledger needs no vote, and the limiter would count this one as executed.
+	voter.WaitForAdmission(ctx)
 	if errors.Is(ctx.Err(), context.Canceled) {
 		limiter.AbandonCall()
 		return advice
 	}
-	now := a.node.getTime()
-	limiter.FinishCall(now, now-start, len(advice.Reply), func() claim.Digest {
+	limiter.FinishCall(a.node.getTime(), latency, len(advice.Reply), func() claim.Digest {
 		facts := subject.GetFacts()
 		return claim.ComputeSubject(facts.ComputeDigest(), facts.Attempt, policy.GetDigest())
 	})

@@ -97,6 +97,19 @@ func (v *Voter) Prefetch(attempt *ledger.Attempt) {
 	})
 }
 
+// admittedKey is the context key of a prefetch's task.admitted.
+type admittedKey struct{}
+
+// WaitForAdmission takes the context of an Advisor's call, and returns once its attempt is admitted or ctx ends.
+func WaitForAdmission(ctx context.Context) {
+	if admitted, isPrefetched := ctx.Value(admittedKey{}).(chan struct{}); isPrefetched {
+		select {
+		case <-admitted:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // Cancel abandons the vote on subject, if one is under way.
 func (v *Voter) Cancel(subject claim.Digest) {
 	v.mutex.Lock()
@@ -115,6 +128,9 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 	var ctx, adviceContext context.Context
 	ctx, started.cancel = context.WithCancel(context.Background())
 	adviceContext, started.cancelAdvice = context.WithTimeout(context.Background(), v.config.ModelTimeout)
+	if started.admitted != nil {
+		adviceContext = context.WithValue(adviceContext, admittedKey{}, started.admitted)
+	}
 	v.tasks[attempt.Subject] = started
 	subject := attempt.Subject
 	v.group.Go(func() {
