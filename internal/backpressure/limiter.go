@@ -18,14 +18,16 @@ import (
 )
 
 const (
-	// A node is congested from a vote delay of congestedDelay, and overloaded from overloadedDelay.
-	// It stays so until the delay has been below uncongestedDelay for releaseTime.
+	// A node is congested from a vote delay of congestedDelay. It is also overloaded from
+	// overloadedDelay, or if its outstanding votes were at fullFraction of their limit in the last
+	// releaseTime. It stays so until the delay has been below uncongestedDelay for releaseTime.
+	fullFraction     = 0.9
 	congestedDelay   = time.Second
 	overloadedDelay  = 2 * time.Second
 	uncongestedDelay = 500 * time.Millisecond
 	releaseTime      = 10 * time.Second
 	// queueingAllowance is what admission and voting may together add to the latency of a claim.
-	queueingAllowance = 3 * time.Second
+	queueingAllowance = 2500 * time.Millisecond
 	// minLimit holds 2,000 claims in flight and the late votes on decided ones, on any machine.
 	minLimit = 3000
 	// growthFactor multiplies the limit of a node that is not overloaded, because the vote rate
@@ -35,8 +37,8 @@ const (
 	// first replies show overload. That work grows with the replies, so it bounds their expected bytes.
 	coldStartReplyBytes = 256 << 20
 	maxColdStartLimit   = 40_000
-	// minUncongestedHeadroom bounds what a client may send before any of it has been admitted.
-	minUncongestedHeadroom = 8192
+	// minBurstCount bounds what a client may send before any of it has been admitted.
+	minBurstCount = 8192
 	// An overloaded node spreads its admissions with a token bucket, at pacingFactor times the
 	// capacity. Clients deduct their unadmitted claims, so its depth covers the admission latency.
 	pacingFactor = 1.5
@@ -50,7 +52,7 @@ const (
 	// The capacity follows the vote rate with these time constants. The rate peaks while a queue
 	// drains and collapses in a stall, and a limit that followed either would admit claims in waves.
 	capacityRiseTime = 3 * time.Second
-	capacityFallTime = 8 * time.Second
+	capacityFallTime = 6 * time.Second
 	// replyAveragingTime is the time constant of the means over replies. It exceeds a model's
 	// latency, because the last replies to a burst are the slowest.
 	replyAveragingTime = 10 * time.Second
@@ -81,6 +83,7 @@ type Limiter struct {
 	voteDelay          time.Duration
 	// congestedUntil is after lastUpdateTime while the node is congested, and 0 otherwise.
 	congestedUntil time.Duration
+	fullUntil      time.Duration
 	isOverloaded   bool
 	tokenCount     float64
 	lastUpdateTime time.Duration
@@ -144,7 +147,10 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 	} else if now >= l.congestedUntil {
 		l.congestedUntil = 0
 	}
-	l.isOverloaded = l.congestedUntil != 0 && (l.isOverloaded || l.voteDelay >= overloadedDelay)
+	l.isOverloaded = l.congestedUntil != 0 && (l.isOverloaded || l.voteDelay >= overloadedDelay || now < l.fullUntil)
+	if float64(l.countOutstanding()) >= fullFraction*float64(l.computeLimit()) {
+		l.fullUntil = now + releaseTime
+	}
 	l.tokenCount = min(l.tokenCount+pacingFactor*l.capacity*(now-l.lastUpdateTime).Seconds(), l.capacity*pacingDepth.Seconds())
 	l.lastUpdateTime = now
 }
@@ -170,18 +176,22 @@ func computeWeight(gap, timeConstant time.Duration) float64 {
 func (l *Limiter) GetHeadroom() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	outstandingCount := l.callCount + l.replyCount - l.executedCount
-	limit := int(l.capacity * (l.meanLatencySeconds + queueingAllowance.Seconds()))
+	outstandingCount := l.countOutstanding()
+	return max(0, min(l.computeLimit()-outstandingCount, max(minBurstCount, outstandingCount)))
+}
+
+func (l *Limiter) countOutstanding() int { return l.callCount + l.replyCount - l.executedCount }
+
+func (l *Limiter) computeLimit() int {
+	window := int(l.capacity * (l.meanLatencySeconds + queueingAllowance.Seconds()))
 	switch {
 	case l.isOverloaded:
-		limit = min(limit, outstandingCount+int(l.tokenCount))
+		return max(minLimit, min(window, l.countOutstanding()+int(l.tokenCount)))
 	case l.congestedUntil != 0:
-		limit *= growthFactor
+		return max(minLimit, growthFactor*window)
 	default:
-		coldStartLimit := int(min(maxColdStartLimit, coldStartReplyBytes/max(1, l.meanReplyBytes)))
-		limit = min(max(coldStartLimit, growthFactor*limit), outstandingCount+max(minUncongestedHeadroom, outstandingCount))
+		return max(minLimit, growthFactor*window, int(min(maxColdStartLimit, coldStartReplyBytes/max(1, l.meanReplyBytes))))
 	}
-	return max(0, max(minLimit, limit)-outstandingCount)
 }
 
 // GetVoteDelay returns the age, at the last Update, of the oldest reply whose vote is not executed.
