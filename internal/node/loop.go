@@ -52,6 +52,7 @@ func (n *node) advanceReplica() (replica.Output, *view, error) {
 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.drainInbox()
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
 	}
@@ -92,9 +93,7 @@ func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 		if batch := message.GetAnnouncedBatch(); batch != nil {
 			n.prefetcher.observeBatch(batch)
 		} else if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
-			n.mutex.Lock()
-			n.replica.Receive(n.getTime(), peer, inbound)
-			n.mutex.Unlock()
+			n.deliverMessage(peer, inbound)
 		}
 	}
 	n.wakeLoop()
@@ -102,6 +101,7 @@ func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 
 func (n *node) setConnected(peer int, connected bool) {
 	n.mutex.Lock()
+	n.drainInbox()
 	n.replica.SetConnected(peer, connected)
 	n.mutex.Unlock()
 	n.wakeLoop()

@@ -74,6 +74,7 @@ type node struct {
 	// view is the replica's state as of the last Advance, for readers that must not wait for mutex.
 	view atomic.Pointer[view]
 
+	inbox         inbox
 	votesMutex    sync.Mutex
 	finishedVotes []*wire.Vote
 

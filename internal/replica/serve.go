@@ -12,7 +12,7 @@ const (
 	servedBytesPerSecond = 64 << 20
 	// requestCostBytes is charged for every request, and so limits their rate as well.
 	requestCostBytes      = 32 << 10
-	maxRoundResponseBytes = 2 << 20
+	maxRoundResponseBytes = 8 << 20
 	maxRoundsPerResponse  = 32
 	maxRequestedBlocks    = 256
 	// A log request covers the records up to the next multiple of logSegmentRecords, so that the

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/wire"
+)
+
+// recordingReplica records the length of each block that it receives.
+type recordingReplica struct {
+	Replica
+	lengths []int
+}
+
+func (r *recordingReplica) Receive(_ time.Duration, _ int, message replica.Inbound) {
+	r.lengths = append(r.lengths, len(message.Content.GetBlock()))
+}
+
+func newInbound(length int) replica.Inbound {
+	return replica.Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, length)}}}
+}
+
+func TestMessagesDoNotWaitForTheLockAndKeepTheirOrder(t *testing.T) {
+	recorder := &recordingReplica{}
+	n := &node{replica: recorder}
+	n.mutex.Lock()
+	n.deliverMessage(1, newInbound(1))
+	n.deliverMessage(1, newInbound(2))
+	require.Empty(t, recorder.lengths)
+	n.mutex.Unlock()
+	n.deliverMessage(1, newInbound(3))
+	require.Equal(t, []int{1, 2, 3}, recorder.lengths)
+}
+
+func TestInboxIsBoundedForEachPeer(t *testing.T) {
+	var messages inbox
+	require.False(t, messages.addMessage(1, newInbound(maxInboxBytes/2)))
+	require.False(t, messages.addMessage(2, newInbound(maxInboxBytes/2)))
+	require.True(t, messages.addMessage(1, newInbound(maxInboxBytes/2)))
+	require.Len(t, messages.takeEntries(), 3)
+	require.False(t, messages.addMessage(1, newInbound(1)))
+}
