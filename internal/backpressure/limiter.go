@@ -157,14 +157,17 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 
 func (l *Limiter) updateCapacity(voteCount int, gap time.Duration) {
 	l.voteRate += computeWeight(gap, rateAveragingTime) * (float64(voteCount)/gap.Seconds() - l.voteRate)
+	weight := 1.0
 	switch {
 	case l.voteRate < l.capacity:
-		l.capacity += computeWeight(gap, capacityFallTime) * (l.voteRate - l.capacity)
+		weight = computeWeight(gap, capacityFallTime)
+	case l.isOverloaded && l.voteDelay >= uncongestedDelay:
+		weight = computeWeight(gap, capacityRiseTime)
 	case l.isOverloaded:
-		l.capacity += computeWeight(gap, capacityRiseTime) * (l.voteRate - l.capacity)
-	default:
-		l.capacity = l.voteRate
+		// No queue stands, so the limit and not the machine holds the rate down.
+		weight = computeWeight(gap, rateAveragingTime)
 	}
+	l.capacity += weight * (l.voteRate - l.capacity)
 }
 
 // computeWeight returns the weight of a sample that covers gap in an exponential moving average.
