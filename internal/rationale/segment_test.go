@@ -6,6 +6,8 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -79,6 +81,20 @@ func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
 		_, err := decodeTokens(streams, stored)
 		require.ErrorContains(t, err, expectedMessage)
 	}
+}
+
+// The compatibility fixture has too few replies for a vocabulary. Never regenerate these files.
+func TestStoredSegmentWithVocabularyIsReadable(t *testing.T) {
+	readFile := func(name string) []byte {
+		content, err := os.ReadFile(filepath.Join("testdata", name))
+		require.NoError(t, err)
+		return content
+	}
+	segment, expected := readFile("segment-v1"), readFile("reply.txt")
+	require.True(t, hasVocabularyLocator(segment))
+	text, err := extractText(segment, sha256.Sum256(expected), func(Locator) ([]byte, error) { return readFile("vocabulary-v1"), nil })
+	require.NoError(t, err)
+	require.Equal(t, expected, text)
 }
 
 func TestSegmentUsesVocabularyOnlyIfItFits(t *testing.T) {
