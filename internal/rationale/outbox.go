@@ -3,6 +3,7 @@ package rationale
 import (
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -15,6 +16,9 @@ const (
 	maxBatchShards     = 256
 	// deliveryOverheadBytes covers the memory of a queued shard other than its data.
 	deliveryOverheadBytes = 1 << 10
+	// A shard that no quorum needs is sent after flushDelay, or once flushBytes are queued.
+	flushDelay = 500 * time.Millisecond
+	flushBytes = 64 << 10
 )
 
 // delivery is a shard that its holder has not acknowledged.
@@ -39,8 +43,10 @@ func (d delivery) isAwaited() bool {
 // caller waits for; the holder rebuilds those later. The callers bound the others.
 type outbox struct {
 	byteLimit int
-	// ready has an element whenever the outbox may be non-empty.
+	// ready has an element whenever the outbox may have shards that are due.
 	ready chan struct{}
+	// flushTimer runs while the outbox has shards that may not be due yet.
+	flushTimer *time.Timer
 
 	mutex      sync.Mutex
 	deliveries []delivery
@@ -48,12 +54,18 @@ type outbox struct {
 }
 
 func newOutbox(byteLimit int) *outbox {
-	return &outbox{byteLimit: byteLimit, ready: make(chan struct{}, 1)}
+	ready := make(chan struct{}, 1)
+	flushTimer := time.AfterFunc(flushDelay, func() { notifyChannel(ready) })
+	flushTimer.Stop()
+	return &outbox{byteLimit: byteLimit, ready: ready, flushTimer: flushTimer}
 }
 
 func (o *outbox) addDelivery(next delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if len(o.deliveries) == 0 {
+		o.flushTimer.Reset(flushDelay)
+	}
 	o.deliveries = append(o.deliveries, next)
 	o.byteCount += next.getByteCount()
 	if o.byteCount > o.byteLimit {
@@ -66,7 +78,9 @@ func (o *outbox) addDelivery(next delivery) {
 			return isDropped
 		})
 	}
-	notifyChannel(o.ready)
+	if o.byteCount >= flushBytes {
+		notifyChannel(o.ready)
+	}
 }
 
 // takeBatch removes the oldest deliveries.
@@ -80,6 +94,9 @@ func (o *outbox) takeBatch() []delivery {
 	batch := slices.Clone(o.deliveries[:count])
 	o.deliveries = slices.Delete(o.deliveries, 0, count)
 	o.byteCount -= byteCount
+	if len(o.deliveries) == 0 {
+		o.flushTimer.Stop()
+	}
 	return batch
 }
 
