@@ -16,8 +16,7 @@ import (
 type storeFunc func(shards []*wire.Shard) ([]bool, error)
 
 // drainOutbox delivers one batch at a time, so batches grow while a holder is slow.
-func (s *Service) drainOutbox(holder int, store storeFunc) error {
-	outbox := s.peers[holder].outbox
+func (s *Service) drainOutbox(outbox *outbox, store storeFunc) error {
 	for batch := outbox.takeBatch(); len(batch) > 0; batch = outbox.takeBatch() {
 		shards := make([]*wire.Shard, len(batch))
 		for index := range batch {
@@ -28,8 +27,9 @@ func (s *Service) drainOutbox(holder int, store storeFunc) error {
 			outbox.returnBatch(batch)
 			return err
 		}
+		membership := s.membership.Load()
 		for index := range batch {
-			s.recordAnswer(batch[index].segment, holder, stored[index])
+			batch[index].segment.recordAnswer(stored[index], membership.GetQuorum(), membership.GetFaultLimit())
 		}
 	}
 	return nil
@@ -37,7 +37,7 @@ func (s *Service) drainOutbox(holder int, store storeFunc) error {
 
 func (s *Service) runLocalDelivery() {
 	outbox := s.peers[s.config.Self].outbox
-	for s.drainOutbox(s.config.Self, s.store.appendShards) == nil {
+	for s.drainOutbox(outbox, s.store.appendShards) == nil {
 		select {
 		case <-outbox.ready:
 		case <-s.ctx.Done():
@@ -72,7 +72,7 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 	store := func(shards []*wire.Shard) ([]bool, error) { return s.exchangeBatch(stream, shards) }
 	idleTimer := time.NewTimer(idleTimeout)
 	for {
-		if err := s.drainOutbox(link.Peer, store); err != nil {
+		if err := s.drainOutbox(outbox, store); err != nil {
 			return err
 		}
 		idleTimer.Reset(idleTimeout)

@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,10 +20,6 @@ const (
 	sealBurst    = 8
 )
 
-// A segment goes at once to the holders that formed the last quorum, and to the others in batches.
-// If it has no quorum after deliveryHedgeDelay, it goes to all.
-const deliveryHedgeDelay = 20 * time.Millisecond
-
 var errSegmentConflict = errors.New("the segment number is already in use")
 
 // dispersal is one segment, from its first reply until a quorum has stored it.
@@ -37,9 +31,7 @@ type dispersal struct {
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
 
-	waiterCount, conflictCount atomic.Int32
-	// storedHolders has bit i set once holder i has stored its shard.
-	storedHolders atomic.Uint64
+	waiterCount, storedCount, conflictCount atomic.Int32
 	// done is closed once err is final.
 	done chan struct{}
 	err  error
@@ -49,18 +41,14 @@ func (d *dispersal) isFull() bool {
 	return d.byteCount >= targetSegmentBytes || len(d.texts) >= maxSegmentTexts
 }
 
-// recordAnswer counts the answer of holder on segment. Each holder answers at most once.
-func (s *Service) recordAnswer(segment *dispersal, holder int, stored bool) {
+// recordAnswer counts the answer of one holder. Each holder answers at most once.
+func (d *dispersal) recordAnswer(stored bool, quorum, faultLimit int) {
 	// The two thresholds add up to n+1, so at most one is reached.
-	membership := s.membership.Load()
-	if stored {
-		if holders := segment.storedHolders.Add(1 << holder); bits.OnesCount64(holders) == membership.GetQuorum() {
-			s.quorumHolders.Store(holders)
-			close(segment.done)
-		}
-	} else if int(segment.conflictCount.Add(1)) == membership.GetFaultLimit()+1 {
-		segment.err = errSegmentConflict
-		close(segment.done)
+	if stored && int(d.storedCount.Add(1)) == quorum {
+		close(d.done)
+	} else if !stored && int(d.conflictCount.Add(1)) == faultLimit+1 {
+		d.err = errSegmentConflict
+		close(d.done)
 	}
 }
 
@@ -172,24 +160,5 @@ func (s *Service) sealSegment(segment *dispersal) {
 	segment.texts = nil
 	for holder, shard := range shards {
 		s.peers[holder].outbox.addDelivery(delivery{segment, shard})
-	}
-	go s.hedgeDelivery(segment)
-}
-
-// hedgeDelivery sends segment to the last quorum, and to all holders if that quorum is late.
-func (s *Service) hedgeDelivery(segment *dispersal) {
-	s.flushOutboxes(s.quorumHolders.Load() | 1<<s.config.Self)
-	select {
-	case <-segment.done:
-	case <-time.After(deliveryHedgeDelay):
-		s.flushOutboxes(math.MaxUint64)
-	}
-}
-
-func (s *Service) flushOutboxes(holders uint64) {
-	for holder, peer := range s.peers {
-		if holders>>holder&1 != 0 {
-			notifyChannel(peer.outbox.ready)
-		}
 	}
 }

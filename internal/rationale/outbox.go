@@ -3,7 +3,6 @@ package rationale
 import (
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -16,9 +15,6 @@ const (
 	maxBatchShards     = 256
 	// deliveryOverheadBytes covers the memory of a queued shard other than its data.
 	deliveryOverheadBytes = 1 << 10
-	// A shard that no quorum needs is sent after flushDelay, or once flushBytes are queued.
-	flushDelay = 500 * time.Millisecond
-	flushBytes = 64 << 10
 )
 
 // delivery is a shard that its holder has not acknowledged.
@@ -43,10 +39,8 @@ func (d delivery) isAwaited() bool {
 // caller waits for; the holder rebuilds those later. The callers bound the others.
 type outbox struct {
 	byteLimit int
-	// ready has an element whenever the outbox may have shards that are due.
+	// ready has an element whenever the outbox may be non-empty.
 	ready chan struct{}
-	// flushTimer runs while the outbox has shards that may not be due yet.
-	flushTimer *time.Timer
 
 	mutex      sync.Mutex
 	deliveries []delivery
@@ -54,18 +48,12 @@ type outbox struct {
 }
 
 func newOutbox(byteLimit int) *outbox {
-	ready := make(chan struct{}, 1)
-	flushTimer := time.AfterFunc(flushDelay, func() { notifyChannel(ready) })
-	flushTimer.Stop()
-	return &outbox{byteLimit: byteLimit, ready: ready, flushTimer: flushTimer}
+	return &outbox{byteLimit: byteLimit, ready: make(chan struct{}, 1)}
 }
 
 func (o *outbox) addDelivery(next delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if len(o.deliveries) == 0 {
-		o.flushTimer.Reset(flushDelay)
-	}
 	o.deliveries = append(o.deliveries, next)
 	o.byteCount += next.getByteCount()
 	if o.byteCount > o.byteLimit {
@@ -78,9 +66,7 @@ func (o *outbox) addDelivery(next delivery) {
 			return isDropped
 		})
 	}
-	if o.byteCount >= flushBytes {
-		notifyChannel(o.ready)
-	}
+	notifyChannel(o.ready)
 }
 
 // takeBatch removes the oldest deliveries.
@@ -94,9 +80,6 @@ func (o *outbox) takeBatch() []delivery {
 	batch := slices.Clone(o.deliveries[:count])
 	o.deliveries = slices.Delete(o.deliveries, 0, count)
 	o.byteCount -= byteCount
-	if len(o.deliveries) == 0 {
-		o.flushTimer.Stop()
-	}
 	return batch
 }
 

@@ -22,9 +22,9 @@ func (s *Service) runRepair(ctx context.Context, source int, client wire.ShardSe
 	for ctx.Err() == nil {
 		// Listing waits for the end of a pass, so that a source cannot outpace its queue.
 		isListed := client == nil || position == nil && s.listMissingShards(ctx, source, client)
-		// The pause lets a shard that its author is still deferring (flushDelay) or delivering
-		// arrive, and bounds the cost of a source that never runs out of segments.
-		delay.Sleep(ctx, s.settings.pollInterval/40)
+		// The pause lets a shard that its author is still delivering arrive, and bounds the cost
+		// of a source that never runs out of segments.
+		delay.Sleep(ctx, s.settings.pollInterval/100)
 		var isProgressing bool
 		for position, isProgressing = s.repairBatch(ctx, source, position); isProgressing; {
 			position, isProgressing = s.repairBatch(ctx, source, position)

@@ -14,7 +14,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -103,8 +102,6 @@ type Service struct {
 	peers          []*peer
 
 	batcher batcher
-	// quorumHolders has a bit for each holder in the quorum of the last stored segment.
-	quorumHolders atomic.Uint64
 	// vocabulary is nil until the first one has been built from samples.
 	vocabulary atomic.Pointer[vocabulary]
 	samples    chan [][]byte
@@ -144,7 +141,6 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 		repairs:       semaphore.NewWeighted(1),
 		repairLimiter: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
 	}
-	s.quorumHolders.Store(math.MaxUint64)
 	var err error
 	if s.coder, err = newCoder(membership.GetSize()); err != nil {
 		return nil, err
