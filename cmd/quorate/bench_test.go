@@ -22,6 +22,7 @@ func parseReport(t *testing.T, output string) (report bench.Report) {
 	return report
 }
 
+// The wipe and the restore hit one node, because the rationales of 4 nodes survive the loss of one disk.
 func TestBenchPlaysEveryEvent(t *testing.T) {
 	t.Parallel()
 	scenarioPath, dataDirectory := extendSmallScenario(t, `
@@ -30,13 +31,15 @@ load: {rate: 20, amendment_fraction: 0.2, duplicate_fraction: 0.1, conflict_frac
 events:
   - {at: 0s, set_network: {delay: 1ms, jitter: 1ms, node_mbit_s: 100}}
   - {at: 200ms, burst: 20}
-  - {at: 500ms, backup: [1]}
+  - {at: 500ms, backup: [0]}
   - {at: 1s, kill: [0, 1]}
   - {at: 1s, wipe: [0]}
-  - {at: 1s, restore: [1]}
   - {at: 1200ms, start: [0, 1]}
   - {at: 2s, set_rate: 40}
   - {at: 2s, set_family: {name: a, prompt_version: v2}}
+  - {at: 2400ms, kill: [0]}
+  - {at: 2400ms, restore: [0]}
+  - {at: 2600ms, start: [0]}
   - {at: 3s, pause: [2]}
   - {at: 3500ms, resume: [2]}
   - {at: 4s, partition: [[0, 1], [2, 3]]}
@@ -53,8 +56,8 @@ events:
 	require.Equal(t, report.Submitted, report.Checked.FeedDecisions)
 	require.Equal(t, report.Submitted, report.Checked.FinalReads)
 	require.Positive(t, report.Checked.AuditBundles)
-	require.Len(t, report.Recoveries, 3)
-	require.NotNil(t, report.Recoveries[2].ResumeTime)
+	require.Len(t, report.Recoveries, 4)
+	require.NotNil(t, report.Recoveries[3].ResumeTime)
 	require.Positive(t, *report.ConsensusBytesPerClaim)
 	require.Positive(t, *report.RationaleBytesPerClaim)
 	remaining, err := os.ReadDir(dataDirectory)
