@@ -90,8 +90,8 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 	})
 }
 
-// checkAudits verifies every bundle. After the faults have ended, each bundle must also be
-// available and hold the rationale of every honest vote.
+// checkAudits verifies every bundle, which must hold the rationale of every honest vote. After the
+// faults have ended, each bundle must also be available.
 func (c *checker) checkAudits() {
 	keysByEpoch := [][]string{c.initialKeys}
 	for _, e := range c.log {
@@ -116,11 +116,24 @@ func (c *checker) checkAudits() {
 		}
 		missingRationales, err := c.verifyAudit(&bundle, o.entries[0], keysByEpoch)
 		c.assertTrue(promiseAudit, err == nil, "%v: %v", o, err)
+		c.checkPayoutRange(o, &bundle)
 		missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool { return slices.Contains(c.byzantineReplicas, replica) })
-		if o.IsFinal {
-			c.assertTrue(promiseRationales, len(missingRationales) == 0, "%v lacks the rationales of replicas %v", o, missingRationales)
-		} else if len(missingRationales) > 0 {
-			c.counts["audit during the faults without an honest rationale"]++
+		c.assertTrue(promiseRationales, len(missingRationales) == 0, "%v lacks the rationales of replicas %v", o, missingRationales)
+	}
+}
+
+// checkPayoutRange checks that the payouts of honest supporters bracket the committed payout.
+func (c *checker) checkPayoutRange(o *operation, bundle *auditBundle) {
+	decision := o.entries[0]
+	if decision.PayoutCents == nil {
+		return
+	}
+	var payouts []int64
+	for _, listed := range bundle.Votes {
+		if slices.Contains(decision.Supporters, listed.Replica) && !slices.Contains(c.byzantineReplicas, listed.Replica) {
+			payouts = append(payouts, listed.Answer.PayoutCents)
 		}
 	}
+	c.assertTrue(promiseChecked, len(payouts) > 0 && slices.Min(payouts) <= *decision.PayoutCents && *decision.PayoutCents <= slices.Max(payouts),
+		"%v: payout %d is outside the honest supporters' payouts %v", o, *decision.PayoutCents, payouts)
 }

@@ -9,10 +9,7 @@ import (
 // checkSubmissions checks that each result belongs to the submitted content, and that each 409 has
 // the cause that it names.
 func (c *checker) checkSubmissions() {
-	for _, o := range c.operations {
-		if o.Kind != kindSubmit {
-			continue
-		}
+	for _, o := range c.submissions {
 		claimDigest := o.Claim.computeDigest()
 		switch o.Status {
 		case http.StatusOK:

@@ -20,6 +20,8 @@ type checkOptions struct {
 	byzantineReplicas []int
 	laterPolicies     [][]byte
 	outages           []interval
+	// gatewayOutages holds the periods in which a gateway was stopped, by gateway index.
+	gatewayOutages map[int][]interval
 }
 
 // content summarizes the submissions of one claim digest.
@@ -41,6 +43,8 @@ type checker struct {
 	*report
 	policies   []*policy
 	operations []*operation
+	// submissions holds the submit operations, and one for each claim of a batch.
+	submissions []*operation
 	// log holds the first verified entry of each index, and observationTimes its first arrival.
 	log              []*entry
 	observationTimes map[int]time.Duration
@@ -76,6 +80,7 @@ func (c *checker) verifyResponse(o *operation) {
 	}
 	var body struct {
 		document
+		batchResult
 		Results, Events, Evidence []document
 		Result, Standing          *document
 		Code                      string
@@ -85,12 +90,12 @@ func (c *checker) verifyResponse(o *operation) {
 		}
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
-	o.code = body.Code
+	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
 	documents := slices.Concat(body.Results, body.Events, body.Evidence)
 	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest}, o.Kind) {
 		documents = append(documents, body.document)
 	}
-	for _, nested := range []*document{body.Result, body.Standing} {
+	for _, nested := range []*document{body.Result, body.Standing, body.Problem.Standing} {
 		if nested != nil {
 			documents = append(documents, *nested)
 		}
@@ -125,6 +130,7 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkDecisions()
 	c.checkSubmissions()
 	c.checkOrder()
+	c.checkBatches()
 	c.checkReads()
 	c.checkExclusions()
 	c.checkAudits()
@@ -136,9 +142,14 @@ func (c *checker) checkOperations(operations []*operation) *report {
 func (c *checker) indexOperations() {
 	for _, o := range c.operations {
 		c.counts[fmt.Sprintf("operation %s %d %s", o.Kind, o.Status, o.code)]++
-		if o.Kind != kindSubmit {
-			continue
+		switch o.Kind {
+		case kindSubmit:
+			c.submissions = append(c.submissions, o)
+		case kindBatch:
+			c.submissions = append(c.submissions, expandBatch(o)...)
 		}
+	}
+	for _, o := range c.submissions {
 		c.counts["submission "+o.Purpose]++
 		claimDigest := o.Claim.computeDigest()
 		sent := c.contents[claimDigest]
@@ -169,9 +180,16 @@ func (c *checker) checkErrors() {
 			expectedStatuses = []int{o.ExpectedStatus}
 		case kindSubmit:
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusConflict)
+		case kindBatch:
+			expectedStatuses = append(expectedStatuses, http.StatusConflict)
 		case kindGet, kindLatest, kindHistory, kindAudit:
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusNotFound)
 			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
+		}
+		if o.Status == 0 && slices.ContainsFunc(c.gatewayOutages[o.Gateway], func(outage interval) bool {
+			return outage.start <= o.End && o.End <= outage.end
+		}) {
+			continue
 		}
 		c.assertTrue(promiseErrors, slices.Contains(expectedStatuses, o.Status) && (o.Status < http.StatusBadRequest || o.code != "") &&
 			(!o.isRetryable() || o.RetryAfter != ""), "%v: unexpected status, or no code or Retry-After: %s", o, o.Error)

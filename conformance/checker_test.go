@@ -139,6 +139,17 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 		{"no Retry-After", promiseErrors, func(f *fixture) {
 			f.appendOperation("refused", kindGet, f.claims[0], http.StatusServiceUnavailable, []byte(`{"code":"unavailable"}`))
 		}},
+		{"honest rationale missing during the faults", promiseRationales, func(f *fixture) {
+			f.bundle.Votes[0].Rationale = nil
+			f.operations["audit"].Body, f.operations["audit"].IsFinal = f.encodeBundle(), false
+		}},
+		{"payout without an honest supporter", promiseChecked, func(f *fixture) { f.options.byzantineReplicas = []int{0, 1, 2} }},
+		{"reordered batch", promiseOrdered, func(f *fixture) { f.appendBatch(`{"admitted_count":2}`, *f.claims[1], *f.claims[0]) }},
+		{"undecided claim of a batch", promiseDecided, func(f *fixture) { f.appendBatch(`{"admitted_count":2}`, *f.claims[1], claim{ID: "A~2"}) }},
+		{"short batch without a problem", promiseErrors, func(f *fixture) { f.appendBatch(`{"admitted_count":1}`, *f.claims[0], *f.claims[1]) }},
+		{"batch that continues after a conflict", promiseOrdered, func(f *fixture) {
+			f.appendBatch(`{"admitted_count":1,"problem":{"status":409,"code":"content_conflict"}}`, *f.claims[0], claim{ID: "A", Attempt: 1}, *f.claims[1])
+		}},
 		{"slow read", promiseReadTimeout, func(f *fixture) { f.operations["latest"].End += 10 * time.Second }},
 	} {
 		t.Run(m.name, func(t *testing.T) {
@@ -158,6 +169,22 @@ func TestOutageRestartsTheDecisionTimeout(t *testing.T) {
 		f.options.outages = []interval{{-50 * time.Second, outageEnd}}
 		if violations := f.runChecks().violations[promiseLive]; (len(violations) == 0) != isLive {
 			t.Errorf("outage end %v: violations %v", outageEnd, violations)
+		}
+	}
+}
+
+func TestOnlyAStoppedGatewayMayGiveNoResponse(t *testing.T) {
+	for _, test := range []struct {
+		gateway   int
+		outageEnd time.Duration
+		isAllowed bool
+	}{{0, time.Minute, true}, {1, time.Minute, false}, {0, time.Second, false}} {
+		f := newFixture(t)
+		f.createOperations()
+		f.appendOperation("no response", kindGet, f.claims[0], 0, nil)
+		f.options.gatewayOutages = map[int][]interval{test.gateway: {{0, test.outageEnd}}}
+		if violations := f.runChecks().violations[promiseErrors]; (len(violations) == 0) != test.isAllowed {
+			t.Errorf("%+v: violations %v", test, violations)
 		}
 	}
 }

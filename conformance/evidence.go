@@ -39,7 +39,7 @@ func (v *verifier) verifyEvidence(e *evidence, replica int, keysByEpoch [][]stri
 	case e.Kind == "block_equivocation" && len(e.Headers) == 2:
 		first, second := &e.Headers[0], &e.Headers[1]
 		if !haveSameIncarnation(first, second) || first.Round != second.Round ||
-			first.encodeSignedMessage(v.origin) == second.encodeSignedMessage(v.origin) {
+			first.encodeSignedMessage(v.origin) == second.encodeSignedMessage(v.origin) && bytes.Equal(first.Signature, second.Signature) {
 			return errors.New("headers do not conflict within one round and incarnation")
 		}
 	case e.Kind == "vote_equivocation" && len(votes) == 2:

@@ -152,6 +152,11 @@ func (f *fixture) appendOperation(name, kind string, subject *claim, status int,
 		Status: status, Body: body, IsFinal: true}
 }
 
+func (f *fixture) appendBatch(body string, claims ...claim) {
+	f.appendOperation("batch", kindBatch, &claim{}, http.StatusOK, []byte(body))
+	f.operations["batch"].Batch = claims
+}
+
 func (f *fixture) createOperations() {
 	f.operations = map[string]*operation{}
 	f.appendOperation("original", kindSubmit, f.claims[0], http.StatusOK, f.encodeResult(0))

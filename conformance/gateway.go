@@ -35,11 +35,16 @@ func (g *gatewayClient) sendRequest(ctx context.Context, o operation) *operation
 
 func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) error {
 	method, requestBody := http.MethodGet, []byte(o.RawRequest)
+	claims := o.Batch
 	if o.Claim != nil {
-		var err error
-		if requestBody, err = json.Marshal(o.Claim); err != nil {
+		claims = []claim{*o.Claim}
+	}
+	for _, c := range claims {
+		line, err := json.Marshal(c)
+		if err != nil {
 			return err
 		}
+		requestBody = append(append(requestBody, line...), '\n')
 	}
 	if len(requestBody) > 0 {
 		method = http.MethodPost

@@ -64,7 +64,7 @@ func runRecord(arguments []string) error {
 }
 
 func runCheck(arguments []string) error {
-	var options checkOptions
+	options := checkOptions{gatewayOutages: map[int][]interval{}}
 	flags := flag.NewFlagSet("check", flag.ExitOnError)
 	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
 	recordingPath := flags.String("recording", "", "recording `file` (required)")
@@ -87,6 +87,13 @@ func runCheck(arguments []string) error {
 		var start, end time.Duration
 		_, err := fmt.Sscanf(value, "%d-%d", &start, &end)
 		options.outages = append(options.outages, interval{start * time.Second, end * time.Second})
+		return err
+	})
+	flags.Func("gateway-outage", "`INDEX:START-END` in Unix seconds of a period in which that gateway was stopped; repeatable", func(value string) error {
+		var gateway int
+		var start, end time.Duration
+		_, err := fmt.Sscanf(value, "%d:%d-%d", &gateway, &start, &end)
+		options.gatewayOutages[gateway] = append(options.gatewayOutages[gateway], interval{start * time.Second, end * time.Second})
 		return err
 	})
 	if err := flags.Parse(arguments); err != nil {

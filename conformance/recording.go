@@ -17,6 +17,7 @@ const recordingVersion = 1
 // Operation kinds.
 const (
 	kindSubmit    = "submit"
+	kindBatch     = "amendments"
 	kindInvalid   = "invalid"
 	kindGet       = "get"
 	kindLatest    = "latest"
@@ -39,6 +40,7 @@ type operation struct {
 	Path           string        `json:"path"`
 	ClaimID        string        `json:"claim_id,omitempty"`
 	Claim          *claim        `json:"claim,omitempty"`
+	Batch          []claim       `json:"batch,omitempty"`
 	RawRequest     string        `json:"raw_request,omitempty"`
 	OmitsToken     bool          `json:"omits_token,omitempty"`
 	ExpectedStatus int           `json:"expected_status,omitempty"`
@@ -55,6 +57,7 @@ type operation struct {
 	// The checker derives these fields from Body.
 	entries          []*entry
 	code             string
+	batchResult      batchResult
 	excludedReplicas []int
 	verificationErr  error
 }

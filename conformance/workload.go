@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -106,10 +107,38 @@ func (w *workload) startPipeline(ctx context.Context) {
 	})
 }
 
+// startBatch submits one amendment and, concurrently, a batch of three more whose IDs no other request
+// uses. Every second batch has a content conflict before its last amendment.
+func (w *workload) startBatch(ctx context.Context) {
+	template := w.createClaim(getOriginalID(w.pickClaim().ID))
+	w.startSubmission(ctx, template, "amendment")
+	request := operation{Kind: kindBatch, Gateway: w.random.IntN(len(w.client.urls)), Path: "/v1/amendments", ClaimID: template.ID}
+	for index := range 3 {
+		amendment := template
+		amendment.ID = fmt.Sprintf("%s-%d", template.ID, index)
+		request.Batch = append(request.Batch, amendment)
+	}
+	if w.random.IntN(2) == 0 {
+		conflicting := request.Batch[0]
+		conflicting.ClaimedCents++
+		request.Batch = slices.Insert(request.Batch, 2, conflicting)
+	}
+	w.requests.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			var result batchResult
+			if json.Unmarshal(w.client.sendUntilAnswered(ctx, request).Body, &result) != nil || result.Problem.Status < http.StatusTooManyRequests {
+				return
+			}
+		}
+	})
+}
+
 func (w *workload) startArrival(ctx context.Context) {
 	switch percentile := w.random.IntN(100); {
-	case percentile < 84 || len(w.claims) == 0:
+	case percentile < 83 || len(w.claims) == 0:
 		w.startSubmission(ctx, w.createClaim(""), "new")
+	case percentile < 84:
+		w.startBatch(ctx)
 	case percentile < 87:
 		w.startSubmission(ctx, w.pickClaim(), "duplicate")
 	case percentile < 89:
