@@ -22,7 +22,7 @@ Only the last was built.
 | A token bucket at the measured rate | The same dead time: it keeps admitting until the delay has grown. |
 | **A window from Little's law** | Chosen. It counts the work that is still inside the models. |
 
-## Choice
+## First version
 
 - The signal is the vote delay, from the model's reply to the executed vote, sampled 20 times a
   second. From 1 s, a node limits its outstanding votes to its vote rate times (model latency + 3 s),
@@ -34,7 +34,7 @@ Only the last was built.
 - Fixed limits on undecided attempts and queued bytes remain. At 1.25 times these, a node itself
   refuses a client that ignores the headroom.
 - A client resends a batch only once a later one has overtaken it. In a stall it sends one probe
-  per timeout. After four timeouts it resends in any case.
+  per timeout. After four timeouts without a probe it resends in any case.
 
 ## Measurements
 
@@ -66,10 +66,38 @@ from 404 to 192 and 194. A floor of 3,000, which leaves room for late votes, gav
 counted by itself, three seeds had no refusal.
 The higher floor adds about 1.5 s of latency to an overloaded four-core machine (estimated). `long-tail.yaml` had no refusal.
 
+## Waves, and refusals near capacity
+
+A trace of the limiter at five times capacity showed that both factors of the window peaked together. When a queue
+drained, the vote rate was twice the capacity, and the last replies were the slowest, so the mean latency of 1,024
+replies read 5.5 s instead of 2.4 s. The limit swung between 6,000 and 36,000. In a stall the opposite happened: the
+rate collapsed just as votes piled up, which refused loads that the machine could carry.
+
+Each row adds to the one above. One run each, on a 32-core machine with other work; the capacity rose meanwhile
+through other changes, so only the latencies compare.
+
+| change | offered/s | decided/s | p50, p99 (s) |
+|---|---|---|---|
+| before | 12,000 | 2,184 | 8.6, 12.3 |
+| latency averaged over 10 s; a capacity that follows the rate slowly | 12,000 | 2,457 | 6.7, 10.9; still in waves |
+| a token bucket in overload, 1.25 times the capacity and 2 s deep | 12,000 | 1,965 | 5.9, 10.5; no waves, but the bucket held the rate down |
+| 1.5 times and 2.5 s; a doubled window up to a delay of 2 s | 20,000 | 3,511 | 7.7, 14.0; the doubled window admitted a second wave |
+| no doubled window once the limit was reached; allowance 2.5 s; the node's inbox | 20,000 | 3,889 | 4.6, 8.9 |
+| a faster rise while no queue stands | 20,000 | 3,841 | 5.4, 9.5; at capacity after 14 s instead of 19 s |
+
+Three alternating runs on a dedicated but noisy machine, at 13,000 offered, compared the first row with the third at
+1.5 times and 2.5 s: 1,695, 2,269 and 1,500 a second with p99 13.8, 16.5 and 21.1 s, against 1,506, 2,079 and 2,227 with
+13.8, 13.9 and 11.1 s.
+
+A fixed cold-start bound cannot both pass 10,000 claims/s with short replies and stop 20,000 with long ones: overload
+shows only after 2 s, by when either has sent 20,000. The size of the first replies tells them apart after 0.5 s, so the
+bound is 256 MiB of expected replies. In the limiter's simulation the first version refused 9,631 claims of such a cold
+start, and 5,460 at 4,000 a second with a stall of 1.5 s every 10 s. This one refuses none.
+
 ## Limits
 
 - A model endpoint that is itself saturated looks like a slow model, and causes no early refusal.
-- From a cold start, more than 16,384 claims in flight are refused until replies show the capacity.
+- From a cold start, more than 13,400 claims in flight (40,000 with short replies) are refused until replies show the capacity.
 - Each gateway may use the whole headroom, so several overshoot it until the next report.
 - A client key together with a Byzantine entry node bypasses the refusals. The bounds are then the
   ledger's 200,000 open tallies and their expiry, which with large narratives exceed 2 GiB.

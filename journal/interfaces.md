@@ -43,6 +43,20 @@ showed the extent: 35 of 70 combinations of refusal and body failed. Every 24 Mi
 | Flush the response, then drain in the handler | A response without `Content-Length` ends only when the handler returns, and net/http's own 400 and 431 have no handler. |
 | Close the write side, then discard input within limits | Chosen, in `internal/httpserver`, for all three HTTP servers: 70 of 70 pass. |
 
+## The client's CPU
+
+The load generator took 0.94 ms a claim at 3,000 claims/s, each with one quorum read. Two items stood out.
+
+- The history checker's `verify.Verifier` spent 12% of the profile on checkpoint signatures, although it caches
+  them. The results of one commit arrive on many goroutines, and all missed the cache together. Concurrent
+  callers now share one verification, and the share is 2.5%.
+- Lookups cost 13 calls every 2 ms, and submissions a signature every 4 ms, however slow the nodes were. Both
+  intervals now follow the measured latency, up to 25 ms.
+
+One pair of runs at 4,500 claims/s, with both changes, gave 0.65 and 0.60 ms for the generator and 6.6 and 5.9 ms
+for the nodes. At 7,000 offered the generator takes 0.43 ms. The profile is now flat: about 30% is gRPC, mostly
+for the reads, and 19% is the checker's second verification of every result.
+
 ## Reads
 
 Every query ran under the lock that consensus needs, including the disk reads of up to 1,024 records with
@@ -69,7 +83,8 @@ One run each, at a load average of about 100 from other work. Every claim was de
 | `hot-history.yaml` | 1,000/s | 259 / 327 ms | 296 / 459 ms | 821 rows/s |
 
 `submit` is a closed loop, so its column is a rate. With 1 KB claims that rate is its default `--concurrency`
-of 1,000 divided by the latency. Over HTTP an amendment is ordered twice, once to admit it and once to
+of 1,000 divided by the latency. The default is now 2,000, which any cluster accepts: in one pair of runs on a
+busy machine, 1,203 rows/s became 2,357, and 853 became 1,296 for the hot history. Over HTTP an amendment is ordered twice, once to admit it and once to
 wait for it, which raises the consensus bytes of the hot history from 35 to 50 KB a claim.
 
 ## Committee size
