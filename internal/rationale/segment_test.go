@@ -126,6 +126,28 @@ func TestSegmentUsesVocabularyOnlyIfItFits(t *testing.T) {
 	}
 }
 
+func TestVocabularyIsSelectedOnlyWhereItIsSmaller(t *testing.T) {
+	t.Parallel()
+	const sampleBytes = 1 << 20
+	repeatProse := func(periodBytes int) []byte {
+		return bytes.Repeat(generateProse(1, periodBytes), sampleBytes/periodBytes)
+	}
+	for name, test := range map[string]struct {
+		sample                   []byte
+		isSmallUsed, isLargeUsed bool
+	}{
+		"prose":                     {generateProse(1, sampleBytes), true, true},
+		"repeats between replies":   {repeatProse(32 << 10), true, false},
+		"repeats within each reply": {repeatProse(2 << 10), false, false},
+		"no words":                  {generateText(1, sampleBytes), false, false},
+	} {
+		var service Service
+		service.vocabulary.Store(&vocabulary{segmentByteLimit: measureSegmentByteLimit(test.sample)})
+		require.Equal(t, test.isSmallUsed, service.selectVocabulary(&dispersal{byteCount: 20_000}) != nil, name)
+		require.Equal(t, test.isLargeUsed, service.selectVocabulary(&dispersal{byteCount: 1 << 20}) != nil, name)
+	}
+}
+
 func FuzzTokenRoundTrip(f *testing.F) {
 	f.Add(generateProse(1, 300), generateProse(2, 300))
 	f.Fuzz(requireTokenRoundTrip)

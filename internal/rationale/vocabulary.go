@@ -31,6 +31,8 @@ type tokenStreams struct{ symbols, offsets, literals []byte }
 // vocabulary maps frequent tokens to codes. It is immutable, so all sealers share its cache lines.
 type vocabulary struct {
 	locator Locator
+	// segmentByteLimit is the size from which a segment is smaller without the vocabulary.
+	segmentByteLimit int
 	// codes is indexed by hashToken. A code is a symbol, or a page symbol times 256 plus an offset.
 	codes [1 << slotBits]uint16
 	// tokens is indexed by code. An unused slot of codes refers to entry 0.

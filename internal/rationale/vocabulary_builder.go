@@ -1,5 +1,10 @@
 package rationale
 
+import (
+	"math"
+	"slices"
+)
+
 // Each author builds a vocabulary from a sample of its replies and disperses it as if it were a
 // reply. The vocabulary therefore follows the model, the prompt and the language.
 
@@ -17,7 +22,10 @@ func (s *Service) selectVocabulary(segment *dispersal) *vocabulary {
 		default:
 		}
 	}
-	return s.vocabulary.Load()
+	if current := s.vocabulary.Load(); current != nil && segment.byteCount < current.segmentByteLimit {
+		return current
+	}
+	return nil
 }
 
 func (s *Service) runVocabularyBuilder() {
@@ -35,11 +43,34 @@ func (s *Service) runVocabularyBuilder() {
 		}
 		s.skippedSampleCount.Store(vocabularySegmentCount)
 		built, stored := buildVocabulary(sample[:s.settings.sampleBytes])
+		built.segmentByteLimit = measureSegmentByteLimit(sample[:s.settings.sampleBytes])
 		// No segment refers to the vocabulary until a quorum has stored it.
 		var err error
 		if built.locator, err = s.disperseText(s.ctx, stored, true); err != nil {
 			return
 		}
 		s.vocabulary.Store(built)
+	}
+}
+
+// measureSegmentByteLimit returns the size below which a segment of text like sample is smaller
+// with a vocabulary. zstd gains on repeated phrases, and the more so the larger the segment.
+func measureSegmentByteLimit(sample []byte) int {
+	const smallSegmentBytes = 16 << 10
+	training, heldOut := sample[:len(sample)*3/4], sample[len(sample)*3/4:]
+	candidate, _ := buildVocabulary(training)
+	measurePackedBytes := func(vocabulary *vocabulary, segmentBytes int) (byteCount int) {
+		for text := range slices.Chunk(heldOut, segmentBytes) {
+			packSegment([][]byte{text}, vocabulary, func(segment []byte) { byteCount += len(segment) })
+		}
+		return byteCount
+	}
+	switch {
+	case measurePackedBytes(candidate, len(heldOut)) < measurePackedBytes(nil, len(heldOut)):
+		return math.MaxInt
+	case measurePackedBytes(candidate, smallSegmentBytes) < measurePackedBytes(nil, smallSegmentBytes):
+		return 4 * smallSegmentBytes
+	default:
+		return 0
 	}
 }
