@@ -56,3 +56,30 @@ measured separately.
 The 100 µs target is missed, by about half at 32,000 open tallies. The profile of a 144 µs run is
 flat: 24 µs in the checker, 31 µs in the rest of vote handling, 39 µs in evaluating, emitting and
 closing, 18 µs in admission, 10 µs in snapshots and 7 µs in the store's commit.
+
+## Cache misses
+
+The cluster's profile is dominated by memory latency: 13 processes share the last-level cache, and a
+miss takes about 400 ns in these virtual machines. Each vote waited for five in sequence: its item,
+the map's group, the tally, the tally's stored part and its earlier votes.
+
+| change | measured by | before | after |
+|---|---|---|---|
+| Load the tallies of 32 votes before executing them, and compare a vote with the latest like it only | `BenchmarkExecute/32000-open`, µs per claim, three paired runs | 119, 120, 129 | 100, 109, 109 |
+| Commit each block and each snapshot chunk by itself | the same, bytes allocated per claim | 19,500 | 14,500; no change in time above the noise |
+| Cache the claim rows that clients read | share of a node's profile in `Lookup`, `capacity-short.yaml --rate 4000` | 6.5% | 2.9% |
+
+The row cache replaced a per-request prefetch that every snapshot invalidated.
+
+## Storing a large block once
+
+Under load the store wrote about 13 KB per claim and node, and each item four times: as a block and
+as an archive entry, each to the log and then to a blob file. That was 43% of all disk writes.
+
+| option | verdict |
+|---|---|
+| Keep every delivered block, and delete the others when pruning | A replica could pad its blocks. The padding would share blob files with honest blocks, so Pebble would have to rewrite those. |
+| Replace a delivered block by a reference to its archive entry, before the flush | Saves one of the four writes. |
+| No write-ahead log for the ledger's rows | Needs a flush with each snapshot, which at 11 claims/s makes thousands of small tables a day that never merge. |
+| **Write a large block to a permanent row at once, within a credit of its author** | Chosen. It saves two writes, deletes nothing, and changes no replicated byte. |
+
