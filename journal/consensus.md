@@ -1,7 +1,56 @@
-# When a replica proposes
+# Slots, and when a replica proposes
 
-The commit rule is Mysticeti-C and left little to choose. The open decisions were when to propose,
-whom to wait for, and what to hold for a peer that lies. No commit depends on any of them.
+The commit rule is Mysticeti-C. The open decisions were how many slots a round has, when to propose,
+whom to wait for, and what to hold for a peer that lies. No commit depends on the last three.
+
+## Slots and the grace period
+
+The first design, which commit `01d9605` holds and the later sections measure, had one slot per
+round and waited up to a second for its leader. A vote needed four round intervals, and a leader
+that began to stall cost one whole wait. Two changes replaced it:
+
+- **Grace period.** Skipping a leader costs a round, so waiting 50 rounds for one never pays. Every
+  missing block now gets one median round delay, at least 10 ms. The leader timeout applies only
+  in a back-off, which is all that liveness needs. This made the lateness marks unnecessary.
+- **A slot for every author.** A block commits by itself, without waiting for the next leader to
+  reference it. The anchors of the indirect rule are still the rotating leaders alone, so the
+  argument for liveness is unchanged. A round is one commit.
+
+The table gives the p50, p99 and maximum, in ms, from an author's previous block to the delivery of
+its next one, over 30 s of the virtual-time network described below.
+
+| network | first design | grace period | and all slots |
+|---|---|---|---|
+| 1 to 3 ms | 82, 82, 82 | 82, 82, 82 | 62, 62, 62 |
+| 1 to 40 ms | 142, 183, 195 | 177, 194, 296 | 139, 157, 296 |
+| 3 sites, 40 ms one way | 211, 255, 257 | 216, 218, 219 | 173, 175, 176 |
+| 5 sites, up to 110 ms | 297, 455, 516 | 234, 305, 396 | 185, 302, 491 |
+| random stalls of 100 to 300 ms | 102, 513, 712 | 82, 315, 576 | 62, 286, 470 |
+| 4 silent | 83, 163, 1,105 | 82, 162, 162 | 62, 62, 62 |
+| 4 late by 950 ms | 82, 102, 1,942 | 82, 102, 102 | 62, 62, 62 |
+| 3 sites, 4 late by 20 ms | 233, 291, 295 | 283, 283, 323 | 223, 223, 224 |
+| 4 late by 30 ms to half their peers | 107, 120, 120 | 210, 330, 330 | 250, 370, 370 |
+| 4 late by 950 ms to half their peers | 166, 212, 231 | not run | 286, 720, 796 |
+
+The last two rows are the price: replicas 0, 3, 6 and 9 leave their slots undecided, and each is the
+anchor of the one before. A grace period of half a round delay was worse on uneven networks (204,
+346, 385 at 1 to 40 ms).
+
+A wait that ends with the grace period is not counted as a leader timeout, so that figure is no
+longer comparable with earlier ones. `quorate_skipped_slots_total` shows late and missing blocks.
+`long-tail.yaml` on a saturated machine of 8 vCPUs had 2 leader timeouts, and now has none in two runs.
+
+One mistake reached real processes. At first the wait for a quorum without equivocators also ended
+with the grace period. On a saturated machine `adversaries/equivocate.yaml` then paused for 2.7 and
+4.4 s, against 0.5 s before. That wait has the leader timeout again, and the pause was 0.25 s.
+
+## Longer rounds under load
+
+With `capacity.yaml --rate 3000 --duration 20s` on 32 cores, three alternating runs used 9.8, 8.8
+and 8.2 ms of node CPU per claim at 20 ms rounds, and 8.0, 8.3 and 7.6 ms at 60 ms. The interval
+therefore grows with the items of the last commit. It stops at 40 ms, which was not measured by
+itself: it removes three quarters of the same rounds, and keeps the ledger's 40 rounds of silence
+within the 2 s that a failure may pause decisions.
 
 ## Method
 
@@ -43,7 +92,7 @@ minutes with a pause of 62 s; the present one makes 7 with a pause of 32 s. That
 because each commit resets the back-off. It needs an attacker who controls the links of all honest
 leaders: a uniform delay raises the median instead.
 
-## Lateness
+## Lateness marks, since removed
 
 A count of timeouts never catches a leader that is late by just under the timeout, and a fixed
 threshold invites a delay just under the threshold. So lateness accumulates as a debt that drains
