@@ -19,10 +19,14 @@ These were compared by reasoning and with the scripted cases in `settle_test.go`
 
 ## Choice
 
-- **Silent**: no delivered block of the last 40 rounds, which are at least 0.8 s. At first any block
-  restored a replica, however old. One whose blocks were all 0.9 s late then stayed awaited, and the
-  claims that it could contest waited for it: `bench/scenarios/leader-stalls.yaml` had a p99 overhead
-  of 992 and 996 ms, against 104 and 248 ms now. A delay just under 40 rounds still has that effect.
+- **Silent**: no delivered block for 40 rounds, which is at least 0.8 s. Any block restores it.
+- **Lagging**: its blocks are delivered, but none of the last 40 rounds. A semantic commit does not
+  wait for it, and every other outcome does. Without this state the claims that one staller could
+  contest waited for it, and `bench/scenarios/leader-stalls.yaml` had a p99 overhead of 992 and
+  996 ms. Counting it as silent gave 135 to 137 ms, but with four stallers semantic commits fell
+  from 99.5% to 96.6%, and an abort costs more than a second. The lagging state gave 141 and 197 ms on
+  a busy machine, and 99.5%. A delay just under 40 rounds still
+  reaches the claims that the replica could contest.
 - **Mute**: since its last vote, 32 tallies reached a quorum without it and 200 rounds (at least
   4 s) passed, or 2 such tallies expired. Any vote restores it, and every eighth tally stays open
   for it.

@@ -13,7 +13,8 @@ import (
 // Responsiveness is judged by comparing a replica with the others, never with a clock, so a new,
 // idle or wholly stalled committee suspects nobody. A round lasts at least 20 ms.
 const (
-	// maxSilentRounds is the age of its newest delivered block above which a replica is silent.
+	// maxSilentRounds is the number of rounds without a delivered block that makes a replica silent.
+	// A replica lags if its blocks are delivered, but even the newest is older than that.
 	maxSilentRounds = 40
 	// A replica is mute if, since its latest vote, maxMissedQuorums tallies have reached a quorum
 	// of votes and maxMuteRounds have passed since the first did, or maxMissedExpiries have expired.
@@ -32,6 +33,8 @@ type conditions struct {
 	silentMask, muteMask uint64
 	// awaitedMask holds the replicas that a decision waits for.
 	awaitedMask uint64
+	// laggingMask holds the awaited replicas that a semantic commit does not wait for.
+	laggingMask uint64
 	caution     decision.Caution
 }
 
@@ -58,6 +61,9 @@ func (l *Ledger) computeConditions() conditions {
 		case l.isMute(replica):
 			current.muteMask |= bit
 			suspects = append(suspects, index)
+		case l.getNewestBlockAge(replica) > maxSilentRounds:
+			current.laggingMask |= bit
+			fallthrough
 		default:
 			current.awaitedMask |= bit
 		}
@@ -80,13 +86,16 @@ func (l *Ledger) computeConditions() conditions {
 	return current
 }
 
+func (l *Ledger) getNewestBlockAge(replica *wire.ReplicaState) uint64 {
+	return l.state.RoundClock - replica.LastBlockClock + replica.LastBlockAge
+}
+
 func (l *Ledger) isMute(replica *wire.ReplicaState) bool {
 	return replica.MissedExpiryCount >= maxMissedExpiries ||
 		replica.MissedQuorumCount >= maxMissedQuorums && l.state.RoundClock-replica.FirstMissClock >= maxMuteRounds
 }
 
-// observeBlocks advances the round clock to the commit of blocks, and marks each author as seen in
-// the round of its block, so that one whose blocks all arrive long after their rounds is silent.
+// observeBlocks advances the round clock to the commit of blocks, and marks their authors as seen.
 func (l *Ledger) observeBlocks(blocks []*block.Block) {
 	for _, delivered := range blocks {
 		if delivered.Round > l.state.HighestRound {
@@ -96,7 +105,7 @@ func (l *Ledger) observeBlocks(blocks []*block.Block) {
 	}
 	for _, delivered := range blocks {
 		author, age := l.state.Replicas[delivered.Author], l.state.HighestRound-delivered.Round
-		author.LastBlockClock = max(author.LastBlockClock, l.state.RoundClock-min(age, l.state.RoundClock))
+		author.LastBlockClock, author.LastBlockAge = l.state.RoundClock, min(age, l.getNewestBlockAge(author))
 	}
 }
 

@@ -89,10 +89,11 @@ func (l *Ledger) evaluateTally(open *tally, isExpired bool) {
 	if !isExpired && l.rule.AwaitsVerdict(supporterCount, bits.OnesCount64(open.getMissingMask()&l.conditions.awaitedMask&counted)) {
 		return
 	}
+	awaitedMask := open.getMissingMask() & l.conditions.awaitedMask
 	buildInput := func() *wire.DecisionInput {
 		return &wire.DecisionInput{
 			CastMask:       open.getCastMask(),
-			AwaitedMask:    open.getMissingMask() & l.conditions.awaitedMask,
+			AwaitedMask:    awaitedMask,
 			AbstainingMask: l.conditions.abstainingMask,
 			ExcludedMask:   l.conditions.excludedMask,
 			Expired:        isExpired,
@@ -100,6 +101,12 @@ func (l *Ledger) evaluateTally(open *tally, isExpired bool) {
 		}
 	}
 	result, isCertain := l.rule.Evaluate(l.buildRuleInput(buildInput(), open.votes), open.policy, &open.facts)
+	if !isCertain && awaitedMask&l.conditions.laggingMask != 0 {
+		// A lagging replica delays only the claims that would otherwise get a weaker outcome.
+		awaitedMask &^= l.conditions.laggingMask
+		result, isCertain = l.rule.Evaluate(l.buildRuleInput(buildInput(), open.votes), open.policy, &open.facts)
+		isCertain = isCertain && result.Outcome == claim.SemanticCommit
+	}
 	if !isCertain {
 		if isExpired {
 			panic("the decision rule left an expired tally undecided")

@@ -69,9 +69,34 @@ func TestSilentReplicasStopDelayingDecisions(t *testing.T) {
 	require.Equal(t, record.FaultBudget{Limit: 4, Unresponsive: 4}, f.GetStatus().FaultBudget)
 
 	f.executeCommit(f.signDraft(block.Draft{Round: 2, Author: 0}))
-	require.Equal(t, []int{0, 4, 7, 10}, f.listUnresponsive(), "the block is older than maxSilentRounds")
-	f.executeCommit(f.signDraft(block.Draft{Round: f.state.HighestRound - maxSilentRounds, Author: 0}))
-	require.Equal(t, []int{4, 7, 10}, f.listUnresponsive(), "a late block within maxSilentRounds counts")
+	require.Equal(t, []int{4, 7, 10}, f.listUnresponsive(), "a late block also counts")
+}
+
+func TestLaggingReplicasDelayOnlyClaimsThatNeedThem(t *testing.T) {
+	f := newFixture(t, Options{})
+	live, lagging := []int{1, 2, 3, 5, 6, 8, 9, 11, 12}, []int{0, 4, 7, 10}
+	executeLateBlocks := func(age uint64, items ...[]byte) {
+		round := f.state.HighestRound - age
+		for _, author := range lagging {
+			f.executeCommit(f.signDraft(block.Draft{Round: round, Author: author, Items: items}))
+		}
+	}
+	f.skipRounds(2*maxSilentRounds, live)
+	executeLateBlocks(maxSilentRounds + 1)
+	unanimous := f.admitClaim("A", 1)
+	f.executeRound(live, encodeVote(unanimous, approval))
+	require.Equal(t, live, f.verifyAudit(0).Result.Decision.Supporters)
+
+	split := f.admitClaim("B", 1)
+	f.executeRound(live[:1], encodeVote(split, denial))
+	f.executeRound(live[1:], encodeVote(split, approval))
+	require.Equal(t, uint64(1), f.GetLogSize(), "the lagging votes can prevent an abort")
+	executeLateBlocks(maxSilentRounds+1, encodeVote(split, approval))
+	require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome)
+
+	executeLateBlocks(1)
+	f.executeRound(live, encodeVote(f.admitClaim("C", 1), approval))
+	require.Equal(t, uint64(2), f.GetLogSize(), "replicas that have caught up could contest")
 }
 
 func TestIdleCommitteeSuspectsNobody(t *testing.T) {

@@ -294,8 +294,10 @@ type ReplicaState struct {
 	FirstAccountableRound uint64 `protobuf:"varint,9,opt,name=first_accountable_round,json=firstAccountableRound,proto3" json:"first_accountable_round,omitempty"`
 	// The rounds of the offenses that have excluded the replica in this epoch.
 	UsedEvidenceRounds []uint64 `protobuf:"varint,10,rep,packed,name=used_evidence_rounds,json=usedEvidenceRounds,proto3" json:"used_evidence_rounds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The age in rounds of the replica's newest block, as of last_block_clock.
+	LastBlockAge  uint64 `protobuf:"varint,11,opt,name=last_block_age,json=lastBlockAge,proto3" json:"last_block_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -396,6 +398,13 @@ func (x *ReplicaState) GetUsedEvidenceRounds() []uint64 {
 		return x.UsedEvidenceRounds
 	}
 	return nil
+}
+
+func (x *ReplicaState) GetLastBlockAge() uint64 {
+	if x != nil {
+		return x.LastBlockAge
+	}
+	return 0
 }
 
 type AuthorizedClient struct {
@@ -1349,7 +1358,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\farchive_size\x18\v \x01(\x04R\varchiveSize\x12%\n" +
 	"\x0earchive_digest\x18\f \x01(\fR\rarchiveDigest\x12.\n" +
 	"\x13replay_commit_count\x18\r \x01(\x04R\x11replayCommitCount\x12/\n" +
-	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\"\xa3\x03\n" +
+	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\"\xc9\x03\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1361,7 +1370,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\bexcluded\x18\b \x01(\bR\bexcluded\x126\n" +
 	"\x17first_accountable_round\x18\t \x01(\x04R\x15firstAccountableRound\x120\n" +
 	"\x14used_evidence_rounds\x18\n" +
-	" \x03(\x04R\x12usedEvidenceRounds\"E\n" +
+	" \x03(\x04R\x12usedEvidenceRounds\x12$\n" +
+	"\x0elast_block_age\x18\v \x01(\x04R\flastBlockAge\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -220,6 +220,9 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 			return false
 		}
 	}
+	if this.LastBlockAge != that.LastBlockAge {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -931,6 +934,11 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LastBlockAge != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastBlockAge))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.UsedEvidenceRounds) > 0 {
 		var pksize2 int
@@ -1951,6 +1959,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.LastBlockAge != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastBlockAge))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3370,6 +3381,25 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsedEvidenceRounds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBlockAge", wireType)
+			}
+			m.LastBlockAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBlockAge |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6690,6 +6720,25 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UsedEvidenceRounds", wireType)
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastBlockAge", wireType)
+			}
+			m.LastBlockAge = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastBlockAge |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
