@@ -41,7 +41,10 @@ func TestPrefetchedRowsFollowEverySnapshot(t *testing.T) {
 	require.NoError(t, f.PrefetchRows(claimIDs))
 	for index, claimID := range claimIDs {
 		require.Empty(t, f.getState(claimID).Attempts)
-		f.decideAndSave(claimID)
+		f.decideClaim(claimID, 1, approval)
+		require.Len(t, f.getState(claimID).Attempts, 1, "a changed row takes precedence over the cached row")
+		_, err := f.SaveSnapshot(nil)
+		require.NoError(t, err)
 		store.readCount = 0
 		state := f.getState(claimID)
 		require.Len(t, state.Attempts, 1)

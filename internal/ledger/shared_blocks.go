@@ -16,7 +16,8 @@ import (
 //
 // The row is written before anyone knows whether its items take effect. An author therefore earns
 // credit for its archived items, and each shared block uses up its size. Padding, or blocks that
-// are never delivered, can thus add only 1/sharingSurplusDivisor to an author's archived bytes.
+// are never delivered, can thus add at most 1+1/sharingSurplusDivisor times an author's archived
+// bytes, because copied items also earn credit.
 const (
 	sharingSurplusDivisor = 7
 	maxSharingCredit      = 16 * block.MaxEncodedBytes

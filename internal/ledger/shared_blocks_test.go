@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -71,6 +72,32 @@ func TestSharedBlocksChangeNoReplicatedByte(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, served.Entries, int(request.EndIndex))
 	require.Equal(t, expected.Entries, served.Entries)
+}
+
+func TestSharedBlocksSurviveACrashAfterEveryBatch(t *testing.T) {
+	reference, store := newFixture(t, Options{SnapshotInterval: 3}), memstore.New()
+	for index := range 4 {
+		reference.decideLargeClaim(fmt.Sprint(index))
+	}
+	node, sharedBytes := newFixtureWithStore(t, reference.options, store), 0
+	for _, blocks := range reference.commits {
+		sharedBytes += node.shareBlocks(blocks...)
+		node.executeCommit(blocks...)
+	}
+	require.Positive(t, sharedBytes)
+	request := &wire.ArchiveRequest{EndIndex: reference.state.ArchiveSize}
+	expected, err := reference.ServeArchive(request)
+	require.NoError(t, err)
+	for batchCount := range store.GetUnsyncedCount() + 1 {
+		crashed := store.Clone()
+		crashed.Crash(batchCount)
+		restarted := newFixtureWithStore(t, reference.options, crashed)
+		restarted.catchUp(reference, reference.GetCommitIndex())
+		require.Equal(t, reference.GetSnapshotInfo(), restarted.GetSnapshotInfo(), batchCount)
+		served, err := restarted.ServeArchive(request)
+		require.NoError(t, err, batchCount)
+		require.Equal(t, expected.Entries, served.Entries, batchCount)
+	}
 }
 
 func TestPaddingCannotFillTheSharedBlocks(t *testing.T) {
