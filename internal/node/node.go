@@ -189,7 +189,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	defer server.Stop()
 	n.mesh.Register(server)
 	n.rationales.Register(server)
-	wire.RegisterClientServiceServer(server, newClientService(n))
+	wire.RegisterClientServiceServer(server, newClientService(n, fail))
 	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/rationale"
 	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -37,11 +39,13 @@ type clientService struct {
 	node       *node
 	queries    *semaphore.Weighted
 	storeReads *semaphore.Weighted
+	// fail stops the node.
+	fail func(error)
 }
 
-func newClientService(n *node) *clientService {
+func newClientService(n *node, fail func(error)) *clientService {
 	return &clientService{
-		node: n, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
+		node: n, fail: fail, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
 	}
 }
 
@@ -71,7 +75,7 @@ func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledge
 	if !n.replica.IsReady() {
 		return errNotReady
 	}
-	return read(n.replica.GetLedger())
+	return s.readLedger(read)
 }
 
 // readStore is query without the lock, so that a slow disk read delays no round. read may call
@@ -84,7 +88,16 @@ func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger)
 		return status.FromContextError(err).Err()
 	}
 	defer s.storeReads.Release(1)
-	return read(s.node.replica.GetLedger())
+	return s.readLedger(read)
+}
+
+// readLedger stops the node if read finds corrupt data. Only clients read old rows.
+func (s *clientService) readLedger(read func(*ledger.Ledger) error) error {
+	err := read(s.node.replica.GetLedger())
+	if errors.Is(err, storage.ErrCorrupt) {
+		s.fail(fmt.Errorf("storage failed: %w", err))
+	}
+	return err
 }
 
 func checkCount(field string, count, limit int) error {
@@ -155,8 +168,10 @@ func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest
 	response := &wire.AuditResponse{}
 	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
 		bundle, err := state.BuildAudit(request.RecordIndex)
-		if err != nil {
+		if errors.Is(err, ledger.ErrNoDecision) || errors.Is(err, ledger.ErrNotArchived) {
 			return status.Error(codes.NotFound, err.Error())
+		} else if err != nil {
+			return err
 		}
 		response.Bundle, err = json.Marshal(bundle, jsontext.AllowInvalidUTF8(true))
 		return err
