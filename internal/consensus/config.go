@@ -16,7 +16,7 @@ type Config struct {
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration
-	// MinLeaderTimeout applies once a whole rotation of leaders has passed without a commit. It
+	// MinLeaderTimeout applies outside a back-off, to the wait for a quorum without equivocators. It
 	// must exceed the scheduling and fsync stalls of a healthy node.
 	MinLeaderTimeout time.Duration
 	// MaxLeaderTimeout caps both the adaptation to network delay and the back-off.

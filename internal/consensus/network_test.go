@@ -27,6 +27,8 @@ type testNetwork struct {
 	hasLoad bool
 	// extraItemCount is added to the one item of a payload.
 	extraItemCount int
+	// editProposal is optional and lets a Byzantine author change its parents.
+	editProposal func(author int, proposal *Proposal)
 	// onDeliver is optional and observes every delivered block.
 	onDeliver func(node int, delivered *block.Block)
 }
@@ -113,6 +115,9 @@ func (n *testNetwork) stepNode(index int) {
 		proposal, found := node.core.NextProposal(n.now, n.hasLoad || node.hasPayload)
 		if !found {
 			break
+		}
+		if n.editProposal != nil {
+			n.editProposal(index, &proposal)
 		}
 		signed := newTestBlock(proposal.Round, index, 0, proposal.Parents)
 		if n.hasLoad || node.hasPayload {

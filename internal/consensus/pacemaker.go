@@ -9,10 +9,17 @@ import (
 
 const (
 	roundDelaySampleCount = 15
-	// timeoutRoundDelays is the leader timeout as a multiple of the median round delay.
+	// timeoutRoundDelays is the timeout outside a back-off, as a multiple of the median round delay.
 	timeoutRoundDelays = 4
 	// minGracePeriod covers the spread of a round's blocks on a local network.
 	minGracePeriod = 10 * time.Millisecond
+	// Only half of a median round delay above maxUndampedDelay counts toward the grace period. One
+	// node's wait is part of the others' round delay, so at full weight faulty replicas could raise both without bound.
+	maxUndampedDelay = 50 * time.Millisecond
+	// The back-off starts at backoffRoundDelays median round delays, and at least minBackoffTimeout.
+	// Faulty replicas can force a back-off and then use up each of its timeouts, so these start low.
+	backoffRoundDelays = 2
+	minBackoffTimeout  = 2 * fetchDelay
 )
 
 // pacemaker holds the measurements that determine how long a proposal waits for which peers.
@@ -53,11 +60,16 @@ func (p *pacemaker) recordRoundDelay(delay time.Duration) {
 // computeGracePeriod returns how long after a round's quorum its other blocks are awaited. A block
 // that misses it delays commits by a few rounds, so a longer wait would cost more than it saves.
 func (p *pacemaker) computeGracePeriod() time.Duration {
-	return min(max(minGracePeriod, p.medianRoundDelay), p.config.MinLeaderTimeout)
+	dampedDelay := min(p.medianRoundDelay, (p.medianRoundDelay+maxUndampedDelay)/2)
+	return min(max(minGracePeriod, dampedDelay), p.config.MinLeaderTimeout)
 }
 
-// computeTimeout doubles the timeout for each back-off level above 1.
+// computeTimeout returns, at level 0, the timeout for a quorum without equivocators. Each back-off
+// level above 1 doubles the timeout of the one before.
 func (p *pacemaker) computeTimeout(backoffLevel int) time.Duration {
 	timeout := max(p.config.MinLeaderTimeout, timeoutRoundDelays*p.medianRoundDelay)
-	return min(timeout<<min(max(backoffLevel-1, 0), 10), p.config.MaxLeaderTimeout)
+	if backoffLevel > 0 {
+		timeout = max(minBackoffTimeout, backoffRoundDelays*p.medianRoundDelay) << min(backoffLevel-1, 10)
+	}
+	return min(timeout, p.config.MaxLeaderTimeout)
 }

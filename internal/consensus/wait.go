@@ -14,9 +14,8 @@ const (
 	roundsPerBackoffLevel = 3
 )
 
-// computeBackoffLevel is 0 until a whole leader rotation has passed without a commit, which
-// faulty leaders alone cannot cause. It is measured in rounds and not in time, so an outage does
-// not raise it and the first commit resets it.
+// computeBackoffLevel is 0 until a whole leader rotation has passed without a commit. It is
+// measured in rounds and not in time, so an outage does not raise it and commits lower it.
 func (c *Core) computeBackoffLevel() int {
 	firstBackoffRound := c.committedRound + commitLatencyRounds + uint64(c.config.ReplicaCount)
 	if c.dag.quorumRound < firstBackoffRound {
