@@ -11,6 +11,10 @@ const (
 	maxInboxBytes = 8 << 20
 	// inboxEntryBytes covers the decoded form of a small message.
 	inboxEntryBytes = 1 << 10
+	// maxDecodingExpansion covers a message of empty repeated elements, each 2 bytes when encoded.
+	maxDecodingExpansion = 64
+	// decodedItemBytes covers the slice headers of one item of a block.
+	decodedItemBytes = 64
 )
 
 // inbox holds the decoded messages that arrive while the node's lock is held. If each waited for
@@ -29,7 +33,7 @@ type inboxEntry struct {
 
 // addMessage reports whether the peer has reached its bound, and so must wait for takeEntries.
 func (i *inbox) addMessage(peer int, message replica.Inbound) (isFull bool) {
-	size := message.Content.SizeVT() + inboxEntryBytes
+	size := estimateDecodedBytes(message)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.byteCounts == nil {
@@ -38,6 +42,13 @@ func (i *inbox) addMessage(peer int, message replica.Inbound) (isFull bool) {
 	i.entries = append(i.entries, inboxEntry{peer, message})
 	i.byteCounts[peer] += size
 	return i.byteCounts[peer] >= maxInboxBytes
+}
+
+func estimateDecodedBytes(message replica.Inbound) int {
+	if message.Block == nil {
+		return inboxEntryBytes + maxDecodingExpansion*message.Content.SizeVT()
+	}
+	return inboxEntryBytes + message.Content.SizeVT() + decodedItemBytes*len(message.Block.Items)
 }
 
 func (i *inbox) takeEntries() []inboxEntry {

@@ -3,9 +3,11 @@ package node
 import (
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/replica"
 	"github.com/lorvane/quorate/internal/wire"
 )
@@ -21,7 +23,7 @@ func (r *recordingReplica) Receive(_ time.Duration, _ int, message replica.Inbou
 }
 
 func newInbound(length int) replica.Inbound {
-	return replica.Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, length)}}}
+	return replica.Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, length)}}, Block: &block.Block{}}
 }
 
 func TestMessagesDoNotWaitForTheLockAndKeepTheirOrder(t *testing.T) {
@@ -43,4 +45,25 @@ func TestInboxIsBoundedForEachPeer(t *testing.T) {
 	require.True(t, messages.addMessage(1, newInbound(maxInboxBytes/2)))
 	require.Len(t, messages.takeEntries(), 3)
 	require.False(t, messages.addMessage(1, newInbound(1)))
+}
+
+func TestInboxBoundsDecodedBytes(t *testing.T) {
+	const elementCount = 10_000
+	request := &wire.BlockRequest{References: make([]*wire.BlockReference, elementCount)}
+	for index := range request.References {
+		request.References[index] = &wire.BlockReference{}
+	}
+	emptyItems := newInbound(2 * elementCount)
+	emptyItems.Block.Items = make([][]byte, elementCount)
+	for elementBytes, message := range map[uintptr]replica.Inbound{
+		unsafe.Sizeof(wire.BlockReference{}): {Content: &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}}},
+		unsafe.Sizeof([]byte{}):              emptyItems,
+	} {
+		var messages inbox
+		waitingBytes := 0
+		for !messages.addMessage(1, message) {
+			waitingBytes += elementCount * int(elementBytes)
+		}
+		require.LessOrEqual(t, waitingBytes, maxInboxBytes)
+	}
 }
