@@ -33,7 +33,8 @@ These options were weighed by argument and not built, so they have no numbers:
   so a second crash would otherwise forget the loss.
 - The expiry timer cannot follow the local clock. During a partition no rationale reaches a quorum,
   so at the heal every watermark would overtake the finished votes. The timer counts at
-  most 2 s for each gap between commits.
+  most 2 s for each gap between commits or own blocks. With commits alone, faulty replicas that
+  paused them for 6 s at a time stretched the expiry to 48 s.
 - An idle cluster needs four heartbeats to commit a restarted node's block. That block now carries
   one empty item, which makes the DAG run at full speed; a 13-node start takes 0.2 to 0.3 s.
 - A client can hand a node any payload item. The node copies only submissions and admin commands,

@@ -80,7 +80,8 @@ func (r *Replica) executeCommit(commit consensus.Commit) {
 	if !r.checkStorageError(err) {
 		return
 	}
-	r.expiry.recordCommit(r.now-r.lastCommit, r.ledger.GetAdmissionCount())
+	r.expiry.recordProgress(r.now)
+	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
 	r.lastCommit, r.catchUp.leaderRound = r.now, commit.Round
 	r.applyLedgerEffects(effects)
 

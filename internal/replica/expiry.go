@@ -2,14 +2,14 @@ package replica
 
 import "time"
 
-// maxCountedCommitGap is the most that one gap between commits adds to the expiry clock. It is
-// above the idle heartbeat, so the clock follows real time while consensus is live.
-const maxCountedCommitGap = 2 * time.Second
+// maxCountedGap is the most that one gap between commits or own blocks adds to the expiry clock. It
+// is above the idle heartbeat, so the clock follows real time while consensus is live.
+const maxCountedGap = 2 * time.Second
 
-// expiryTimer turns local time into a watermark. Its clock stops while nothing commits: no vote
+// expiryTimer turns local time into a watermark. Its clock stops while no round completes: no vote
 // can be ordered during a partition, and the claims in flight should not all expire at the heal.
 type expiryTimer struct {
-	clock time.Duration
+	clock, lastProgressTime time.Duration
 	// marks holds increasing admission counts with the clock at which each was reached.
 	marks []admissionMark
 	// expiredCount is the admission count of the last mark that has run out.
@@ -21,8 +21,13 @@ type admissionMark struct {
 	clock          time.Duration
 }
 
-func (t *expiryTimer) recordCommit(gap time.Duration, admissionCount uint64) {
-	t.clock += min(gap, maxCountedCommitGap)
+// recordProgress advances the clock at a commit or an own block.
+func (t *expiryTimer) recordProgress(now time.Duration) {
+	t.clock += min(now-t.lastProgressTime, maxCountedGap)
+	t.lastProgressTime = now
+}
+
+func (t *expiryTimer) recordAdmissions(admissionCount uint64) {
 	lastCount := t.expiredCount
 	if len(t.marks) > 0 {
 		lastCount = t.marks[len(t.marks)-1].admissionCount

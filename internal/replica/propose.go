@@ -38,6 +38,7 @@ func (r *Replica) proposeBlock() bool {
 	if !found {
 		return false
 	}
+	r.expiry.recordProgress(r.now)
 	draft := block.Draft{Round: proposal.Round, Author: r.self, Incarnation: r.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
 		draft.Items = r.mempool.takePayload()

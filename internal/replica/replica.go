@@ -128,7 +128,7 @@ func Open(config Config, store storage.Store, now time.Duration) (*Replica, erro
 		mempool:   newMempool(),
 		certifier: newCertifier(size),
 		accusedAt: map[int]time.Duration{},
-		now:       now, nextTick: now, lastCommit: now,
+		now:       now, nextTick: now, lastCommit: now, expiry: expiryTimer{lastProgressTime: now},
 	}
 	r.catchUp.fetch.peer, r.archiveFetch.peer = r.self, r.self
 	if err := errors.Join(r.loadEpochs(), r.loadRecovery()); err != nil {

@@ -198,6 +198,7 @@ func (r *Replica) installSnapshot() {
 	}
 	r.counters.StateTransfers++
 	r.lastCommit, r.snapshots = r.now, nil
+	r.expiry.recordProgress(r.now)
 	r.catchUp.fetch.abandonPeer()
 	r.closeSkippedSubjects()
 	r.adoptSnapshot()
