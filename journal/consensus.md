@@ -44,6 +44,18 @@ One mistake reached real processes. At first the wait for a quorum without equiv
 with the grace period. On a saturated machine `adversaries/equivocate.yaml` then paused for 2.7 and
 4.4 s, against 0.5 s before. That wait has the leader timeout again, and the pause was 0.25 s.
 
+## Two ways to inflate the waits
+
+Both are in `adversary_test.go`, in virtual time.
+
+| attack | before | change | after |
+|---|---|---|---|
+| Three replicas each connect to a third of the nodes, and in turn make their third wait. That wait is the others' round delay, and so their next grace period. | rounds of 1.05 s at 40 ms one way | half weight above 50 ms | 139 ms |
+| Four replicas omit every leader and reach two nodes late, which forces a back-off. They then use up each timeout. | pauses of 6.3 s at 2 ms one way | the back-off starts at 100 ms, not 1 s | 1.8 s |
+
+The first design resisted the first attack, and paused for up to 11 s under the second. At 110 ms
+one way the second still pauses commits for 4.4 s, most of it in the 19 rounds before the back-off.
+
 ## Longer rounds under load
 
 With `capacity.yaml --rate 3000 --duration 20s` on 32 cores, three alternating runs used 9.8, 8.8
