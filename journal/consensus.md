@@ -61,7 +61,7 @@ one way the second still pauses commits for 4.4 s, most of it in the 19 rounds b
 With `capacity.yaml --rate 3000 --duration 20s` on 32 cores, three alternating runs used 9.8, 8.8
 and 8.2 ms of node CPU per claim at 20 ms rounds, and 8.0, 8.3 and 7.6 ms at 60 ms. The interval
 therefore grows with the items of the last commit. It stops at 40 ms, which was not measured by
-itself: it removes three quarters of the same rounds, and keeps the ledger's 40 rounds of silence
+itself: it removes three quarters of the same rounds, and keeps the ledger's 40 rounds of lag
 within the 2 s that a failure may pause decisions.
 
 ## Method

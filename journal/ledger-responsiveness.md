@@ -19,8 +19,11 @@ These were compared by reasoning and with the scripted cases in `settle_test.go`
 
 ## Choice
 
-- **Silent**: no delivered block for 40 rounds, which is at least 0.8 s. Any block restores it.
-- **Lagging**: its blocks are delivered, but none of the last 40 rounds. A semantic commit does not
+- **Silent**: no delivered block for 128 rounds, which is at least 2.6 s. Any block restores it.
+  The limit was 40 rounds until a review showed that one faulty replica can hold up an honest one's
+  blocks for longer, up to the garbage-collection depth, and so abort claims. The price is that the
+  claims that abort after a real failure do so 1.8 s later.
+- **Lagging**: no delivered block is of the last 40 rounds. A semantic commit does not
   wait for it, and every other outcome does. Without this state the claims that one staller could
   contest waited for it, and `bench/scenarios/leader-stalls.yaml` had a p99 overhead of 992 and
   996 ms. Counting it as silent gave 135 to 137 ms, but with four stallers semantic commits fell

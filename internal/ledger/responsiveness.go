@@ -13,9 +13,12 @@ import (
 // Responsiveness is judged by comparing a replica with the others, never with a clock, so a new,
 // idle or wholly stalled committee suspects nobody. A round lasts at least 20 ms.
 const (
+	// A replica lags if its newest delivered block is more than maxLagRounds old.
+	maxLagRounds = 40
 	// maxSilentRounds is the number of rounds without a delivered block that makes a replica silent.
-	// A replica lags if its blocks are delivered, but even the newest is older than that.
-	maxSilentRounds = 40
+	// It is the garbage-collection depth: a faulty replica can hold up an honest one's blocks for
+	// that long, by showing it alone a chain of ancestors that the others must fetch.
+	maxSilentRounds = 128
 	// A replica is mute if, since its latest vote, maxMissedQuorums tallies have reached a quorum
 	// of votes and maxMuteRounds have passed since the first did, or maxMissedExpiries have expired.
 	maxMissedQuorums  = 32
@@ -61,7 +64,7 @@ func (l *Ledger) computeConditions() conditions {
 		case l.isMute(replica):
 			current.muteMask |= bit
 			suspects = append(suspects, index)
-		case l.getNewestBlockAge(replica) > maxSilentRounds:
+		case l.getNewestBlockAge(replica) > maxLagRounds:
 			current.laggingMask |= bit
 			fallthrough
 		default:

@@ -58,17 +58,22 @@ func TestVotePrecedesTheWatermarkOfItsBlock(t *testing.T) {
 func TestSilentReplicasStopDelayingDecisions(t *testing.T) {
 	f := newFixture(t, Options{})
 	live := []int{1, 2, 3, 5, 6, 8, 9, 11, 12}
-	subject := f.admitClaim("A", 1)
-	f.executeRound(live, encodeVote(subject, approval))
-	f.skipRounds(maxSilentRounds/2, live)
+	unanimous, split := f.admitClaim("A", 1), f.admitClaim("B", 1)
+	f.executeRound(live[:1], encodeVote(unanimous, approval), encodeVote(split, denial))
+	f.executeRound(live[1:], encodeVote(unanimous, approval), encodeVote(split, approval))
+	f.skipRounds(maxLagRounds/2, live)
 	require.Empty(t, f.listUnresponsive())
 	require.Zero(t, f.GetLogSize(), "the outstanding votes could still contest")
 
-	require.Equal(t, []claim.Digest{subject}, f.skipRounds(maxSilentRounds, live).Closed)
+	f.skipRounds(maxLagRounds, live)
 	require.Equal(t, live, f.verifyAudit(0).Result.Decision.Supporters)
 	require.Equal(t, record.FaultBudget{Limit: 4, Unresponsive: 4}, f.GetStatus().FaultBudget)
+	require.Equal(t, uint64(1), f.GetLogSize(), "an abort waits for maxSilentRounds")
 
-	f.executeCommit(f.signDraft(block.Draft{Round: 2, Author: 0}))
+	require.Equal(t, []claim.Digest{unanimous, split}, f.skipRounds(maxSilentRounds-maxLagRounds, live).Closed)
+	require.Equal(t, claim.Abort, f.getLastEntry().Decision.Outcome)
+
+	f.executeCommit(f.signDraft(block.Draft{Round: f.state.HighestRound - maxLagRounds, Author: 0}))
 	require.Equal(t, []int{4, 7, 10}, f.listUnresponsive(), "a late block also counts")
 }
 
@@ -82,7 +87,7 @@ func TestLaggingReplicasDelayOnlyClaimsThatNeedThem(t *testing.T) {
 		}
 	}
 	f.skipRounds(2*maxSilentRounds, live)
-	executeLateBlocks(maxSilentRounds + 1)
+	executeLateBlocks(maxLagRounds + 1)
 	unanimous := f.admitClaim("A", 1)
 	f.executeRound(live, encodeVote(unanimous, approval))
 	require.Equal(t, live, f.verifyAudit(0).Result.Decision.Supporters)
@@ -91,7 +96,7 @@ func TestLaggingReplicasDelayOnlyClaimsThatNeedThem(t *testing.T) {
 	f.executeRound(live[:1], encodeVote(split, denial))
 	f.executeRound(live[1:], encodeVote(split, approval))
 	require.Equal(t, uint64(1), f.GetLogSize(), "the lagging votes can prevent an abort")
-	executeLateBlocks(maxSilentRounds+1, encodeVote(split, approval))
+	executeLateBlocks(maxLagRounds+1, encodeVote(split, approval))
 	require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome)
 
 	executeLateBlocks(1)

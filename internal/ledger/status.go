@@ -29,7 +29,7 @@ func (l *Ledger) GetStatus() record.Status {
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason,
-			Responsive: !hasReplica(current.excludedMask|current.silentMask|current.muteMask, index),
+			Responsive: !hasReplica(current.excludedMask|current.silentMask|current.muteMask|current.laggingMask, index),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion,
 		})
