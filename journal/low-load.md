@@ -57,3 +57,44 @@ Kept: 20 ms rounds, and a share of the cores for each node when several run on o
 kept: curve25519-voi, because 7% is too little for putting a library without a release since 2023
 under every signature check. 10 ms rounds would meet the 100 ms stretch goal for one more core;
 nobody notices 50 ms in a wait of 7 s.
+
+## Second pass
+
+A system-wide profile put a round at about 50 ms of CPU for the cluster, or 330 µs for each delivered
+block. The signature check was a quarter of that, and most of the rest was waking threads. The p99
+is the sum of the round intervals that a vote can wait, however they are arranged, so the gains had
+to come from fewer rounds per commit and from cheaper rounds.
+
+Lists are alternating runs of 15 or 20 s on the idle machine. A single value is one run of 8 to 15 s
+on a machine with other work.
+
+| Change | Figure | Before | After |
+|---|---|---|---|
+| A slot for every author (`consensus.md`) and announced submissions | overhead p50, p99 | 105, 126 ms | 67, 83 ms |
+| One processor while the load is light | cores | 3.75, 3.60, 3.65 | 2.60, 2.87, 2.89 |
+| | overhead p99 | 87, 90, 87 ms | 95, 99, 97 ms |
+| | idle cores | 0.35 | 0.28 |
+| Heartbeats and notifications at multiples of their period | idle cores | 0.28 | 0.22 |
+
+The first row's changes each remove one interval: the virtual-time network shows 82 against 62 ms for
+the slots, and a submission no longer waits up to 20 ms for the block that showed it to the models.
+Those three rows ran with the verification tables below. Without them, at commit `fc9171c`, the p99
+was 103, 89 and 93 ms with 3.14, 2.80 and 2.94 cores, and the idle cluster used 0.17 core.
+
+| Not kept | Result |
+|---|---|
+| Ed25519 verification with tables of each key's multiples (commit `2d75e90`) | 30 against 81 µs alone. The cluster used 2.60, 2.87 and 2.89 cores against 3.02, 3.19 and 3.35, with 7% fewer claims. A tenth is too little for verification code of our own. |
+| Rounds back to back, from a token bucket of 16 that refills every 20 ms | p50 67, p99 93 ms, against 69 and 88. Submissions and votes keep the bucket empty. |
+| The same, with submissions waiting up to 100 ms for a vote's rounds | p50 34, p99 92 ms; 28 and 83 with a bucket of 50. It gains only because this scenario's 13 votes finish together, and it shortens the ledger's limits, which count rounds. |
+| Yielding before each `Advance`, so that it takes in more blocks | 3.03 against 3.08 cores. |
+| 15 ms rounds | p99 100, 78 and 78 ms; 3.53, 3.01 and 3.33 cores. |
+| 10 ms rounds, with the tables | p99 61, 74 and 77 ms; 3.33, 3.21 and 3.89 cores. |
+
+Batch verification and skipping the check of a block from its author's own connection were not
+built. The first needs the cofactored rule, which third-party verifiers do not apply. The second
+lets an author make one node reference a block that the others reject.
+
+The remaining 2.7 cores of one profile are: signature checks 0.55, gRPC with TLS and TCP 0.7, the
+runtime's monitor thread and scheduler 0.35, storing and syncing blocks 0.25, the rest of the event
+loop 0.25, and rationale storage, models and clients 0.6. About two thirds of that grows with the
+number of rounds, so 1.5 cores would need rounds of about 60 ms and a p99 above 200 ms.
