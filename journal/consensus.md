@@ -10,7 +10,7 @@ round and waited up to a second for its leader. A vote needed four round interva
 that began to stall cost one whole wait. Two changes replaced it:
 
 - **Grace period.** Skipping a leader costs a round, so waiting 50 rounds for one never pays. Every
-  missing block now gets one median round delay, at least 10 ms. The leader timeout applies only
+  missing block now gets one median round delay, at least 25 ms (10 ms in the table). The leader timeout applies only
   in a back-off, which is all that liveness needs. This made the lateness marks unnecessary.
 - **A slot for every author.** A block commits by itself, without waiting for the next leader to
   reference it. The anchors of the indirect rule are still the rotating leaders alone, so the
@@ -35,6 +35,19 @@ its next one, over 30 s of the virtual-time network described below.
 The last two rows are the price: replicas 0, 3, 6 and 9 leave their slots undecided, and each is the
 anchor of the one before. A grace period of half a round delay was worse on uneven networks (204,
 346, 385 at 1 to 40 ms).
+
+Real processes needed a longer minimum than the model. On a busy machine a block that arrives while
+its peers propose leaves its slot undecided, which costs three rounds. These are the p99 overheads of
+`overhead.yaml --duration 25s`, three alternating runs on each of two machines of 8 vCPUs:
+
+| minimum grace period | slower machine | faster machine |
+|---|---|---|
+| first design, measured earlier | 202, 208, 235 ms | 147, 148, 149 ms |
+| 10 ms | 204, 226, 238 ms | 162, 169, 172 ms |
+| 30 ms | 168, 191, 201 ms | 114, 115, 127 ms |
+| 60 ms | 157, 160, 163 ms | 113, 118, 128 ms |
+
+A faulty replica can lengthen every round to the grace period, so the choice was 25 ms.
 
 A wait that ends with the grace period is not counted as a leader timeout, so that figure is no
 longer comparable with earlier ones. `quorate_skipped_slots_total` shows late and missing blocks.

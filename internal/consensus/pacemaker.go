@@ -11,8 +11,8 @@ const (
 	roundDelaySampleCount = 15
 	// timeoutRoundDelays is the timeout outside a back-off, as a multiple of the median round delay.
 	timeoutRoundDelays = 4
-	// minGracePeriod covers the spread of a round's blocks on a local network.
-	minGracePeriod = 10 * time.Millisecond
+	// minGracePeriod covers the scheduling and fsync delays of a healthy node on a busy machine.
+	minGracePeriod = 25 * time.Millisecond
 	// Only half of a median round delay above maxUndampedDelay counts toward the grace period. One
 	// node's wait is part of the others' round delay, so at full weight faulty replicas could raise both without bound.
 	maxUndampedDelay = 50 * time.Millisecond

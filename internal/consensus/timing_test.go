@@ -103,14 +103,27 @@ func TestBlocksAreDeliveredAfterTwoFurtherRounds(t *testing.T) {
 func TestUndecidedSlotsCauseNoBackoff(t *testing.T) {
 	network := newLoadedNetwork()
 	getHonestDelay := network.getDelay
+	const maxLatency = 360 * time.Millisecond
+	undeliveredSendTimes := map[block.Reference]time.Duration{}
+	network.onDeliver = func(node int, delivered *block.Block) {
+		if sendTime, found := undeliveredSendTimes[delivered.Reference]; found && node == 12 {
+			require.Less(t, network.now-sendTime, maxLatency)
+			delete(undeliveredSendTimes, delivered.Reference)
+		}
+	}
 	network.getDelay = func(sender, receiver int, sent *block.Block) time.Duration {
+		if sender == sent.Author && receiver == 12 {
+			undeliveredSendTimes[sent.Reference] = network.now
+		}
 		if sender%3 == 0 && sender < 12 && receiver%2 == 0 {
 			return 30 * time.Millisecond
 		}
 		return getHonestDelay(sender, receiver, sent)
 	}
-	commitCount, longestPause := network.measureCommits(10 * time.Second)
-	require.Greater(t, commitCount, 480)
+	_, longestPause := network.measureCommits(10 * time.Second)
+	for _, sendTime := range undeliveredSendTimes {
+		require.Less(t, network.now-sendTime, maxLatency)
+	}
 	require.Less(t, longestPause, 400*time.Millisecond)
 	require.Zero(t, network.countTimeouts())
 }
