@@ -164,16 +164,15 @@ func TestCrashDuringStateTransfer(t *testing.T) {
 }
 
 // TestStateTransferRejectsFalseData alters one byte of the first snapshot and the first records
-// that an empty replica receives.
+// that an empty replica verifies. It ignores the chunks of a snapshot that a newer offer has replaced.
 func TestStateTransferRejectsFalseData(t *testing.T) {
 	t.Parallel()
 	runScripted(t, 1, 7, func(s *simulation) {
 		s.runFor(2 * time.Second)
-		var hasAlteredSnapshot, hasAlteredRecords bool
+		m, hasAlteredRecords := s.machines[0], false
 		s.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
-			if data := content.GetSnapshotChunk().GetData(); len(data) > 0 && !hasAlteredSnapshot {
+			if data := content.GetSnapshotChunk().GetData(); len(data) > 0 && m.process.GetCounters().RejectedResponses == 0 {
 				data[len(data)/2]++
-				hasAlteredSnapshot = true
 			}
 			if records := content.GetLogResponse().GetRange().GetRecords(); len(records) > 0 && !hasAlteredRecords {
 				records[0] = bytes.Replace(records[0], []byte(`"claim-`), []byte(`"other-`), 1)
@@ -181,7 +180,6 @@ func TestStateTransferRejectsFalseData(t *testing.T) {
 			}
 			return false
 		}
-		m := s.machines[0]
 		s.wipeMachine(m, 0)
 		waitUntil(t, s, 10*time.Second, func() bool { return !m.isUnrecovered })
 		require.EqualValues(t, 2, m.process.GetCounters().RejectedResponses)
