@@ -105,10 +105,20 @@ func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 			// On a slow machine the floor sets the delay: its work, less the time inside the model.
 			floorDelay := time.Duration(minLimit/capacity*float64(time.Second)) - 2*time.Second
 			require.Less(t, result.finalDelay, max(queueingAllowance+time.Second, floorDelay))
-			steadyCounts := result.admittedCounts[30:]
-			require.Greater(t, float64(slices.Min(steadyCounts)), 0.7*capacity, "admissions come in waves: %v", steadyCounts)
 		})
 	}
+}
+
+// A busy node executes votes in bursts, at twice its mean rate while a queue drains.
+func TestOverloadIsAdmittedWithoutWaves(t *testing.T) {
+	const meanCapacity = 3000
+	result := workload{
+		capacity:    func(now time.Duration) float64 { return float64(2 * meanCapacity * (now / time.Second % 2)) },
+		arrivalRate: newConstant(5 * meanCapacity), consensusLatency: time.Second,
+		medianLatency: 2 * time.Second, measureFrom: 10 * time.Second, duration: 40 * time.Second,
+	}.simulateLoad()
+	require.Greater(t, result.votesPerSecond, 0.8*meanCapacity)
+	require.Less(t, slices.Max(result.admittedCounts[2:]), 5*meanCapacity/2, "admissions per second: %v", result.admittedCounts)
 }
 
 func TestLimitFollowsAChangeOfCapacity(t *testing.T) {
