@@ -68,7 +68,7 @@ signature would need the history of keys. The signed vote binds the reply's dige
 
 ## Capacity
 
-Segments close after 25 ms or 2 MiB. `-bench 'Disperse/rate=4000' -benchtime 16000x` has one
+Segments closed after 25 ms or 2 MiB. `-bench 'Disperse/rate=4000' -benchtime 16000x` has one
 author, so no fsync is shared. Three alternating runs with `GOMAXPROCS=4`:
 
 | version | CPU per reply, µs | disk per reply |
@@ -80,7 +80,8 @@ author, so no fsync is shared. Three alternating runs with `GOMAXPROCS=4`:
 Neither change is distinguishable from the noise. The window was later set to 128 KiB in commit
 `4943e30`. The buffers stay, because gRPC's pool demonstrably clears 1 MiB for each message over 32 KiB. The goal is missed on
 the loaded machine. Compression, coding and hashing alone take 156 µs (`-bench EncodeTexts`), and
-zstd is about half of the profile, so 250 µs is near the floor of this design.
+zstd is about half of the profile, so I took 250 µs for the floor of this design.
+[The vocabulary coder](rationale-cost.md) has since replaced zstd and its dictionary for most text.
 
 ## Files and repair
 
