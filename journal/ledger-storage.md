@@ -83,3 +83,12 @@ as an archive entry, each to the log and then to a blob file. That was 43% of al
 | No write-ahead log for the ledger's rows | Needs a flush with each snapshot, which at 11 claims/s makes thousands of small tables a day that never merge. |
 | **Write a large block to a permanent row at once, within a credit of its author** | Chosen. It saves two writes, deletes nothing, and changes no replicated byte. |
 
+`capacity.yaml --rate 3500 --duration 16s`, alternating the commit before it, on an otherwise idle machine:
+
+| | before | after |
+|---|---|---|
+| written per claim, KiB | 332, 341, 342 | 287, 291, 292 |
+| data directories per claim, KB | 288, 286, 286 | 265, 268, 267 |
+| CPU per claim, ms | 10.1, 8.6, 8.6 | 8.3, 8.5, 8.5 |
+
+I expected 4% less CPU and got about 1%. The change stays for the disk, which 4,000 claims/s nearly fills.
