@@ -236,13 +236,16 @@ func TestLiarsCannotControlTheStatus(t *testing.T) {
 	f := newFixture(t)
 	c := f.newClient(clientKey, Options{})
 	f.decideClaim(c, newClaim("A"))
+	// A late resend of the claim would raise the commit index, so the nodes report a fixed status.
+	honest := mustGet(f.nodes[0].GetStatus(f.ctx, nil)).Status
+	f.setScript(0, replicaCount, editReplies(func(reply *wire.StatusResponse) { reply.Status = honest }))
 	expected, err := c.GetStatus(f.ctx)
 	require.NoError(t, err)
 	require.Equal(t, uint64(1), expected[0].LogSize)
 
 	f.setScript(0, faultLimit, editReplies(func(reply *wire.StatusResponse) {
 		var status record.Status
-		status = mustGet(status, json.Unmarshal(reply.Status, &status))
+		status = mustGet(status, json.Unmarshal(honest, &status))
 		status.Replicas = make([]record.ReplicaStatus, 20)
 		status.Replicas[3] = record.ReplicaStatus{Standing: record.Excluded, Reason: "false"}
 		status.LogSize, status.AdminSequence, status.Simulated, status.ExclusionRecords = 1<<50, 7, true, []uint64{0}
