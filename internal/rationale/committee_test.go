@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"flag"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -26,6 +27,15 @@ const (
 	testTimeout   = 60 * time.Second
 	testDirectory = "/data/rationales"
 )
+
+// TestMain limits the parallel tests, each of which runs a committee in this process. With one for each
+// of many cores, a busy machine delayed their goroutines beyond retrievalTimeout.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "4"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
 
 // testReplica is one service on a loopback socket. Its fields apply at the next start.
 type testReplica struct {
