@@ -4,9 +4,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"flag"
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -45,6 +47,14 @@ var (
 	adminKey  = simkeys.DeriveKey("admin")
 	clientKey = simkeys.DeriveKey("client")
 )
+
+// TestMain seeds the property test and limits the parallel tests, each of which runs a committee in this
+// process. With one for each of many cores, a busy machine made honest nodes miss minResendTimeout.
+func TestMain(m *testing.M) {
+	_ = flag.Set("rapid.seed", "1")
+	_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 4)))
+	m.Run()
+}
 
 // deriveReplacementKey returns the key that a test must name when it replaces replica.
 func deriveReplacementKey(replica int) ed25519.PrivateKey {

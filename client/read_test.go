@@ -3,7 +3,6 @@ package client
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -260,8 +259,6 @@ func TestLiarsCannotControlTheStatus(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, evidence)
 }
-
-func init() { _ = flag.Set("rapid.seed", "1") }
 
 func TestMergedValueIsBoundedByHonestValues(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -29,6 +29,9 @@ func requireConflict(t *testing.T, expectedCode string, err error) *ConflictErro
 
 // itemRecorder is the script of entry nodes that accept items and do not order them.
 type itemRecorder struct {
+	// firstBatchNumber excludes earlier batches, whose resends can arrive after their decision.
+	firstBatchNumber uint64
+
 	mutex sync.Mutex
 	items []*wire.Item
 }
@@ -37,7 +40,9 @@ func (r *itemRecorder) newScript() script {
 	return interceptMethod("Submit", func(call scriptedCall) (any, error) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.items = append(r.items, call.request.(*wire.Item))
+		if item := call.request.(*wire.Item); item.GetSubmissions().GetBatchNumber() >= r.firstBatchNumber {
+			r.items = append(r.items, item)
+		}
 		return &wire.SubmitResponse{}, nil
 	})
 }
@@ -186,7 +191,7 @@ func TestMismatchRechainsInOrder(t *testing.T) {
 	f := newFixture(t)
 	first, second := f.newClient(clientKey, Options{}), f.newClient(clientKey, Options{})
 	f.decideClaim(first, newClaim("A"))
-	var recorder itemRecorder
+	recorder := itemRecorder{firstBatchNumber: 2}
 	f.setScript(0, replicaCount, recorder.newScript())
 	pendings := f.enqueueAll(f.ctx, first, newClaim("A~1"), newClaim("A~2"), newClaim("A~3"))
 	f.waitUntil(func() bool { return len(recorder.listItems()) > 0 })
@@ -213,7 +218,7 @@ func TestWithheldSubmissionIsNeverAdmittedAfterALaterOne(t *testing.T) {
 
 	// Both amendments must be in one run, so the second is prepared before the first is.
 	submitter := c.committees[0].submitter
-	var recorder itemRecorder
+	recorder := itemRecorder{firstBatchNumber: 2}
 	f.setScript(0, replicaCount, interceptMethod("Lookup", scriptedCall.stallCall))
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()

@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -31,9 +33,7 @@ const (
 // TestMain limits the parallel tests, each of which runs a committee in this process. With one for each
 // of many cores, a busy machine delayed their goroutines beyond retrievalTimeout.
 func TestMain(m *testing.M) {
-	if err := flag.Set("test.parallel", "4"); err != nil {
-		panic(err)
-	}
+	_ = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 4)))
 	m.Run()
 }
 
