@@ -69,6 +69,15 @@ Both are in `adversary_test.go`, in virtual time.
 The first design resisted the first attack, and paused for up to 11 s under the second. At 110 ms
 one way the second still pauses commits for 4.4 s, most of it in the 19 rounds before the back-off.
 
+## Relaying is not bounded
+
+A node references every block that it accepts, and must serve it to each peer that lacks it. A
+replica that sends its blocks to one node alone therefore multiplies its traffic by 11 on that
+node's uplink. With a first-in, first-out uplink of 1 Gbit/s in the virtual-time network, blocks of
+100 KB left the victim 3 rounds behind, and blocks of 300 KB left it 476 rounds behind after 15 s.
+The remedy would be a byte budget per author for blocks that more than f peers fetch, beyond which
+the node omits that author as it omits an equivocator. That was not built.
+
 ## Longer rounds under load
 
 With `capacity.yaml --rate 3000 --duration 20s` on 32 cores, three alternating runs used 9.8, 8.8
