@@ -69,11 +69,3 @@ func collectKeys[Item any, Key comparable](items []Item, getKey func(Item) Key) 
 	}
 	return keys, keyIndexes
 }
-
-// sendWakeSignal wakes the goroutine that receives from wake, which has capacity 1, without blocking.
-func sendWakeSignal(wake chan<- struct{}) {
-	select {
-	case wake <- struct{}{}:
-	default:
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/wakeup"
 )
 
 // follower reads the certified log from one node at a time while any claim awaits its decision.
@@ -45,7 +46,7 @@ func (f *follower) addWaiter(digest claim.Digest) *waiter {
 	if len(f.waiters) == 0 {
 		f.position = max(f.position, f.committee.getCertifiedSize())
 		f.updateTargetLocked()
-		sendWakeSignal(f.wake)
+		wakeup.Send(f.wake)
 	}
 	w := f.waiters[digest]
 	if w == nil {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/wakeup"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (q *query) addState(n *node, state *wire.ClaimState) {
 	}
 	q.states[n.index] = state
 	if q.replyCount >= q.quorum {
-		sendWakeSignal(q.wake)
+		wakeup.Send(q.wake)
 	}
 }
 
@@ -113,7 +114,7 @@ func (q *query) addFetchOutcome(outcome fetchOutcome) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.fetched = append(q.fetched, outcome)
-	sendWakeSignal(q.wake)
+	wakeup.Send(q.wake)
 }
 
 // getLookupInterval lengthens the interval as the nodes become busy. A batch costs a call to every

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/wakeup"
 )
 
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
@@ -107,7 +108,7 @@ func (b *submitter) scheduleLocked(h *history) {
 	if !h.isScheduled && h.unresolvedCount == 0 {
 		h.isScheduled = true
 		b.scheduled = append(b.scheduled, h)
-		sendWakeSignal(b.wake)
+		wakeup.Send(b.wake)
 	}
 }
 
@@ -148,7 +149,7 @@ func (b *submitter) resolveLinkLocked(l *link) {
 	}
 	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
 		delete(b.batches, l.batch.number)
-		sendWakeSignal(l.batch.delivery.wake)
+		wakeup.Send(l.batch.delivery.wake)
 	}
 	h := l.submission.history
 	if h.unresolvedCount--; h.unresolvedCount == 0 {

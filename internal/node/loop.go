@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/wakeup"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -79,12 +80,7 @@ func (n *node) broadcastMessage(content *wire.PeerMessage) {
 	}
 }
 
-func (n *node) wakeLoop() {
-	select {
-	case n.wakeup <- struct{}{}:
-	default:
-	}
-}
+func (n *node) wakeLoop() { wakeup.Send(n.wakeup) }
 
 // receiveMessages runs on the peer's own goroutine, so blocks of different peers verify in parallel and
 // a peer that sends too much slows only its own stream.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/delay"
 	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/internal/wakeup"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -56,7 +57,7 @@ func (s *Service) runRemoteDelivery(link *transport.Link) {
 		}
 		if err := s.deliverUntilIdle(link, outbox); err != nil {
 			s.config.Logger.Debug("delivering shards failed", "peer", link.Peer, "error", err)
-			notifyChannel(outbox.ready)
+			wakeup.Send(outbox.ready)
 			delay.Sleep(link.Context, transport.StreamRetryInterval)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/wakeup"
 )
 
 // Segments that are not full are sealed at most once per sealInterval, after a burst. A reply on
@@ -69,7 +71,7 @@ func (b *batcher) addText(text []byte, isVocabulary bool) *dispersal {
 	defer b.mutex.Unlock()
 	if len(b.unsealed) == 0 || b.unsealed[len(b.unsealed)-1].isFull() {
 		b.unsealed = append(b.unsealed, &dispersal{done: make(chan struct{})})
-		notifyChannel(b.started)
+		wakeup.Send(b.started)
 	}
 	open := b.unsealed[len(b.unsealed)-1]
 	open.texts = append(open.texts, text)
@@ -77,7 +79,7 @@ func (b *batcher) addText(text []byte, isVocabulary bool) *dispersal {
 	open.hasVocabulary = open.hasVocabulary || isVocabulary
 	open.waiterCount.Add(1)
 	if open.isFull() {
-		notifyChannel(b.filled)
+		wakeup.Send(b.filled)
 	}
 	return open
 }

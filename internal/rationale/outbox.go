@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lorvane/quorate/internal/wakeup"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -66,7 +67,7 @@ func (o *outbox) addDelivery(next delivery) {
 			return isDropped
 		})
 	}
-	notifyChannel(o.ready)
+	wakeup.Send(o.ready)
 }
 
 // takeBatch removes the oldest deliveries.
@@ -91,5 +92,5 @@ func (o *outbox) returnBatch(batch []delivery) {
 	for _, returned := range batch {
 		o.byteCount += returned.getByteCount()
 	}
-	notifyChannel(o.ready)
+	wakeup.Send(o.ready)
 }

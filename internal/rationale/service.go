@@ -208,11 +208,3 @@ func (s *Service) countSentBytes(batch *wire.ShardBatch) {
 		s.config.SentBytes.Add(float64(batch.SizeVT()))
 	}
 }
-
-// notifyChannel leaves one element in a channel of capacity 1.
-func notifyChannel(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -3,6 +3,7 @@ package transport
 import (
 	"sync"
 
+	"github.com/lorvane/quorate/internal/wakeup"
 	"github.com/lorvane/quorate/internal/wire"
 )
 
@@ -56,10 +57,7 @@ func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
 	}
 	target.entries = append(target.entries, queuedMessage{message, size})
 	target.byteCount += size
-	select {
-	case q.ready <- struct{}{}:
-	default:
-	}
+	wakeup.Send(q.ready)
 }
 
 // takeEnvelope removes the messages of the next envelope. It returns nil if the queue is empty.
