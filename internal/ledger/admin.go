@@ -1,12 +1,9 @@
 package ledger
 
 import (
-	"bytes"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/go-json-experiment/json"
 
@@ -126,34 +123,4 @@ func (l *Ledger) setPolicy(document []byte) error {
 func (l *Ledger) storePolicy(policy *checker.Policy) {
 	digest := policy.GetDigest()
 	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
-}
-
-func (l *Ledger) addClientKey(name string, key []byte) error {
-	switch {
-	case name == "":
-		return errors.New("name is empty")
-	case len(key) != ed25519.PublicKeySize:
-		return fmt.Errorf("public_key has %d bytes, not %d", len(key), ed25519.PublicKeySize)
-	case l.IsClientKey(key):
-		return errors.New("public_key is already a client key")
-	case slices.ContainsFunc(l.state.Clients, func(client *wire.AuthorizedClient) bool { return client.Name == name }):
-		return errors.New("name is already the name of a client key")
-	}
-	l.state.Clients = append(l.state.Clients, &wire.AuthorizedClient{Name: name, PublicKey: key})
-	return nil
-}
-
-// revokeClientKey removes the key that matches name, key or both, whichever are not empty.
-func (l *Ledger) revokeClientKey(name string, key []byte) error {
-	if name == "" && len(key) == 0 {
-		return errors.New("name and public_key are both empty")
-	}
-	clientCount := len(l.state.Clients)
-	l.state.Clients = slices.DeleteFunc(l.state.Clients, func(client *wire.AuthorizedClient) bool {
-		return (name == "" || client.Name == name) && (len(key) == 0 || bytes.Equal(client.PublicKey, key))
-	})
-	if len(l.state.Clients) == clientCount {
-		return errors.New("no client key has that name and public_key")
-	}
-	return nil
 }

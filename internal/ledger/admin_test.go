@@ -35,6 +35,14 @@ func TestAdminCommandNeedsSignatureAndSequence(t *testing.T) {
 	f.admitClaim("A", 1)
 }
 
+func TestRevocationDoesNotModifyAnEarlierClientSet(t *testing.T) {
+	f := newFixture(t, Options{})
+	earlier := f.GetClients()
+	f.executeCommand(record.AdminCommand{Action: record.ActionRevokeClientKey, Name: "gateway"})
+	require.False(t, f.GetClients().ContainsKey(signing.GetPublicKey(clientKey)))
+	require.True(t, earlier.ContainsKey(signing.GetPublicKey(clientKey)))
+}
+
 func TestInvalidAdminCommandIsRecordedAndChangesNothing(t *testing.T) {
 	f := newFixture(t, Options{})
 	for expectedError, command := range map[string]record.AdminCommand{

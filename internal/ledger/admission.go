@@ -25,7 +25,7 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 	admissionCount := e.state.AdmissionCount
 	receipts := make([]*wire.Receipt, len(batch.Submissions))
 	unauthorized := &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED}
-	isAuthorized := e.IsClientKey(batch.ClientKey)
+	isAuthorized := e.GetClients().ContainsKey(batch.ClientKey)
 	for index, submission := range batch.Submissions {
 		receipts[index] = unauthorized
 		if isAuthorized {

@@ -165,22 +165,6 @@ func (l *Ledger) GetPolicy() *checker.Policy { return l.policy }
 // IsExcluded reports whether the payloads of replica are ignored.
 func (l *Ledger) IsExcluded(replica int) bool { return l.state.Replicas[replica].Excluded }
 
-// IsClientKey reports whether key may submit claims.
-func (l *Ledger) IsClientKey(key []byte) bool {
-	return slices.ContainsFunc(l.state.Clients, func(client *wire.AuthorizedClient) bool {
-		return bytes.Equal(client.PublicKey, key)
-	})
-}
-
-// ListClientKeys returns the keys that may submit and read claims.
-func (l *Ledger) ListClientKeys() [][]byte {
-	keys := make([][]byte, len(l.state.Clients))
-	for index, client := range l.state.Clients {
-		keys[index] = client.PublicKey
-	}
-	return keys
-}
-
 // ListEpochRecords returns the record index of each epoch record, from epoch 1.
 func (l *Ledger) ListEpochRecords() []uint64 { return slices.Clone(l.state.EpochRecords) }
 

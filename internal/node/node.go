@@ -3,7 +3,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -12,7 +11,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -213,8 +211,7 @@ func (n *node) isReplicaKey(key ed25519.PublicKey) bool {
 }
 
 func (n *node) isClientKey(key ed25519.PublicKey) bool {
-	return key.Equal(n.config.Cluster.AdminKey) ||
-		slices.ContainsFunc(n.view.Load().clientKeys, func(clientKey []byte) bool { return bytes.Equal(clientKey, key) })
+	return key.Equal(n.config.Cluster.AdminKey) || n.view.Load().clients.ContainsKey(key)
 }
 
 // getTime returns monotonic time. No decision depends on the wall clock.

@@ -3,6 +3,7 @@ package node
 import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/ledger"
 	"github.com/lorvane/quorate/internal/replica"
 )
 
@@ -12,7 +13,7 @@ type view struct {
 	hasLostState   bool
 	hasArchiveGap  bool
 	membership     *cluster.Membership
-	clientKeys     [][]byte
+	clients        ledger.ClientSet
 	round          uint64
 	logSize        uint64
 	certifiedSize  uint64
@@ -35,7 +36,7 @@ func (n *node) captureView(previous *view) *view {
 		hasLostState:      n.replica.HasLostState(),
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
 		membership:        n.replica.GetMembership(),
-		clientKeys:        state.ListClientKeys(),
+		clients:           state.GetClients(),
 		round:             n.replica.GetRound(),
 		logSize:           state.GetLogSize(),
 		certifiedSize:     n.replica.GetCertified().Size,
