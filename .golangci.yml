@@ -19,6 +19,7 @@ linters:
             - {pkg: github.com/lorvane/quorate/internal/scenario, desc: only launch and the commands import scenarios}
             - {pkg: github.com/lorvane/quorate/internal/bench, desc: only the commands import the benchmark}
             - {pkg: github.com/lorvane/quorate/internal/demo, desc: only the commands import the demo}
+            - {pkg: github.com/lorvane/quorate/internal/httpserver/uploadtest, desc: only tests import the upload checks}
             - {pkg: github.com/lorvane/quorate/internal/testcluster, desc: only tests import the test cluster}
   exclusions:
     generated: strict

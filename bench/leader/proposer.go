@@ -14,8 +14,8 @@ const (
 	maxQueuedBytes = 16 << 20
 	// idleInterval is the period of Advance without input, and so the resolution of expiry.
 	idleInterval = 250 * time.Millisecond
-	// The ledger stops waiting for the votes of a replica that has no block in 40 rounds. A round
-	// lasts roundInterval, and a replica that is maxRoundLag behind sends an empty block.
+	// A semantic commit does not wait for the vote of a replica that has no block in 40 rounds. A
+	// round lasts roundInterval, and a replica that is maxRoundLag behind sends an empty block.
 	roundInterval = 20 * time.Millisecond
 	maxRoundLag   = 16
 )

@@ -4,8 +4,9 @@
 // says nothing about overload. The signal is the vote delay: the time from the model's reply until
 // the ledger has executed the vote. It covers compression, dispersal, consensus and execution, and
 // no model latency. Once it shows a standing queue, the node limits its outstanding votes by
-// Little's law, to its measured vote rate times the model latency plus a queueing allowance. Below
+// Little's law, to its smoothed vote rate times the model latency plus a queueing allowance. Below
 // capacity that product exceeds the outstanding votes, so the limit grows until it meets capacity.
+// In overload a token bucket also paces the admissions.
 package backpressure
 
 import (
@@ -50,7 +51,7 @@ const (
 	rateAveragingTime = time.Second
 	maxRateGap        = time.Second
 	// The capacity follows the vote rate with these time constants. The rate peaks while a queue
-	// drains and collapses in a stall, and a limit that followed either would admit claims in waves.
+	// drains and collapses in a stall, and a limit that followed either would oscillate.
 	capacityRiseTime = 3 * time.Second
 	capacityFallTime = 6 * time.Second
 	// replyAveragingTime is the time constant of the means over replies. It exceeds a model's
@@ -164,7 +165,7 @@ func (l *Limiter) updateCapacity(voteCount int, gap time.Duration) {
 	case l.isOverloaded && l.voteDelay >= uncongestedDelay:
 		weight = computeWeight(gap, capacityRiseTime)
 	case l.isOverloaded:
-		// No queue stands, so the limit and not the machine holds the rate down.
+		// There is no standing queue, so the limit and not the machine bounds the vote rate.
 		weight = computeWeight(gap, rateAveragingTime)
 	}
 	l.capacity += weight * (l.voteRate - l.capacity)

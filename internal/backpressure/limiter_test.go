@@ -110,7 +110,7 @@ func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 }
 
 // A busy node executes votes in bursts, at twice its mean rate while a queue drains.
-func TestOverloadIsAdmittedWithoutWaves(t *testing.T) {
+func TestAdmissionRateDoesNotOscillateInOverload(t *testing.T) {
 	const meanCapacity = 3000
 	result := workload{
 		capacity:    func(now time.Duration) float64 { return float64(2 * meanCapacity * (now / time.Second % 2)) },

@@ -1,4 +1,4 @@
-// Package delay provides a sleep that a context can cancel.
+// Package delay provides a sleep that a context can cancel, and aligns periodic timers.
 package delay
 
 import (
@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// UntilMultiple returns the time until the wall clock next reads a multiple of period. Periodic work
-// that is scheduled this way shares one wakeup of the process, which costs more than the work.
-func UntilMultiple(period time.Duration) time.Duration {
+// GetTimeToMultiple returns the time until the wall clock next reads a multiple of period.
+// Periodic work that is scheduled this way shares one wakeup of the process, which costs more than the work.
+func GetTimeToMultiple(period time.Duration) time.Duration {
 	now := time.Now()
 	return now.Truncate(period).Add(period).Sub(now)
 }

@@ -22,10 +22,10 @@ func TestSleepEndsWithTheDurationOrTheContext(t *testing.T) {
 	})
 }
 
-func TestUntilMultipleIsPositiveAndAligned(t *testing.T) {
+func TestGetTimeToMultipleIsPositiveAndAligned(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		require.Equal(t, time.Second, UntilMultiple(time.Second))
+		require.Equal(t, time.Second, GetTimeToMultiple(time.Second))
 		time.Sleep(1300 * time.Millisecond)
-		require.Equal(t, 700*time.Millisecond, UntilMultiple(time.Second))
+		require.Equal(t, 700*time.Millisecond, GetTimeToMultiple(time.Second))
 	})
 }

@@ -11,24 +11,24 @@ import (
 
 const (
 	processorSampleInterval = 200 * time.Millisecond
-	// A process that uses at most lightLoadCores in lightSampleCount consecutive samples is
+	// A process that uses at most lightLoadCores in minLightSampleCount consecutive samples is
 	// lightly loaded. The same work takes less CPU on one processor, which is the hysteresis.
-	lightLoadCores   = 0.6
-	lightSampleCount = 10
+	lightLoadCores      = 0.6
+	minLightSampleCount = 10
 )
 
 // processorScaler chooses GOMAXPROCS from the CPU use of the process.
 type processorScaler struct {
-	maxCount     int
-	lightSamples int
+	maxCount         int
+	lightSampleCount int
 }
 
 // selectCount takes the number of cores that the process has used since the last call.
 func (s *processorScaler) selectCount(usedCores float64) int {
-	if s.lightSamples++; usedCores > lightLoadCores {
-		s.lightSamples = 0
+	if s.lightSampleCount++; usedCores > lightLoadCores {
+		s.lightSampleCount = 0
 	}
-	if s.lightSamples >= lightSampleCount {
+	if s.lightSampleCount >= minLightSampleCount {
 		return 1
 	}
 	return s.maxCount
@@ -41,7 +41,7 @@ func scaleProcessors(ctx context.Context) {
 	scaler := processorScaler{maxCount: runtime.GOMAXPROCS(0)}
 	defer runtime.GOMAXPROCS(scaler.maxCount)
 	sampleTime, cpuTime := time.Now(), getCPUTime()
-	for delay.Sleep(ctx, delay.UntilMultiple(processorSampleInterval)) {
+	for delay.Sleep(ctx, delay.GetTimeToMultiple(processorSampleInterval)) {
 		previousSampleTime, previousCPUTime := sampleTime, cpuTime
 		sampleTime, cpuTime = time.Now(), getCPUTime()
 		runtime.GOMAXPROCS(scaler.selectCount((cpuTime - previousCPUTime).Seconds() / sampleTime.Sub(previousSampleTime).Seconds()))

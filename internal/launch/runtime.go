@@ -46,7 +46,7 @@ func adjustGCPercent(ctx context.Context) {
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
 	metrics.Read(samples)
 	percent, recentBytes := maxGCPercent, 0.0
-	for delay.Sleep(ctx, delay.UntilMultiple(adjustmentInterval)) {
+	for delay.Sleep(ctx, delay.GetTimeToMultiple(adjustmentInterval)) {
 		previousTotal := samples[0].Value.Uint64()
 		metrics.Read(samples)
 		recentBytes += float64(samples[0].Value.Uint64()-previousTotal) - recentBytes*adjustmentInterval.Seconds()/collectionInterval.Seconds()

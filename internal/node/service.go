@@ -78,8 +78,8 @@ func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledge
 	return s.readLedger(read)
 }
 
-// readStore is query without the lock, so that a slow disk read delays no round. read may call
-// only the ledger's concurrent methods.
+// readStore is queryLedger without the lock, so that a slow disk read delays no round. read may
+// call only the ledger's concurrent methods.
 func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger) error) error {
 	if err := s.authorizeCaller(ctx); err != nil {
 		return err

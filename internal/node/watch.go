@@ -123,7 +123,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-timer.C:
-			timer.Reset(delay.UntilMultiple(notificationInterval))
+			timer.Reset(delay.GetTimeToMultiple(notificationInterval))
 			if err := s.authorizeCaller(ctx); err != nil {
 				return err
 			}

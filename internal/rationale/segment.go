@@ -162,19 +162,19 @@ func decompressFrame(frame []byte) ([]byte, error) {
 
 // extractText returns the reply with digest from segment.
 func extractText(segment []byte, digest [32]byte, loadVocabulary vocabularyLoader) ([]byte, error) {
-	plain, err := unpackSegment(segment, loadVocabulary)
+	content, err := unpackSegment(segment, loadVocabulary)
 	if err != nil {
 		return nil, fmt.Errorf("decompress the segment: %w", err)
 	}
 	for range maxSegmentTexts {
-		text, consumed := protowire.ConsumeBytes(plain)
+		text, consumed := protowire.ConsumeBytes(content)
 		if consumed < 0 {
 			break
 		}
 		if sha256.Sum256(text) == digest {
 			return append([]byte{}, text...), nil
 		}
-		plain = plain[consumed:]
+		content = content[consumed:]
 	}
 	return nil, errors.New("the segment holds no reply with the digest")
 }

@@ -67,7 +67,7 @@ type settings struct {
 	// baseQuotaBytes is each author's disk quota before any admission. It covers vocabularies,
 	// repeated deliveries and the attempts that this node has yet to execute.
 	baseQuotaBytes uint64
-	// sampleBytes is the amount of replies from which a vocabulary is built.
+	// sampleBytes is the total size of the replies from which a vocabulary is built.
 	sampleBytes int
 	// pollInterval separates the requests for a peer's new shards.
 	pollInterval time.Duration

@@ -23,8 +23,8 @@ const (
 // catchUp fetches whole rounds while the replica is behind its peers or stalled.
 type catchUp struct {
 	fetch fetcher
-	// leaderRound is the round of the last executed commit.
-	leaderRound uint64
+	// committedRound is the round of the last executed commit.
+	committedRound uint64
 	// requestedRound is the first round of the outstanding request.
 	requestedRound uint64
 }
@@ -56,7 +56,7 @@ func (r *Replica) getFirstNeededRound() uint64 {
 		// Any block above the garbage-collection round may be the missing one.
 		return oldestRound
 	}
-	return max(oldestRound, min(r.catchUp.leaderRound, highestRound), highestRound-min(highestRound, fetchLagRounds))
+	return max(oldestRound, min(r.catchUp.committedRound, highestRound), highestRound-min(highestRound, fetchLagRounds))
 }
 
 func (r *Replica) advanceCatchUp() {

@@ -75,14 +75,14 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 }
 
 func (r *Replica) executeCommit(commit consensus.Commit) {
-	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.leaderRound == 0
+	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.committedRound == 0
 	effects, err := r.ledger.Execute(commit.Blocks)
 	if !r.checkStorageError(err) {
 		return
 	}
 	r.expiry.recordProgress(r.now)
 	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
-	r.lastCommit, r.catchUp.leaderRound = r.now, commit.Round
+	r.lastCommit, r.catchUp.committedRound = r.now, commit.Round
 	r.applyLedgerEffects(effects)
 
 	for _, delivered := range commit.Blocks {

@@ -52,7 +52,7 @@ func (s *InboundSlot) Serve(ctx context.Context, link *Link, receive, sendHeartb
 			return err
 		}
 		select {
-		case <-time.After(delay.UntilMultiple(HeartbeatInterval)):
+		case <-time.After(delay.GetTimeToMultiple(HeartbeatInterval)):
 		case err := <-result:
 			return err
 		case <-ctx.Done():
