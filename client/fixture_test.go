@@ -49,7 +49,7 @@ var (
 )
 
 // TestMain seeds the property test and limits the parallel tests, each of which runs a committee in this
-// process. With one for each of many cores, a busy machine made honest nodes miss minResendTimeout.
+// process. With one for each of many cores, a busy machine makes honest nodes miss minResendTimeout.
 func TestMain(m *testing.M) {
 	_ = flag.Set("rapid.seed", "1")
 	_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 4)))

@@ -2,7 +2,7 @@
 
 ## llama.cpp
 
-Four nodes and a gateway called one `llama-server` (conda-forge build 9222, CPU) on loopback. The
+Four nodes and a gateway called one `llama-server` (build 9222, CPU) on loopback. The
 models were one-layer GGUF files with a byte vocabulary: one with random weights, one with random
 weights restricted to ASCII, and one biased so that the grammar always yields the same denial. They
 exercise the protocol, and say nothing about how well a trained model follows the prompt.

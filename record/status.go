@@ -47,7 +47,7 @@ type ReplicaStatus struct {
 	Standing    Standing `json:"standing"`
 	// Reason is the cause of a standing other than Active.
 	Reason string `json:"reason,omitzero"`
-	// Responsive reports whether decisions wait for the replica's vote.
+	// Responsive is false if the replica is excluded, or its recent blocks or votes are missing.
 	Responsive bool `json:"responsive"`
 	// Divergence is the recent fraction of scored votes that differed from the other families.
 	Divergence     float64 `json:"divergence"`

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Reused chunks covered a quarter of the range, and zeroing them delayed a start by up to 2.5 s.
+// Chunks that are collected early are reused, so they cover only part of the range and must be zeroed.
 func TestHugePageRequestCoversTheHeapLimit(t *testing.T) {
 	requestHugePages()
 	var statistics runtime.MemStats

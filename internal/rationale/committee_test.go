@@ -31,7 +31,7 @@ const (
 )
 
 // TestMain limits the parallel tests, each of which runs a committee in this process. With one for each
-// of many cores, a busy machine delayed their goroutines beyond retrievalTimeout.
+// of many cores, a busy machine delays their goroutines beyond retrievalTimeout.
 func TestMain(m *testing.M) {
 	_ = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 4)))
 	m.Run()
