@@ -51,7 +51,7 @@ A faulty replica can lengthen every round to the grace period, so the choice was
 
 A wait that ends with the grace period is not counted as a leader timeout, so that figure is no
 longer comparable with earlier ones. `quorate_skipped_slots_total` shows late and missing blocks.
-`long-tail.yaml` on a saturated machine of 8 vCPUs had 2 leader timeouts, and now has none in two runs.
+`long-tail.yaml` on a saturated machine of 8 vCPUs had 2 leader timeouts, and now has none in four runs.
 
 One mistake reached real processes. At first the wait for a quorum without equivocators also ended
 with the grace period. On a saturated machine `adversaries/equivocate.yaml` then paused for 2.7 and
