@@ -89,6 +89,13 @@ Three alternating runs on a dedicated but noisy machine, at 13,000 offered, comp
 1.5 times and 2.5 s: 1,695, 2,269 and 1,500 a second with p99 13.8, 16.5 and 21.1 s, against 1,506, 2,079 and 2,227 with
 13.8, 13.9 and 11.1 s.
 
+The final version at 20,000 offered for 40 s decided 3,815 a second with p99 9.4 s on a quiet machine. On a second
+machine, which paused decisions for 2 to 4 s in each run, it decided 1,968, 3,088 and 2,920 with p99 11.5, 13.6 and 13.7 s.
+
+After a cold start in overload, the rate takes 15 to 20 s to reach the capacity. Widening the window while the vote
+delay is under 1 s shortened that by about 8 s in one run, but a stall of 3 s later in it gave 3,748 a second and p99 14.3 s.
+That showed no gain, so it was dropped.
+
 A fixed cold-start bound cannot both pass 10,000 claims/s with short replies and stop 20,000 with long ones: overload
 shows only after 2 s, by when either has sent 20,000. The size of the first replies tells them apart after 0.5 s, so the
 bound is 256 MiB of expected replies. In the limiter's simulation the first version refused 9,631 claims of such a cold

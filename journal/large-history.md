@@ -84,7 +84,7 @@ in order, so there is no reorder buffer, and a slow faulty peer is chosen no mor
 covers the records up to a multiple of 4,096, so the next request can leave before the response.
 
 On the busy machine the empty disk was ready after 24 s instead of 66 s: 18 s for the million records, 1 s for a second
-transfer and 5 s of replay. The import is now the limit, at 60,000 records a second under load.
+transfer and 5 s of replay. The import is now the limit, at 60,000 records a second under load. On a dedicated machine it was ready after 18 s.
 
 ## Restart under load
 
@@ -106,4 +106,5 @@ The first three were not measured apart. The last, in three alternating runs on 
 | inbox | 3.5, 1.5, 2.6; 3.1, 1.4, 2.0; 3.3, 3.8, 2.0 |
 
 A node replays about 11,000 claims a second when it has a core to itself, and must gain on the arrivals. With ten million
-decisions on a machine that other work saturated, it replayed about 5,000 and took 5 to 15 s.
+decisions on a machine that other work saturated, it replayed about 5,000 and took 5 to 15 s. With that machine quiet, two
+runs took 4.3, 4.4, 2.7 s and 4.1, 4.0, 2.2 s.
