@@ -51,9 +51,7 @@ func newFixture(t *testing.T, options testcluster.Options) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{Cluster: testcluster.Start(t, options), t: t, ctx: ctx}
-	var err error
-	f.session, err = admin.Open(deployment.GetAdminDirectory(f.Directory), slog.New(slog.DiscardHandler))
-	require.NoError(t, err)
+	f.openSession()
 	t.Cleanup(func() { require.NoError(t, f.session.Close()) })
 	f.api = api.NewClient(f.GatewayURL, f.Token)
 	t.Cleanup(func() { require.NoError(t, f.api.Close()) })
@@ -62,6 +60,12 @@ func newFixture(t *testing.T, options testcluster.Options) *fixture {
 	}
 	f.waitForResult(func(claim.Decision) bool { return true })
 	return f
+}
+
+func (f *fixture) openSession() {
+	var err error
+	f.session, err = admin.Open(deployment.GetAdminDirectory(f.Directory), slog.New(slog.DiscardHandler))
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) submitClaims(submitter int) error {
@@ -174,6 +178,9 @@ func TestReplaceReplicasUnderLoad(t *testing.T) {
 	require.ErrorContains(t, err, "name a new directory")
 
 	f.StopNode(3)
+	// Each admin command has its own session. An older one may not have noticed the stop yet.
+	require.NoError(t, f.session.Close())
+	f.openSession()
 	_, err = f.session.ReplaceReplica(f.ctx, newReplacement(0))
 	require.ErrorContains(t, err, "the quorum is 3")
 	dead := newReplacement(3)
