@@ -45,7 +45,7 @@ func (c *Core) GetPosition() *wire.ConsensusPosition {
 		}
 	}
 	slices.SortFunc(delivered, block.Reference.Compare)
-	position := &wire.ConsensusPosition{LeaderRound: c.committedRound}
+	position := &wire.ConsensusPosition{CommittedRound: c.committedRound}
 	for _, reference := range delivered {
 		position.Delivered = append(position.Delivered, reference.ToWire())
 	}

@@ -16,9 +16,9 @@ type Config struct {
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration
-	// MinLeaderTimeout applies outside a back-off, to the wait for a quorum without equivocators. It
-	// must exceed the scheduling and fsync stalls of a healthy node.
-	MinLeaderTimeout time.Duration
+	// MinQuorumTimeout is the least timeout, outside a back-off, for a quorum without equivocators,
+	// and caps the grace period. It must exceed the scheduling and fsync stalls of a healthy node.
+	MinQuorumTimeout time.Duration
 	// MaxLeaderTimeout caps both the adaptation to network delay and the back-off.
 	MaxLeaderTimeout time.Duration
 	// MaxBufferBytes bounds, for each sender, the blocks that await ancestors, and separately
@@ -34,7 +34,7 @@ func NewConfig(replicaCount, self int) Config {
 		GarbageDepth:      128,
 		MinRoundInterval:  20 * time.Millisecond,
 		HeartbeatInterval: time.Second,
-		MinLeaderTimeout:  time.Second,
+		MinQuorumTimeout:  time.Second,
 		MaxLeaderTimeout:  4 * time.Second,
 		MaxBufferBytes:    32 << 20,
 	}
@@ -45,7 +45,7 @@ func (c Config) GetLeader(round uint64) int { return int(round % uint64(c.Replic
 
 // ComputeGarbageRound returns the highest round that no commit after position delivers.
 func ComputeGarbageRound(config Config, position *wire.ConsensusPosition) uint64 {
-	return config.computeGarbageRound(position.GetLeaderRound())
+	return config.computeGarbageRound(position.GetCommittedRound())
 }
 
 func (c Config) computeGarbageRound(committedRound uint64) uint64 {

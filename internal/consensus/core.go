@@ -68,7 +68,7 @@ func New(config Config, position *wire.ConsensusPosition) *Core {
 		admission:      newAdmission(config),
 		pacemaker:      newPacemaker(config),
 		proposer:       proposer{deadline: NoDeadline},
-		committedRound: position.GetLeaderRound(),
+		committedRound: position.GetCommittedRound(),
 	}
 	for _, encoded := range position.GetDelivered() {
 		reference, err := block.ParseReference(encoded)
@@ -135,7 +135,8 @@ func (c *Core) GetLeaderTimeoutCount() uint64 { return c.pacemaker.timeoutCount 
 // GetSkippedSlotCount returns the number of skipped slots in the commits that NextCommit returned.
 func (c *Core) GetSkippedSlotCount() uint64 { return c.skippedSlotCount }
 
-// GetLeaderTimeout returns the current leader timeout, including the back-off.
+// GetLeaderTimeout returns the current timeout of a blocker: in a back-off for a leader and its
+// supporters, and otherwise for a quorum without equivocators.
 func (c *Core) GetLeaderTimeout() time.Duration {
 	return c.pacemaker.computeTimeout(c.computeBackoffLevel())
 }

@@ -61,13 +61,13 @@ func (p *pacemaker) recordRoundDelay(delay time.Duration) {
 // that misses it delays commits by a few rounds, so a longer wait would cost more than it saves.
 func (p *pacemaker) computeGracePeriod() time.Duration {
 	dampedDelay := min(p.medianRoundDelay, (p.medianRoundDelay+maxUndampedDelay)/2)
-	return min(max(minGracePeriod, dampedDelay), p.config.MinLeaderTimeout)
+	return min(max(minGracePeriod, dampedDelay), p.config.MinQuorumTimeout)
 }
 
 // computeTimeout returns, at level 0, the timeout for a quorum without equivocators. Each back-off
 // level above 1 doubles the timeout of the one before.
 func (p *pacemaker) computeTimeout(backoffLevel int) time.Duration {
-	timeout := max(p.config.MinLeaderTimeout, timeoutRoundDelays*p.medianRoundDelay)
+	timeout := max(p.config.MinQuorumTimeout, timeoutRoundDelays*p.medianRoundDelay)
 	if backoffLevel > 0 {
 		timeout = max(minBackoffTimeout, backoffRoundDelays*p.medianRoundDelay) << min(backoffLevel-1, 10)
 	}

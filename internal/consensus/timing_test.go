@@ -179,7 +179,7 @@ func TestTimeoutIsMinimalAfterLongOutage(t *testing.T) {
 	require.Greater(t, commitCount, 40)
 	require.Less(t, longestPause, 100*time.Millisecond)
 	for _, node := range network.nodes {
-		require.Equal(t, node.core.config.MinLeaderTimeout, node.core.GetLeaderTimeout())
+		require.Equal(t, node.core.config.MinQuorumTimeout, node.core.GetLeaderTimeout())
 	}
 }
 

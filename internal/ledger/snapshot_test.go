@@ -149,7 +149,7 @@ func TestLargeSnapshotSpansChunks(t *testing.T) {
 		submissions = append(submissions, f.newSubmission(submitted))
 	}
 	f.executeSubmissions(submissions...)
-	position := &wire.ConsensusPosition{LeaderRound: 9}
+	position := &wire.ConsensusPosition{CommittedRound: 9}
 	info, err := f.SaveSnapshot(position)
 	require.NoError(t, err)
 	require.Greater(t, info.Length, uint64(SnapshotChunkBytes))

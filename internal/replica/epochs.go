@@ -136,7 +136,7 @@ func (r *Replica) startEpoch() {
 	}
 	position := r.ledger.GetPosition()
 	r.core = consensus.New(r.config.Consensus, position)
-	r.catchUp.committedRound = position.GetLeaderRound()
+	r.catchUp.committedRound = position.GetCommittedRound()
 	r.checkStorageError(r.blocks.scanBlocks(epoch, r.core.GetGarbageRound()+1, func(round uint64, encoded []byte) bool {
 		stored, err := block.Decode(encoded)
 		if err != nil {

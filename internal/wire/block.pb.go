@@ -258,7 +258,7 @@ func (x *Block) GetItems() [][]byte {
 type ConsensusPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Round of the last commit; 0 before the first commit of an epoch.
-	LeaderRound uint64 `protobuf:"varint,1,opt,name=leader_round,json=leaderRound,proto3" json:"leader_round,omitempty"`
+	CommittedRound uint64 `protobuf:"varint,1,opt,name=committed_round,json=committedRound,proto3" json:"committed_round,omitempty"`
 	// Delivered blocks above the garbage-collection round, sorted by (round, author, digest).
 	Delivered     []*BlockReference `protobuf:"bytes,2,rep,name=delivered,proto3" json:"delivered,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -295,9 +295,9 @@ func (*ConsensusPosition) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_block_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *ConsensusPosition) GetLeaderRound() uint64 {
+func (x *ConsensusPosition) GetCommittedRound() uint64 {
 	if x != nil {
-		return x.LeaderRound
+		return x.CommittedRound
 	}
 	return 0
 }
@@ -333,9 +333,9 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\x05Block\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x124\n" +
 	"\aparents\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\aparents\x12\x14\n" +
-	"\x05items\x18\x03 \x03(\fR\x05items\"p\n" +
-	"\x11ConsensusPosition\x12!\n" +
-	"\fleader_round\x18\x01 \x01(\x04R\vleaderRound\x128\n" +
+	"\x05items\x18\x03 \x03(\fR\x05items\"v\n" +
+	"\x11ConsensusPosition\x12'\n" +
+	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x128\n" +
 	"\tdelivered\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\tdeliveredB*Z(github.com/lorvane/quorate/internal/wireb\x06proto3"
 
 var (

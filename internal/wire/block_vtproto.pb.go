@@ -139,7 +139,7 @@ func (this *ConsensusPosition) EqualVT(that *ConsensusPosition) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.LeaderRound != that.LeaderRound {
+	if this.CommittedRound != that.CommittedRound {
 		return false
 	}
 	if len(this.Delivered) != len(that.Delivered) {
@@ -410,8 +410,8 @@ func (m *ConsensusPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x12
 		}
 	}
-	if m.LeaderRound != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderRound))
+	if m.CommittedRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedRound))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -510,8 +510,8 @@ func (m *ConsensusPosition) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.LeaderRound != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderRound))
+	if m.CommittedRound != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommittedRound))
 	}
 	if len(m.Delivered) > 0 {
 		for _, e := range m.Delivered {
@@ -1088,9 +1088,9 @@ func (m *ConsensusPosition) UnmarshalVT(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRound", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedRound", wireType)
 			}
-			m.LeaderRound = 0
+			m.CommittedRound = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1100,7 +1100,7 @@ func (m *ConsensusPosition) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderRound |= uint64(b&0x7F) << shift
+				m.CommittedRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1713,9 +1713,9 @@ func (m *ConsensusPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 		switch fieldNum {
 		case 1:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LeaderRound", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedRound", wireType)
 			}
-			m.LeaderRound = 0
+			m.CommittedRound = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1725,7 +1725,7 @@ func (m *ConsensusPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LeaderRound |= uint64(b&0x7F) << shift
+				m.CommittedRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

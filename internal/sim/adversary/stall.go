@@ -13,11 +13,11 @@ import (
 	"github.com/lorvane/quorate/internal/wire"
 )
 
-// newStaller holds its blocks and checkpoint signatures for 90% of the leader timeout. It also
+// newStaller holds its blocks and checkpoint signatures for 90% of MinQuorumTimeout. It also
 // discards the blocks that the first f/2 honest replicas send, at least one, so that it neither
 // supports nor references them until another replica has.
 func newStaller(self identity, s *scenario.Scenario) behavior {
-	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinLeaderTimeout * 9 / 10
+	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinQuorumTimeout * 9 / 10
 	omittedKeys := selectOmittedKeys(self, s)
 	return behavior{
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {

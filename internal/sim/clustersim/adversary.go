@@ -47,7 +47,7 @@ func (s *simulation) drawAdversary() *adversary {
 		hasTwin:              s.drawChance(0.4),
 		incarnation:          s.random.Uint64N(2),
 		omittedPeers:         drawElement(s.random, []uint64{0, 0, 0, s.random.Uint64(), s.random.Uint64(), ^uint64(0)}),
-		blockDelay:           drawElement(s.random, []time.Duration{0, 0, 0, s.parameters.leaderTimeout * 9 / 10}),
+		blockDelay:           drawElement(s.random, []time.Duration{0, 0, 0, s.parameters.quorumTimeout * 9 / 10}),
 		forgesBlocks:         s.drawChance(0.3),
 		falsifiesData:        s.drawChance(0.5),
 		falsifiesStatus:      s.drawChance(0.5),

@@ -16,7 +16,7 @@ type parameters struct {
 	garbageDepth     uint64
 	snapshotInterval uint64
 	minRoundInterval time.Duration
-	leaderTimeout    time.Duration
+	quorumTimeout    time.Duration
 	expiry           time.Duration
 
 	maxNetworkDelay time.Duration
@@ -43,7 +43,7 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		garbageDepth:      drawElement(random, []uint64{4, 6, 10, 20}),
 		snapshotInterval:  drawElement(random, []uint64{2, 3, 5, 12}),
 		minRoundInterval:  drawMilliseconds(10, 20, 20) * time.Duration(replicaCount),
-		leaderTimeout:     drawMilliseconds(200, 500, 1000),
+		quorumTimeout:     drawMilliseconds(200, 500, 1000),
 		expiry:            drawMilliseconds(2000, 5000),
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),

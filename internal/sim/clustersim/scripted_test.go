@@ -21,7 +21,7 @@ func runScripted(t *testing.T, seed uint64, replicaCount int, script func(*simul
 	t.Helper()
 	s := newSimulation(buildOptions(seed, replicaCount), rand.New(rand.NewPCG(seed, 0)), parameters{
 		replicaCount: replicaCount, garbageDepth: 6, snapshotInterval: 4, minRoundInterval: 50 * time.Millisecond,
-		leaderTimeout: time.Second, expiry: 5 * time.Second,
+		quorumTimeout: time.Second, expiry: 5 * time.Second,
 		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, historyCount: 3,
 	})
 	require.NoError(t, s.runScript(func() {
