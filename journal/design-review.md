@@ -68,3 +68,44 @@ The deployment steps ran with 13 separate node directories, a gateway on TLS, a 
 a replica replacement. No unit was started under systemd, and only the linux/amd64 archive was run.
 The model endpoint was `quorate sim serve`, which a cluster for real models refuses, so that claim
 ended in the documented abort.
+
+## Second review: the changes after 01d9605
+
+This review covered the slot for every author, shared blocks, the vocabulary codec, direct I/O, the
+new admission limiter and the runtime tuning. It had no part in that code, and changed no behavior
+and no stored byte. It read the diff of all product code, and of the tests only names and comments.
+It repeated the searches above, and matched the identifiers in comments and docs against the source.
+
+`deadcode -test` found nothing, and every proto field has a reference. The lateness marks and the
+zstd dictionary left no code behind. The line-based search again found only imports, struct shapes
+and generated code.
+
+### Mended
+
+| Finding | Change |
+|---|---|
+| Four packages each wrote the non-blocking send that wakes a goroutine | `internal/wakeup` |
+| The node's view copied the client keys on every `Advance`, and repeated the ledger's search | Both use one immutable `ledger.ClientSet`. No speed was measured or is claimed. |
+| `leader_round` and `catchUp.leaderRound` named a commit's round, although a commit has no leader | `committed_round`, with the same field number |
+| `MinLeaderTimeout` was no minimum of the leader timeout, which starts at 100 ms | `MinQuorumTimeout` |
+| The child's side of supervision was in the parent's file | `supervisor/child.go` |
+| Cache warming relies on the field order of a vote, and `maxSilentRounds` must equal the garbage-collection depth; only comments said so | A test for each |
+| Nothing kept `uploadtest`, which links `testing`, out of the product | A `depguard` rule |
+| Three test comments told of past failures, and four comments described replaced behavior or names | Rewritten |
+| The format page said that archive rows are identical on all nodes, and that all key integers have 8 bytes | Corrected for shared blocks |
+| No page said which votes a decision waits for, or described the wait while a replica equivocates | Added to the architecture page |
+
+### Left
+
+| Finding | Reason |
+|---|---|
+| The vocabulary codec is hand-written compression in a format that is kept for ever | No library offers it, and it halves the time on prose ([rationale-cost.md](rationale-cost.md)). It has a specification, a pinned segment and two fuzz targets. Its gain on a real model's replies is unmeasured, so it is the first thing to reconsider before a release. |
+| `parseDollars` replaced a regular expression by hand-written checks | A property test compares it with the grammar. |
+| The `stall` adversary still holds blocks for 0.9 s, which the grace period makes almost harmless | Changing it changes the scenarios. The costly timing, late for only half of the peers, is tested in virtual time and not on real processes. |
+| `quorate_leader_timeouts_total`, `leader_timeouts` and `GetLeaderTimeout` also cover the wait for a quorum without equivocators | The first two are public names, and the deployment page defines them. |
+| `reopeningFS` relies on which files Pebble opens for random reads | `TestTablesHoldNoDescriptors` would fail if tables kept their descriptors. |
+| `enableDirectIO` ignores a refusal, which is a fallback | Buffered writes are equally durable, and an error would exclude file systems without direct I/O. |
+| `voter.WaitForAdmission` passes a channel through a context | A parameter would change every `Advisor`, including the adversaries', for one caller. |
+| The cluster simulation scans the ledger's key prefix `b` | It is a documented stored format, and the count only proves that the case was reached. |
+| The limiter, the client and the runtime tuning each have a moving average | They differ in weighting and type, and each is one or two lines. |
+| Two test packages cap `test.parallel` in `TestMain` | It is one line each. |
