@@ -53,6 +53,11 @@ Pooling detects a jump sooner, but lets two liars in a family of four restart it
 will. The limits are now 4.2 and 5.5, on the majority. A false alarm costs one record and a
 baseline that is noisy for a few hundred claims.
 
+That model missed one source of false alarms, which a capacity run then showed: a healthy family
+whose baseline is a little too high drifts through the lower limit. On 500,000 healthy claims the real
+code reported 2 decreases and 5 increases with the old limits, and 16 and 12 with the new ones. A
+decrease is now detected only from a baseline of 6%, which gives 1 and 6.
+
 Considered and not built: comparing a replica with its siblings on the same claim. It has no lag,
 but it makes the published baseline irrelevant to standing, and the lag proved harmless.
 

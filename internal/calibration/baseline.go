@@ -130,7 +130,11 @@ func updateRate(replica *wire.ReplicaCalibration, isDivergent bool, baseline, sp
 }
 
 // The limits trade detection delay against false alarms; see journal/standing.md.
-const decreaseLimit = 550 * percent
+const (
+	decreaseLimit = 550 * percent
+	// Below minDecreasingBaseline a decrease is mostly chance, and is left to the refinement.
+	minDecreasingBaseline = 6 * percent
+)
 
 // computeIncreaseLimit grows with the baseline, as the variance of a sample does.
 func computeIncreaseLimit(baseline int64) int64 { return 330*percent + 30*baseline }
@@ -149,7 +153,7 @@ func (s *State) detectRateChange(representatives replicaset.Set, baseline int64)
 	switch {
 	case 2*increaseCount > representatives.Count():
 		return CauseIncrease
-	case 2*decreaseCount > representatives.Count():
+	case 2*decreaseCount > representatives.Count() && baseline >= minDecreasingBaseline:
 		return CauseDecrease
 	}
 	return ""

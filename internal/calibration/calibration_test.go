@@ -28,6 +28,14 @@ func TestHealthyCommitteeStaysActiveAndIncautious(t *testing.T) {
 	require.InDelta(t, 0.03, c.getBaseline(0), 0.015)
 }
 
+func TestLowBaselineDecreasesOnlyByRefinement(t *testing.T) {
+	recalibrations := newCommittee(t, "models: {defaults: {divergence: 0}}").observeClaims(2000).Recalibrations
+	require.NotEmpty(t, recalibrations)
+	for _, recalibration := range recalibrations {
+		require.Equal(t, calibration.CauseRefinement, recalibration.Cause)
+	}
+}
+
 func TestBaselineFollowsAFamily(t *testing.T) {
 	for _, test := range []struct {
 		name, events, cause string
