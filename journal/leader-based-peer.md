@@ -6,21 +6,75 @@ A team that needs ordered votes would more likely embed a leader-based library t
 `bench/` runs the same node over SmartBFT 1.0.2 (`bench/README.md`). The aim for the DAG was twice
 the goodput or half the p99. **It reaches neither.**
 
-- Below capacity, SmartBFT with the best setting for each case has the lower p99 in every case: by
-  about 55 ms when healthy, by 1% to 2% at peak with or without a killed leader, and by 0.5 s under
-  a stalling leader if it rotates after each decision. With a fixed leader it is worse there.
-- At capacity the DAG decides 12% more claims (median, 3,000/s offered), with a lower p99 in all
-  six pairs. At peak it uses about a third less CPU. After a kill its median pause is 0.4 s, not 1.0 s.
+Each ratio is the DAG's median over SmartBFT's in the [final runs](#final-runs). The aim is 2 for
+goodput or 0.5 for the p99.
+
+| Case | SmartBFT's setting | Goodput | p99 | Overhead p99 | Aim |
+|---|---|---|---|---|---|
+| Healthy, 11 claims a second | default | | 1.03 | 1.22 | missed |
+| 5,000 offered a second | timeout of 15 s | 1.22 | 0.82 | | missed |
+| | timeout of 4 s | 1.27 | 0.82 | | missed |
+| Leader killed at peak | default | | 1.03 | 1.05 | missed |
+| Leader delays | rotation, its best | | 0.93 | 0.64 | missed |
+| | default | | 0.53 | 0.26 | missed, except for the overhead alone |
+| Leader omits votes | default | | 1.19 | 1.14 | missed |
+
+- SmartBFT has the lower p99 when healthy, by 16 to 35 ms, and with a killed leader, by 1% to 3%.
+  Under a stalling leader the DAG's p99 ranges from below to above that of SmartBFT with rotation.
+- The DAG's median goodput is higher, but the ranges overlap and the best single run is SmartBFT's.
+  Three runs on a disk of varying speed do not establish a difference.
+- The DAG uses 21% less CPU when healthy and 42% less at peak with a killed leader. After the kill its
+  median pause is 0.4 s, not 1.1 s.
 - Ordering is a small part of both the wait and the CPU. The models set the p99, and the rationale
   path and the ledger, which both systems share, set the capacity.
 
-Neither is better overall on these figures, and the DAG stays. SmartBFT's latency gain is under 1%
-of a wait of 7.5 s. It needed three different settings for its best results, while the DAG ran with
-one. Under overload it changed views without any fault in five of six runs, even with a timeout of
-4 s. The SmartBFT node also omits work that a product needs: it does not fsync a request before
+Neither is better overall on these figures, and the DAG stays. SmartBFT's healthy latency gain is
+under 1% of a wait of 7.5 s. It needed three different settings for its best results, while the DAG
+ran with one. Under overload with a timeout of 4 s it changed views without any fault in two of three
+runs.
+The SmartBFT node also omits work that a product needs: it does not fsync a request before
 sending it, and has no restart, state transfer or epoch change.
 
 ## Final runs
+
+Commit `971c739d5810`, 32 cores of an AMD EPYC (virtual), otherwise idle, 13 processes and the load
+on it. The systems alternate in three rounds, with `leaderbench --repeats 1` and `--seed-offset` 3947,
+15270 and 19764; each cell lists the three runs in that order. No run had a violation, and none was
+repeated. Times are milliseconds, and overhead is the latency above the models' wait.
+
+| Case | System | p50 | p99 | Overhead p99 | Longest pause | CPU per claim | Consensus KB per claim | Largest node, MiB |
+|---|---|---|---|---|---|---|---|---|
+| `overhead.yaml --duration 20s` | DAG | 577, 581, 577 | 593, 611, 592 | 93, 111, 92 | | 308, 315, 271 | 130, 119, 113 | 162, 165, 164 |
+| | SmartBFT | 541, 546, 541 | 569, 576, 576 | 69, 76, 76 | | 423, 370, 390 | 199, 199, 196 | 169, 161, 180 |
+| `leader-killed.yaml` | DAG | 3401, 3419, 3424 | 7836, 7334, 7502 | 1686, 1805, 1734 | 418, 607, 383 | 32, 30, 30 | 36, 37, 36 | 255, 261, 247 |
+| | SmartBFT | 3372, 3342, 3353 | 7789, 7271, 7249 | 1800, 1643, 1651 | 1064, 1063, 1042 | 52, 51, 51 | 54, 55, 54 | 425, 446, 423 |
+| `leader-stalls.yaml` | DAG; delays and omits | 603, 602, 603 | 919, 1439, 813 | 259, 801, 313 | 105, 248, 147 | 124, 122, 114 | 75, 83, 74 | 159, 158, 161 |
+| | SmartBFT, `decisions_per_leader: 1`; delays | 668, 683, 667 | 993, 978, 990 | 493, 478, 490 | 462, 461, 461 | 164, 163, 159 | 131, 134, 132 | at most 203 |
+| | SmartBFT; delays | 1474, 1457, 1491 | 1731, 1717, 1718 | 1231, 1217, 1218 | 848, 441, 833 | 84, 82, 79 | 130, 130, 128 | at most 203 |
+| | SmartBFT, `stall_mode: omit` | 572, 570, 569 | 1036, 775, 610 | 536, 275, 110 | 193, 260, 112 | 252, 258, 243 | 132, 135, 132 | at most 203 |
+
+No claim was refused as overloaded in these runs. A stall run has about 400 claims, so its p99 rests
+on its four or five slowest. The `stall` adversary holds blocks for 0.9 s, which is longer than the
+DAG's grace period; a block that is only slightly late costs the DAG more and was not run here.
+
+`capacity.yaml --rate 5000 --duration 20s`; SmartBFT with `block_interval: 50ms, batch_interval: 20ms`:
+
+| System | Decided/s | p50 | p99 | Refused | CPU per claim | Consensus KB per claim | Largest node, MiB | Leader timeouts | Highest I/O wait in 5 s |
+|---|---|---|---|---|---|---|---|---|---|
+| DAG | 2952, 2771, 2798 | 4568, 7181, 6806 | 8614, 12868, 14140 | 31933, 28771, 28539 | 9.2, 7.7, 7.7 | 35, 40, 41 | 1535, 1538, 1538 | 0, 0, 0 | 4%, 39%, 42% |
+| SmartBFT, `leader_timeout: 4s` | 2895, 2206, 2052 | 7226, 10070, 7579 | 12540, 15695, 18170 | 33770, 41902, 40979 | 9.6, 9.9, 9.5 | 60, 76, 81 | 1524, 1535, 1535 | 0, 26, 39 | 7%, 8%, 36% |
+| SmartBFT, `leader_timeout: 15s` | 2278, 2299, 3587 | 7964, 7145, 6369 | 16287, 15751, 11441 | 43132, 39682, 24899 | 9.6, 8.5, 8.1 | 58, 51, 40 | 1532, 1534, 1523 | 0, 0, 0 | 33%, 38%, 12% |
+
+The disk accounts for much of the spread. In five of the nine runs it fell from over 1,000 MB/s to
+about 500 MB/s, with an I/O wait above 30%. The other four decided 2952 (DAG), 2895, 2206 and 3587
+claims a second. At its peak SmartBFT wrote 1,280 to 1,440 MB/s and the DAG 940 to 1,230. So that no
+system inherited a slow disk from the other, a case with a light load preceded each of these runs.
+The DAG's runs therefore used `quorate bench` with the same seed, 19 plus the offset.
+
+The timeout of 15 s was the only new setting tried. It removed the view changes under overload, but a
+dead leader would then stop decisions for 15 s.
+
+## Earlier runs
 
 Commit `9f1b83c088e1`, 32 cores of an AMD EPYC (virtual), otherwise idle, 13 processes and the load
 on it. The systems alternate, with `--seed-offset` 1000, 2000 and 3000; each cell lists the three
