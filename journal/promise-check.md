@@ -12,215 +12,252 @@ Porcupine was not needed. The certified log fixes the order of all writes, so li
 to finding a history prefix for each read, in one pass. That checks 280,000 requests with no search
 and no "unknown" result.
 
+| Pass | Commit | Runs | Requests | Decisions | Result |
+|---|---|---|---|---|---|
+| 1 | a4a729a, 5741ed7, b426e72 | A twice, B, C | 409,875 | 139,455 | [two failures](#failures-of-passes-1-to-3) |
+| 2 | 6ca9482 | A to C | 373,789 | 136,018 | one incomplete audit, which no check counted |
+| 3 | 059e0fe | A to C | 374,433 | 136,240 | no violation |
+| 4 | c65a7c1 | A to E | 459,694 | 166,887 | no violation |
+| 5 | 7677b6b | A, B | 273,096 | 99,560 | no violation |
+| 6 | 971c739 | A to E | 463,827 | 165,793 | no violation |
+| 7, final | fd924d5 | A to E | 458,799 | 166,092 | no violation; [ordering stalled for 6 s](#anomalies) |
+
+The commit rule, the rationale codec and files, block storage, state transfer and backpressure changed
+between passes 3 and 4. Each later pass followed a change of the code, and used new seeds.
+
 ## Promises
 
-| Check | Promise |
-|---|---|
-| 1a | Every decision and event that a gateway returns has a certificate of 9 replicas that verifies from the original `cluster.json`, also across key changes. Simulated decisions say so. |
-| 1b | A claim ID commits at most once. There is one log. |
-| 1c | A certified record survives crashes, restarts, partitions and the loss of up to 4 disks. |
-| 1d | `(claim_id, attempt)` is the idempotency key: equal content gets the same decision, other content `409`. Attempt k+1 follows only an abort of k, within `max_attempts` and before any later amendment. An amendment needs its original. |
-| 2a | Every commit passes the policy's rules, codes and tiers, with at least 9 supporters. Only a semantic commit has a payout. |
-| 2b | A policy change applies to claims admitted afterwards, and a decision names its policy. |
-| 3a | A history is decided in submission order. A claim that got `503` is never admitted after a later one. |
-| 3b | A read returns the latest decision or refuses, on any gateway. |
-| 4 | A replica is excluded only with evidence that verifies offline and holds no narrative. Divergence, a lost disk or a false accusation excludes nobody. |
-| 5a, 5b | With at most 4 faulty replicas and a healed network, 99% of claims are decided within 30 s. Every admitted claim is decided. Clocks need not agree. |
-| 6 | The feed is in log order with no gap or repetition, with or without a filter, and a cursor works on every gateway. |
-| 7a, 7b | An audit bundle matches its certificate, and its signed votes support the commit. Honest rationales survive the loss of disks. |
-| 8a, 8b | Errors have a documented status and a `code`; `429` and `503` have `Retry-After`. A read ends within 10 s. |
+The last column counts the assertions of pass 7. Every check passed in passes 4 to 7. Check 4 has
+no assertion in runs D and E, in which no replica was excluded.
 
-Two more were checked from the nodes' logs: a node with a full disk stops with a message that names
-the cause and recovers after a restart, and both admin commands work under load.
+| Check | Promise | Assertions |
+|---|---|---|
+| 1a | Every decision and event that a gateway returns has a certificate of 9 replicas that verifies from the original `cluster.json`, also across key changes. Simulated decisions say so. | 836,818 |
+| 1b | A claim ID commits at most once. There is one log. | 1,016,732 |
+| 1c | A certified record survives crashes, restarts, partitions and the loss of up to 4 disks. | 166,118 |
+| 1d | `(claim_id, attempt)` is the idempotency key: equal content gets the same decision, other content `409`. Attempt k+1 follows only an abort of k, within `max_attempts` and before any later amendment. An amendment needs its original. | 508,092 |
+| 2a | Every commit passes the policy's rules, codes and tiers, with at least 9 supporters. Only a semantic commit has a payout, and honest amounts bracket it. | 169,057 |
+| 2b | A policy change applies to claims admitted afterwards, and a decision names its policy. | 166,097 |
+| 3a | A history is decided in submission order. A claim that got `503` is never admitted after a later one. A batch of amendments is admitted in order, up to its first failure. | 336,042 |
+| 3b | A read returns the latest decision or refuses, on any gateway. | 274,738 |
+| 4 | A replica is excluded only with evidence that verifies offline and holds no narrative. Divergence, a lost disk or a false accusation excludes nobody. | 234 |
+| 5a | With at most 4 faulty replicas and a healed network, 99% of claims are decided within 30 s. Clocks need not agree. | 1 a run |
+| 5b | Every admitted claim is decided. | 205,120 |
+| 6 | The feed is in log order with no gap or repetition, with or without a filter, and a cursor works on every gateway, also after its restart. | 323,705 |
+| 7a | An audit bundle matches its certificate, and its signed votes support the commit. | 3,062 |
+| 7b | Honest rationales survive the loss of 4 disks. An audit holds them all or is refused. | 3,067 |
+| 8a | Errors have a documented status and a `code`; `429` and `503` have `Retry-After`. | 448,646 |
+| 8b | A read ends within 10 s. | 235,137 |
+
+These were checked in the nodes' logs and metrics, and held in passes 4 to 7:
+
+- A full disk or a corrupt store stops a node with a message that names the cause. It recovers after
+  a restart, with `store/` moved away in the second case.
+- A node with a corrupt shard file keeps running and rebuilds shards.
+- A node with an old or empty disk becomes ready under load, and `set-policy` and `replace-replica` work under load.
+- No node's log holds a narrative, and no honest replica became `abstaining`.
+- 2 GiB suffice: the highest peak of a node's last process in a run was 1.35 GiB.
 
 The documents also promise the following, which this check does **not** cover: the speed figures,
 calibration rates and the return from `abstaining`, that an abort follows from the decision rule,
-canonicalization, real model endpoints, batch input, the console, gateway TLS, metrics, client key
-changes, reinstatement, several committees, rolling upgrades, corrupt files and failed fsyncs. No run
-lost 4 disks at once, or killed a gateway. The behaviors `inflate`, `skew`, `poison` and `mute` did not run.
+canonicalization, real model endpoints, batch input files, the console, gateway TLS, metrics, client key
+changes, reinstatement, several committees, rolling upgrades, restoring the whole cluster, failed fsyncs,
+a corrupt shard index, and store corruption that only a later read finds. The attacks under "Limits" in
+`docs/guarantees.md` did not run. No run had wide-area delay, a log above 100,000 records, or 20 KB
+rationales above 50 claims a second.
+
+### Changes to the checker before pass 4
+
+It gained the batches of 3a and the bracket of 2a, and 7b now covers every audit instead of the final
+400. It also accepts two things that it refused: no response from a gateway while that gateway is
+killed, and equivocating headers that differ only in their signature, as `docs/certificates.md` says.
+The lead, who did not write those two changes, reviewed them and found them as strict as the promises.
 
 ## Method
 
 Thirteen virtual machines of 2 cores ran one node each. A fourteenth, of 8 cores, ran two gateways and
 the recorder. Processors differed between machines and traffic was tunnelled, so latencies are only
 indicative. Models were simulated with the default 0.5 to 8 s latency. A power loss drops unsynced
-writes. The schedules keep Byzantine replicas and lost disks together at 4 or fewer.
+writes. The schedules keep Byzantine replicas and unrecovered disks together at 4 or fewer. A pass takes
+about 15 minutes.
 
-| Run | Load | Rationales | Seed | Byzantine replicas |
-|---|---|---|---|---|
-| A | 11.1/s for 190 s | 20 KB | 70101 | 5 equivocates, 10 withholds |
-| B | 500/s for 190 s | 200 bytes | 70102 | 2 signs invalid answers, 8 forges |
-| C | 500/s for 70 s | 200 bytes | 70103 | 0 flips, 4 colludes, 9 stalls, 11 equivocates |
-
-Times are seconds from the start of the load. An asterisk marks an outage: the 30 s of check 5a start
-again at its end.
-
-| Fault | A | B | C |
+| Run | Load | Rationales | Byzantine behaviors |
 |---|---|---|---|
-| Clocks an hour ahead, behind | 3, 7 from 6 to 147 | 10, 1 from 5 to 146 | |
-| Power loss, random node | 0 from 12 to 17 | 6 from 15 to 19 | |
-| Power loss, all nodes\* | 122 to 126 | 48 to 51 | 48 to 51 |
-| Power loss, then an empty disk | 0 at 24 | 9 at 140 | |
-| Power loss, then an old disk | 1 at 72, to its state at 10 | 6 at 68, to its state at 12 | |
-| Pause | 4 from 38 to 47, 11 from 39 to 45 | 6 from 30 to 38 | |
-| Two-way partition | six against seven and the gateways, 53 to 65\* | 0 and 7 isolated, 116 to 123 | honest nodes five against four, Byzantine ones reach all, 18 to 24\* |
-| One-way partition | 3 and 12 cannot send, 84 to 93 | six cannot send to seven, 94 to 101\* | |
-| Disk at 20 operations/s | 6 from 98 to 112 | 3 from 28 to 40 | |
-| Full disk | 9 from 99 to 113 | 11 from 72 to 80 | |
-| Policy change: a tier, a rule, 2 attempts | 80 | 76 | 10 |
-| Excluded replica replaced with a new key | 5 at 136 | 2 at 132 | |
-| Machine replaced by an empty one | 12 at about 185 | 4 at about 185 | |
+| A | 11.1/s for 185 s | 20 KB | `equivocate`, `withhold` |
+| B | 500/s for 185 s | 200 bytes | `invalid`, `forge` |
+| C | 500/s for 55 s | 200 bytes | `flip`, `collude`, `stall`, `equivocate` |
+| D | 50/s for 160 s | 20 KB | none |
+| E | 500/s for 55 s | 200 bytes | `inflate`, `skew`, `poison`, `mute` |
 
-## Results of the first pass
+`equivocate` and `invalid` begin 25 s after the node's start. The seed draws the load, the replicas
+and the order of the transient faults. Times are planned seconds from the start of the load; steps ran up
+to a few seconds late. An asterisk marks an outage: the 30 s of check 5a start again at its end.
 
-The [second pass](#the-second-pass) and the [third pass](#the-third-pass) are below.
+### Schedules of A and B
 
-| | A, first | A, repeated | B | C |
-|---|---|---|---|---|
-| Commit | a4a729a | 5741ed7 | b426e72 | b426e72 |
-| Requests | 9,628 | 10,732 | 280,234 | 109,281 |
-| Submissions | 2,545 | 2,544 | 132,715 | 51,795 |
-| of which `409`, `429`, `503` | 99, 0, 5 | 95, 0, 4 | 4,788, 19,181, 16 | 2,115, 8,217, 1 |
-| Claim reads | 3,821 | 3,820 | 137,141 | 53,831 |
-| Audit bundles verified | 441 | 732 | 735 | 499 |
-| Feed requests | 1,912 | 3,018 | 9,028 | 2,905 |
-| Semantic commits | 2,073 | 2,084 | 93,793 | 33,559 |
-| Verdict commits | 67 | 58 | 2,048 | 983 |
-| Aborts | 47 | 45 | 1,762 | 2,936 |
-| Excluded | 5 | 5 | 2 | 11 |
-| Honest replicas ever abstaining | 0 | 0 | 0 | 0 |
-| Decided within 30 s | 2,186 of 2,186 | 2,186 of 2,186 | 97,553 of 97,553 | 37,445 of 37,445 |
-| Latency p50, p99, maximum (s), as in 5a | 4.3, 9.2, 11.2 | 3.6, 8.1, 10.6 | 3.9, 10.4, 16.6 | 5.2, 11.1, 15.7 |
-| Longest time without a decision (s) | 15.5 | 13.5 | 7.1 | 6.5 |
-| 1a, 1b, 1d | pass | pass | pass | pass |
-| 1c | **fail**, not read | pass | pass | pass |
-| 2a, 2b, 3a, 3b, 4, 5a, 5b, 6, 7a | pass | pass | pass | pass |
-| 7b, 8a | **fail**, timed out | pass | pass | pass |
-| 8b | **fail** | pass | pass | pass |
+| Fault | Time and length |
+|---|---|
+| Clocks skewed | from 2 to the end |
+| Power loss of one node | 8 to 12 |
+| Power loss, then an empty disk | 15 to 18 |
+| 8 ranges of 64 bytes overwritten in a running node's shard file | 21 |
+| Power loss of all nodes\* | 57 to 60 |
+| Power loss, then the disk's state at 6 | 72 to 74 |
+| Power loss, then the same corruption in the store's tables, blobs and logs | 109 |
+| The excluded replica replaced with a new key | 115 |
+| Machine replaced by an empty one | requested at 120; its node starts at about 162, under load |
+| Pauses; a disk at 20 operations/s; a full disk | 9 and 6 s; 12 s; 9 s |
+| Six nodes cut off\* | in A both ways and from the gateways, 10 s; in B they cannot send, 7 s |
+| Two nodes cut off | 8 s; in A they cannot send, in B both ways |
+| One gateway killed | 4 s |
+| Policy change | adds a tier and a rule, and allows 2 attempts |
 
-Submissions include retries. A claim that got `429` keeps its first submission time.
+Columns name the pass and the run, and cells the replicas.
 
-## Failures
+| | 4A | 5A | 6A | 7A | 4B | 5B | 6B | 7B |
+|---|---|---|---|---|---|---|---|---|
+| Seed | 81101 | 81201 | 81301 | 81401 | 81102 | 81202 | 81302 | 81402 |
+| Byzantine replicas | 0, 5 | 1, 11 | 4, 3 | 4, 10 | 8, 3 | 7, 10 | 6, 0 | 1, 11 |
+| Clock an hour ahead, behind | 7, 3 | 8, 9 | 7, 2 | 11, 3 | 0, 10 | 4, 9 | 8, 2 | 5, 2 |
+| Power loss | 12 | 7 | 1 | 12 | 11 | 12 | 1 | 4 |
+| Power loss, then an empty disk | 2 | 0 | 0 | 7 | 6 | 1 | 11 | 9 |
+| Corrupt shard file | 9 | 5 | 10 | 8 | 1 | 3 | 9 | 0 |
+| Power loss, then an old disk | 1 | 4 | 6 | 0 | 9 | 8 | 5 | 7 |
+| Corrupt store | 11 | 2 | 11 | 1 | 4 | 0 | 4 | 10 |
+| Machine replaced | 12 | 7 | 1 | 12 | 11 | 12 | 1 | 4 |
+| Pause | 4 at 95; 8 at 96 | 6 at 80; 10 at 81 | 5 at 80; 8 at 81 | 6 at 25; 5 at 26 | 12 at 80; 7 at 81 | 6 at 95; 11 at 96 | 10 at 95; 7 at 96 | 12 at 80; 6 at 81 |
+| Slow disk | 6 at 80 | 3 at 25 | 9 at 95 | 2 at 40 | 2 at 40 | 2 at 25 | 12 at 25 | 3 at 25 |
+| Full disk | 10 at 81 | 12 at 26 | 12 at 96 | 9 at 41 | 5 at 41 | 5 at 26 | 3 at 26 | 8 at 26 |
+| Two-way partition | 2 4 7 9 10 11 at 40 | 0 1 2 3 8 12 at 40 | 2 4 5 8 10 12 at 25 | 1 2 6 7 11 12 at 95 | 6 7 at 25 | 5 9 at 40 | 2 4 at 80 | 3 5 at 40 |
+| One-way partition | 9 11 at 25 | 8 9 at 95 | 6 11 at 40 | 5 9 at 80 | 0 2 4 5 7 11 at 95 | 0 1 4 5 9 12 at 80 | 2 4 5 7 8 10 at 40 | 0 3 5 6 9 11 at 95 |
+| Gateway killed at | 68 | 90 | 68 | 90 | 90 | 68 | 53 | 68 |
+| Policy changed at | 76 | 55 | 76 | 38 | 55 | 38 | 55 | 38 |
 
-1. **An audit exceeded the read timeout.** Four audits that began during the partition returned
+In 4A the machine was not replaced, because the test infrastructure refused the request. The next step
+then deleted the running node's directory, and replica 12 stayed down. Passes 5 to 7 cover that fault.
+
+### Schedules of C, D and E
+
+A power loss of all nodes\* lasts 3 s. In C's partition\* of 6 s the Byzantine replicas reach both sides.
+D loses 12 of the 13 disks, the first four during a power loss of all nodes, so the final audits of
+its early claims need rebuilt shards. Before each later loss, all nodes were ready with complete archives.
+
+| | 4C | 6C | 7C | 4D | 6D | 7D | 4E | 6E | 7E |
+|---|---|---|---|---|---|---|---|---|---|
+| Seed | 81103 | 81303 | 81403 | 81104 | 81304 | 81404 | 81105 | 81305 | 81405 |
+| Byzantine replicas | 2, 9, 4, 12 | 10, 2, 6, 0 | 1, 3, 5, 0 |  |  |  | 10, 1, 8, 7 | 6, 1, 2, 3 | 3, 0, 11, 9 |
+| Clock an hour ahead, behind |  |  |  |  |  |  | 4, 0 | 12, 9 | 7, 12 |
+| Power loss of all nodes at | 15 | 36 | 36 | 20; 102 | 20; 110 | 20; 100 | 36 | 14 | 36 |
+| Four disks lost |  |  |  | 8 2 7 12 at 20; 1 4 6 5 at 85; 10 11 9 3 at 152 | 7 11 8 4 at 20; 10 5 0 6 at 85; 3 12 9 1 at 152 | 6 3 7 10 at 20; 0 4 12 9 at 85; 11 8 2 1 at 152 |  |  |  |
+| Five honest nodes cut off from four | 3 5 6 8 11 at 36 | 1 7 8 9 11 at 15 | 4 8 10 11 12 at 15 |  |  |  |  |  |  |
+| Gateway killed at |  |  |  |  |  |  | 14 | 36 | 14 |
+| Policy changed at | 7 | 8 | 10 | 44 | 36 | 51 | 26 | 29 | 27 |
+
+## Results
+
+Submissions include retries. A claim that got `429` keeps its first submission time. Latency is
+counted as in 5a.
+
+### Pass 7, the final one
+
+| | A | B | C | D | E |
+|---|---|---|---|---|---|
+| Requests | 10,485 | 262,974 | 77,420 | 29,317 | 78,603 |
+| Submissions, batches | 2,570, 16 | 117,600, 1,003 | 33,599, 261 | 9,450, 91 | 35,296, 265 |
+| Submissions with `409`, `429`, `503` | 98, 0, 0 | 4,879, 3,260, 0 | 1,523, 250, 0 | 368, 0, 0 | 1,483, 0, 0 |
+| Claim reads | 3,836 | 134,979 | 40,867 | 12,234 | 39,941 |
+| Feed requests | 2,738 | 8,067 | 2,018 | 6,342 | 2,426 |
+| Audits verified, refused | 718, 5 | 723, 0 | 472, 2 | 680, 0 | 469, 0 |
+| No response from the killed gateway | 175 | 6,048 | 0 | 0 | 5,566 |
+| Semantic commits | 2,088 | 93,177 | 27,402 | 8,079 | 26,841 |
+| Verdict commits, aborts | 41, 51 | 2,314, 2,505 | 780, 848 | 134, 188 | 1,225, 419 |
+| Excluded | 4 | 1 | 0 | none | none |
+| Decided within 30 s | all 2,173 | all 97,851 | all 29,017 | all 8,401 | all 28,403 |
+| Latency p50, p99, maximum (s) | 3.6, 9.5, 13.5 | 3.9, 8.9, 13.4 | 5.0, 12.9, 19.1 | 3.3, 8.2, 10.1 | 4.4, 9.2, 10.2 |
+| Longest time without a decision (s) | 11.4 | 7.4 | 7.5 | 5.0 | 4.7 |
+
+### Pass 6
+
+| | A | B | C | D | E |
+|---|---|---|---|---|---|
+| Requests | 10,266 | 265,228 | 79,291 | 30,156 | 78,886 |
+| Submissions, batches | 2,446, 18 | 119,898, 1,052 | 35,674, 298 | 9,677, 84 | 35,233, 273 |
+| Submissions with `409`, `429`, `503` | 102, 0, 0 | 4,912, 5,178, 1 | 1,604, 2,429, 0 | 418, 0, 0 | 1,337, 0, 0 |
+| Claim reads | 3,697 | 134,869 | 40,641 | 12,464 | 40,069 |
+| Feed requests | 2,780 | 8,084 | 2,003 | 6,731 | 2,636 |
+| Audits verified, refused | 714, 5 | 723, 0 | 467, 0 | 683, 0 | 464, 0 |
+| No response from the killed gateway | 144 | 6,401 | 0 | 0 | 5,031 |
+| Semantic commits | 2,033 | 93,182 | 27,538 | 8,091 | 27,238 |
+| Verdict commits, aborts | 41, 33 | 2,157, 2,208 | 686, 782 | 148, 202 | 1,082, 372 |
+| Excluded | 4 | 6 | 0 | none | none |
+| Decided within 30 s | all 2,106 | all 97,424 | all 28,986 | all 8,441 | all 28,620 |
+| Latency p50, p99, maximum (s) | 3.6, 8.1, 8.8 | 3.8, 8.4, 13.6 | 5.3, 12.8, 17.8 | 3.3, 8.1, 10.3 | 4.5, 10.1, 11.5 |
+| Longest time without a decision (s) | 10.5 | 8.2 | 6.7 | 4.7 | 5.7 |
+
+### Pass 5
+
+| | A | B |
+|---|---|---|
+| Requests | 10,821 | 262,275 |
+| Submissions, batches | 2,626, 15 | 117,994, 1,001 |
+| Submissions with `409`, `429`, `503` | 95, 0, 0 | 4,989, 3,611, 4 |
+| Claim reads | 3,825 | 134,250 |
+| Feed requests | 3,030 | 7,705 |
+| Audits verified, refused | 714, 6 | 709, 0 |
+| No response from the killed gateway | 142 | 6,316 |
+| Semantic commits | 2,134 | 92,893 |
+| Verdict commits, aborts | 47, 31 | 2,123, 2,332 |
+| Excluded | 1 | 7 |
+| Decided within 30 s | all 2,212 | all 97,231 |
+| Latency p50, p99, maximum (s) | 3.6, 8.1, 11.3 | 3.8, 8.6, 15.6 |
+| Longest time without a decision (s) | 11.4 | 7.7 |
+
+### Pass 4
+
+| | A | B | C | D | E |
+|---|---|---|---|---|---|
+| Requests | 10,203 | 264,709 | 77,360 | 29,113 | 78,309 |
+| Submissions, batches | 2,524, 16 | 119,658, 934 | 33,747, 251 | 9,728, 90 | 35,230, 301 |
+| Submissions with `409`, `429`, `503` | 104, 0, 2 | 5,067, 4,316, 3 | 1,573, 438, 0 | 437, 0, 0 | 1,384, 0, 0 |
+| Claim reads | 3,766 | 136,437 | 40,608 | 12,468 | 40,211 |
+| Feed requests | 2,572 | 6,355 | 2,079 | 5,627 | 1,892 |
+| Audits verified, refused | 718, 6 | 719, 0 | 468, 0 | 677, 0 | 467, 0 |
+| No response from the killed gateway | 135 | 6,164 | 0 | 0 | 4,921 |
+| Semantic commits | 2,086 | 92,565 | 27,456 | 8,243 | 26,987 |
+| Verdict commits, aborts | 40, 36 | 2,575, 3,300 | 722, 782 | 132, 173 | 1,290, 500 |
+| Excluded | 0 | 8 | 12 | none | none |
+| Decided within 30 s | all 2,162 | all 98,328 | all 28,956 | all 8,546 | all 28,699 |
+| Latency p50, p99, maximum (s) | 3.8, 8.2, 10.5 | 3.8, 8.3, 12.9 | 4.5, 9.9, 15.1 | 3.3, 8.5, 10.7 | 4.7, 10.5, 12.2 |
+| Longest time without a decision (s) | 10.2 | 7.4 | 4.7 | 4.9 | 5.5 |
+
+## Anomalies
+
+None breaks a promise.
+
+- **Ordering stalled for 6 s in 7A although a quorum was connected**, from 24 to 30, and for about 2 s
+  more from 33. Replica 4 was equivocating, 10 was withholding, and 7 had recovered from an empty disk at 21.
+  Replicas 6 and 5 were paused from 25 and 26; the stall began a second earlier and ended before they
+  resumed. The start of the schedule was run again to sample one node's metrics. Rounds, otherwise 48 a
+  second, nearly stopped for 3.4 s after the pauses and for 4.5 s at the last resume, each time with one
+  leader timeout. The cause was not established. The argument for promise 5 allows 5 s for ordering a
+  submission, and the longest time in virtual time on a fast network was 2.4 s. No claim in 7A took over 13.5 s.
+- In every run B, most nodes' `quorate_incarnation_conflicts_total` reached 102 to 132 after the one
+  rollback. The runbook said "expected once", and now speaks of one burst.
+- In pass 7 at 500/s, a node was ready 6.8 s after an empty disk at 18 s, 12.2 s after a rollback, and
+  16.2 s after its machine's replacement. In pass 1 a rollback took 34.6 s.
+
+## Failures of passes 1 to 3
+
+1. **An audit exceeded the read timeout** (pass 1, run A). Four audits that began during a partition returned
    after 10.5 to 11.5 s. The search for rationales added up to 4 s to the read.
 2. **A withheld rationale cost an audit 4 s**, even on an idle cluster. The recorder's 400 final
-   audits, 8 at a time, therefore ran out of its 60 s, and it never read the final feed. That caused the
-   failures of 1c, 7b and 8a; no response contradicted them.
+   audits, 8 at a time, therefore ran out of its 60 s, and it never read the final feed. That failed
+   1c, 7b and 8a; no response contradicted them.
+3. **An audit lacked three honest rationales** (pass 2, run B). It began 0.1 s before all nodes lost power
+   and returned `200`. Check 7b then covered only the final reads.
 
-Commit aa09564 fixes both, and run A was repeated with the same seed and schedule. Two things in the
-harness changed between the runs. The recorder made the same final reads 50 at
-a time, beside the final feed. And the script that swaps a replica's key now waits for the old process
-to exit: the first time, the new node found its port in use and replica 5 stayed down.
-
-## Review of the change to the final reads
-
-The design review, which had no part in the checker, examined that change. The version with 8
-readers was never committed, so the evidence is the code and the reports of both runs of A.
-
-No assertion changed: the sample is still 400 claims, 7b counts 400 assertions in both reports, 8b
-applies its 10 s to each request, and 1c compares the whole feed whenever it is read. **But 50
-readers did loosen the check.** The final reads share a deadline of 60 s. That allows a mean of 1.2 s
-per claim with 8 readers and 7.5 s with 50, so the audits of 4 s would have passed unfixed, in 32 s.
-The repeat of run A therefore shows the fix of failure 1, and not that of failure 2.
-
-The recorder is back at 8 readers; the final feed still runs beside them. On one loaded machine at
-537133e (11 claims/s for 40 s, seed 4711, replica 10 withholding and node 5 killed) the final reads
-took 10.8 s, and their 400 audits a median of 0.19 s and at most 0.45 s. No check failed; check 4 had no
-exclusion to examine.
-
-## Slow in the first pass, though no promise is broken
-
-- In run B the node with a 56 s old disk took 34.6 s to be ready, and the one with an empty disk 17 s.
-  Only the second installed a snapshot.
-- At 500/s these 2-core machines are near their capacity while a node recovers (94% median CPU at
-  the end of run B), and the gateways answered `429` to about 15% of the submission requests.
-- In run A the nodes used 66 to 75% of their 2 cores in the last half minute of the load.
-  The cause was not profiled.
-
-## The second pass
-
-A, B and C ran once each at commit 6ca9482, with the recorder's 8 final readers and seeds 70301,
-70302 and 70303. Machine sizes, loads, Byzantine replicas and fault times were those of the method.
-The faults were permuted over the honest nodes, and the random ones were drawn again.
-
-| Fault | A | B | C |
-|---|---|---|---|
-| Clocks an hour ahead, behind | 11, 0 | 4, 9 | |
-| Power loss, random node | 4 | 3 | |
-| Power loss, all nodes\* | yes | yes | yes |
-| Power loss, then an empty disk | 8 | 3 | |
-| Power loss, then an old disk | 6 | 0 | |
-| Pause | 2 and 7 | 2 | |
-| Two-way partition | 1, 2, 8, 9, 10, 12 against the rest and the gateways\* | 5 and 10 isolated | 2, 5, 7, 10, 12 against 1, 3, 6, 8\* |
-| One-way partition | 3 and 11 cannot send | 3, 5, 7, 9, 10, 11 cannot send to the other seven\* | |
-| Disk at 20 operations/s | 12 | 12 | |
-| Full disk | 4 | 6 | |
-| Policy change | yes | yes | yes |
-| Excluded replica replaced with a new key | 5 | 2 | |
-| Machine replaced by an empty one | 3 | 7 | |
-
-The empty machine's node started as the load ended, so only the final reads overlap its recovery.
-
-| | A | B | C |
-|---|---|---|---|
-| Requests | 10,515 | 265,009 | 98,265 |
-| Submissions | 2,476 | 117,788 | 43,076 |
-| of which `409`, `429`, `503` | 112, 0, 3 | 4,727, 4,274, 0 | 1,997, 524, 17 |
-| Claim reads | 3,801 | 137,036 | 51,761 |
-| Audit bundles verified | 728 | 737 | 494 |
-| Feed requests | 2,888 | 8,835 | 2,678 |
-| Semantic commits | 2,045 | 93,828 | 34,466 |
-| Verdict commits | 56 | 1,895 | 800 |
-| Aborts | 50 | 1,862 | 1,016 |
-| Excluded | 5 | 2 | 11 |
-| Ever abstaining | none | none | 0, which flips |
-| Decided within 30 s | 2,150 of 2,150 | 97,549 of 97,549 | 36,263 of 36,263 |
-| Latency p50, p99, maximum (s), as in 5a | 3.7, 8.1, 10.6 | 3.8, 8.7, 13.1 | 5.0, 14.7, 21.0 |
-| Longest time without a decision (s) | 11.8 | 7.3 | 8.5 |
-| 1a, 1b, 1c, 1d | pass | pass | pass |
-| 2a, 2b, 3a, 3b, 4 | pass | pass | pass |
-| 5a, 5b, 6 | pass | pass | pass |
-| 7a, 7b, 8a, 8b | pass | pass | pass |
-
-No check had a violation. Run A completed its 400 final audits with 8 readers and a withholding
-replica, which shows the fix of failure 2. Both nodes with a full disk stopped with "no space left on
-device" and recovered after a restart. No other node exited by itself or logged an error.
-
-- One audit in B began 0.1 s before all nodes lost power, and returned `200` after 4 s without the
-  rationales of three honest replicas. Check 7b applies to the final reads only, so it does not count this.
-- C's p99 was 14.7 s, against 11.1 s in the first pass. The cause was not profiled; median CPU use
-  was 88% around the power loss.
-- The gateways answered `429` to 3.6% of B's submission requests and 1.2% of C's.
-
-## The third pass
-
-Commit 059e0fe refuses an audit whose rationales are unreachable. A, B and C ran once each at that
-commit, with seeds 70401, 70402 and 70403, unchanged checks and the fault table of the method. The
-random faults were drawn again: power loss on node 3 in A; power loss on 11 and a pause of 6 in B.
-
-| | A | B | C |
-|---|---|---|---|
-| Requests | 10,435 | 266,514 | 97,484 |
-| Submissions | 2,473 | 119,889 | 42,600 |
-| of which `409`, `429`, `503` | 105, 0, 1 | 4,907, 5,467, 11 | 1,941, 426, 4 |
-| Claim reads | 3,782 | 137,792 | 51,450 |
-| Feed requests | 2,830 | 7,483 | 2,684 |
-| Audit bundles verified | 722 | 728 | 497 |
-| of which without an honest rationale | 0 | 0 | 0 |
-| Audits refused with `503` | 14 | 1 | 1 |
-| Semantic commits, verdict commits, aborts | 2,056, 35, 40 | 93,349, 2,293, 2,368 | 34,417, 761, 921 |
-| Excluded | 5 | 2 | 11 |
-| Ever abstaining | none | none | 0, which flips |
-| Decided within 30 s | 2,131 of 2,131 | 97,974 of 97,974 | 36,088 of 36,088 |
-| Latency p50, p99, maximum (s), as in 5a | 3.6, 8.4, 10.7 | 3.9, 8.9, 13.5 | 4.9, 13.0, 17.9 |
-| Longest time without a decision (s) | 12.8 | 7.4 | 7.3 |
-| All 16 checks | pass | pass | pass |
-
-No check had a violation. Both nodes with a full disk stopped with "no space left on device" and
-recovered after a restart. No other node exited by itself or logged an error.
-
-Every refused audit began during an outage and ended after 8 s. The second pass had one incomplete
-bundle in 1,959, and no schedule deliberately starts an outage between an audit's read and its
-rationale requests. These runs therefore show no regression, but do not prove the fix on their own;
-`TestAuditIsRefusedWhenRationalesAreUnreachable` covers that case.
+Commit aa09564 fixes the first two, and A was repeated with the same seed and schedule. That repeat used 50
+final readers instead of 8. The design review found that this **loosened the check**: audits of 4 s would
+have passed unfixed. The recorder went back to 8 readers, and pass 2 shows the fix of failure 2.
+Commit 059e0fe refuses an audit whose rationales are unreachable, and
+`TestAuditIsRefusedWhenRationalesAreUnreachable` covers failure 3.
