@@ -2,8 +2,8 @@
 
 Tests on real processes reach a few fault sequences a minute and cannot repeat one. The bugs that
 matter need two or three faults in a particular order. `internal/sim/clustersim` runs the production
-replica, ledger and consensus on an in-memory store in virtual time, at about 0.35 s of CPU per seed.
-Signatures are real and cost 44% of that.
+replica, ledger and consensus on an in-memory store in virtual time, at 0.4 to 0.6 s of CPU per seed.
+Signatures are real, and took 44% of the first profile.
 
 ## Design
 
@@ -13,7 +13,7 @@ Signatures are real and cost 44% of that.
 - A Byzantine replica is the production code with twins, altered messages and forged blocks.
 - The client is a model. The Go client, the transport, the node's host loop and the rationales are
   outside the simulation and have their own tests. Corrupt files are not simulated.
-- `TestSeeds` fails if its 300 seeds miss any of 26 counted situations.
+- `TestSeeds` fails if its 300 seeds miss any of 27 counted situations.
 
 ## Bugs found
 
@@ -58,10 +58,17 @@ took 2.4 s of virtual time at the median, at most 9.8 s at p99 in any part, and 
 | epochs, policy changes | 15,685, 21,066 | state transfers, restarts inside one | 32,346, 1,781 |
 | exclusions, false accusations | 3,509, 124,124 | rejected responses | 4,114 |
 
-Commit 6ca9482, ran the new seeds 900,000 to 919,999 once, in four parts of 5,000 on
+Commit 6ca9482 ran the new seeds 900,000 to 919,999 once, in four parts of 5,000 on
 four machines of 8 cores. It had no violation in 9,897 runs of 4 replicas, 6,093 of 7 and 4,010 of 13.
 They covered 431,435 decisions, 3,485,848 quorum reads, 103,134 crashes that lost writes and 35,274
 state transfers. Recovery took 2.4 s at the median, at most 9.8 s at p99 in any part, and at most 17 s.
+
+Commit 971c739, the first long run in which every block is a slot of the commit rule, ran the new
+seeds 8,100,000 to 8,119,999 once, in two parts of 10,000 on two machines of 8 cores (2.8 hours of
+CPU). It had no violation in 10,043 runs of 4 replicas, 5,930 of 7 and 4,027 of 13. They covered
+439,552 decisions, 3,472,761 quorum reads, 103,813 crashes that lost writes, 36,927 state transfers
+and 480,772 shared blocks. Recovery took 2.2 s at the median, at most 9.6 s at p99 in either part,
+and at most 19.2 s.
 
 ## Mutants
 
