@@ -4,9 +4,10 @@
 
 The targets for 13 nodes and the load on 32 cores were 4,000 claims/s at 7 ms of node CPU per
 claim, and 10,000 claims/s with 200-byte rationales. **Both rates and the CPU figure are missed.**
-The memory (2 GiB) and consensus byte (40 KB) targets are met.
+The memory (2 GiB) and consensus byte (40 KB) targets are met. The [second pass](#second-pass) has
+the latest profile, and `docs/performance.md` the latest runs.
 
-## Result
+## Result of the first pass
 
 `quorate bench scenarios/capacity.yaml --rate R --duration 18s`, and `capacity-short.yaml` for 16 s,
 with fresh seeds, on a virtual machine with 32 AMD EPYC vCPUs and nothing else on it. The two builds
@@ -92,11 +93,50 @@ step was not measured alone.
 | zstd window of 128 KiB instead of 2 MiB | Kept: 1.4% more bytes, and faster in three of five paired runs, within noise. |
 | No compression in Pebble | The same CPU (5.5 against 5.6 ms), and 36% more bytes stored. |
 | Smaller votes | Expected to be the largest gain; it did not show in a whole node. |
-| Profile-guided optimization | Not tried: each first build would recompile every dependency. |
 
 Blob files have a cost: Pebble 2.1.7 panics on one whose footer is damaged. The damaged-file test
 found it, and the store now stops the node with the usual remedy.
 
-Next, in order of expected gain: let the archive refer to stored blocks instead of copying their
-items (a third of Pebble's bytes); parse submissions and hash votes on the receiving goroutines
-(about a quarter of the event loop); write shard files with direct I/O.
+## Second pass
+
+The first pass concluded that 4,000 claims/s needed more cores, because it took zstd's 250 µs as
+fixed. It was not. These changes took a claim from 12.8 to about 7.4 ms, and from 420 to 290 KB written:
+
+| change | journal |
+|---|---|
+| a vocabulary instead of zstd's match search; direct I/O; a cheaper voter | `rationale-cost.md` |
+| overlapped cache misses; a row cache; large blocks stored once | `ledger-storage.md` |
+| longer rounds under load; an inbox instead of the lock | `consensus.md`, `large-history.md` |
+| huge pages for the whole heap | `full-restart.md` |
+
+| not kept | result |
+|---|---|
+| Profile-guided optimization | 5.7, 5.8 and 6.1 ms per claim against 5.7, 5.7 and 7.2, alternating at 5,000/s with short rationales. The cost is memory latency, not instructions. |
+| Pinning each node to 4 cores | 5.44 and 5.85 ms against 5.63 and 6.14, on a busy machine. Too little for a benchmark-only setting. |
+| Buffered shard writes, to see whether direct I/O limits the rate | 2,618, 2,463 and 3,257/s against 2,409, 2,717 and 3,341. The disk's own slowdown decided every run. |
+| Sending each node a ninth of a segment while all 13 answer | Not built. It would save 45% of the shard bytes, but leave no margin beyond four lost disks. |
+
+Shares of the nodes' samples in one system-wide profile each, at 3,800 and 6,500 claims/s offered. The
+times apply them to 7.4 and 3.8 ms, the usual cost without the profiler, in µs per claim and node:
+
+| work | 20 KB | 200 B |
+|---|---|---|
+| gRPC, TLS, TCP, block hashes and signatures | 113 | 37 |
+| ledger and event loop, on one thread | 111 | 106 |
+| compression | 97 | 4 |
+| canonicalizer, own check, hashing the reply | 68 | 30 |
+| simulated model | 47 | 15 |
+| Pebble flushes, compactions and log | 45 | 43 |
+| shard files; quorum reads | 14; 11 | 6; 9 |
+| collector, scheduler, Reed-Solomon, other | 63 | 42 |
+| **total** | **569** | **292** |
+
+- **CPU.** With the load's 0.45 ms, 32 cores allow 4,080 and 7,500 claims/s. The best runs reached 3,730
+  and 6,665, or 91% and 89% of that.
+- **Disk.** 4,000 claims/s write 1.16 GB/s. One machine's disk took 1.05 GB/s for 15 to 30 s and then
+  0.53 GB/s, which allows 1,800 claims/s. On `tmpfs` the other machine decided 3,581 to 3,695/s, no more
+  than on its disk, so there the CPU is the limit.
+- **One thread.** The event loop allows about 9,400 claims/s on any number of such cores. 10,000 needs
+  parallel execution as well as more cores.
+
+Both profiles are flat. SHA-256 and the vocabulary lookup lead, at under 10% each.
