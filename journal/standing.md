@@ -70,7 +70,7 @@ h with probability about exp(−θh), where θ solves p·exp(θ(1−k)) + (1−p
 |---|---|---|---|
 | diverges on most claims | 2/3 | 17 consecutive events | about 4e-8 at p = 0.33; a liar may agree once by accident and still be caught in 20 |
 | above its family's baseline | 2 × baseline × temperature factor + 15 points, at most 55% | 20 | the margin covers the 50 claims by which the baseline lags a jump |
-| blocks verdict commits | 1% | 20 | see below |
+| blocks verdict commits | 1.25% | 20 | see below |
 | blocks semantic commits | 8% | 20 | the same, for attacks that only stop payment |
 
 Sums are capped at the limit, so a replica returns in at most about 400 scored claims, however
