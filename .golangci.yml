@@ -12,15 +12,13 @@ linters:
           files:
             - "!$test"
             - "!**/cmd/{quorate,leaderbench}/*.go"
-            - "!**/internal/{bench,compatibility,demo,launch,scenario,sim,testcluster}/**"
+            - "!**/internal/{bench,cli/demo,localcluster,sim,testutil}/**"
             - "!**/bench/leader/*.go"
           deny:
-            - {pkg: github.com/lorvane/quorate/internal/sim, desc: only launch and the commands import simulators}
-            - {pkg: github.com/lorvane/quorate/internal/scenario, desc: only launch and the commands import scenarios}
+            - {pkg: github.com/lorvane/quorate/internal/sim, desc: a production node contains no simulator}
             - {pkg: github.com/lorvane/quorate/internal/bench, desc: only the commands import the benchmark}
-            - {pkg: github.com/lorvane/quorate/internal/demo, desc: only the commands import the demo}
-            - {pkg: github.com/lorvane/quorate/internal/httpserver/uploadtest, desc: only tests import the upload checks}
-            - {pkg: github.com/lorvane/quorate/internal/testcluster, desc: only tests import the test cluster}
+            - {pkg: github.com/lorvane/quorate/internal/localcluster, desc: only the commands run a local cluster}
+            - {pkg: github.com/lorvane/quorate/internal/testutil, desc: only tests import the test utilities}
   exclusions:
     generated: strict
     presets: [std-error-handling]

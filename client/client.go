@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/verify"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/lorvane/quorate/internal/replicaset"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (

@@ -12,8 +12,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // script is the behavior of a fakeNode. Its zero value is honest.
@@ -60,7 +61,7 @@ func editReplies[Reply any](edit func(Reply)) script {
 }
 
 type fakeNode struct {
-	wire.UnimplementedClientServiceServer
+	rpc.UnimplementedClientServiceServer
 	committee *fakeCommittee
 	index     int
 	address   string
@@ -86,7 +87,7 @@ func (n *fakeNode) newServer(key ed25519.PrivateKey) *grpc.Server {
 		return call.serve()
 	}
 	server := mustGet(transport.NewServer(key, func(ed25519.PublicKey) bool { return true }, grpc.ChainUnaryInterceptor(intercept)))
-	wire.RegisterClientServiceServer(server, n)
+	rpc.RegisterClientServiceServer(server, n)
 	return server
 }
 

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/wakeup"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
 // follower reads the certified log from one node at a time while any claim awaits its decision.

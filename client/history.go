@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 type attemptKey struct {

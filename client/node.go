@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const (
@@ -46,7 +47,7 @@ type node struct {
 }
 
 type connection struct {
-	service wire.ClientServiceClient
+	service rpc.ClientServiceClient
 	close   context.CancelFunc
 }
 
@@ -66,7 +67,7 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
 	}
 	ctx, cancel := context.WithCancel(client.lifetime)
-	service := wire.NewClientServiceClient(channel)
+	service := rpc.NewClientServiceClient(channel)
 	if previous := n.connection.Swap(&connection{service: service, close: cancel}); previous != nil {
 		previous.close()
 	}
@@ -83,7 +84,7 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 }
 
 // receiveNotifications consumes one Watch stream and returns the error that ended it.
-func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServiceClient) error {
+func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient) error {
 	c := n.committee
 	stream, err := service.Watch(ctx, &wire.WatchRequest{Session: c.session})
 	if err != nil {
@@ -108,7 +109,7 @@ func (n *node) receiveNotifications(ctx context.Context, service wire.ClientServ
 	}
 }
 
-func (n *node) getService() wire.ClientServiceClient { return n.connection.Load().service }
+func (n *node) getService() rpc.ClientServiceClient { return n.connection.Load().service }
 
 func (n *node) isResponsive() bool {
 	return int64(time.Since(clockOrigin)) < n.responsiveUntil.Load()

@@ -9,8 +9,8 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/wakeup"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (

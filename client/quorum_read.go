@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/replicaset"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // selector describes a set of decisions, of which a read returns the newest.

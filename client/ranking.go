@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lorvane/quorate/internal/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // latencyTolerance is a difference between two nodes that is too small to act on.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 

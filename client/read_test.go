@@ -15,8 +15,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )

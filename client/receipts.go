@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lorvane/quorate/internal/replicaset"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // ledgerFullDelay is the wait before a submission that found the ledger full is sent again.

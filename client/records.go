@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lorvane/quorate/internal/checkpoint"
-	"github.com/lorvane/quorate/internal/merklelog"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )

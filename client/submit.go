@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 

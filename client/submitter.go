@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/wakeup"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.

@@ -7,8 +7,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // EvidenceVersion is the version of the evidence format.

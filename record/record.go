@@ -9,7 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/calibration"
+	"github.com/lorvane/quorate/internal/core/calibration"
 )
 
 // The values of a record's "kind" member.

@@ -3,7 +3,7 @@ package record
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
 // Status is one node's report on its committee. It is not certified.

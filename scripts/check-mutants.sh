@@ -71,32 +71,32 @@ expect_failure() {
 
 # The second edit disables the start-up validation that would refuse such a committee.
 replace_text cluster/membership.go 'return replicaCount - ComputeFaultLimit(replicaCount)' 'return replicaCount - ComputeFaultLimit(replicaCount) - 1'
-replace_text internal/decision/rule.go 'threshold > quorum {' 'threshold > quorum+1 {'
+replace_text internal/protocol/decision/rule.go 'threshold > quorum {' 'threshold > quorum+1 {'
 expect_violation quorum-of-8 agreement 13
 
-replace_text internal/replica/propose.go 'r.output.Sync = true' ''
+replace_text internal/core/replica/propose.go 'r.output.Sync = true' ''
 expect_violation send-before-fsync durability 4
 
-replace_text internal/replica/recovery.go 'r.recovery = recovery{' 'r.recovery = recovery{isComplete: true,'
+replace_text internal/core/replica/recovery.go 'r.recovery = recovery{' 'r.recovery = recovery{isComplete: true,'
 expect_violation skip-recovery block-conflict 4
 
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'
 replace_text client/quorum_read.go 'quorum := r.committee.quorum;' 'quorum := 1;'
 expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
 
-replace_text internal/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
+replace_text internal/protocol/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
 expect_violation support-threshold-of-7 validity 13
 
-replace_text internal/ledger/admission.go '!bytes.Equal(predecessor, state.HeadDigest)' 'false'
+replace_text internal/core/ledger/admission.go '!bytes.Equal(predecessor, state.HeadDigest)' 'false'
 expect_violation no-predecessor-check order 4
 
-replace_text internal/consensus/decide.go 'slots[certified.Author].committed = certified' '_ = certified'
+replace_text internal/core/consensus/decide.go 'slots[certified.Author].committed = certified' '_ = certified'
 expect_violation indirect-rule-always-skips agreement 4
 
-replace_text internal/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
+replace_text internal/core/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
 expect_failure unverified-records ./internal/sim/clustersim TestStateTransferRejectsFalseData
 
-replace_text internal/replica/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
+replace_text internal/core/replica/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
 expect_failure unverified-snapshot ./internal/sim/clustersim TestStateTransferRejectsFalseData
 
 replace_text verify/evidence.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'

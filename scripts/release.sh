@@ -17,7 +17,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
     go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/quorate" ./cmd/quorate
   # The docs tell users to start from the default policy and prompt, at these paths.
   tar -cf - LICENSE README.md CHANGELOG.md deploy docs examples scenarios \
-    checker/default_policy.json internal/model/default_prompt.tmpl | tar -xf - -C "$staging_directory/$name"
+    checker/default_policy.json internal/node/model/default_prompt.tmpl | tar -xf - -C "$staging_directory/$name"
   tar -czf "$output_directory/$name.tar.gz" -C "$staging_directory" "$name"
 done
 cd "$output_directory"

@@ -12,8 +12,8 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/decision"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // VerifyAudit checks the certificate, claim, policy, votes and rationales of bundle, and that the

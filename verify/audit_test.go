@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
 func TestAuditReportsLateVotesAndMissingRationales(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/checkpoint"
-	"github.com/lorvane/quorate/internal/decision"
-	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
 

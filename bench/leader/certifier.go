@@ -5,10 +5,10 @@ import (
 	"maps"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/checkpoint"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // certifier gathers a quorum of signatures on the checkpoint of each commit that extends the log.

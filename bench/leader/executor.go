@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/checkpoint"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // maxItemsPerAdvance bounds the time for which a backlog of commits holds the node's lock.
@@ -26,7 +26,7 @@ type executor struct {
 	connectedPeers map[int]bool
 }
 
-func openExecutor(config replica.Config, store storage.Store, o *orderer) (*executor, error) {
+func openExecutor(config replica.Config, store kv.Store, o *orderer) (*executor, error) {
 	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
 	if err != nil {
 		return nil, err

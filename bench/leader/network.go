@@ -5,9 +5,9 @@ import (
 
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
 
-	"github.com/lorvane/quorate/internal/block"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // encodedMessage is the last message that SendConsensus encoded. SmartBFT broadcasts by passing

@@ -6,9 +6,9 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -28,7 +28,7 @@ func RunNode(ctx context.Context, options node.Options, settings Settings, stall
 			return sender
 		},
 	}
-	options.OpenReplica = func(config replica.Config, store storage.Store, wake func()) (node.Replica, error) {
+	options.OpenReplica = func(config replica.Config, store kv.Store, wake func()) (node.Replica, error) {
 		if err := o.openConsensus(filepath.Join(options.DataDirectory, "wal"), store, wake, slog.With("replica", o.self)); err != nil {
 			return nil, err
 		}

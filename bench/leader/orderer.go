@@ -15,8 +15,8 @@ import (
 	"github.com/hyperledger/SmartBFT/smartbftprotos"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -43,7 +43,7 @@ type orderer struct {
 
 	// The node supplies these before it connects to a peer.
 	sender transport.Sender
-	store  storage.Store
+	store  kv.Store
 	wake   func()
 	log    *wal.WriteAheadLogFile
 	logger logger
@@ -79,7 +79,7 @@ func newOrderer(membership *cluster.Membership, self int, key ed25519.PrivateKey
 	return o
 }
 
-func (o *orderer) openConsensus(logDirectory string, store storage.Store, wake func(), output *slog.Logger) (err error) {
+func (o *orderer) openConsensus(logDirectory string, store kv.Store, wake func(), output *slog.Logger) (err error) {
 	o.store, o.wake, o.logger = store, wake, logger{output, o.gate.raiseLimit}
 	if o.log, err = wal.Create(o.logger, logDirectory, nil); err != nil {
 		return fmt.Errorf("create %s (a leader-based node starts only with an empty data directory): %w", logDirectory, err)

@@ -7,7 +7,7 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/hyperledger/SmartBFT/pkg/types"
 
-	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
 // Settings holds the tuning parameters. journal/leader-based-peer.md measures each.

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // The values of Settings.StallMode. Quorate's stall adversary delays and omits at once. Here an

@@ -7,7 +7,7 @@ import (
 
 	"github.com/hyperledger/SmartBFT/pkg/types"
 
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 const (
@@ -28,7 +28,7 @@ func getDecisionKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte{keyDecision}, sequence)
 }
 
-func saveDecision(store storage.Store, sequence uint64, decision types.Decision) error {
+func saveDecision(store kv.Store, sequence uint64, decision types.Decision) error {
 	batch := store.NewBatch()
 	batch.Put(getDecisionKey(sequence), encodeDecision(decision))
 	if sequence%retainedDecisionCount == 0 {

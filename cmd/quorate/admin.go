@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/admin"
-	"github.com/lorvane/quorate/internal/display"
+	"github.com/lorvane/quorate/internal/cli/admin"
+	"github.com/lorvane/quorate/internal/cli/display"
 )
 
 // adminOperation receives the arguments that follow the admin directory.

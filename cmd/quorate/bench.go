@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/bench"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // benchGCPercent trades memory for less garbage collection beside the nodes under test.

@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 func executeCommandLine(t *testing.T, input string, arguments ...string) (string, error) {

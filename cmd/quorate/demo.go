@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/demo"
+	"github.com/lorvane/quorate/internal/cli/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )

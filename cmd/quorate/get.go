@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/display"
+	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )

@@ -7,9 +7,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/launch"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // initFlags holds the flags that describe a new cluster.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 func writeModelsFile(t *testing.T, settings string) string {

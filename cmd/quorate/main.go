@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/supervisor"
+	"github.com/lorvane/quorate/internal/localcluster/supervisor"
 )
 
 func main() { supervisor.RunMain("quorate", newRootCommand().ExecuteContext) }

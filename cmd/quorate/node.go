@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/launch"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/portlease"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
 )
 
 const (

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/frontier"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 func newSimFrontierCommand() *cobra.Command {

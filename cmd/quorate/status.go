@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/display"
+	"github.com/lorvane/quorate/internal/cli/display"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/batch"
+	"github.com/lorvane/quorate/internal/cli/batch"
 )
 
 const maxSubmitConcurrency = 100_000

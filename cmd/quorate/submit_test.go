@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
 

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/supervisor"
+	"github.com/lorvane/quorate/internal/localcluster/supervisor"
 )
 
 func newUpCommand() *cobra.Command {

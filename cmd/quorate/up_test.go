@@ -12,7 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/portlease"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
 )
 
 const exampleClaimJSON = `{

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 func TestVerifyAcceptsGatewayResponsesAndRejectsChanges(t *testing.T) {

@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/delay"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/sim/preload"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // The values of Options.Via.

@@ -13,8 +13,8 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/decision"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 

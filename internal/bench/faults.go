@@ -13,8 +13,8 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/scenario"
-	"github.com/lorvane/quorate/internal/supervisor"
+	"github.com/lorvane/quorate/internal/localcluster/supervisor"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 func isNetworkFault(event scenario.Event) bool {

@@ -8,7 +8,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/bench/history"
-	"github.com/lorvane/quorate/internal/decision"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 

@@ -10,7 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/sim/preload"
 )
 

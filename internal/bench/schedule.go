@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // scheduleArrivals yields the offset of each arrival, and whether it belongs to a burst. Outside

@@ -16,12 +16,12 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/launch"
-	"github.com/lorvane/quorate/internal/portlease"
-	"github.com/lorvane/quorate/internal/scenario"
-	"github.com/lorvane/quorate/internal/supervisor"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/localcluster/supervisor"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 const startTimeout = 60 * time.Second

@@ -12,7 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 func TestAmendmentsAreAdmittedInOrderUpToTheFirstRefusal(t *testing.T) {

@@ -20,9 +20,9 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
 

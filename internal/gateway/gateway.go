@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
-	"github.com/lorvane/quorate/internal/httpserver"
+	"github.com/lorvane/quorate/internal/transport/httpserver"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 const validClaim = `{"claim_id":"A","attempt":1,"loss_date":"2027-01-03","claimed_cents":482500,` +

@@ -19,9 +19,9 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/portlease"
-	"github.com/lorvane/quorate/internal/scenario"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/internal/httpserver/uploadtest"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/uploadtest"
 )
 
 func TestRefusalReachesAClientThatIsStillUploading(t *testing.T) {

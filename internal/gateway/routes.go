@@ -16,7 +16,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
 )

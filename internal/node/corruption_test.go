@@ -11,17 +11,19 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/lorvane/quorate/internal/launch"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
-	"github.com/lorvane/quorate/internal/testcluster"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 // corruptStore fails each Get of a key that starts with the byte in prefix.
 type corruptStore struct {
-	storage.Store
+	kv.Store
 	prefix *atomic.Int32
 }
 
@@ -38,14 +40,14 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 	result, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	c.StopNode(0)
-	readAudit := func(ctx context.Context, service wire.ClientServiceClient) error {
+	readAudit := func(ctx context.Context, service rpc.ClientServiceClient) error {
 		_, err := service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: result.Certificate.Index}, grpc.WaitForReady(true))
 		return err
 	}
 	// GetAudit reads the archive under the node's lock, and Lookup reads claim rows without it.
-	for prefix, readRow := range map[int32]func(context.Context, wire.ClientServiceClient) error{
+	for prefix, readRow := range map[int32]func(context.Context, rpc.ClientServiceClient) error{
 		'a': readAudit,
-		'c': func(ctx context.Context, service wire.ClientServiceClient) error {
+		'c': func(ctx context.Context, service rpc.ClientServiceClient) error {
 			_, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: []string{"A"}})
 			return err
 		},
@@ -57,7 +59,7 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 			require.NoError(t, err)
 			var corruptPrefix atomic.Int32
 			options.Logger = slog.New(slog.DiscardHandler)
-			options.OpenReplica = func(config replica.Config, store storage.Store, _ func()) (node.Replica, error) {
+			options.OpenReplica = func(config replica.Config, store kv.Store, _ func()) (node.Replica, error) {
 				return replica.Open(config, corruptStore{store, &corruptPrefix}, 0)
 			}
 			runErrors := make(chan error, 1)

@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/core/replica"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/model"
-	"github.com/lorvane/quorate/internal/voter"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 // The load is the fullest of the node's queues, as a fraction of its limit. These limits bound

@@ -18,13 +18,14 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/model"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/rationale"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/voter"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const overloadTimeout = 2 * time.Minute
@@ -116,7 +117,7 @@ func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	defer connection.Close()
 	submitBatch := func() codes.Code {
 		item := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{BatchNumber: 1}}}
-		_, err := wire.NewClientServiceClient(connection).Submit(ctx, item)
+		_, err := rpc.NewClientServiceClient(connection).Submit(ctx, item)
 		return status.Code(err)
 	}
 	require.Equal(t, codes.OK, submitBatch())

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/wakeup"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // runEventLoop advances the replica and carries out its output. It holds no lock during an

@@ -18,18 +18,20 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/backpressure"
-	"github.com/lorvane/quorate/internal/consensus"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/elision"
-	"github.com/lorvane/quorate/internal/model"
-	"github.com/lorvane/quorate/internal/rationale"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/backpressure"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/voter"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/transport/elision"
 )
 
 // Options configures Run.
@@ -59,7 +61,7 @@ type node struct {
 	config    *deployment.NodeConfig
 	logger    *slog.Logger
 	startTime time.Time
-	store     storage.Store
+	store     kv.Store
 	model     model.Model
 	metrics   *metrics
 
@@ -187,7 +189,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	defer server.Stop()
 	n.mesh.Register(server)
 	n.rationales.Register(server)
-	wire.RegisterClientServiceServer(server, newClientService(n, fail))
+	rpc.RegisterClientServiceServer(server, newClientService(n, fail))
 	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
 

@@ -7,9 +7,9 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 // The model replies at once, so the prefetch ends before the claim is admitted.

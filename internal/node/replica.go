@@ -4,10 +4,10 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Replica is the state machine that a node hosts. replica.Replica documents each method and the
@@ -32,8 +32,8 @@ type Replica interface {
 }
 
 // ReplicaOpener opens the Replica of a node. wake requests an Advance, from any goroutine.
-type ReplicaOpener func(config replica.Config, store storage.Store, wake func()) (Replica, error)
+type ReplicaOpener func(config replica.Config, store kv.Store, wake func()) (Replica, error)
 
-func (n *node) openDefaultReplica(config replica.Config, store storage.Store, _ func()) (Replica, error) {
+func (n *node) openDefaultReplica(config replica.Config, store kv.Store, _ func()) (Replica, error) {
 	return replica.Open(config, store, n.getTime())
 }

@@ -16,11 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
-	"github.com/lorvane/quorate/internal/testcluster"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -47,7 +47,7 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	c := &loadedCluster{t: t, ctx: ctx}
 	// Frequent snapshots and early pruning make a node with an old disk need a state transfer.
 	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
-		options.OpenReplica = func(config replica.Config, store storage.Store, _ func()) (node.Replica, error) {
+		options.OpenReplica = func(config replica.Config, store kv.Store, _ func()) (node.Replica, error) {
 			config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 			return replica.Open(config, store, 0)
 		}

@@ -11,12 +11,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/rationale"
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const (
@@ -33,9 +34,9 @@ var (
 	errNotClient = status.Error(codes.PermissionDenied, "the TLS key is neither a client key nor the admin key")
 )
 
-// clientService implements wire.ClientServiceServer.
+// clientService implements rpc.ClientServiceServer.
 type clientService struct {
-	wire.UnimplementedClientServiceServer
+	rpc.UnimplementedClientServiceServer
 	node       *node
 	queries    *semaphore.Weighted
 	storeReads *semaphore.Weighted

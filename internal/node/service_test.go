@@ -9,17 +9,18 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/testcluster"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
-func dialFirstNode(t *testing.T, c *testcluster.Cluster, key ed25519.PrivateKey) wire.ClientServiceClient {
+func dialFirstNode(t *testing.T, c *testcluster.Cluster, key ed25519.PrivateKey) rpc.ClientServiceClient {
 	connection, err := transport.Dial(c.Nodes[0].ListenAddress, key, c.Nodes[0].Key.Public().(ed25519.PublicKey))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
-	return wire.NewClientServiceClient(connection)
+	return rpc.NewClientServiceClient(connection)
 }
 
 func TestClientServiceRefusesInvalidCalls(t *testing.T) {

@@ -2,9 +2,9 @@ package node
 
 import (
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
 )
 
 // view is an immutable summary of the replica.

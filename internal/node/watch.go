@@ -9,10 +9,10 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/delay"
-	"github.com/lorvane/quorate/internal/ledger"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/delay"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 // InboundSlot admits one inbound stream of one peer at a time. The newest stream wins, because

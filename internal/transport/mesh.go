@@ -11,8 +11,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/delay"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 )
 
 // StreamRetryInterval separates the attempts to open a stream on a working connection.
@@ -73,7 +74,7 @@ func (m *Mesh) SetMembership(membership *cluster.Membership) { m.links.SetMember
 
 // Register makes server accept the peers' streams.
 func (m *Mesh) Register(server *grpc.Server) {
-	wire.RegisterPeerServiceServer(server, peerServer{mesh: m})
+	rpc.RegisterPeerServiceServer(server, peerServer{mesh: m})
 }
 
 // Send implements Sender. Messages keep their order, except that consensus messages overtake
@@ -106,8 +107,8 @@ func (m *Mesh) runLink(link *Link) {
 
 // openStream waits for a connection. gRPC reveals a connection error only to a call that is
 // canceled or does not wait, so the first call is canceled after unreachableTimeout.
-func (m *Mesh) openStream(ctx context.Context, link *Link) (wire.PeerService_StreamClient, error) {
-	client := wire.NewPeerServiceClient(link.Connection)
+func (m *Mesh) openStream(ctx context.Context, link *Link) (rpc.PeerService_StreamClient, error) {
+	client := rpc.NewPeerServiceClient(link.Connection)
 	firstCtx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(cmp.Or(m.config.unreachableTimeout, defaultUnreachableTimeout), cancel)
 	stream, err := client.Stream(firstCtx, grpc.WaitForReady(true))
@@ -161,11 +162,11 @@ func (m *Mesh) runOutboundStream(link *Link) {
 }
 
 type peerServer struct {
-	wire.UnimplementedPeerServiceServer
+	rpc.UnimplementedPeerServiceServer
 	mesh *Mesh
 }
 
-func (s peerServer) Stream(stream wire.PeerService_StreamServer) error {
+func (s peerServer) Stream(stream rpc.PeerService_StreamServer) error {
 	link, err := s.mesh.links.FindCaller(stream.Context())
 	if err != nil {
 		return err

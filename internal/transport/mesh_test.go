@@ -12,8 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const testTimeout = 30 * time.Second
@@ -244,8 +245,8 @@ func TestNewStreamReplacesOldOne(t *testing.T) {
 	t.Parallel()
 	membership, listeners := newMembership(t, 4)
 	receiver := startNode(t, 0, simkeys.DeriveReplicaKey(0), membership, listeners[0], nil)
-	client := wire.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), simkeys.DeriveReplicaKey(1)))
-	var previous wire.PeerService_StreamClient
+	client := rpc.NewPeerServiceClient(dialServer(t, listeners[0].Addr().String(), simkeys.DeriveReplicaKey(1)))
+	var previous rpc.PeerService_StreamClient
 	for sequence := range uint64(3 * MaxReplicaStreams) {
 		stream, err := client.Stream(t.Context())
 		require.NoError(t, err)

@@ -3,8 +3,8 @@ package transport
 import (
 	"sync"
 
-	"github.com/lorvane/quorate/internal/wakeup"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (

@@ -11,8 +11,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const largeResponseBytes = 15 << 20
@@ -25,7 +26,7 @@ func (echoService) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditRes
 func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
 	address := startEchoServer(t, acceptAnyKey)
 	requestAudit := func(connection *grpc.ClientConn) error {
-		_, err := wire.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
+		_, err := rpc.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
 		return err
 	}
 	reader, stalled := dialServer(t, address, simkeys.DeriveReplicaKey(1)), dialServer(t, address, simkeys.DeriveReplicaKey(1))
@@ -34,7 +35,7 @@ func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
 		require.NoError(t, requestAudit(reader), "a response that was read no longer counts")
 	}
 	for range callCount {
-		stream, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, wire.ClientService_GetAudit_FullMethodName)
+		stream, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, rpc.ClientService_GetAudit_FullMethodName)
 		require.NoError(t, err)
 		require.NoError(t, stream.SendMsg(&wire.AuditRequest{}))
 		_, err = stream.Header()

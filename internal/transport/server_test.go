@@ -18,14 +18,15 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // echoService returns the caller's key as the status, and keeps every Watch open.
 type echoService struct {
-	wire.UnimplementedClientServiceServer
+	rpc.UnimplementedClientServiceServer
 }
 
 func (echoService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
@@ -42,7 +43,7 @@ func (echoService) Submit(context.Context, *wire.Item) (*wire.SubmitResponse, er
 	return &wire.SubmitResponse{}, nil
 }
 
-func (echoService) Watch(_ *wire.WatchRequest, stream wire.ClientService_WatchServer) error {
+func (echoService) Watch(_ *wire.WatchRequest, stream rpc.ClientService_WatchServer) error {
 	if err := stream.Send(&wire.Notification{}); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func acceptAnyKey(ed25519.PublicKey) bool { return true }
 func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, options ...grpc.ServerOption) (address string) {
 	server, err := NewServer(simkeys.DeriveReplicaKey(0), isAuthorized, options...)
 	require.NoError(t, err)
-	wire.RegisterClientServiceServer(server, echoService{})
+	rpc.RegisterClientServiceServer(server, echoService{})
 	listener := listenOnLoopback(t)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
@@ -71,7 +72,7 @@ func dialServer(t *testing.T, address string, key ed25519.PrivateKey) *grpc.Clie
 }
 
 func requestStatus(t *testing.T, connection *grpc.ClientConn) (*wire.StatusResponse, error) {
-	return wire.NewClientServiceClient(connection).GetStatus(t.Context(), &wire.StatusRequest{})
+	return rpc.NewClientServiceClient(connection).GetStatus(t.Context(), &wire.StatusRequest{})
 }
 
 func TestBothKeysArePinned(t *testing.T) {
@@ -142,7 +143,7 @@ func TestReplicaKeyHasBoundedStreams(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	for index := range MaxReplicaStreams {
-		stream, err := wire.NewClientServiceClient(connections[index%2]).Watch(ctx, &wire.WatchRequest{})
+		stream, err := rpc.NewClientServiceClient(connections[index%2]).Watch(ctx, &wire.WatchRequest{})
 		require.NoError(t, err)
 		_, err = stream.Recv()
 		require.NoError(t, err)
@@ -183,7 +184,7 @@ func TestIdleConnectionStaysOpen(t *testing.T) {
 
 func TestServerBoundsMessages(t *testing.T) {
 	t.Parallel()
-	client := wire.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1)))
+	client := rpc.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1)))
 	submit := func(item *wire.Item) error {
 		_, err := client.Submit(t.Context(), item, grpc.MaxCallSendMsgSize(2*MaxMessageBytes))
 		return err
@@ -212,7 +213,7 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 	startLookups := func(idBytes, expectedCount int) {
 		request := &wire.LookupRequest{ClaimIds: []string{strings.Repeat("a", idBytes)}}
 		for range 3 * maxLargeRequests {
-			go func() { _, _ = wire.NewClientServiceClient(connection).Lookup(ctx, request) }()
+			go func() { _, _ = rpc.NewClientServiceClient(connection).Lookup(ctx, request) }()
 		}
 		require.Eventually(t, func() bool { return int(receivedCount.Load()) == expectedCount }, testTimeout, 5*time.Millisecond)
 	}

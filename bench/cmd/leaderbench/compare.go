@@ -16,7 +16,7 @@ import (
 
 	"github.com/lorvane/quorate/bench/leader"
 	"github.com/lorvane/quorate/internal/bench"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // loadGeneratorGCPercent is the value that `quorate bench` uses.

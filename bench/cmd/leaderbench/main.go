@@ -4,7 +4,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/lorvane/quorate/internal/supervisor"
+	"github.com/lorvane/quorate/internal/localcluster/supervisor"
 )
 
 func main() { supervisor.RunMain("leaderbench", newRootCommand().ExecuteContext) }

@@ -6,9 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/bench/leader"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/launch"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // settingsVariable passes the text of leader.Settings to the node processes.

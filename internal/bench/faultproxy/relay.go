@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorvane/quorate/internal/delay"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
-	"github.com/lorvane/quorate/internal/delay"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )

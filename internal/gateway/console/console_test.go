@@ -15,8 +15,8 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/testcluster"
-	"github.com/lorvane/quorate/internal/voter"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
 

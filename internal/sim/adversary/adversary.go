@@ -7,15 +7,15 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/deployment"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/voter"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // behavior changes the traffic of a node. Every function is optional, is called only while the

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/scenario"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )

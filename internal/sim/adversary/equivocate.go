@@ -2,9 +2,9 @@ package adversary
 
 import (
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/block"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // newEquivocator sends the peers with odd indexes another block in every round, of the same

@@ -7,10 +7,10 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
-	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
 

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/rationale"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/voter"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // installHooks adds b to hooks, around the behaviors that are already there.

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/consensus"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 // newStaller holds its blocks and checkpoint signatures for 90% of MinQuorumTimeout. It also

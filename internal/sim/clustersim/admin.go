@@ -9,9 +9,9 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/wire"
 	"github.com/lorvane/quorate/record"
 )
 

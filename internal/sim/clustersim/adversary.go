@@ -3,7 +3,7 @@ package clustersim
 import (
 	"time"
 
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // adversary is the behavior of one Byzantine replica. Twins share it.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/verify"
 )
 

@@ -4,9 +4,9 @@ import (
 	"bytes"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/checkpoint"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/merklelog"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/record"
 )
 

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )

@@ -3,8 +3,8 @@ package clustersim
 import (
 	"slices"
 
-	"github.com/lorvane/quorate/internal/block"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lorvane/quorate/internal/consensus"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/replica"
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 

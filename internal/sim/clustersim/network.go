@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"time"
 
-	"github.com/lorvane/quorate/internal/replica"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // maxDetectionDelay is the longest that a process takes to notice a silent peer.

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 	"time"
 
-	"github.com/lorvane/quorate/internal/wire"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const readTimeout = time.Second

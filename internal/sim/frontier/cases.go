@@ -2,8 +2,8 @@ package frontier
 
 import (
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/internal/scenario"
 	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // Liar placements in the default committee.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/decision"
-	"github.com/lorvane/quorate/internal/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // comparisonRule is an alternative to the production rule. It sees all votes of a claim at once.

@@ -3,7 +3,7 @@ package frontier
 import (
 	"bytes"
 
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 // recordSink is a store that keeps only the log records written since they were last taken, so
@@ -25,7 +25,7 @@ func (s *recordSink) Put(_, value []byte) {
 	}
 }
 
-func (s *recordSink) NewBatch() storage.Batch                        { return s }
+func (s *recordSink) NewBatch() kv.Batch                             { return s }
 func (*recordSink) Get([]byte) ([]byte, error)                       { return nil, nil }
 func (*recordSink) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
 func (*recordSink) Delete([]byte)                                    {}

@@ -3,8 +3,8 @@ package liar
 import (
 	"time"
 
-	"github.com/lorvane/quorate/internal/replicaset"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // ListFamilyIndexes returns the family of each replica in a committee of s.

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/decision"
-	"github.com/lorvane/quorate/internal/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // Poison is a family of strategies against calibration. On a claim that none of its fields

@@ -1,4 +1,4 @@
-// Package memstore is a deterministic in-memory storage.Store that simulates crashes and disk
+// Package memstore is a deterministic in-memory kv.Store that simulates crashes and disk
 // failures.
 package memstore
 
@@ -10,7 +10,7 @@ import (
 
 	"github.com/google/btree"
 
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 // ErrInjected is the error of an operation that a Fault made fail.
@@ -38,7 +38,7 @@ const (
 // row is immutable. In an undo log, a nil value means that the key was absent.
 type row struct{ key, value []byte }
 
-// Store implements storage.Store and is safe for concurrent use.
+// Store implements kv.Store and is safe for concurrent use.
 type Store struct {
 	mutex sync.Mutex
 	rows  *btree.BTreeG[row]
@@ -52,7 +52,7 @@ func New() *Store {
 	return &Store{rows: btree.NewG(16, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 })}
 }
 
-// Get implements storage.Store.
+// Get implements kv.Store.
 func (s *Store) Get(key []byte) ([]byte, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -60,7 +60,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 	return bytes.Clone(found.value), nil
 }
 
-// Scan implements storage.Store.
+// Scan implements kv.Store.
 func (s *Store) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
 	s.mutex.Lock()
 	snapshot := s.rows.Clone()
@@ -71,10 +71,10 @@ func (s *Store) Scan(lower, upper []byte, visit func(key, value []byte) bool) er
 	return nil
 }
 
-// NewBatch implements storage.Store.
-func (s *Store) NewBatch() storage.Batch { return &batch{store: s} }
+// NewBatch implements kv.Store.
+func (s *Store) NewBatch() kv.Batch { return &batch{store: s} }
 
-// Sync implements storage.Store.
+// Sync implements kv.Store.
 func (s *Store) Sync() error {
 	return s.runOperation(OperationSync, func() { s.undoLogs = nil })
 }

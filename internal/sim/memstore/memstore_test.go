@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/node/storage"
 )
 
 func init() { _ = flag.Set("rapid.seed", "1") }
 
-func listRows(t require.TestingT, store storage.Store, lower, upper []byte, maxCount int) (rows []string) {
+func listRows(t require.TestingT, store kv.Store, lower, upper []byte, maxCount int) (rows []string) {
 	require.NoError(t, store.Scan(lower, upper, func(key, value []byte) bool {
 		rows = append(rows, string(key)+"="+string(value))
 		return len(rows) < maxCount
@@ -24,8 +25,8 @@ func listRows(t require.TestingT, store storage.Store, lower, upper []byte, maxC
 
 var keyGenerator = rapid.SliceOfN(rapid.ByteRange('a', 'd'), 1, 2)
 
-func commitRandomBatch(t *rapid.T, stores ...storage.Store) {
-	var batches []storage.Batch
+func commitRandomBatch(t *rapid.T, stores ...kv.Store) {
+	var batches []kv.Batch
 	for _, store := range stores {
 		batches = append(batches, store.NewBatch())
 	}

@@ -17,12 +17,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
-	"github.com/lorvane/quorate/internal/storage"
-	"github.com/lorvane/quorate/internal/wire"
 )
 
 const recordsPerImport = 16_384

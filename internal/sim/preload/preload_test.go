@@ -6,13 +6,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/deployment"
-	"github.com/lorvane/quorate/internal/launch"
-	"github.com/lorvane/quorate/internal/ledger"
-	"github.com/lorvane/quorate/internal/merklelog"
-	"github.com/lorvane/quorate/internal/scenario"
-	"github.com/lorvane/quorate/internal/signing"
-	"github.com/lorvane/quorate/internal/storage"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 func createNodes(t *testing.T) []*deployment.NodeConfig {

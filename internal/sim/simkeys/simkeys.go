@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/signing"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 // DeriveKey returns a key that depends only on name.

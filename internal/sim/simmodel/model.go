@@ -7,8 +7,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/delay"
-	"github.com/lorvane/quorate/internal/model"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 // ErrOutage is the error of a call during a simulated outage.

@@ -14,7 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 var policy = checker.GetDefaultPolicy()

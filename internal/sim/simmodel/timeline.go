@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 // parameters is a replica's profile at one time.

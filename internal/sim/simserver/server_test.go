@@ -14,10 +14,10 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/httpserver/uploadtest"
-	"github.com/lorvane/quorate/internal/model"
-	"github.com/lorvane/quorate/internal/scenario"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/uploadtest"
 )
 
 func TestAdapterAgainstTheServer(t *testing.T) {

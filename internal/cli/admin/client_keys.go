@@ -1,0 +1,84 @@
+package admin
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/record"
+)
+
+// AddClientKey writes a gateway directory with a new key and token, and authorizes the key under
+// name on every committee. If an interrupted call has already created outputDirectory, its key
+// is used.
+func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string) ([]Outcome, error) {
+	if name == "" {
+		return nil, errors.New("the name of the client key is empty")
+	}
+	statuses, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, statuses)
+	if err != nil {
+		return nil, err
+	}
+	for committee, status := range statuses {
+		if err := s.client.ExportEpochs(ctx, committee, status.Epoch, outputDirectory); err != nil {
+			return nil, err
+		}
+	}
+	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: publicKey}
+	return s.applyToAll(ctx, command, func(status record.Status) bool { return findClientKey(status, name).Equal(publicKey) })
+}
+
+// RevokeClientKey removes the key that has name from every committee.
+func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, error) {
+	statuses, err := s.client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Reporting success for a misspelled name would leave a leaked key in force.
+	if !hasClientKey(statuses, name) {
+		return nil, fmt.Errorf("no client key is named %q; quorate status lists the names", name)
+	}
+	command := record.AdminCommand{Action: record.ActionRevokeClientKey, Name: name}
+	return s.applyToAll(ctx, command, func(status record.Status) bool { return findClientKey(status, name) == nil })
+}
+
+func (s *Session) prepareGatewayDirectory(directory, name string, statuses []record.Status) (ed25519.PublicKey, error) {
+	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+		if hasClientKey(statuses, name) {
+			return nil, fmt.Errorf("a client key is already named %q", name)
+		}
+		return deployment.CreateGateway(directory, s.config.Cluster)
+	}
+	gateway, err := deployment.LoadGateway(directory)
+	if err != nil {
+		return nil, fmt.Errorf("output directory %s already exists: %w", directory, err)
+	}
+	if gateway.Cluster.ID != s.config.Cluster.ID {
+		return nil, fmt.Errorf("output directory %s holds a gateway of cluster %s", directory, gateway.Cluster.ID)
+	}
+	return signing.GetPublicKey(gateway.Key), nil
+}
+
+// findClientKey returns nil if no key has name.
+func findClientKey(status record.Status, name string) ed25519.PublicKey {
+	index := slices.IndexFunc(status.ClientKeys, func(key cluster.ClientKey) bool { return key.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return status.ClientKeys[index].PublicKey
+}
+
+func hasClientKey(statuses []record.Status, name string) bool {
+	return slices.ContainsFunc(statuses, func(status record.Status) bool { return findClientKey(status, name) != nil })
+}

@@ -1,0 +1,158 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/record"
+)
+
+// connectTimeout is how long a new session may take to reach every running node.
+const connectTimeout = 2 * time.Second
+
+// Replacement describes the node that takes over one replica index.
+type Replacement struct {
+	Committee, Replica int
+	// OutputDirectory receives the new node directory. If an interrupted call has already
+	// created it, its key is used.
+	OutputDirectory string
+	// Address is where peers and clients reach the new node. It defaults to the current address.
+	Address string
+	// ListenAddress defaults to the port of Address, on all interfaces unless Address is loopback.
+	ListenAddress string
+	// MetricsAddress defaults to the one that init gives the replica.
+	MetricsAddress string
+	// ModelSettings is the content of model.json. A simulated cluster needs none.
+	ModelSettings []byte
+}
+
+// ReinstateReplica ends the exclusion of a replica, which keeps its key.
+func (s *Session) ReinstateReplica(ctx context.Context, committee, replica int) ([]Outcome, error) {
+	if _, err := s.readReplica(ctx, committee, replica); err != nil {
+		return nil, err
+	}
+	command := record.AdminCommand{Action: record.ActionReinstateReplica, Replica: replica}
+	outcome, err := s.applyCommand(ctx, committee, command, func(status record.Status) bool {
+		return status.Replicas[replica].Standing != record.Excluded
+	})
+	if err != nil {
+		return nil, err
+	}
+	return []Outcome{outcome}, nil
+}
+
+// ReplaceReplica writes a node directory with a new key, and starts an epoch in which that key
+// holds the replica index. The key is on disk before the cluster depends on it.
+func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) ([]Outcome, error) {
+	status, err := s.readReplica(ctx, replacement.Committee, replacement.Replica)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkQuorumSurvives(status, replacement.Replica); err != nil {
+		return nil, err
+	}
+	replacement.Address = cmp.Or(replacement.Address, status.Replicas[replacement.Replica].Address)
+	verifierKey, err := s.prepareNodeDirectory(replacement)
+	if err != nil {
+		return nil, err
+	}
+	command := record.AdminCommand{
+		Action: record.ActionReplaceReplica, Replica: replacement.Replica, VerifierKey: verifierKey, Address: replacement.Address,
+	}
+	outcome, err := s.applyCommand(ctx, replacement.Committee, command, func(status record.Status) bool {
+		return status.Replicas[replacement.Replica].VerifierKey == verifierKey
+	})
+	if err != nil {
+		return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
+	}
+	epoch := status.Epoch
+	if outcome.Event != nil {
+		epoch++
+	}
+	return []Outcome{outcome}, s.client.ExportEpochs(ctx, replacement.Committee, epoch, replacement.OutputDirectory)
+}
+
+// readReplica returns the status of committee, after checking that it has replica.
+func (s *Session) readReplica(ctx context.Context, committee, replica int) (record.Status, error) {
+	status, err := s.client.GetCommitteeStatus(ctx, committee)
+	if err == nil && (replica < 0 || replica >= len(status.Replicas)) {
+		err = fmt.Errorf("replica %d does not exist; committee %d has replicas 0 to %d", replica, committee, len(status.Replicas)-1)
+	}
+	return status, err
+}
+
+// checkQuorumSurvives refuses to retire a running replica that the quorum needs. Its successor
+// could never join, because joining takes a quorum.
+func (s *Session) checkQuorumSurvives(status record.Status, retiredReplica int) error {
+	quorum := cluster.ComputeQuorum(len(status.Replicas))
+	for start := time.Now(); ; time.Sleep(connectTimeout / 100) {
+		remaining := slices.DeleteFunc(s.client.ListResponsiveNodes()[status.Committee], func(replica int) bool { return replica == retiredReplica })
+		if len(remaining) >= quorum {
+			return nil
+		}
+		if time.Since(start) > connectTimeout {
+			return fmt.Errorf("without replica %d only replicas %v would be running, and the quorum is %d; start or replace a stopped replica first",
+				retiredReplica, remaining, quorum)
+		}
+	}
+}
+
+// prepareNodeDirectory creates the node directory unless it exists, and returns its verifier key.
+func (s *Session) prepareNodeDirectory(replacement Replacement) (string, error) {
+	host, port, err := net.SplitHostPort(replacement.Address)
+	if err != nil || host == "" || port == "" {
+		return "", fmt.Errorf("address %q is not HOST:PORT", replacement.Address)
+	}
+	if _, err := os.Stat(replacement.OutputDirectory); !errors.Is(err, fs.ErrNotExist) {
+		return s.readPreparedKey(replacement)
+	}
+	if replacement.ModelSettings == nil && !s.config.Cluster.Simulated {
+		return "", errors.New("the cluster uses real models, so the new node needs model settings")
+	}
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	return deployment.CreateNode(replacement.OutputDirectory, s.config.Cluster, deployment.NodeOptions{
+		Committee:      replacement.Committee,
+		Replica:        replacement.Replica,
+		ListenAddress:  cmp.Or(replacement.ListenAddress, net.JoinHostPort(host, port)),
+		MetricsAddress: cmp.Or(replacement.MetricsAddress, s.getInitialMetricsAddress(replacement)),
+		ModelSettings:  replacement.ModelSettings,
+	})
+}
+
+func (s *Session) readPreparedKey(replacement Replacement) (string, error) {
+	node, err := deployment.LoadNode(replacement.OutputDirectory)
+	if err != nil {
+		return "", fmt.Errorf("output directory %s already exists: %w", replacement.OutputDirectory, err)
+	}
+	verifierKey, err := cluster.FormatVerifierKey(replacement.Replica, signing.GetPublicKey(node.Key))
+	if err != nil {
+		return "", err
+	}
+	_, dataError := os.Stat(deployment.GetDataDirectory(replacement.OutputDirectory))
+	isGenesisKey := verifierKey == s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].VerifierKey
+	if node.Cluster.ID != s.config.Cluster.ID || node.Committee != replacement.Committee || node.Replica != replacement.Replica || isGenesisKey || dataError == nil {
+		return "", fmt.Errorf("output directory %s already holds a node that is not an unused replacement of replica %d; name a new directory",
+			replacement.OutputDirectory, replacement.Replica)
+	}
+	return verifierKey, nil
+}
+
+// getInitialMetricsAddress relies on init placing the metrics ports after all gRPC ports.
+func (s *Session) getInitialMetricsAddress(replacement Replacement) string {
+	_, portText, _ := net.SplitHostPort(s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].Address)
+	port, _ := strconv.Atoi(portText)
+	return net.JoinHostPort("127.0.0.1", strconv.Itoa(port+deployment.CountNodes(s.config.Cluster)))
+}

@@ -1,0 +1,77 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	initialBackoff = 250 * time.Millisecond
+	maxBackoff     = 4 * time.Second
+)
+
+// poster retries the requests of one run.
+type poster struct {
+	gateway      Gateway
+	retryTimeout time.Duration
+	// successCount counts the requests that the gateway answered with 200 or 202.
+	successCount atomic.Uint64
+	hasResponded atomic.Bool
+}
+
+// postWithRetries returns the result of subject. With returnAtAdmission, it
+// returns a nil result and a nil error if subject is admitted and undecided.
+func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, returnAtAdmission bool) (*verify.Result, error) {
+	wait := api.DefaultWait
+	if returnAtAdmission {
+		wait = 0
+	}
+	backoff, lastSuccessCount, lastProgressTime := initialBackoff, p.successCount.Load(), time.Now()
+	for ctx.Err() == nil {
+		result, err := p.gateway.PostClaim(ctx, subject, wait)
+		if !errors.Is(err, api.ErrUnreachable) {
+			p.hasResponded.Store(true)
+		}
+		switch isPending := errors.Is(err, client.ErrPending); {
+		case err == nil || isPending:
+			p.successCount.Add(1)
+			if !isPending || returnAtAdmission {
+				return result, nil
+			}
+		case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrUnavailable):
+			return nil, err
+		case !p.hasResponded.Load():
+			// A gateway that has never responded is more likely a wrong URL than an outage.
+			return nil, err
+		}
+		if count := p.successCount.Load(); count != lastSuccessCount {
+			lastSuccessCount, lastProgressTime = count, time.Now()
+		} else if time.Since(lastProgressTime) >= p.retryTimeout {
+			return nil, fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
+		}
+		retryDelay := rand.N(backoff)
+		if problem, ok := errors.AsType[*api.Problem](err); ok {
+			retryDelay += problem.RetryAfter
+		}
+		backoff = min(2*backoff, maxBackoff)
+		delay.Sleep(ctx, retryDelay)
+	}
+	return nil, context.Cause(ctx)
+}
+
+// isRowError reports whether err concerns one claim, so that other rows can proceed.
+func isRowError(err error) bool {
+	_, isConflict := errors.AsType[*client.ConflictError](err)
+	_, isInvalid := errors.AsType[*claim.FieldError](err)
+	return isConflict || isInvalid || errors.Is(err, claim.ErrTooLarge)
+}

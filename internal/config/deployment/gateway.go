@@ -1,0 +1,63 @@
+package deployment
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"strings"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+)
+
+// minTokenLength refuses an edited token that is short enough to guess.
+const minTokenLength = 16
+
+// GatewayConfig is the content of a gateway directory.
+type GatewayConfig struct {
+	Directory string
+	Cluster   *cluster.Config
+	// Key is the client key that signs submissions.
+	Key ed25519.PrivateKey
+	// Token is the bearer token of the HTTP API.
+	Token string
+}
+
+// CreateGateway writes a gateway directory with a new token and client key, and returns the
+// public key. The gateway can submit once an admin command has added that key.
+func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey, error) {
+	key := generateKey()
+	var writer treeWriter
+	writer.createGatewayDirectory(directory, config, key)
+	return signing.GetPublicKey(key), writer.finishTree()
+}
+
+func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey) {
+	w.createDirectory(directory, privateDirectoryMode)
+	w.createClusterFile(directory, config)
+	w.createKeyFile(filepath.Join(directory, clientKeyFileName), key)
+	w.createFile(filepath.Join(directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
+}
+
+// LoadGateway reads and validates a gateway directory.
+func LoadGateway(directory string) (*GatewayConfig, error) {
+	key, err := readKey(filepath.Join(directory, clientKeyFileName))
+	if err != nil {
+		return nil, fmt.Errorf("load gateway directory %s: %w", directory, err)
+	}
+	config, err := cluster.Load(GetClusterPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	tokenPath := filepath.Join(directory, TokenFileName)
+	content, err := ReadSecret(tokenPath)
+	if err != nil {
+		return nil, err
+	}
+	token := strings.TrimSpace(string(content))
+	if len(token) < minTokenLength {
+		return nil, fmt.Errorf("%s holds a token of %d bytes; the minimum is %d", tokenPath, len(token), minTokenLength)
+	}
+	return &GatewayConfig{Directory: directory, Cluster: config, Key: key, Token: token}, nil
+}

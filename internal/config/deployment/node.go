@@ -1,0 +1,205 @@
+package deployment
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+)
+
+// DefaultExpiry is how long after admission a node keeps waiting for the votes on an attempt.
+const DefaultExpiry = 20 * time.Second
+
+const nodeFormatVersion = 1
+
+// NodeConfig is the content of a node directory.
+type NodeConfig struct {
+	Directory      string
+	Cluster        *cluster.Config
+	Committee      int
+	Replica        int
+	Key            ed25519.PrivateKey
+	ListenAddress  string
+	MetricsAddress string
+	// PeerAddresses overrides the addresses in cluster.json, by replica index.
+	PeerAddresses map[int]string
+	Expiry        time.Duration
+}
+
+// GetModelPath returns the path of the node's model.json, which need not exist.
+func (c *NodeConfig) GetModelPath() string { return filepath.Join(c.Directory, ModelFileName) }
+
+// nodeFile is the format of node.json.
+type nodeFile struct {
+	Version        int            `json:"version"`
+	Committee      int            `json:"committee"`
+	Replica        int            `json:"replica"`
+	ListenAddress  string         `json:"listen_address"`
+	MetricsAddress string         `json:"metrics_address"`
+	PeerAddresses  map[int]string `json:"peer_addresses,omitempty"`
+	Expiry         string         `json:"expiry"`
+}
+
+// NodeOptions describes a node directory to create.
+type NodeOptions struct {
+	Committee      int
+	Replica        int
+	ListenAddress  string
+	MetricsAddress string
+	PeerAddresses  map[int]string
+	// Expiry defaults to DefaultExpiry.
+	Expiry time.Duration
+	// ModelSettings is the content of model.json. Without it the file is not written.
+	ModelSettings []byte
+}
+
+// CreateNode writes a node directory with a new key and returns the key in verifier format.
+// The node can join once an admin command has made that key the key of options.Replica.
+func CreateNode(directory string, config *cluster.Config, options NodeOptions) (verifierKey string, err error) {
+	key := generateKey()
+	verifierKey, err = cluster.FormatVerifierKey(options.Replica, signing.GetPublicKey(key))
+	if err != nil {
+		return "", err
+	}
+	var writer treeWriter
+	writer.createNodeDirectory(directory, config, key, options)
+	return verifierKey, writer.finishTree()
+}
+
+func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey, options NodeOptions) {
+	file := nodeFile{
+		Version:        nodeFormatVersion,
+		Committee:      options.Committee,
+		Replica:        options.Replica,
+		ListenAddress:  options.ListenAddress,
+		MetricsAddress: options.MetricsAddress,
+		PeerAddresses:  options.PeerAddresses,
+		Expiry:         cmp.Or(options.Expiry, DefaultExpiry).String(),
+	}
+	_, err := file.toConfig(config)
+	w.recordError(err)
+	content, err := json.Marshal(file, json.Deterministic(true), jsontext.WithIndent("  "))
+	w.recordError(err)
+
+	w.createDirectory(directory, privateDirectoryMode)
+	w.createClusterFile(directory, config)
+	w.createKeyFile(filepath.Join(directory, nodeKeyFileName), key)
+	w.createFile(filepath.Join(directory, NodeFileName), append(content, '\n'), publicFileMode)
+	if options.ModelSettings != nil {
+		w.createFile(filepath.Join(directory, ModelFileName), options.ModelSettings, secretFileMode)
+	}
+}
+
+// LoadNode reads and validates a node directory.
+func LoadNode(directory string) (*NodeConfig, error) {
+	path := filepath.Join(directory, NodeFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not a node directory: %w", directory, err)
+	}
+	var file nodeFile
+	if err := json.Unmarshal(content, &file, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	clusterConfig, err := cluster.Load(GetClusterPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	config, err := file.toConfig(clusterConfig)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	config.Directory = directory
+	if config.Key, err = readKey(filepath.Join(directory, nodeKeyFileName)); err != nil {
+		return nil, err
+	}
+	return config, checkKeyOwner(config)
+}
+
+// checkKeyOwner refuses the genesis key of another replica. A key that cluster.json does not
+// list is valid, because a replacement's key is in the log.
+func checkKeyOwner(config *NodeConfig) error {
+	for committee := range config.Cluster.Committees {
+		membership, err := config.Cluster.NewMembership(committee)
+		if err != nil {
+			return err
+		}
+		owner, found := membership.FindReplica(signing.GetPublicKey(config.Key))
+		if found && (committee != config.Committee || owner != config.Replica) {
+			return fmt.Errorf("%s holds the key of replica %d of committee %d, but its %s names replica %d of committee %d",
+				config.Directory, owner, committee, NodeFileName, config.Replica, config.Committee)
+		}
+	}
+	return nil
+}
+
+func (f nodeFile) toConfig(clusterConfig *cluster.Config) (*NodeConfig, error) {
+	if f.Version != nodeFormatVersion {
+		return nil, fmt.Errorf("version is %d; this release reads version %d", f.Version, nodeFormatVersion)
+	}
+	membership, err := clusterConfig.NewMembership(f.Committee)
+	if err != nil {
+		return nil, err
+	}
+	if f.Replica < 0 || f.Replica >= membership.GetSize() {
+		return nil, fmt.Errorf("replica %d does not exist; the committee has %d", f.Replica, membership.GetSize())
+	}
+	addresses := map[string]string{"listen_address": f.ListenAddress, "metrics_address": f.MetricsAddress}
+	for peer, address := range f.PeerAddresses {
+		if peer < 0 || peer >= membership.GetSize() {
+			return nil, fmt.Errorf("peer_addresses names replica %d; the committee has %d", peer, membership.GetSize())
+		}
+		addresses[fmt.Sprintf("peer_addresses[%d]", peer)] = address
+	}
+	for field, address := range addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("%s %q is not HOST:PORT", field, address)
+		}
+	}
+	expiry, err := time.ParseDuration(f.Expiry)
+	if err != nil || expiry <= 0 {
+		return nil, fmt.Errorf("expiry %q is not a positive duration such as 20s", f.Expiry)
+	}
+	return &NodeConfig{
+		Cluster:        clusterConfig,
+		Committee:      f.Committee,
+		Replica:        f.Replica,
+		ListenAddress:  f.ListenAddress,
+		MetricsAddress: f.MetricsAddress,
+		PeerAddresses:  f.PeerAddresses,
+		Expiry:         expiry,
+	}, nil
+}
+
+// CountNodes returns the number of nodes in all committees.
+func CountNodes(config *cluster.Config) int {
+	nodeCount := 0
+	for _, committee := range config.Committees {
+		nodeCount += len(committee.Replicas)
+	}
+	return nodeCount
+}
+
+// LoadNodes reads every node directory of the deployment in directory.
+func LoadNodes(directory string) ([]*NodeConfig, error) {
+	clusterConfig, err := cluster.Load(GetClusterPath(directory))
+	if err != nil {
+		return nil, err
+	}
+	configs := make([]*NodeConfig, CountNodes(clusterConfig))
+	for index := range configs {
+		if configs[index], err = LoadNode(GetNodeDirectory(directory, index)); err != nil {
+			return nil, err
+		}
+	}
+	return configs, nil
+}

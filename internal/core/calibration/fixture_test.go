@@ -1,0 +1,107 @@
+package calibration_test
+
+import (
+	"crypto/ed25519"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/sim/liar"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+// TestMain sets a default that the command line can override.
+func TestMain(m *testing.M) {
+	if err := flag.Set("rapid.seed", "1"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// claimInterval gives 11.1 claims per second.
+const claimInterval = 90 * time.Millisecond
+
+// committee closes the tallies of a scenario one after another.
+type committee struct {
+	*calibration.State
+	scenario   *scenario.Scenario
+	world      *simmodel.World
+	membership *cluster.Membership
+	claimCount int
+	// editVotes, if set, changes the votes before calibration sees them.
+	editVotes func(votes []calibration.Observation)
+}
+
+func newCommittee(t require.TestingT, document string) *committee {
+	parsed, err := scenario.Parse([]byte(document))
+	require.NoError(t, err)
+	membership := &cluster.Membership{}
+	for index, replica := range parsed.ListReplicas() {
+		membership.Replicas = append(membership.Replicas, cluster.Replica{Index: index, Family: replica.Family, Temperature: replica.Temperature})
+		membership.Keys = append(membership.Keys, ed25519.PublicKey{byte(index)})
+	}
+	return &committee{State: calibration.New(membership), scenario: parsed, world: simmodel.NewWorld(parsed), membership: membership}
+}
+
+func (c *committee) drawVotes() []calibration.Observation {
+	facts := simmodel.GenerateClaim(c.scenario.Seed, uint64(c.claimCount), 0).GetFacts()
+	elapsed := time.Duration(c.claimCount) * claimInterval
+	c.claimCount++
+	situation := &liar.Situation{
+		Facts: &facts, Policy: checker.GetDefaultPolicy(), Reference: c.world.GetReference(&facts),
+		Families: decision.GroupFamilies(c.membership.GetFamilyIndexes()),
+	}
+	votes := make([]calibration.Observation, c.membership.GetSize())
+	for replica := range votes {
+		answer := c.world.DrawAnswer(&facts, replica, elapsed)
+		situation.Forms = append(situation.Forms, answer.Form)
+		votes[replica] = calibration.Observation{Cast: true, PromptVersion: answer.PromptVersion, Sequence: uint64(c.claimCount)}
+	}
+	for _, adversary := range c.scenario.Adversaries {
+		if situation.Liars = liar.FindLiars(c.scenario, adversary.Behavior, 0, elapsed); situation.Liars != 0 {
+			liar.FindStrategy(adversary.Behavior)(situation)
+		}
+	}
+	for replica, form := range situation.Forms {
+		votes[replica].Form = form
+	}
+	if c.editVotes != nil {
+		c.editVotes(votes)
+	}
+	return votes
+}
+
+// observeClaims closes claimCount tallies and returns all of their records.
+func (c *committee) observeClaims(claimCount int) calibration.Changes {
+	var all calibration.Changes
+	for range claimCount {
+		changes := c.Observe(c.drawVotes(), checker.GetDefaultPolicy())
+		all.Recalibrations = append(all.Recalibrations, changes.Recalibrations...)
+		all.Standings = append(all.Standings, changes.Standings...)
+	}
+	return all
+}
+
+// observeUntil closes the tallies of the claims that arrive before the time elapsed.
+func (c *committee) observeUntil(elapsed time.Duration) calibration.Changes {
+	return c.observeClaims(int((elapsed+claimInterval-1)/claimInterval) - c.claimCount)
+}
+
+func (c *committee) listAbstaining() []int {
+	var replicas []int
+	for replica := range c.membership.GetSize() {
+		if c.IsAbstaining(replica) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+func (c *committee) getBaseline(family int) float64 { return c.GetReport().Families[family].Baseline }

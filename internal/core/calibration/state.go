@@ -1,0 +1,160 @@
+// Package calibration learns each family's normal divergence from the ordered votes, and marks
+// the replicas whose dissent carries no information as abstaining. It runs inside the ledger,
+// so it uses integer arithmetic only and is identical on every node.
+//
+// It can neither lower the support threshold nor widen the tolerance: its only outputs to the
+// decision rule are the standings and the caution.
+package calibration
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const formatVersion = 1
+
+// Rates and cumulative sums are in parts per million of one vote.
+const (
+	oneVote = 1_000_000
+	percent = oneVote / 100
+)
+
+// Observation is one replica's vote in a closed tally.
+type Observation struct {
+	Cast          bool
+	Form          claim.Form
+	PromptVersion string
+	// Sequence increases with the order in which one replica's votes were delivered.
+	Sequence uint64
+}
+
+// Changes holds the records that one closed tally adds to the log.
+type Changes struct {
+	Recalibrations []Recalibration
+	Standings      []StandingChange
+}
+
+// State is the calibration of one committee. It is not safe for concurrent use.
+type State struct {
+	families    decision.Families
+	familyNames []string
+	familyOf    []int
+	faultLimit  int
+	threshold   int
+	// temperatureFactors holds each replica's expected rate as a percentage of its family's.
+	temperatureFactors []int64
+
+	stored *wire.CalibrationState
+	// abstaining holds the replicas that have an AbstainingReason in stored.
+	abstaining replicaset.Set
+	// ballots is a buffer for scoreVotes.
+	ballots []decision.Ballot
+}
+
+// New returns the state before any vote.
+func New(membership *cluster.Membership) *State {
+	s := &State{
+		familyNames: membership.GetFamilyNames(),
+		familyOf:    membership.GetFamilyIndexes(),
+		faultLimit:  membership.GetFaultLimit(),
+		stored:      &wire.CalibrationState{Version: formatVersion},
+		ballots:     make([]decision.Ballot, membership.GetSize()),
+	}
+	s.families = decision.GroupFamilies(s.familyOf)
+	s.threshold = decision.ComputeThreshold(s.families)
+	for range s.families {
+		s.stored.Families = append(s.stored.Families, &wire.FamilyCalibration{
+			Baseline: initialBaseline, ClaimsSinceChange: initialClaimCount,
+		})
+	}
+	for replica, family := range s.familyOf {
+		s.temperatureFactors = append(s.temperatureFactors, computeTemperatureFactor(membership, s.families[family], replica))
+		s.stored.Replicas = append(s.stored.Replicas, newReplicaCalibration(initialBaseline))
+	}
+	return s
+}
+
+func newReplicaCalibration(baseline int64) *wire.ReplicaCalibration {
+	return &wire.ReplicaCalibration{Rate: baseline, DetectorSums: make([]int64, detectorCount)}
+}
+
+// computeTemperatureFactor returns the replica's temperature as a percentage of its family's
+// mean, and at least 100: a low temperature does not protect against a family's shared errors.
+func computeTemperatureFactor(membership *cluster.Membership, members replicaset.Set, replica int) int64 {
+	getThousandths := func(index int) int64 {
+		return int64(math.Round(min(max(membership.Replicas[index].Temperature, 0), 100) * 1000))
+	}
+	var sum int64
+	for member := range members.All() {
+		sum += getThousandths(member)
+	}
+	return max(100, 100*getThousandths(replica)*int64(members.Count())/max(sum, 1))
+}
+
+// Restore returns the state that Encode serialized.
+func Restore(membership *cluster.Membership, encoded []byte) (*State, error) {
+	stored := &wire.CalibrationState{}
+	if err := stored.UnmarshalVT(encoded); err != nil {
+		return nil, fmt.Errorf("decode calibration state: %w", err)
+	}
+	if stored.Version != formatVersion {
+		return nil, fmt.Errorf("calibration state has version %d, expected %d", stored.Version, formatVersion)
+	}
+	s := New(membership)
+	if len(stored.Families) != len(s.families) || len(stored.Replicas) != len(s.familyOf) {
+		return nil, fmt.Errorf("calibration state has %d families and %d replicas, expected %d and %d",
+			len(stored.Families), len(stored.Replicas), len(s.families), len(s.familyOf))
+	}
+	for index, replica := range stored.Replicas {
+		if len(replica.DetectorSums) != detectorCount {
+			return nil, fmt.Errorf("calibration state of replica %d has %d detector sums, expected %d",
+				index, len(replica.DetectorSums), detectorCount)
+		}
+		if replica.AbstainingReason != "" {
+			s.abstaining = s.abstaining.With(index)
+		}
+	}
+	s.stored = stored
+	return s, nil
+}
+
+// Encode serializes the state. Equal states give equal bytes.
+func (s *State) Encode() []byte { return wire.Encode(s.stored) }
+
+// Observe scores the votes of one closed tally, indexed by replica. The votes of excluded
+// replicas must have Cast false.
+func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
+	var changes Changes
+	scores := s.scoreVotes(votes, policy)
+	s.updateCodivergence(scores)
+	for family, members := range s.families {
+		if members&scores.scored == 0 {
+			continue
+		}
+		if recalibration, changed := s.updateBaseline(family, votes, scores); changed {
+			changes.Recalibrations = append(changes.Recalibrations, recalibration)
+		}
+	}
+	for replica := range scores.scored.All() {
+		if change, changed := s.updateStanding(replica, &votes[replica], scores); changed {
+			changes.Standings = append(changes.Standings, change)
+		}
+	}
+	return changes
+}
+
+// IsAbstaining reports whether the decision rule must ignore the replica's dissent.
+func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(replica) }
+
+// ResetReplica discards the history of a replica that was replaced or reinstated.
+func (s *State) ResetReplica(replica int) {
+	s.stored.Replicas[replica] = newReplicaCalibration(s.stored.Families[s.familyOf[replica]].Baseline)
+	s.abstaining.Remove(replica)
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// executeAdminCommand records and applies the next command in sequence, and ignores any other.
+//
+// After the command that ends an epoch, the rest of the commit's commands are ignored too: one
+// checkpoint, signed by the old keys, could not certify two epoch records in turn.
+func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
+	var command record.AdminCommand
+	if e.nextMembership != nil || json.Unmarshal(signed.GetCommand(), &command, json.RejectUnknownMembers(true)) != nil ||
+		command.Sequence != e.state.AdminSequence+1 {
+		return
+	}
+	e.state.ReplayMicroseconds += signatureMicroseconds
+	if !signing.Verify(e.config.AdminKey, signing.DomainAdmin, e.membership.Origin, sha256.Sum256(signed.Command), signed.Signature) {
+		e.wastedCheckCount++
+		return
+	}
+	result := &record.Admin{Command: command, Applied: true}
+	// A policy at the nesting limit of JSON decodes in a command and exceeds the limit in a record.
+	if _, err := (record.Entry{Kind: record.KindAdmin, Admin: result}).MarshalJSON(); err != nil {
+		return
+	}
+	e.state.AdminSequence++
+	if err := e.applyAdminCommand(&command); err != nil {
+		result.Applied, result.Error = false, err.Error()
+	}
+	e.appendRecord(record.Entry{Kind: record.KindAdmin, Admin: result})
+	if next := e.nextMembership; next != nil {
+		replaced := next.Replicas[command.Replica]
+		e.replacedReplica = command.Replica
+		e.state.EpochRecords = append(e.state.EpochRecords, e.appendRecord(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{
+			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: replaced.Address,
+		}}))
+	}
+}
+
+// applyAdminCommand changes nothing if it returns an error. The error's text enters the log, so it
+// wraps no other error: the JSON library words its errors differently in each process.
+func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
+	switch command.Action {
+	case record.ActionReplaceReplica, record.ActionReinstateReplica:
+		if command.Replica < 0 || command.Replica >= e.membership.GetSize() {
+			return fmt.Errorf("replica %d does not exist; the committee has %d", command.Replica, e.membership.GetSize())
+		}
+		if command.Action == record.ActionReinstateReplica {
+			return e.reinstateReplica(command.Replica)
+		}
+		next, err := e.membership.WithReplacement(command.Replica, command.VerifierKey, command.Address)
+		if err != nil {
+			return errors.New("verifier_key is malformed or is already the key of a replica")
+		}
+		e.nextMembership = next
+		return nil
+	case record.ActionSetPolicy:
+		return e.setPolicy(command.Policy)
+	case record.ActionAddClientKey:
+		return e.addClientKey(command.Name, command.PublicKey)
+	case record.ActionRevokeClientKey:
+		return e.revokeClientKey(command.Name, command.PublicKey)
+	}
+	return errors.New("action is unknown")
+}
+
+func (e *execution) reinstateReplica(index int) error {
+	replica := e.state.Replicas[index]
+	if !replica.Excluded {
+		return fmt.Errorf("replica %d is not excluded", index)
+	}
+	replica.Excluded = false
+	replica.FirstAccountableRound = e.state.HighestRound + 1
+	// The replica did not ask its model about the attempts admitted while it was excluded.
+	e.discardVotes(index)
+	e.observeVote(index)
+	e.calibration.ResetReplica(index)
+	return nil
+}
+
+// startEpoch runs after the last block of the commit, because all of them are of the old epoch.
+func (e *execution) startEpoch() {
+	e.membership = e.nextMembership
+	e.state.Epoch, e.state.HighestRound = e.membership.Epoch, 0
+	for _, replica := range e.state.Replicas {
+		replica.FirstAccountableRound, replica.UsedEvidenceRounds = 0, nil
+	}
+	// The new replica keeps the watermark, which never decreases, and the time of the last block, so
+	// that nobody waits for a replica that has not started yet.
+	replica, replaced := e.state.Replicas[e.replacedReplica], e.membership.Replicas[e.replacedReplica]
+	replica.VerifierKey, replica.Address, replica.Excluded = replaced.VerifierKey, replaced.Address, false
+	e.observeVote(e.replacedReplica)
+	e.calibration.ResetReplica(e.replacedReplica)
+	e.effects.EpochEnded = true
+}
+
+func (l *Ledger) setPolicy(document []byte) error {
+	policy, err := l.parsePolicy(document)
+	if err != nil {
+		return errors.New("policy is not a valid policy document")
+	}
+	for index, tier := range policy.GetTiers() {
+		if tier.Supporters > l.membership.GetSize() {
+			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetSize())
+		}
+	}
+	l.policy = policy
+	l.storePolicy(policy)
+	return nil
+}
+
+// storePolicy keeps the document for the audits of the decisions that pin it.
+func (l *Ledger) storePolicy(policy *checker.Policy) {
+	digest := policy.GetDigest()
+	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
+}

@@ -1,0 +1,120 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// ErrNotArchived means that the node skipped the entry in a state transfer and has not yet
+// back-filled it.
+var ErrNotArchived = errors.New("the archive entry has not been back-filled on this node")
+
+// maxResponseBytes ends a log range or an archive response; its last element may exceed it.
+const maxResponseBytes = 1 << 20
+
+// chainArchiveEntry appends entry to the hash chain. The next call overwrites the encoding.
+func (l *Ledger) chainArchiveEntry(entry *wire.ArchiveEntry) (index uint64, encoded []byte) {
+	entry.PreviousDigest = l.state.ArchiveDigest
+	l.entryBuffer = wire.Append(l.entryBuffer[:0], entry)
+	digest := sha256.Sum256(l.entryBuffer)
+	l.state.ArchiveDigest = digest[:]
+	l.state.ArchiveSize++
+	return l.state.ArchiveSize - 1, l.entryBuffer
+}
+
+func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.ArchiveEntry) {
+	l.getBatch().Put(buildIndexKey(prefixArchive, index), encoded)
+	if closed := entry.GetTally(); closed != nil {
+		l.getBatch().Put(buildIndexKey(prefixTally, closed.GetRecordIndex()), encodeIndex(index))
+	}
+}
+
+// archiveTally reduces a closed tally, in place, to the locations of its claim and votes.
+func (l *Ledger) archiveTally(closed *tally) {
+	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
+	closed.Facts, closed.PolicyDigest = nil, nil
+	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed.Tally}}
+	index, encoded := l.chainArchiveEntry(entry)
+	l.writeArchiveEntry(index, encoded, entry)
+}
+
+func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
+	encoded, err := l.store.Get(buildIndexKey(prefixArchive, index))
+	if err != nil {
+		return nil, err
+	}
+	if encoded == nil {
+		return nil, fmt.Errorf("entry %d: %w", index, ErrNotArchived)
+	}
+	entry := &wire.ArchiveEntry{}
+	if err := entry.UnmarshalVTUnsafe(encoded); err != nil {
+		return nil, fmt.Errorf("decode archive entry %d: %w", index, err)
+	}
+	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
+		return entry, l.restoreItems(archived)
+	}
+	return entry, nil
+}
+
+// NextArchiveRequest returns the request for the newest entries that the node lacks, or nil if
+// its archive is complete. Any one peer can serve it.
+func (l *Ledger) NextArchiveRequest() *wire.ArchiveRequest {
+	if len(l.manifest.Gaps) == 0 {
+		return nil
+	}
+	gap := l.manifest.Gaps[len(l.manifest.Gaps)-1]
+	return &wire.ArchiveRequest{FirstIndex: gap.FirstIndex, EndIndex: gap.EndIndex}
+}
+
+// ServeArchive returns about 1 MiB of the requested entries, newest first. It stops at an entry
+// that the node lacks.
+func (l *Ledger) ServeArchive(request *wire.ArchiveRequest) (*wire.ArchiveResponse, error) {
+	response := &wire.ArchiveResponse{EndIndex: request.GetEndIndex()}
+	byteCount := 0
+	for end := request.GetEndIndex(); end > request.GetFirstIndex() && byteCount < maxResponseBytes; end-- {
+		entry, err := l.readArchiveEntry(end - 1)
+		if errors.Is(err, ErrNotArchived) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		encoded := wire.Encode(entry)
+		response.Entries = append(response.Entries, encoded)
+		byteCount += len(encoded)
+	}
+	return response, nil
+}
+
+// ImportArchive stores the entries of an untrusted response as far as they continue the hash
+// chain, and reports whether there was one.
+func (l *Ledger) ImportArchive(response *wire.ArchiveResponse) (accepted bool, err error) {
+	gapIndex := slices.IndexFunc(l.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex == response.GetEndIndex() })
+	if gapIndex < 0 {
+		return false, nil
+	}
+	gap := l.manifest.Gaps[gapIndex]
+	for _, encoded := range response.Entries {
+		digest := sha256.Sum256(encoded)
+		var entry wire.ArchiveEntry
+		if !bytes.Equal(digest[:], gap.Digest) || entry.UnmarshalVTUnsafe(encoded) != nil {
+			break
+		}
+		accepted = true
+		gap.EndIndex--
+		gap.Digest = bytes.Clone(entry.PreviousDigest)
+		l.writeArchiveEntry(gap.EndIndex, encoded, &entry)
+		if gap.EndIndex == gap.FirstIndex {
+			l.manifest.Gaps = slices.Delete(l.manifest.Gaps, gapIndex, gapIndex+1)
+			break
+		}
+	}
+	if !accepted {
+		return false, nil
+	}
+	return true, l.commitWithManifest()
+}

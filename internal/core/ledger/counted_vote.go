@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// countedVote is a wire.TallyVote in one cache line. At capacity the open tallies hold about a
+// million votes, and their cache misses dominate the execution of a vote.
+type countedVote struct {
+	labels       *voteLabels
+	payoutCents  int64
+	archiveIndex uint64
+	itemIndex    uint32
+	replica      uint8
+	verdict      claim.Verdict
+	itemDigest   [sha256.Size]byte
+}
+
+func (v *countedVote) getForm() claim.Form {
+	return claim.Form{Verdict: v.verdict, PayoutCents: v.payoutCents, ReasonCodes: v.labels.reasonCodes}
+}
+
+// getLocation returns the fields that locate the vote in the archive.
+func (v *countedVote) getLocation() wire.TallyVote {
+	return wire.TallyVote{Replica: uint32(v.replica), ArchiveIndex: v.archiveIndex, ItemIndex: v.itemIndex}
+}
+
+// appendVote allocates the votes of all replicas at the first call.
+func (t *tally) appendVote(vote countedVote, replicaCount int) {
+	t.votes = append(slices.Grow(t.votes, replicaCount-len(t.votes)), vote)
+	t.votedMask |= 1 << vote.replica
+	switch vote.verdict {
+	case claim.Approve:
+		t.approvingMask |= 1 << vote.replica
+	case claim.Deny:
+		t.denyingMask |= 1 << vote.replica
+	}
+}
+
+// restoreVotes moves the votes of a decoded tally into restored.votes.
+func (l *Ledger) restoreVotes(restored *tally) {
+	for _, stored := range restored.Votes {
+		vote := countedVote{
+			labels: l.interner.internLabels(stored.ReasonCodes, stored.PromptVersion), payoutCents: stored.PayoutCents,
+			archiveIndex: stored.ArchiveIndex, itemIndex: stored.ItemIndex, replica: uint8(stored.Replica), verdict: claim.Verdict(stored.Verdict),
+		}
+		copy(vote.itemDigest[:], stored.ItemDigest)
+		restored.appendVote(vote, l.membership.GetSize())
+	}
+	restored.Votes = nil
+}
+
+// voteBuffer converts votes to their stored form without allocating. Each call overwrites the
+// result of the previous one.
+type voteBuffer []*wire.TallyVote
+
+func (b *voteBuffer) convertLocations(votes []countedVote) []*wire.TallyVote {
+	for len(*b) < len(votes) {
+		*b = append(*b, &wire.TallyVote{})
+	}
+	for index := range votes {
+		*(*b)[index] = votes[index].getLocation()
+	}
+	return (*b)[:len(votes)]
+}
+
+func (b *voteBuffer) convertVotes(votes []countedVote) []*wire.TallyVote {
+	converted := b.convertLocations(votes)
+	for index, stored := range converted {
+		vote := &votes[index]
+		stored.Verdict, stored.PayoutCents, stored.ItemDigest = uint32(vote.verdict), vote.payoutCents, vote.itemDigest[:]
+		stored.ReasonCodes, stored.PromptVersion = vote.labels.reasonCodes, vote.labels.promptVersion
+	}
+	return converted
+}

@@ -1,0 +1,106 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// formatVersion covers every row of the ledger and the snapshot.
+const formatVersion = 1
+
+// The first byte of each key. docs/stored-formats.md describes the rows.
+const (
+	prefixArchive     = 'a'
+	prefixSharedBlock = 'b'
+	prefixClaim       = 'c'
+	prefixManifest    = 'm'
+	prefixTreeNode    = 'n'
+	prefixPolicy      = 'p'
+	prefixSequence    = 'q'
+	prefixRecord      = 'r'
+	prefixSnapshot    = 's'
+	prefixTally       = 't'
+)
+
+func buildIndexKey(prefix byte, index uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(make([]byte, 0, 9), prefix), index)
+}
+
+func buildNameKey[Name string | []byte](prefix byte, name Name) []byte {
+	return append(append(make([]byte, 0, 1+len(name)), prefix), name...)
+}
+
+// buildSequenceKey relies on a claim ID containing no zero byte.
+func buildSequenceKey(originalID string, sequence uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(buildNameKey(prefixSequence, originalID), 0), sequence)
+}
+
+func buildChunkKey(commitIndex, chunkIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64(buildIndexKey(prefixSnapshot, commitIndex), chunkIndex)
+}
+
+func encodeIndex(index uint64) []byte { return binary.AppendUvarint(nil, index) }
+
+func decodeIndex(value []byte) (uint64, error) {
+	index, length := binary.Uvarint(value)
+	if length <= 0 {
+		return 0, fmt.Errorf("stored index %x is not a varint", value)
+	}
+	return index, nil
+}
+
+// getBatch returns the batch of the running method, which must end with commitBatch. Reads do
+// not see the batch.
+func (l *Ledger) getBatch() kv.Batch {
+	if l.batch == nil {
+		l.batch = l.store.NewBatch()
+	}
+	return l.batch
+}
+
+func (l *Ledger) commitBatch() error {
+	batch := l.batch
+	if batch == nil {
+		return nil
+	}
+	l.batch = nil
+	return batch.Commit()
+}
+
+func (l *Ledger) loadManifest() error {
+	l.manifest = &wire.LedgerManifest{}
+	value, err := l.store.Get([]byte{prefixManifest})
+	if err != nil {
+		return err
+	}
+	if value == nil {
+		l.manifest.Version = formatVersion
+		return nil
+	}
+	if err := l.manifest.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("decode the ledger manifest: %w", err)
+	}
+	if l.manifest.Version != formatVersion {
+		return fmt.Errorf("the ledger has format version %d; this release reads version %d", l.manifest.Version, formatVersion)
+	}
+	return nil
+}
+
+func (l *Ledger) commitWithManifest() error {
+	l.getBatch().Put([]byte{prefixManifest}, wire.Encode(l.manifest))
+	return l.commitBatch()
+}
+
+// treeStore gives the Merkle log its key range.
+type treeStore struct{ ledger *Ledger }
+
+func (s treeStore) Get(key []byte) ([]byte, error) {
+	return s.ledger.store.Get(buildNameKey(prefixTreeNode, key))
+}
+
+func (s treeStore) Put(key, value []byte) {
+	s.ledger.getBatch().Put(buildNameKey(prefixTreeNode, key), value)
+}

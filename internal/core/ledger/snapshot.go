@@ -1,0 +1,134 @@
+package ledger
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// SnapshotChunkBytes is the size of every chunk of a snapshot except the last.
+const SnapshotChunkBytes = 1 << 20
+
+// SnapshotInfo identifies a snapshot body. It is zero before the first snapshot.
+type SnapshotInfo struct {
+	CommitIndex uint64
+	Length      uint64
+	Digest      [32]byte
+}
+
+// GetSnapshotInfo describes the last snapshot saved, loaded or installed.
+func (l *Ledger) GetSnapshotInfo() SnapshotInfo {
+	info := SnapshotInfo{CommitIndex: l.manifest.SnapshotCommitIndex, Length: l.manifest.SnapshotLength}
+	copy(info.Digest[:], l.manifest.SnapshotDigest)
+	return info
+}
+
+// GetPosition returns the consensus position of that snapshot; nil is the start of the epoch.
+func (l *Ledger) GetPosition() *wire.ConsensusPosition { return l.position }
+
+// SaveSnapshot makes the current state the one that Open returns. It does not sync.
+func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, error) {
+	if l.IsImporting() {
+		return SnapshotInfo{}, fmt.Errorf("the ledger cannot save commit %d during a state transfer", l.state.CommitIndex)
+	}
+	l.position = position
+	if err := l.writeSnapshot(l.encodeSnapshot); err != nil {
+		return SnapshotInfo{}, err
+	}
+	return l.GetSnapshotInfo(), nil
+}
+
+// writeSnapshot stores the concatenation of parts. It commits each chunk while that is still in
+// the CPU cache; no chunk is in use until the last batch commits the manifest.
+func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
+	hasher, length := sha256.New(), uint64(0)
+	var pending bytes.Buffer
+	writeChunk := func() error {
+		chunk := pending.Next(SnapshotChunkBytes)
+		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/SnapshotChunkBytes), chunk)
+		hasher.Write(chunk)
+		length += uint64(len(chunk))
+		return l.commitBatch()
+	}
+	for part := range parts {
+		for pending.Write(part); pending.Len() > SnapshotChunkBytes; {
+			if err := writeChunk(); err != nil {
+				return err
+			}
+		}
+	}
+	if err := writeChunk(); err != nil {
+		return err
+	}
+	l.manifest.SnapshotCommitIndex, l.manifest.SnapshotLength, l.manifest.SnapshotDigest = l.state.CommitIndex, length, hasher.Sum(nil)
+	l.manifest.ImportedLogSize = nil
+	return l.commitChangedRows()
+}
+
+// ReadSnapshot returns the chunk of up to 1 MiB that starts at offset in the snapshot of
+// commitIndex, or nil if the node has no such chunk.
+func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
+	if offset%SnapshotChunkBytes != 0 {
+		return nil, nil
+	}
+	return l.store.Get(buildChunkKey(commitIndex, offset/SnapshotChunkBytes))
+}
+
+// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one.
+func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
+	if end := min(belowCommitIndex, l.manifest.SnapshotCommitIndex); end > 0 {
+		l.getBatch().DeleteRange(buildChunkKey(0, 0), buildChunkKey(end, 0))
+	}
+	return l.commitBatch()
+}
+
+// loadSnapshot returns the snapshot that the manifest names.
+func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
+	info := l.GetSnapshotInfo()
+	if info.Length == 0 {
+		return l.buildGenesis(), nil
+	}
+	var body []byte
+	for uint64(len(body)) < info.Length {
+		chunk, err := l.ReadSnapshot(info.CommitIndex, uint64(len(body)))
+		if err != nil {
+			return nil, err
+		}
+		if chunk == nil {
+			break
+		}
+		body = append(body, chunk...)
+	}
+	if sha256.Sum256(body) != info.Digest {
+		return nil, fmt.Errorf("the stored snapshot of commit %d does not match its digest", info.CommitIndex)
+	}
+	return decodeSnapshot(body)
+}
+
+// InstallSnapshot replaces the state with a body that the caller has checked against a certified
+// digest, and ends the state transfer. The log must have the size and root of the snapshot.
+func (l *Ledger) InstallSnapshot(body []byte) error {
+	snapshot, err := decodeSnapshot(body)
+	if err != nil {
+		return err
+	}
+	state := snapshot.State
+	if state.CommitIndex < l.state.CommitIndex {
+		return fmt.Errorf("the snapshot of commit %d is older than the executed commit %d", state.CommitIndex, l.state.CommitIndex)
+	}
+	if root := l.GetLogRoot(); snapshot.LogSize != l.GetLogSize() || !bytes.Equal(snapshot.LogRoot, root[:]) {
+		return fmt.Errorf("the snapshot covers a log of %d records with root %x, not %d with root %x", snapshot.LogSize, snapshot.LogRoot, l.GetLogSize(), root)
+	}
+	archiveSize := l.state.ArchiveSize
+	if err := l.restoreSnapshot(snapshot); err != nil {
+		return err
+	}
+	if state.ArchiveSize > archiveSize {
+		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{FirstIndex: archiveSize, EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest})
+	}
+	return l.writeSnapshot(slices.Chunk(body, SnapshotChunkBytes))
+}

@@ -1,0 +1,151 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
+	state := &wire.LedgerState{ArchiveDigest: make([]byte, sha256.Size)}
+	for _, replica := range l.membership.Replicas {
+		state.Replicas = append(state.Replicas, &wire.ReplicaState{VerifierKey: replica.VerifierKey, Address: replica.Address})
+	}
+	for _, key := range l.config.ClientKeys {
+		state.Clients = append(state.Clients, &wire.AuthorizedClient{Name: key.Name, PublicKey: key.PublicKey})
+	}
+	return &wire.LedgerSnapshot{
+		State:       state,
+		Policies:    [][]byte{l.genesisPolicy.GetDocument()},
+		Calibration: calibration.New(l.membership).Encode(),
+	}
+}
+
+// encodeSnapshot yields the encoding of a wire.LedgerSnapshot in parts, which share a buffer. Each
+// tally, an element of the last field, is one part.
+func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
+	root := l.GetLogRoot()
+	snapshot := &wire.LedgerSnapshot{
+		Version: formatVersion, Position: l.position, State: l.state, LogSize: l.GetLogSize(), LogRoot: root[:],
+		Policies:    [][]byte{l.policy.GetDocument()},
+		Calibration: l.calibration.Encode(),
+	}
+	policyDigests := []claim.Digest{l.policy.GetDigest()}
+	for open := range l.iterateTallies {
+		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
+			policyDigests = append(policyDigests, policyDigest)
+			snapshot.Policies = append(snapshot.Policies, open.policy.GetDocument())
+		}
+	}
+	part := wire.Encode(snapshot)
+	element := &wire.LedgerSnapshot{Tallies: make([]*wire.Tally, 1)}
+	for open := range l.iterateTallies {
+		if !yield(part) {
+			return
+		}
+		policyDigest := open.policy.GetDigest()
+		open.Facts, open.PolicyDigest, open.Votes = encodeFacts(&open.facts), policyDigest[:], l.voteBuffer.convertVotes(open.votes)
+		element.Tallies[0] = open.Tally
+		part = wire.Append(part[:0], element)
+		open.Facts, open.PolicyDigest, open.Votes = nil, nil, nil
+	}
+	yield(part)
+}
+
+func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {
+	snapshot := &wire.LedgerSnapshot{}
+	if err := snapshot.UnmarshalVT(body); err != nil {
+		return nil, fmt.Errorf("decode the snapshot: %w", err)
+	}
+	if snapshot.Version != formatVersion {
+		return nil, fmt.Errorf("the snapshot has format version %d; this release reads version %d", snapshot.Version, formatVersion)
+	}
+	if snapshot.State == nil || len(snapshot.Policies) == 0 {
+		return nil, errors.New("the snapshot lacks its state or its policy")
+	}
+	return snapshot, nil
+}
+
+// restoreSnapshot replaces the working state. It changes nothing if it returns an error.
+func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
+	replicas := slices.Clone(l.membership.Replicas)
+	if len(snapshot.State.Replicas) != len(replicas) {
+		return fmt.Errorf("the snapshot has %d replicas, not %d", len(snapshot.State.Replicas), len(replicas))
+	}
+	for index, replica := range snapshot.State.Replicas {
+		replicas[index].VerifierKey, replicas[index].Address = replica.VerifierKey, replica.Address
+	}
+	membership, err := cluster.NewMembership(l.membership.Origin, snapshot.State.Epoch, replicas)
+	if err != nil {
+		return fmt.Errorf("membership of the snapshot: %w", err)
+	}
+	calibrationState, err := calibration.Restore(membership, snapshot.Calibration)
+	if err != nil {
+		return fmt.Errorf("calibration of the snapshot: %w", err)
+	}
+	policies := make([]*checker.Policy, len(snapshot.Policies))
+	for index, document := range snapshot.Policies {
+		if policies[index], err = l.parsePolicy(document); err != nil {
+			return fmt.Errorf("policy %d of the snapshot: %w", index, err)
+		}
+	}
+	tallies := make([]*tally, len(snapshot.Tallies))
+	for index, stored := range snapshot.Tallies {
+		policyIndex := slices.IndexFunc(policies, func(policy *checker.Policy) bool {
+			digest := policy.GetDigest()
+			return slices.Equal(digest[:], stored.PolicyDigest)
+		})
+		if policyIndex < 0 || stored.Facts == nil {
+			return fmt.Errorf("tally %d of the snapshot lacks its policy or its facts", stored.AdmissionIndex)
+		}
+		tallies[index] = newTally(stored, decodeFacts(stored.Facts), policies[policyIndex])
+		l.restoreVotes(tallies[index])
+	}
+
+	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
+	l.openTallies.Init()
+	l.talliesBySubject = map[claim.Digest]*tally{}
+	l.pendingByClaimID = map[string]*tally{}
+	l.pendingHistories = map[string]*pendingHistory{}
+	for _, open := range tallies {
+		l.addTally(open)
+	}
+	l.conditions = l.computeConditions()
+	return nil
+}
+
+// parsePolicy avoids compiling the genesis policy again.
+func (l *Ledger) parsePolicy(document []byte) (*checker.Policy, error) {
+	if slices.Equal(document, l.genesisPolicy.GetDocument()) {
+		return l.genesisPolicy, nil
+	}
+	return checker.ParsePolicy(document)
+}
+
+func encodeFacts(facts *claim.Facts) *wire.ClaimFacts {
+	return &wire.ClaimFacts{
+		ClaimId: facts.ID, Attempt: uint32(facts.Attempt), LossDate: facts.LossDate, ClaimedCents: facts.ClaimedCents,
+		CoverageType: facts.Coverage.Type, LimitCents: facts.Coverage.LimitCents, DeductibleCents: facts.Coverage.DeductibleCents,
+		EffectiveFrom: facts.Coverage.EffectiveFrom, EffectiveTo: facts.Coverage.EffectiveTo,
+		NarrativeDigest: facts.NarrativeDigest[:],
+	}
+}
+
+func decodeFacts(stored *wire.ClaimFacts) claim.Facts {
+	facts := claim.Facts{Terms: claim.Terms{
+		ID: stored.ClaimId, Attempt: int(stored.Attempt), LossDate: stored.LossDate, ClaimedCents: stored.ClaimedCents,
+		Coverage: claim.Coverage{
+			Type: stored.CoverageType, LimitCents: stored.LimitCents, DeductibleCents: stored.DeductibleCents,
+			EffectiveFrom: stored.EffectiveFrom, EffectiveTo: stored.EffectiveTo,
+		},
+	}}
+	copy(facts.NarrativeDigest[:], stored.NarrativeDigest)
+	return facts
+}

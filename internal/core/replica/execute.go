@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// maxItemsPerAdvance and maxCommitsPerAdvance bound one Advance during a replay, so that the
+// replica keeps answering its peers.
+const (
+	maxItemsPerAdvance   = 20_000
+	maxCommitsPerAdvance = 256
+)
+
+// advanceConsensus stores accepted blocks, executes commits and proposes, until none of them
+// enables another. It reports whether it stopped early, with commits left to execute.
+func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
+	for r.core != nil && r.err == nil {
+		// Blocks are written before the ledger rows and signatures that follow from them, and
+		// the store makes writes durable in order.
+		r.applyConsensusEffects()
+		if r.executeCommits() {
+			return true
+		}
+		r.advanceRecovery()
+		if !r.proposeBlock() {
+			break
+		}
+	}
+	return false
+}
+
+func (r *Replica) applyConsensusEffects() {
+	effects := r.core.TakeEffects(r.now)
+	for _, accepted := range effects.Accepted {
+		if accepted.Author == r.self {
+			r.noteOwnHeader(accepted.Header)
+		}
+	}
+	r.checkStorageError(r.blocks.addBlocks(effects.Accepted))
+	for _, fetch := range effects.Fetches {
+		request := &wire.BlockRequest{Epoch: r.getActiveMembership().Epoch}
+		for _, reference := range fetch.References {
+			request.References = append(request.References, reference.ToWire())
+		}
+		r.sendMessage(fetch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
+	}
+	for _, conflict := range effects.Conflicts {
+		r.handleConflict(conflict)
+	}
+}
+
+func (r *Replica) executeCommits() (hasMoreCommits bool) {
+	itemCount := 0
+	for range maxCommitsPerAdvance {
+		if r.core == nil || r.err != nil {
+			return false
+		}
+		commit, found := r.core.NextCommit()
+		if !found {
+			return false
+		}
+		// NextCommit moves the garbage-collection round, which can release buffered blocks.
+		r.applyConsensusEffects()
+		r.executeCommit(commit)
+		for _, delivered := range commit.Blocks {
+			itemCount += len(delivered.Items)
+		}
+		if itemCount >= maxItemsPerAdvance {
+			break
+		}
+	}
+	return true
+}
+
+func (r *Replica) executeCommit(commit consensus.Commit) {
+	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.committedRound == 0
+	effects, err := r.ledger.Execute(commit.Blocks)
+	if !r.checkStorageError(err) {
+		return
+	}
+	r.expiry.recordProgress(r.now)
+	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
+	r.lastCommit, r.catchUp.committedRound = r.now, commit.Round
+	r.applyLedgerEffects(effects)
+
+	for _, delivered := range commit.Blocks {
+		if delivered.Author == r.self && delivered.Incarnation == r.config.Incarnation {
+			r.noteDelivered(delivered)
+		}
+	}
+	for _, collected := range commit.Collected {
+		// A replacement replays the epochs of its predecessor, whose votes it must not sign.
+		if r.isMember(r.epochs.Load().findMembership(collected.Epoch)) {
+			r.requeueBlock(collected)
+		}
+	}
+	if !r.ready && r.proposer.hasDeliveredBlock {
+		r.becomeReady()
+	}
+
+	switch {
+	case effects.EpochEnded:
+		r.stopEpoch()
+		r.saveSnapshot(nil)
+	case effects.SnapshotDue:
+		r.saveSnapshot(r.core.GetPosition())
+	case r.ledger.GetLogSize() > logSize || isFirstOfEpoch:
+		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
+		r.addCheckpoint(r.buildCheckpoint())
+	}
+}
+
+func (r *Replica) applyLedgerEffects(effects ledger.Effects) {
+	if r.ready {
+		r.requestVotes(effects.Admitted)
+	}
+	for _, subject := range effects.Closed {
+		r.closeSubject(subject)
+	}
+	r.output.Receipts = append(r.output.Receipts, effects.Receipts...)
+	for _, evidence := range effects.Accusations {
+		r.queueAccusation(evidence)
+	}
+	r.counters.IncarnationConflicts += uint64(effects.ConflictCount)
+	r.updateExclusions()
+}
+
+func (r *Replica) updateExclusions() {
+	for peer := range r.peers {
+		r.core.SetExcluded(peer, r.ledger.IsExcluded(peer))
+	}
+}

@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// Inbound is a peer's message after the checks that need no replica state.
+type Inbound struct {
+	Content *wire.PeerMessage
+	// Block is set if Content is a block.
+	Block *block.Block
+}
+
+// Decode hashes and verifies a message, and reports false if it must be dropped. It may run
+// concurrently with every other method, which keeps this work outside the host's lock.
+func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
+	encoded, isBlock := content.GetKind().(*wire.PeerMessage_Block)
+	if !isBlock {
+		return Inbound{Content: content}, !isOversized(content)
+	}
+	decoded, err := block.Decode(encoded.Block)
+	if err != nil {
+		return Inbound{}, false
+	}
+	membership := r.epochs.Load().findMembership(decoded.Epoch)
+	if membership == nil || decoded.Verify(membership) != nil {
+		return Inbound{}, false
+	}
+	return Inbound{Content: content, Block: decoded}, true
+}
+
+// maxRetainedMessageBytes bounds the messages that a replica keeps without verifying them.
+const maxRetainedMessageBytes = 1 << 10
+
+// isOversized detects padding, which decoded messages retain as unknown fields.
+func isOversized(content *wire.PeerMessage) bool {
+	switch content.GetKind().(type) {
+	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_Status, *wire.PeerMessage_RecoveryReport:
+		return content.SizeVT() > maxRetainedMessageBytes
+	}
+	return false
+}
+
+// Receive processes a message from the authenticated replica peer.
+func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
+	r.now = now
+	if peer == r.self || r.err != nil {
+		return
+	}
+	switch content := message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Block:
+		if r.core != nil && message.Block.Epoch == r.getActiveMembership().Epoch {
+			r.core.AddBlock(now, peer, message.Block)
+		}
+	case *wire.PeerMessage_Status:
+		r.handleStatus(peer, content.Status)
+	case *wire.PeerMessage_CheckpointSignature:
+		r.handleCheckpointSignature(peer, content.CheckpointSignature)
+	case *wire.PeerMessage_CertifiedCheckpoint:
+		if r.chargeRequest(peer) {
+			r.handleCertifiedCheckpoint(content.CertifiedCheckpoint)
+		}
+	case *wire.PeerMessage_RecoveryReport:
+		r.handleRecoveryReport(peer, content.RecoveryReport)
+	case *wire.PeerMessage_RoundResponse:
+		r.handleRoundResponse(peer, content.RoundResponse)
+	case *wire.PeerMessage_SnapshotOffer:
+		r.handleSnapshotOffer(peer, content.SnapshotOffer)
+	case *wire.PeerMessage_SnapshotChunk:
+		r.handleSnapshotChunk(peer, content.SnapshotChunk)
+	case *wire.PeerMessage_LogResponse:
+		r.handleLogResponse(peer, content.LogResponse)
+	case *wire.PeerMessage_ArchiveResponse:
+		r.handleArchiveResponse(peer, content.ArchiveResponse)
+	default:
+		r.serveRequest(peer, message.Content)
+	}
+}
+
+func wrapBlock(encoded []byte) *wire.PeerMessage {
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: encoded}}
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/stretchr/testify/require"
+	"github.com/transparency-dev/merkle/rfc6962"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	replicaCount = 4
+	faultyPeer   = 1
+)
+
+// openReplica returns replica 0 with an empty store, and the keys of its committee followed by a spare one.
+func openReplica(t *testing.T) (*Replica, *simkeys.Committee) {
+	committee := simkeys.NewCommittee("", replicaCount+1)
+	replicas := slices.Clone(committee.Membership.Replicas[:replicaCount])
+	for index := range replicas {
+		replicas[index].Family = string(rune('a' + index))
+	}
+	config := &cluster.Config{ID: "test", Committees: []cluster.Committee{{Replicas: replicas}}, Policy: checker.GetDefaultPolicy().GetDocument()}
+	r, err := Open(Config{Cluster: config, Key: committee.Keys[0], Consensus: consensus.NewConfig(replicaCount, 0)}, memstore.New(), 0)
+	require.NoError(t, err)
+	return r, committee
+}
+
+func receiveMessage(r *Replica, message *wire.PeerMessage) {
+	if inbound, isValid := r.Decode(message); isValid {
+		r.Receive(0, faultyPeer, inbound)
+	}
+}
+
+// The host writes epoch certificates one to a line, reads them at every start and sends them to clients.
+func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
+	r, committee := openReplica(t)
+	verifierKey, err := cluster.FormatVerifierKey(3, signing.GetPublicKey(committee.Keys[replicaCount]))
+	require.NoError(t, err)
+	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: 1, Replica: 3, VerifierKey: verifierKey}})
+	head := checkpoint.Checkpoint{
+		Origin: r.GetMembership().Origin, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(epochRecord)), CommitIndex: 1, StateLength: 1,
+	}
+	signatures := map[int][]byte{}
+	for index, key := range committee.Keys[:replicaCount] {
+		signatures[index] = ed25519.Sign(key, head.FormatText())
+	}
+	note := checkpoint.Assemble(head, r.GetMembership(), signatures)
+	padded, err := json.Marshal(verify.Certificate{
+		Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note),
+		Epochs: []verify.Certificate{{Record: make([]byte, 1<<20)}},
+	}, jsontext.Multiline(true))
+	require.NoError(t, err)
+
+	r.startTransfer()
+	offer := &wire.SnapshotOffer{Checkpoint: note, EpochCertificates: [][]byte{padded}}
+	receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+	require.Len(t, r.GetEpochCertificates(), 1)
+	require.Zero(t, bytes.Count(r.GetEpochCertificates()[0], []byte("\n")))
+	require.Less(t, len(r.GetEpochCertificates()[0]), 4096)
+}
+
+func TestPaddedSignatureIsNotRetained(t *testing.T) {
+	r, _ := openReplica(t)
+	signature := &wire.CheckpointSignature{CommitIndex: 9, Signature: make([]byte, ed25519.SignatureSize)}
+	message := &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}}
+	receiveMessage(r, message)
+	require.Equal(t, 1, len(r.certifier.early[faultyPeer]))
+
+	unknownField := protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 1<<20))
+	require.NoError(t, signature.UnmarshalVT(unknownField))
+	receiveMessage(r, message)
+	require.Equal(t, 1, len(r.certifier.early[faultyPeer]))
+}
+
+// The last byte of a chunk would be charged as one byte, and keep the whole chunk in the send queue.
+func TestSnapshotIsServedInWholeChunks(t *testing.T) {
+	r, _ := openReplica(t)
+	info, err := r.ledger.SaveSnapshot(nil)
+	require.NoError(t, err)
+	for offset, expectedLength := range map[uint64]int{0: int(info.Length), info.Length - 1: 0} {
+		request := &wire.SnapshotChunkRequest{CommitIndex: info.CommitIndex, Offset: offset}
+		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
+		require.Len(t, r.output.Messages[len(r.output.Messages)-1].Content.GetSnapshotChunk().Data, expectedLength)
+	}
+}
+
+func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
+	r, _ := openReplica(t)
+	r.proposer.lastBlock = &block.Block{Encoded: make([]byte, block.MaxPayloadBytes)}
+	for index := range uint32(1000) {
+		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
+	}
+	require.LessOrEqual(t, len(r.output.Messages), servedBytesPerSecond/block.MaxPayloadBytes+1)
+}
+
+// The ledger skips the rest of a block after too many forged batches, so a flood of them could
+// otherwise keep out the command that revokes their sender's key.
+func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
+	r, _ := openReplica(t)
+	r.ready = true
+	for _, size := range []int{block.MaxPayloadBytes / 2, 1} {
+		batch := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}
+		for err := error(nil); err == nil; {
+			err = r.Submit(batch)
+		}
+	}
+	require.Greater(t, r.GetQueuedBytes(), maxClientQueueBytes-100)
+	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
+	require.NoError(t, r.Submit(command))
+	require.Equal(t, wire.Encode(command), r.mempool.takePayload()[0])
+}

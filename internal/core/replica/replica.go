@@ -1,0 +1,235 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// tickInterval is the period of all retransmissions, and the shortest of status messages.
+	tickInterval = 500 * time.Millisecond
+	// Broadcast as Message.Peer addresses every other replica.
+	Broadcast = -1
+)
+
+// Config is fixed for the lifetime of a Replica.
+type Config struct {
+	Cluster   *cluster.Config
+	Committee int
+	Key       ed25519.PrivateKey
+	// Incarnation must be drawn at random for each Open.
+	Incarnation uint64
+	// Expiry is how long an attempt may wait for votes while consensus makes progress.
+	Expiry time.Duration
+	// Consensus also names this replica, in its Self field.
+	Consensus consensus.Config
+	// Ledger must be the same on every replica; the zero value selects the defaults.
+	Ledger ledger.Options
+	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of
+	// replaying blocks; 0 selects the default.
+	TransferLagRecords uint64
+	// EpochCertificates optionally holds JSON certificates of the epoch records from epoch 1. A
+	// replica with an empty store needs them once most keys of cluster.json have been replaced.
+	EpochCertificates [][]byte
+}
+
+// Message is a message to one peer or to Broadcast.
+type Message struct {
+	Peer    int
+	Content *wire.PeerMessage
+}
+
+// Output is the work that Advance hands to the host.
+type Output struct {
+	// Sync requires Store.Sync before Messages are sent and before the next Advance.
+	Sync     bool
+	Messages []Message
+	// Attempts need one AddVote each. An incarnation lists an attempt at most once.
+	Attempts []*ledger.Attempt
+	// Closed lists the subjects that no longer need a vote.
+	Closed   []claim.Digest
+	Receipts []ledger.ClientReceipt
+	// Deadline is the latest time for the next Advance.
+	Deadline time.Duration
+}
+
+// Counters count events since Open.
+type Counters struct {
+	LeaderTimeouts uint64
+	// SkippedSlots are blocks that were missing or too late to commit in their own round.
+	SkippedSlots uint64
+	// IncarnationConflicts are conflicting blocks or votes that are not evidence.
+	IncarnationConflicts uint64
+	StateTransfers       uint64
+	// RejectedResponses are responses to fetches that failed verification.
+	RejectedResponses uint64
+}
+
+// Replica is the state machine. See the package documentation for the calling rules.
+type Replica struct {
+	config Config
+	self   int
+	store  kv.Store
+	ledger *ledger.Ledger
+	blocks *blockStore
+	epochs atomic.Pointer[epochChain]
+	// core is nil while records are imported, and between the end of an epoch and the
+	// certificate of that end.
+	core *consensus.Core
+
+	peers        []peerState
+	mempool      mempool
+	expiry       expiryTimer
+	proposer     proposer
+	certifier    certifier
+	recovery     recovery
+	catchUp      catchUp
+	transfer     *transfer
+	archiveFetch fetcher
+	snapshots    []retainedSnapshot
+	// accusedAt holds the time of the last accusation of each replica.
+	accusedAt map[int]time.Duration
+
+	now        time.Duration
+	nextTick   time.Duration
+	lastCommit time.Duration
+	lastStatus time.Duration
+	ready      bool
+	counters   Counters
+	output     Output
+	// err is the first storage failure. It is permanent, and suppresses all further output.
+	err error
+}
+
+// Open loads the replica's last snapshot and blocks from store. Advance replays the blocks.
+func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
+	store = &failStopStore{Store: store}
+	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
+	if err != nil {
+		return nil, err
+	}
+	size := config.Consensus.ReplicaCount
+	blocks, err := openBlockStore(store, state, size)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		config: config, self: config.Consensus.Self, store: store, ledger: state, blocks: blocks,
+		peers:     newPeerStates(size),
+		mempool:   newMempool(),
+		certifier: newCertifier(size),
+		accusedAt: map[int]time.Duration{},
+		now:       now, nextTick: now, lastCommit: now, expiry: expiryTimer{lastProgressTime: now},
+	}
+	r.catchUp.fetch.peer, r.archiveFetch.peer = r.self, r.self
+	if err := errors.Join(r.loadEpochs(), r.loadRecovery()); err != nil {
+		return nil, err
+	}
+	if state.IsImporting() {
+		r.startTransfer()
+	} else {
+		r.adoptSnapshot()
+		r.loadCertifiedSnapshot()
+	}
+	return r, r.err
+}
+
+// Advance runs everything that has become possible and returns the resulting work. An error is
+// a storage failure, after which the host must stop.
+func (r *Replica) Advance(now time.Duration) (Output, error) {
+	r.now = now
+	r.countOwnSignatures()
+	r.startEpoch()
+	r.advanceTransfer()
+	hasMoreCommits := r.advanceConsensus()
+	if r.core == nil {
+		r.advanceRecovery()
+	}
+	r.signCheckpoints()
+	r.advanceCatchUp()
+	r.advanceArchiveBackfill()
+	if now >= r.nextTick {
+		r.nextTick = now + tickInterval
+		r.runTick()
+	}
+	if r.err != nil {
+		return Output{}, r.err
+	}
+
+	output := r.output
+	r.output = Output{}
+	output.Deadline = r.nextTick
+	if hasMoreCommits || r.certifier.hasUncountedSignatures {
+		output.Deadline = now
+	} else if r.canPropose() {
+		output.Deadline = min(output.Deadline, r.core.GetDeadline())
+	}
+	return output, nil
+}
+
+func (r *Replica) runTick() {
+	if !r.isProposingSteadily() {
+		// The round may have stalled because blocks were lost. A peer that lacks the parents of
+		// the repeated block fetches them from here.
+		r.sendOwnBlock(Broadcast)
+		r.broadcastStatus()
+	}
+	r.requestRecoveryReports()
+	r.resendSignatures()
+	if r.transfer != nil {
+		r.requestSnapshotOffers()
+	}
+}
+
+func (r *Replica) sendMessage(peer int, content *wire.PeerMessage) {
+	r.output.Messages = append(r.output.Messages, Message{Peer: peer, Content: content})
+}
+
+// checkStorageError records a storage failure and reports whether err is nil.
+func (r *Replica) checkStorageError(err error) bool {
+	if r.err == nil {
+		r.err = err
+	}
+	return err == nil
+}
+
+func (r *Replica) putValue(key, value []byte) {
+	batch := r.store.NewBatch()
+	batch.Put(key, value)
+	r.checkStorageError(batch.Commit())
+}
+
+// isMember reports whether this replica's key is the key of its index in membership.
+func (r *Replica) isMember(membership *cluster.Membership) bool {
+	return membership.Keys[r.self].Equal(r.config.Key.Public())
+}
+
+// IsReady reports whether the ledger is recent enough to answer clients.
+func (r *Replica) IsReady() bool { return r.ready }
+
+// GetLedger returns the ledger for queries, which are meaningful only while IsReady.
+func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
+
+// GetRound returns the highest round that the replica has stored in its current epoch.
+func (r *Replica) GetRound() uint64 {
+	return r.blocks.getHighestRound(r.getActiveMembership().Epoch)
+}
+
+// GetCounters returns the event counts since Open.
+func (r *Replica) GetCounters() Counters {
+	counters := r.counters
+	if r.core != nil {
+		counters.LeaderTimeouts += r.core.GetLeaderTimeoutCount()
+		counters.SkippedSlots += r.core.GetSkippedSlotCount()
+	}
+	return counters
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"crypto/sha256"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/preload"
+)
+
+// countRoundTrips delivers the requests of r to serve, and the responses to r, until none is left.
+func countRoundTrips(r *Replica, serve func(*wire.PeerMessage) []Message) (roundTripCount int) {
+	for ; len(r.output.Messages) > 0; roundTripCount++ {
+		requests := r.output.Messages
+		r.output.Messages = nil
+		for _, request := range requests {
+			for _, response := range serve(request.Content) {
+				receiveMessage(r, response.Content)
+			}
+		}
+	}
+	return roundTripCount
+}
+
+func TestTransferPipelinesRecords(t *testing.T) {
+	// The requester starts inside a segment, and the log ends inside one.
+	const initialCount, recordCount = 100, maxRequestedRecords + logSegmentRecords + 7
+	records := make([][]byte, recordCount)
+	for index := range records {
+		records[index] = preload.GenerateRecord(uint64(index))
+	}
+	source, _ := openReplica(t)
+	require.NoError(t, source.ledger.ImportRecords(records))
+	r, _ := openReplica(t)
+	require.NoError(t, r.ledger.ImportRecords(records[:initialCount]))
+
+	target := checkpoint.Checkpoint{Size: recordCount, Root: source.ledger.GetLogRoot(), CommitIndex: 1, StateLength: 1}
+	r.transfer = &transfer{target: Certified{Checkpoint: target}, hasBody: true, fetch: fetcher{peer: faultyPeer}}
+	r.requestRecords()
+	servedCount := 0
+	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
+		source.output.Messages = nil
+		receiveMessage(source, request)
+		for _, response := range source.output.Messages {
+			servedCount += len(response.Content.GetLogResponse().Range.Records)
+		}
+		return source.output.Messages
+	})
+	require.Equal(t, target.Root, r.ledger.GetLogRoot())
+	require.Equal(t, recordCount-initialCount, servedCount)
+	require.Equal(t, 2, roundTripCount)
+}
+
+func TestTransferPipelinesSnapshotChunks(t *testing.T) {
+	body := make([]byte, (maxRequestedChunks+2)*ledger.SnapshotChunkBytes+7)
+	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
+	r, _ := openReplica(t)
+	r.transfer = &transfer{target: Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
+	r.requestSnapshotChunks()
+	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
+		offset := request.GetSnapshotChunkRequest().Offset
+		chunk := &wire.SnapshotChunk{CommitIndex: 1, Offset: offset, Data: body[offset:min(offset+ledger.SnapshotChunkBytes, target.StateLength)]}
+		return []Message{{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}}}}
+	})
+	require.True(t, r.transfer.hasBody)
+	require.Equal(t, 2, roundTripCount)
+}
+
+// A restarted replica holds up to a snapshot interval of rounds that it has not yet executed.
+func TestCatchUpSkipsStoredRounds(t *testing.T) {
+	const highestRound = 100
+	r, committee := openReplica(t)
+	r.core = consensus.New(r.config.Consensus, nil)
+	var parents []block.Reference
+	for round := uint64(1); round <= highestRound; round++ {
+		var references []block.Reference
+		for author, key := range committee.Keys[:replicaCount] {
+			stored := block.Sign(block.Draft{Round: round, Author: author, Parents: parents}, r.GetMembership(), key)
+			r.core.RestoreBlock(0, stored)
+			references = append(references, stored.Reference)
+		}
+		parents = references
+	}
+	require.EqualValues(t, highestRound-fetchLagRounds, r.getFirstNeededRound())
+}

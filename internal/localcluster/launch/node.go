@@ -1,0 +1,73 @@
+package launch
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"os"
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/adversary"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+// NewNodeOptions selects the model of a node: the endpoint in its model.json, or else the
+// simulator. s may be nil, which selects the default answer model.
+func NewNodeOptions(config *deployment.NodeConfig, s *scenario.Scenario, clock simmodel.Clock) (node.Options, error) {
+	options := node.Options{Config: config, DataDirectory: deployment.GetDataDirectory(config.Directory), Logger: slog.Default()}
+	if s == nil {
+		s = newDefaultScenario(config.Cluster)
+	} else if err := CheckScenario(config.Cluster, s); err != nil {
+		return options, err
+	}
+	world := simmodel.NewWorld(s)
+	_, err := os.Lstat(config.GetModelPath())
+	switch {
+	case !errors.Is(err, fs.ErrNotExist):
+		options.Model, err = model.OpenReloadable(config.GetModelPath(), config.Cluster.Simulated)
+		return options, err
+	case !config.Cluster.Simulated:
+		return options, fmt.Errorf("%s is missing, and cluster %s does not accept simulated models", config.GetModelPath(), config.Cluster.ID)
+	}
+	options.Model = world.NewModel(config.Replica, clock)
+	options.Hooks = adversary.NewHooks(s, config, world, clock)
+	return options, nil
+}
+
+// CheckScenario returns an error unless the nodes of config may run s.
+func CheckScenario(config *cluster.Config, s *scenario.Scenario) error {
+	if !config.Simulated {
+		return fmt.Errorf("cluster %s uses real models, so it runs no scenario", config.ID)
+	}
+	hasSameFamily := func(actual cluster.Replica, simulated scenario.Replica) bool {
+		return actual.Family == simulated.Family
+	}
+	for _, committee := range config.Committees {
+		if !slices.EqualFunc(committee.Replicas, s.ListReplicas(), hasSameFamily) {
+			return fmt.Errorf("models.families of scenario %q does not match the families of the %d replicas in cluster.json", s.Name, len(committee.Replicas))
+		}
+	}
+	return nil
+}
+
+// newDefaultScenario returns the default scenario with the families of config.
+func newDefaultScenario(config *cluster.Config) *scenario.Scenario {
+	s := scenario.GetDefault()
+	s.Committees = len(config.Committees)
+	var families []scenario.Family
+	for _, replica := range config.Committees[0].Replicas {
+		if len(families) == 0 || families[len(families)-1].Name != replica.Family {
+			families = append(families, scenario.Family{Name: replica.Family})
+		}
+		family := &families[len(families)-1]
+		family.Temperatures = append(family.Temperatures, replica.Temperature)
+	}
+	s.Models.Families = families
+	return s
+}

@@ -1,0 +1,88 @@
+// Package launch connects a deployment to its models: endpoints in production, and the simulator
+// and its adversaries in a simulated cluster.
+package launch
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+)
+
+// NewInitOptions returns the options of a simulated cluster with the committees of s.
+func NewInitOptions(s *scenario.Scenario) deployment.InitOptions {
+	options := deployment.InitOptions{CommitteeCount: s.Committees}
+	for _, replica := range s.ListReplicas() {
+		options.Replicas = append(options.Replicas, deployment.ReplicaOptions{Family: replica.Family, Temperature: replica.Temperature})
+	}
+	return options
+}
+
+// modelsFile is the format of the argument of `quorate init --models`.
+type modelsFile struct {
+	Families []modelFamily `json:"families"`
+}
+
+type modelFamily struct {
+	Name string `json:"name"`
+	// Temperatures has one element for each replica; null omits the parameter from requests.
+	Temperatures []*float64 `json:"temperatures"`
+	// Settings is the content of model.json without version and temperature.
+	Settings model.Settings `json:"settings"`
+}
+
+// LoadModels returns the replicas that the models file at path describes.
+func LoadModels(path string) ([]deployment.ReplicaOptions, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var file modelsFile
+	if err := json.Unmarshal(content, &file, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	var replicas []deployment.ReplicaOptions
+	for index, family := range file.Families {
+		members, err := family.listReplicas()
+		if err != nil {
+			return nil, fmt.Errorf("%s: families[%d]: %w", path, index, err)
+		}
+		replicas = append(replicas, members...)
+	}
+	return replicas, nil
+}
+
+func (f *modelFamily) listReplicas() ([]deployment.ReplicaOptions, error) {
+	switch {
+	case f.Name == "":
+		return nil, errors.New("name is required")
+	case len(f.Temperatures) == 0:
+		return nil, errors.New("temperatures needs one element for each replica")
+	case f.Settings.Temperature != nil:
+		return nil, errors.New("settings.temperature is not allowed; temperatures sets it for each replica")
+	}
+	var replicas []deployment.ReplicaOptions
+	for _, temperature := range f.Temperatures {
+		settings := f.Settings
+		settings.Version, settings.Temperature = cmp.Or(settings.Version, model.SettingsVersion), temperature
+		content, err := json.Marshal(settings, jsontext.WithIndent("  "))
+		if err != nil {
+			return nil, err
+		}
+		if _, err := model.ParseSettings(content); err != nil {
+			return nil, fmt.Errorf("settings: %w", err)
+		}
+		// An endpoint that takes no temperature samples at 1.
+		replicas = append(replicas, deployment.ReplicaOptions{
+			Family: f.Name, Temperature: *cmp.Or(temperature, new(1.0)), ModelSettings: append(content, '\n'),
+		})
+	}
+	return replicas, nil
+}

@@ -1,0 +1,157 @@
+package supervisor
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
+)
+
+// Options describes the children of a Cluster.
+type Options struct {
+	// Executable is the path of the quorate binary.
+	Executable string
+	// Directory holds the deployment.
+	Directory string
+	// CommonArguments are appended to the command line of every child, and NodeArguments to
+	// that of every node.
+	CommonArguments, NodeArguments []string
+	// LogDirectory receives one log file for each child. If it is empty, children log to the
+	// supervisor's standard error.
+	LogDirectory string
+	// ReportExit is called, on another goroutine, when a child exits by itself.
+	ReportExit func(error)
+}
+
+// Cluster controls the child processes of one deployment. Calls for different nodes may be
+// concurrent.
+type Cluster struct {
+	options Options
+	configs []*deployment.NodeConfig
+	nodes   []*process
+	gateway *process
+}
+
+// New starts nothing. The caller calls Stop or Kill, also after a failed start.
+func New(options Options) *Cluster { return &Cluster{options: options} }
+
+// StartNodes starts every node of the deployment and returns once all are ready.
+func (c *Cluster) StartNodes(ctx context.Context) (err error) {
+	if c.configs, err = deployment.LoadNodes(c.options.Directory); err != nil {
+		return err
+	}
+	// Checking first also ensures that no other program answers the readiness probes.
+	for node, config := range c.configs {
+		for _, address := range []string{config.ListenAddress, config.MetricsAddress} {
+			if err := portlease.CheckAddress(address); err != nil {
+				return fmt.Errorf("node %d cannot start: %w", node, err)
+			}
+		}
+	}
+	c.nodes = make([]*process, len(c.configs))
+	for node := range c.nodes {
+		if err := c.StartNode(node); err != nil {
+			return err
+		}
+	}
+	for node, config := range c.configs {
+		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, c.nodes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// StartGateway starts a gateway on address and returns once it is ready.
+func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) {
+	if err := portlease.CheckAddress(address); err != nil {
+		return fmt.Errorf("the gateway cannot start: %w", err)
+	}
+	c.gateway, err = c.startChild("gateway", nil, "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
+	if err != nil {
+		return err
+	}
+	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+}
+
+// CountNodes returns the number of nodes that StartNodes found.
+func (c *Cluster) CountNodes() int { return len(c.nodes) }
+
+func (c *Cluster) startChild(name string, environment []string, arguments ...string) (*process, error) {
+	var logPath string
+	if c.options.LogDirectory != "" {
+		if err := os.MkdirAll(c.options.LogDirectory, 0o700); err != nil {
+			return nil, err
+		}
+		logPath = filepath.Join(c.options.LogDirectory, name+".log")
+	}
+	command := exec.Command(c.options.Executable, append(arguments, c.options.CommonArguments...)...)
+	// A later entry wins, so the supervisor's own environment overrides these defaults.
+	command.Env = slices.Concat(environment, command.Environ())
+	return startProcess(name, logPath, command, c.options.ReportExit)
+}
+
+// StartNode starts a stopped node and does not wait for it.
+func (c *Cluster) StartNode(node int) error {
+	if c.IsRunning(node) {
+		return fmt.Errorf("node %d is already running", node)
+	}
+	arguments := append([]string{"node", c.configs[node].Directory}, c.options.NodeArguments...)
+	// A runtime that assumes it has every core spins and collects garbage on those of other nodes.
+	coreCount := runtime.GOMAXPROCS(0)
+	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 3*coreCount/len(c.nodes))))}
+	var err error
+	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), environment, arguments...)
+	return err
+}
+
+// IsRunning reports whether the node's process exists. A paused node is running.
+func (c *Cluster) IsRunning(node int) bool { return c.nodes[node].isRunning() }
+
+// KillNode sends SIGKILL and waits for the node to exit.
+func (c *Cluster) KillNode(node int) error {
+	c.nodes[node].killChild()
+	return nil
+}
+
+// PauseNode sends SIGSTOP.
+func (c *Cluster) PauseNode(node int) error {
+	if !c.IsRunning(node) {
+		return fmt.Errorf("node %d cannot be paused: it is not running", node)
+	}
+	return c.nodes[node].pauseChild()
+}
+
+// ResumeNode sends SIGCONT.
+func (c *Cluster) ResumeNode(node int) error {
+	if !c.IsRunning(node) {
+		return fmt.Errorf("node %d cannot be resumed: it is not running", node)
+	}
+	return c.nodes[node].resumeChild()
+}
+
+// Stop shuts down the gateway and then all nodes gracefully.
+func (c *Cluster) Stop() {
+	c.gateway.stopChild()
+	var group sync.WaitGroup
+	for _, node := range c.nodes {
+		group.Go(node.stopChild)
+	}
+	group.Wait()
+}
+
+// Kill ends every child with SIGKILL.
+func (c *Cluster) Kill() {
+	var group sync.WaitGroup
+	for _, child := range append([]*process{c.gateway}, c.nodes...) {
+		group.Go(child.killChild)
+	}
+	group.Wait()
+}

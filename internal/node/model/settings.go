@@ -1,0 +1,167 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"net/url"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+// SettingsVersion is the value of Settings.Version.
+const SettingsVersion = 1
+
+const (
+	// defaultMaxConcurrency admits the 2,000 claims in flight at peak load without queuing.
+	defaultMaxConcurrency = 2048
+	highestMaxConcurrency = 1 << 16
+	defaultMaxRetries     = 4
+	highestMaxRetries     = 100
+)
+
+var (
+	promptVersionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	variableNamePattern  = regexp.MustCompile(`^[A-Z_][A-Z0-9_]*$`)
+	apiKeyPattern        = regexp.MustCompile(`^[!-~]+$`)
+)
+
+// Settings is the content of a node's model.json. A relative path in it is
+// relative to the directory of that file.
+type Settings struct {
+	Version int `json:"version"`
+	// BaseURL is the endpoint without the suffix /chat/completions.
+	BaseURL string `json:"base_url"`
+	Model   string `json:"model"`
+	// Temperature is omitted from requests if nil, as some reasoning models require.
+	Temperature *float64 `json:"temperature,omitzero"`
+	// MaxCompletionTokens is omitted from requests if 0.
+	MaxCompletionTokens int64 `json:"max_completion_tokens,omitzero"`
+	// PromptVersion is signed into every vote, so that calibration sees a prompt update.
+	PromptVersion string `json:"prompt_version"`
+	// PromptFile is a text/template for the system message; empty selects the built-in template.
+	PromptFile string `json:"prompt_file,omitzero"`
+	APIKeyFile string `json:"api_key_file,omitzero"`
+	// APIKeyVariable is the name of the environment variable that holds the key.
+	APIKeyVariable string `json:"api_key_env,omitzero"`
+	MaxConcurrency int64  `json:"max_concurrency,omitzero"`
+	MaxRetries     *int   `json:"max_retries,omitzero"`
+	// AllowPlainHTTP permits an http:// URL that is not on loopback. It is off by
+	// default because claims and the key then cross the network unencrypted.
+	AllowPlainHTTP bool `json:"allow_plain_http,omitzero"`
+}
+
+// configuration is Settings with the contents of the files that it references.
+type configuration struct {
+	Settings
+	promptTemplate string
+	apiKey         string
+}
+
+// ParseSettings decodes and validates the content of model.json. It reads no file.
+func ParseSettings(data []byte) (Settings, error) {
+	settings := Settings{MaxConcurrency: defaultMaxConcurrency, MaxRetries: new(defaultMaxRetries)}
+	if err := json.Unmarshal(data, &settings, json.RejectUnknownMembers(true)); err != nil {
+		return settings, err
+	}
+	return settings, settings.validateFields()
+}
+
+func loadConfiguration(path string) (*configuration, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	config := &configuration{promptTemplate: defaultPromptTemplate}
+	if config.Settings, err = ParseSettings(data); err != nil {
+		return nil, err
+	}
+	if config.PromptFile != "" {
+		text, err := os.ReadFile(resolvePath(path, config.PromptFile))
+		if err != nil {
+			return nil, fmt.Errorf("prompt_file: %w", err)
+		}
+		config.promptTemplate = string(text)
+	}
+	config.apiKey, err = config.readAPIKey(path)
+	return config, err
+}
+
+func resolvePath(settingsPath, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(filepath.Dir(settingsPath), path)
+}
+
+func (s *Settings) validateFields() error {
+	switch {
+	case s.Version != SettingsVersion:
+		return fmt.Errorf("version must be %d, got %d", SettingsVersion, s.Version)
+	case s.Model == "":
+		return errors.New("model is required")
+	case s.Temperature != nil && (*s.Temperature < 0 || *s.Temperature > 2):
+		return fmt.Errorf("temperature must be between 0 and 2, got %v", *s.Temperature)
+	case s.MaxCompletionTokens < 0:
+		return fmt.Errorf("max_completion_tokens must not be negative, got %d", s.MaxCompletionTokens)
+	case !promptVersionPattern.MatchString(s.PromptVersion):
+		return fmt.Errorf("prompt_version must match %s, got %q", promptVersionPattern, s.PromptVersion)
+	case s.MaxConcurrency < 1 || s.MaxConcurrency > highestMaxConcurrency:
+		return fmt.Errorf("max_concurrency must be between 1 and %d, got %d", highestMaxConcurrency, s.MaxConcurrency)
+	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:
+		return fmt.Errorf("max_retries must be between 0 and %d", highestMaxRetries)
+	case s.APIKeyFile != "" && s.APIKeyVariable != "":
+		return errors.New("api_key_file and api_key_env are mutually exclusive")
+	case s.APIKeyVariable != "" && !variableNamePattern.MatchString(s.APIKeyVariable):
+		// The value is not repeated, because it may be the key itself.
+		return errors.New("api_key_env must be the upper-case name of an environment variable")
+	}
+	return s.validateBaseURL()
+}
+
+// validateBaseURL never repeats the URL in an error, because it may contain a credential.
+func (s *Settings) validateBaseURL() error {
+	parsed, err := url.Parse(s.BaseURL)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
+		return errors.New("base_url must be an absolute http or https URL, such as https://models.example/v1")
+	}
+	if parsed.User != nil || parsed.RawQuery != "" {
+		return errors.New("base_url must have no credentials or query; use api_key_file or api_key_env")
+	}
+	address, _ := netip.ParseAddr(parsed.Hostname())
+	if parsed.Scheme == "http" && !s.AllowPlainHTTP && !address.IsLoopback() && parsed.Hostname() != "localhost" {
+		return errors.New("base_url would send claims unencrypted to another host; use https or set allow_plain_http")
+	}
+	return nil
+}
+
+// readAPIKey returns "" if s names no key.
+func (s *Settings) readAPIKey(settingsPath string) (string, error) {
+	var key, source string
+	switch {
+	case s.APIKeyFile != "":
+		data, err := deployment.ReadSecret(resolvePath(settingsPath, s.APIKeyFile))
+		if errors.Is(err, os.ErrNotExist) {
+			// The value is not repeated, because it may be the key itself.
+			return "", errors.New("api_key_file names a file that does not exist")
+		}
+		if err != nil {
+			return "", fmt.Errorf("api_key_file: %w", err)
+		}
+		key, source = string(data), "api_key_file"
+	case s.APIKeyVariable != "":
+		key, source = os.Getenv(s.APIKeyVariable), "environment variable "+s.APIKeyVariable
+	default:
+		return "", nil
+	}
+	if key = strings.TrimSpace(key); !apiKeyPattern.MatchString(key) {
+		return "", fmt.Errorf("%s must hold one non-empty key of printable ASCII characters", source)
+	}
+	return key, nil
+}

@@ -1,0 +1,259 @@
+package rationale
+
+import (
+	"context"
+	"crypto/sha256"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+type editedStream struct {
+	grpc.ServerStream
+	edit func(response any)
+}
+
+func (s editedStream) SendMsg(response any) error {
+	s.edit(response)
+	return s.ServerStream.SendMsg(response)
+}
+
+// editResponses applies edit to the responses of FetchShards and ListShards.
+func editResponses(edit func(response any)) []grpc.ServerOption {
+	return []grpc.ServerOption{
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+			response, err := handler(ctx, request)
+			if err == nil {
+				edit(response)
+			}
+			return response, err
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, information *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+			if !information.IsClientStream {
+				stream = editedStream{stream, edit}
+			}
+			return handler(server, stream)
+		}),
+	}
+}
+
+// dialHolder connects to holder with the key that has seed. Unlike a replica, the client does not
+// repeat a call whose connection timed out. Its tests are therefore not parallel: the handshakes of the
+// other tests' committees can stall this process for longer than the transport's silence timeout.
+func (c *testCommittee) dialHolder(keySeed, holder int, options ...grpc.DialOption) rpc.ShardServiceClient {
+	connection, err := transport.Dial(c.membership.Replicas[holder].Address, simkeys.DeriveReplicaKey(keySeed), c.membership.Keys[holder], options...)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { connection.Close() })
+	return rpc.NewShardServiceClient(connection)
+}
+
+func (c *testCommittee) sendShards(client rpc.ShardServiceClient, shards ...*wire.Shard) ([]bool, error) {
+	stream, err := client.StoreShards(c.newContext())
+	require.NoError(c.t, err)
+	_ = stream.Send(&wire.ShardBatch{Shards: shards}) // Recv reports the failure of a Send.
+	for {
+		if acknowledgement, err := stream.Recv(); err != nil || len(acknowledgement.GetStored()) > 0 {
+			return acknowledgement.GetStored(), err
+		}
+	}
+}
+
+func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
+	t.Parallel()
+	coder, err := newCoder(7)
+	require.NoError(t, err)
+	editShards := func(edit func(*wire.Shard)) func(any) {
+		return func(response any) {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
+				for _, shard := range batch.GetShards() {
+					edit(shard)
+				}
+			}
+		}
+	}
+	lies := map[string]func(holder int) func(response any){
+		"corrupt data": func(int) func(any) { return editShards(func(shard *wire.Shard) { shard.Data = append(shard.Data, 0) }) },
+		"valid shards of another segment": func(holder int) func(any) {
+			return editShards(func(shard *wire.Shard) {
+				other := coder.encodeSegment(getSegmentID(shard), []byte("another segment"))[holder]
+				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
+			})
+		},
+		"no answer": func(int) func(any) { return func(any) { <-t.Context().Done() } },
+		// Holder 2 also lists an author that does not exist.
+		"endless list of false segments": func(holder int) func(any) {
+			return func(response any) {
+				if page, isPage := response.(*wire.ListShardsResponse); isPage {
+					for len(page.Segments) < maxPageEntries {
+						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32N(uint32(6 + holder)), Segment: rand.Uint64()})
+					}
+				}
+			}
+		},
+	}
+	for name, newLie := range lies {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			committee := newTestCommittee(t, 7)
+			for _, liar := range []int{1, 2} {
+				committee.replicas[liar].serverOptions = editResponses(newLie(liar))
+			}
+			committee.startReplicas(listRange(0, 7)...)
+			saved := committee.disperseTexts(2, 0, 3)
+			committee.waitForShards(saved, 0, 3, 4, 5, 6)
+			committee.stopReplicas(0)
+			committee.wipeReplicas(3)
+			committee.requireRetrievable(3, saved)
+			committee.waitForShards(saved, 3)
+		})
+	}
+}
+
+func TestHolderRefusesInvalidShards(t *testing.T) {
+	const sender, holder = 3, 1
+	committee := newTestCommittee(t, 4)
+	committee.startReplicas(0, 1, 2)
+	saved := committee.disperseTexts(1, 0)
+	coder := committee.replicas[holder].coder
+	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
+	own, segment := segmentID{1, sender}, []byte("segment")
+	// One connection serves all cases, because a key may hold only a few.
+	client := committee.dialHolder(sender, holder)
+	padded := newShard(own, segment)
+	require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
+
+	for expectedMessage, shards := range map[string][]*wire.Shard{
+		"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
+		"is not shard 1":                      {coder.encodeSegment(own, segment)[2]},
+		"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
+		"of which 4 are data":                 {padded},
+		"not 257":                             make([]*wire.Shard, maxBatchShards+1),
+	} {
+		_, err := committee.sendShards(client, shards...)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	stored, err := committee.sendShards(client, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
+	require.NoError(t, err)
+	require.Equal(t, []bool{true, false, true}, stored, "a segment must keep its first root")
+
+	const clientKeySeed = 50
+	_, err = committee.sendShards(committee.dialHolder(clientKeySeed, holder), newShard(own, segment))
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	stream, err := committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
+	require.NoError(t, err)
+	_, err = stream.Recv()
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	committee.stopReplicas(2)
+	committee.requireRetrievable(holder, saved)
+}
+
+func TestRetrieveRefusesInvalidSegments(t *testing.T) {
+	const author = 3
+	committee := newTestCommittee(t, 4)
+	committee.startReplicas(0, 1, 2)
+	reader, text := committee.replicas[0], []byte("text")
+	digest := sha256.Sum256(text)
+	clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
+	encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) []*wire.Shard {
+		return reader.coder.encodeTexts(segmentID{number, author}, vocabulary, texts)
+	}
+	prose := generateProse(1, 1000)
+	selfReferring, _ := buildVocabulary(prose)
+	selfReferring.locator = Locator{3, digest}
+	for expectedMessage, shards := range map[string][]*wire.Shard{
+		"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
+		"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
+		"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
+		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
+		"decode the segment":           buildShards(segmentID{5, author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
+	} {
+		for holder, client := range clients {
+			_, err := committee.sendShards(client, shards[holder])
+			require.NoError(t, err)
+		}
+		_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.ErrorContains(t, err, expectedMessage)
+	}
+	_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
+	require.ErrorContains(t, err, "0 matching shards")
+}
+
+func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
+	committee := newTestCommittee(t, 4)
+	var responseCount atomic.Int32
+	committee.replicas[0].serverOptions = editResponses(func(response any) {
+		if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > batchBytes/2 {
+			responseCount.Add(1)
+		}
+	})
+	committee.startReplicas(0)
+	holder := committee.replicas[0]
+	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*batchBytes))[:1])
+	require.NoError(t, err)
+	client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
+	for range 50 {
+		_, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+		require.NoError(t, err)
+		time.Sleep(5 * time.Millisecond)
+	}
+	require.Eventually(t, func() bool { return responseCount.Load() > 0 }, testTimeout, 5*time.Millisecond)
+	require.LessOrEqual(t, int(responseCount.Load()), maxConcurrentFetches+1)
+}
+
+func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
+	coder, err := newCoder(4)
+	require.NoError(t, err)
+	shards := buildShards(segmentID{}, [][]byte{{1}, {2}, {3}, {4}})
+	_, err = coder.rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
+	require.ErrorContains(t, err, "do not match the root")
+}
+
+func TestAuthorCannotExceedDiskQuota(t *testing.T) {
+	const author, baseQuotaBytes = 3, 100_000
+	committee := newTestCommittee(t, 4)
+	committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
+	committee.startReplicas(0, 1, 2)
+	limited := committee.replicas[0]
+	var saved []savedText
+	sendSegment := func(number uint64, holders ...int) {
+		shards := limited.coder.encodeSegment(segmentID{number, author}, make([]byte, 2*baseQuotaBytes))
+		for _, holder := range holders {
+			_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
+			assert.NoError(t, err)
+		}
+	}
+	for number := range uint64(3) {
+		saved = append(saved, savedText{author: author, locator: Locator{Segment: number}})
+	}
+	sendSegment(0, 0)
+	// The usage outlives a restart.
+	committee.stopReplicas(0)
+	committee.startReplicas(0)
+
+	// Segment 1 can reach the holder through repair alone, and segment 2 through its stream alone.
+	sendSegment(1, 1, 2)
+	var delayed sync.WaitGroup
+	delayed.Go(func() { sendSegment(2, 0) })
+	committee.waitForShards(committee.disperseTexts(2, 1), 0)
+	time.Sleep(500 * time.Millisecond)
+	require.False(t, committee.hasShards(0, saved[1:2]))
+	require.False(t, committee.hasShards(0, saved[2:]))
+
+	limited.SetAdmissionCount(10)
+	delayed.Wait()
+	committee.waitForShards(saved, 0)
+}

@@ -1,0 +1,148 @@
+package rationale
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+)
+
+const (
+	// maxConcurrentFetches leaves room for a peer's other streams in transport.MaxReplicaStreams.
+	maxConcurrentFetches = 3
+	// After hedgeDelay, every holder that has not been asked is asked.
+	hedgeDelay   = 250 * time.Millisecond
+	fetchTimeout = 10 * time.Second
+	// maxFetchBytes bounds the shards that one collection takes from one holder.
+	maxFetchBytes = 4 * batchBytes
+)
+
+// holderAnswer holds a holder's verified shards of a prefix of the requested segments. A nil
+// element means that the holder has no valid shard.
+type holderAnswer struct {
+	holder int
+	shards []*wire.Shard
+}
+
+// collection gathers the shards of one segment.
+type collection struct {
+	shards      []*wire.Shard
+	answerCount int
+	// largestSetSize is the largest number of shards with one root.
+	largestSetSize int
+	isComplete     bool
+}
+
+// isSettled reports whether the holders that did not answer could not change the result.
+func (c *collection) isSettled(dataShardCount int) bool {
+	return c.isComplete || c.largestSetSize+len(c.shards)-c.answerCount < dataShardCount
+}
+
+// addShard returns the shard set that has the root of shard, and its size.
+func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, setSize int) {
+	c.shards[holder] = shard
+	set = make([]*wire.Shard, len(c.shards))
+	for index, other := range c.shards {
+		if other != nil && bytes.Equal(other.GetRoot(), shard.GetRoot()) {
+			set[index] = other
+			setSize++
+		}
+	}
+	c.largestSetSize = max(c.largestSetSize, setSize)
+	return set, setSize
+}
+
+// collectShards asks f+1 holders for their shards of segments, and more holders as answers fail
+// or are late. It calls decode for each set of f+1 shards with one root, until every
+// segment is settled, all holders have answered or ctx ends.
+func (s *Service) collectShards(ctx context.Context, segments []*wire.ShardSummary, decode func(set []*wire.Shard) bool) []collection {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	collections := make([]collection, len(segments))
+	for index := range collections {
+		collections[index].shards = make([]*wire.Shard, len(s.peers))
+	}
+	unasked := append([]int{s.config.Self}, slices.DeleteFunc(rand.Perm(len(s.peers)), func(holder int) bool { return holder == s.config.Self })...)
+	answers := make(chan holderAnswer, len(s.peers))
+	hedge := time.After(hedgeDelay)
+	minPendingCount, pendingCount := 1, 0
+	for neededCount := s.coder.dataShardCount; neededCount > 0; {
+		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
+			holder := unasked[0]
+			unasked = unasked[1:]
+			go func() { answers <- holderAnswer{holder, s.fetchShards(ctx, holder, segments)} }()
+		}
+		if pendingCount == 0 {
+			break
+		}
+		select {
+		case answer := <-answers:
+			pendingCount--
+			neededCount = s.applyAnswer(collections, answer, decode)
+		case <-hedge:
+			minPendingCount = len(s.peers)
+		case <-ctx.Done():
+			return collections
+		}
+	}
+	return collections
+}
+
+// applyAnswer returns the number of further answers that the collections need at least.
+func (s *Service) applyAnswer(collections []collection, answer holderAnswer, decode func(set []*wire.Shard) bool) (neededCount int) {
+	for index := range collections {
+		current := &collections[index]
+		if index < len(answer.shards) && !current.isComplete {
+			current.answerCount++
+			if shard := answer.shards[index]; shard != nil {
+				set, setSize := current.addShard(answer.holder, shard)
+				current.isComplete = setSize == s.coder.dataShardCount && decode(set)
+			}
+		}
+		if !current.isSettled(s.coder.dataShardCount) {
+			neededCount = max(neededCount, 1, s.coder.dataShardCount-current.largestSetSize)
+		}
+	}
+	return neededCount
+}
+
+// fetchShards returns the shards of a holderAnswer.
+func (s *Service) fetchShards(ctx context.Context, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
+	for byteCount := 0; len(shards) < len(segments) && byteCount < maxFetchBytes; {
+		batch, err := s.fetchBatch(ctx, holder, segments[len(shards):])
+		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(shards) {
+			break
+		}
+		for _, shard := range batch.GetShards() {
+			byteCount += shard.SizeVT()
+			if getSegmentID(shard) != getSegmentID(segments[len(shards)]) || s.coder.checkShard(shard, holder) != nil {
+				shard = nil
+			}
+			shards = append(shards, shard)
+		}
+	}
+	return shards
+}
+
+func (s *Service) fetchBatch(ctx context.Context, holder int, segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
+	if holder == s.config.Self {
+		return s.readLocalShards(segments)
+	}
+	fetches := s.peers[holder].fetches
+	if err := fetches.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer fetches.Release(1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	client := rpc.NewShardServiceClient(s.links.Get(holder).Connection)
+	stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: segments})
+	if err != nil {
+		return nil, err
+	}
+	return stream.Recv()
+}

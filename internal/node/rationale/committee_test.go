@@ -1,0 +1,217 @@
+package rationale
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"runtime"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+const (
+	testTimeout   = 60 * time.Second
+	testDirectory = "/data/rationales"
+)
+
+// TestMain limits the parallel tests, each of which runs a committee in this process. With one for each
+// of many cores, a busy machine delays their goroutines beyond retrievalTimeout.
+func TestMain(m *testing.M) {
+	_ = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 4)))
+	m.Run()
+}
+
+// testReplica is one service on a loopback socket. Its fields apply at the next start.
+type testReplica struct {
+	*Service
+	key           ed25519.PrivateKey
+	directory     string
+	disk          *vfs.MemFS
+	settings      settings
+	serverOptions []grpc.ServerOption
+	server        *grpc.Server
+	listener      net.Listener
+	failures      chan error
+}
+
+type testCommittee struct {
+	t          testing.TB
+	membership *cluster.Membership
+	replicas   []*testReplica
+	textCount  int
+}
+
+// savedText is a reply for which Disperse has returned.
+type savedText struct {
+	author  int
+	locator Locator
+	text    []byte
+}
+
+// newTestCommittee returns stopped replicas with in-memory disks.
+func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
+	committee := &testCommittee{t: t}
+	lease, err := portlease.Acquire(replicaCount)
+	require.NoError(t, err)
+	t.Cleanup(lease.Release)
+	var members []cluster.Replica
+	for index := range replicaCount {
+		replica := &testReplica{key: simkeys.DeriveReplicaKey(index), directory: testDirectory, settings: newDefaultSettings()}
+		replica.settings.pollInterval = 100 * time.Millisecond
+		replica.setDisk(vfs.NewCrashableMem())
+		committee.replicas = append(committee.replicas, replica)
+		members = append(members, cluster.Replica{
+			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: lease.GetAddress(index),
+		})
+	}
+	committee.membership, err = cluster.NewMembership("test", 0, members)
+	require.NoError(t, err)
+	t.Cleanup(func() { committee.stopReplicas(listRange(0, replicaCount)...) })
+	return committee
+}
+
+func startTestCommittee(t testing.TB, replicaCount int) *testCommittee {
+	committee := newTestCommittee(t, replicaCount)
+	committee.startReplicas(listRange(0, replicaCount)...)
+	return committee
+}
+
+func listRange(first, end int) (indexes []int) {
+	for index := first; index < end; index++ {
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
+func (r *testReplica) setDisk(disk *vfs.MemFS) {
+	r.disk, r.settings.environment.FileSystem = disk, disk
+}
+
+func (c *testCommittee) startReplicas(indexes ...int) {
+	for _, index := range indexes {
+		replica := c.replicas[index]
+		failures := make(chan error, 1)
+		service, err := openWithSettings(Config{
+			Directory: replica.directory, Self: index, Key: replica.key,
+			Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { failures <- err },
+		}, c.membership, replica.settings)
+		require.NoError(c.t, err)
+		acceptKey := func(ed25519.PublicKey) bool { return true }
+		server, err := transport.NewServer(replica.key, acceptKey, append(replica.serverOptions, transport.WithReplicaKeys(acceptKey))...)
+		require.NoError(c.t, err)
+		service.Register(server)
+		listener, err := net.Listen("tcp", c.membership.Replicas[index].Address)
+		require.NoError(c.t, err)
+		go func() { _ = server.Serve(listener) }()
+		replica.Service, replica.server, replica.listener, replica.failures = service, server, listener, failures
+	}
+}
+
+func (c *testCommittee) stopReplicas(indexes ...int) {
+	for _, index := range indexes {
+		if replica := c.replicas[index]; replica.Service != nil {
+			replica.server.Stop()
+			replica.listener.Close()
+			replica.Close()
+			replica.Service = nil
+		}
+	}
+}
+
+// wipeReplicas restarts replicas with empty disks.
+func (c *testCommittee) wipeReplicas(indexes ...int) {
+	c.stopReplicas(indexes...)
+	for _, index := range indexes {
+		c.replicas[index].setDisk(vfs.NewCrashableMem())
+	}
+	c.startReplicas(indexes...)
+}
+
+func generateText(seed, byteCount int) []byte {
+	random := rand.New(rand.NewPCG(uint64(seed), 1))
+	text := make([]byte, byteCount)
+	for index := range text {
+		text[index] = byte('a' + random.IntN(16))
+	}
+	return text
+}
+
+func generateProse(seed, byteCount int) []byte {
+	return []byte(simmodel.GenerateClaim(1, uint64(seed), byteCount).Narrative)
+}
+
+func (c *testCommittee) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), testTimeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+// disperseTexts disperses countPerAuthor distinct replies from each author, one after another.
+func (c *testCommittee) disperseTexts(countPerAuthor int, authors ...int) []savedText {
+	saved := make([]savedText, countPerAuthor*len(authors))
+	errs := make([]error, len(saved))
+	ctx := c.newContext()
+	var group sync.WaitGroup
+	for position, author := range authors {
+		group.Go(func() {
+			for index := position * countPerAuthor; index < (position+1)*countPerAuthor; index++ {
+				saved[index] = savedText{author: author, text: generateText(c.textCount+index, 2000+index)}
+				saved[index].locator, errs[index] = c.replicas[author].Disperse(ctx, saved[index].text)
+			}
+		})
+	}
+	group.Wait()
+	c.textCount += len(saved)
+	require.NoError(c.t, errors.Join(errs...))
+	return saved
+}
+
+func (c *testCommittee) requireRetrievable(reader int, saved []savedText) {
+	c.t.Helper()
+	ctx := c.newContext()
+	for _, expected := range saved {
+		text, err := c.replicas[reader].Retrieve(ctx, expected.author, expected.locator)
+		require.NoError(c.t, err)
+		require.Equal(c.t, expected.text, text)
+	}
+}
+
+// hasShards reports whether holder has an intact shard of every reply. It queues no repair.
+func (c *testCommittee) hasShards(holder int, saved []savedText) bool {
+	replica := c.replicas[holder]
+	reader := replica.store.files.newReader()
+	defer reader.closeFile()
+	for _, expected := range saved {
+		stored, exists, _ := replica.store.index.findEntry(segmentID{expected.locator.Segment, uint32(expected.author)})
+		if !exists {
+			return false
+		}
+		if shard, err := reader.readRecord(stored); err != nil || replica.coder.checkShard(shard, holder) != nil {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *testCommittee) waitForShards(saved []savedText, holders ...int) {
+	c.t.Helper()
+	for _, holder := range holders {
+		require.Eventually(c.t, func() bool { return c.hasShards(holder, saved) }, testTimeout, 10*time.Millisecond, "holder %d", holder)
+	}
+}

@@ -1,0 +1,190 @@
+package rationale
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// A shard file is a header followed by records. Integers are big-endian and checksums are CRC-32C.
+//
+//	header: magic (8) | version (4) | marker (8) | checksum of the preceding bytes (4)
+//	record: marker (8) | payload length (4) | payload checksum (4) | wire.Shard
+//
+// The marker is random and never leaves the node. A replay searches for it to continue after a
+// corrupt record, and a peer cannot plant a record inside its shard data.
+//
+// Zeros pad the file to a multiple of blockBytes. A process never writes to the files of an earlier
+// one, so a torn tail needs no repair.
+const (
+	fileMagic         = "QRTSHARD"
+	fileVersion       = 1
+	fileSuffix        = ".shards"
+	markerBytes       = 8
+	fileHeaderBytes   = 24
+	recordHeaderBytes = 16
+	maxRecordBytes    = maxSegmentBytes
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// position is a byte offset in a shard file.
+type position struct {
+	file   uint64
+	offset uint32
+}
+
+// shardFiles is the directory of shard files.
+type shardFiles struct {
+	storage.Environment
+	directory string
+}
+
+func (f shardFiles) getPath(number uint64) string {
+	return filepath.Join(f.directory, fmt.Sprintf("%020d%s", number, fileSuffix))
+}
+
+// listNumbers returns the numbers of the files in ascending order.
+func (f shardFiles) listNumbers() ([]uint64, error) {
+	names, err := f.FileSystem.List(f.directory)
+	var numbers []uint64
+	for _, name := range names {
+		digits, hasSuffix := strings.CutSuffix(name, fileSuffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); hasSuffix && err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+var errCorruptHeader = errors.New("the file header is torn or corrupt")
+
+// readMarker verifies the header of file and returns its marker.
+func readMarker(file vfs.File) ([]byte, error) {
+	header := make([]byte, fileHeaderBytes)
+	if count, err := file.ReadAt(header, 0); count < len(header) && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	checked := header[:fileHeaderBytes-4]
+	if binary.BigEndian.Uint32(header[len(checked):]) != crc32.Checksum(checked, checksumTable) {
+		return nil, errCorruptHeader
+	}
+	if version := binary.BigEndian.Uint32(header[len(fileMagic):]); version != fileVersion {
+		return nil, fmt.Errorf("the file has format version %d; this binary reads version %d", version, fileVersion)
+	}
+	return checked[len(checked)-markerBytes:], nil
+}
+
+// parseRecord returns the shard in record. The shard refers to the bytes of record.
+func parseRecord(record, marker []byte) (*wire.Shard, error) {
+	payload := record[recordHeaderBytes:]
+	if !bytes.HasPrefix(record, marker) || binary.BigEndian.Uint32(record[markerBytes:]) != uint32(len(payload)) ||
+		binary.BigEndian.Uint32(record[markerBytes+4:]) != crc32.Checksum(payload, checksumTable) {
+		return nil, errors.New("the record has a wrong marker, length or checksum")
+	}
+	shard := &wire.Shard{}
+	if err := shard.UnmarshalVTUnsafe(payload); err != nil {
+		return nil, err
+	}
+	return shard, nil
+}
+
+// fileReader reads records, and keeps the last file open. It refuses every record that a replay
+// would skip, so that repair replaces it. It is not safe for concurrent use.
+type fileReader struct {
+	files  shardFiles
+	file   vfs.File
+	number uint64
+	marker []byte
+}
+
+func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
+
+func (r *fileReader) readRecord(stored entry) (*wire.Shard, error) {
+	if r.file == nil || r.number != stored.file {
+		r.closeFile()
+		file, err := r.files.FileSystem.Open(r.files.getPath(stored.file))
+		if err != nil {
+			return nil, err
+		}
+		if r.marker, err = readMarker(file); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		r.file, r.number = file, stored.file
+	}
+	record := make([]byte, stored.length)
+	if count, err := r.file.ReadAt(record, int64(stored.offset)); count < len(record) {
+		return nil, err
+	}
+	shard, err := parseRecord(record, r.marker)
+	if err == nil && getSegmentID(shard) != stored.id {
+		return nil, errors.New("the record belongs to another segment")
+	}
+	return shard, err
+}
+
+func (r *fileReader) closeFile() {
+	if r.file != nil {
+		r.file.Close()
+		r.file = nil
+	}
+}
+
+// replayFile returns the entries of the intact records from start to the end of its file. It
+// syncs the file, whose last records may only be in the page cache.
+func (f shardFiles) replayFile(start position) (entries []entry, err error) {
+	path := f.getPath(start.file)
+	file, err := f.FileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Sync(), file.Close()) }()
+	marker, err := readMarker(file)
+	if errors.Is(err, errCorruptHeader) {
+		f.Logger.Warn("skipping a shard file", "path", path, "error", err)
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	start.offset = max(start.offset, fileHeaderBytes)
+	return scanRecords(io.NewSectionReader(file, int64(start.offset), 1<<32), start, marker)
+}
+
+func scanRecords(source io.Reader, next position, marker []byte) (entries []entry, err error) {
+	reader := bufio.NewReaderSize(source, maxRecordBytes)
+	for {
+		record, err := reader.Peek(recordHeaderBytes)
+		if errors.Is(err, io.EOF) {
+			return entries, nil
+		} else if err != nil {
+			return nil, err
+		}
+		consumed := 1
+		length := recordHeaderBytes + int64(binary.BigEndian.Uint32(record[markerBytes:]))
+		if bytes.HasPrefix(record, marker) && length <= maxRecordBytes {
+			if record, err = reader.Peek(int(length)); err != nil && !errors.Is(err, io.EOF) {
+				return nil, err
+			}
+			if shard, err := parseRecord(record, marker); err == nil {
+				entries = append(entries, newEntry(shard, next, len(record)))
+				consumed = len(record)
+			}
+		}
+		_, _ = reader.Discard(consumed) // The bytes are buffered.
+		next.offset += uint32(consumed)
+	}
+}

@@ -1,0 +1,178 @@
+package rationale
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// indexName carries the format version. A new format uses a new name, and is rebuilt.
+	indexName = "index-v1"
+	// maxPageEntries is the size of a full page of ListShards.
+	maxPageEntries = 4096
+	maxCursorBytes = 64
+)
+
+// index locates the shards in the files and holds the progress of repair. All of it is derived
+// from the files and the peers, so it has no write-ahead log: a crash returns it to an earlier
+// state, from which replay and repair continue. It is safe for concurrent use, also with close.
+type index struct {
+	// fail receives every database error.
+	fail func(error)
+
+	mutex    sync.RWMutex
+	database *storage.Database
+
+	// storedBytes caches the prefixStoredBytes rows.
+	storedBytes [cluster.MaxReplicaCount]atomic.Uint64
+}
+
+// openIndex opens the index in directory, or starts an empty one if it is absent or corrupt.
+func openIndex(directory string, environment storage.Environment) (*index, error) {
+	path := filepath.Join(directory, indexName)
+	options := storage.DatabaseOptions{
+		Environment: environment, CacheBytes: 16 << 20, MemtableBytes: 4 << 20, DisableLog: true,
+		Remedy: "delete this directory and restart the node, which then rebuilds it from the shard files",
+	}
+	database, err := storage.OpenDatabase(path, options)
+	if errors.Is(err, storage.ErrCorrupt) {
+		environment.Logger.Warn("rebuilding the corrupt rationale index", "path", path)
+		// The rename is atomic, so a crash cannot leave part of the index in use.
+		discardedPath, fileSystem := path+".corrupt", environment.FileSystem
+		err = errors.Join(fileSystem.RemoveAll(discardedPath), fileSystem.Rename(path, discardedPath), storage.SyncDirectory(fileSystem, directory))
+		if err != nil {
+			return nil, fmt.Errorf("discard the corrupt index %s: %w", path, err)
+		}
+		database, err = storage.OpenDatabase(path, options)
+	}
+	return &index{database: database, fail: func(error) {}}, err
+}
+
+func (x *index) closeDatabase() error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	database := x.database
+	x.database = nil
+	return database.Close()
+}
+
+// useStore calls operation unless the index is closed.
+func (x *index) useStore(operation func(*storage.Database) error) error {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	if x.database == nil {
+		return ErrClosed
+	}
+	err := operation(x.database)
+	if err != nil {
+		x.fail(err)
+	}
+	return err
+}
+
+func (x *index) getValue(key []byte) (value []byte, err error) {
+	err = x.useStore(func(store *storage.Database) error {
+		value, err = store.Get(key)
+		return err
+	})
+	return value, err
+}
+
+func (x *index) scanRows(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return x.useStore(func(store *storage.Database) error { return store.Scan(lower, upper, visit) })
+}
+
+func (x *index) writeRows(write func(kv.Batch)) error {
+	return x.useStore(func(store *storage.Database) error {
+		batch := store.NewBatch()
+		write(batch)
+		return batch.Commit()
+	})
+}
+
+func (x *index) syncRows() error { return x.useStore((*storage.Database).Sync) }
+
+func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
+	value, err := x.getValue(newShardKey(id))
+	if value == nil {
+		return entry{}, false, err
+	}
+	return parseEntry(id, value), true, nil
+}
+
+func (x *index) getReplayPosition() (position, error) {
+	value, err := x.getValue(newKey(prefixReplayPosition))
+	if value == nil {
+		return position{}, err
+	}
+	return parsePosition(value), nil
+}
+
+func (x *index) loadStoredBytes() error {
+	return x.scanRows(newKey(prefixStoredBytes), newKey(prefixStoredBytes+1), func(key, value []byte) bool {
+		x.storedBytes[binary.BigEndian.Uint32(key[1:])].Store(binary.BigEndian.Uint64(value))
+		return true
+	})
+}
+
+func (x *index) getStoredBytes(author uint32) uint64 { return x.storedBytes[author].Load() }
+
+// addEntries indexes durable records, and notes that a replay may start at end. Calls must not overlap.
+func (x *index) addEntries(entries []entry, end position) error {
+	return x.writeRows(func(batch kv.Batch) {
+		var authors uint64
+		for _, added := range entries {
+			authors |= 1 << added.id.author
+			x.storedBytes[added.id.author].Add(uint64(added.length))
+			batch.Put(newShardKey(added.id), added.encodeValue())
+			batch.Put(added.appendTo(newKey(prefixArrival)), binary.BigEndian.AppendUint32(added.id.appendTo(nil), added.length))
+		}
+		for ; authors != 0; authors &= authors - 1 {
+			author := uint32(bits.TrailingZeros64(authors))
+			batch.Put(binary.BigEndian.AppendUint32(newKey(prefixStoredBytes), author), binary.BigEndian.AppendUint64(nil, x.getStoredBytes(author)))
+		}
+		batch.Put(newKey(prefixReplayPosition), end.appendTo(nil))
+	})
+}
+
+// listEntries returns one batch of the entries that follow after, which may be nil.
+func (x *index) listEntries(after *segmentID) (entries []entry, err error) {
+	byteCount := 0
+	err = x.scanRows(newLowerBound(after, prefixShard), newKey(prefixShard+1), func(key, value []byte) bool {
+		next := parseEntry(parseSegmentID(key[1:]), value)
+		entries = append(entries, next)
+		byteCount += int(next.length)
+		return byteCount < batchBytes
+	})
+	return entries, err
+}
+
+// listArrivals returns the page after cursor. An unknown cursor dates from before a loss or
+// rollback of this disk, so the list starts again.
+func (x *index) listArrivals(cursor []byte) (*wire.ListShardsResponse, error) {
+	lower := newKey(prefixArrival)
+	if len(cursor) == positionBytes {
+		last := parsePosition(cursor)
+		if value, err := x.getValue(last.appendTo(newKey(prefixArrival))); err != nil {
+			return nil, err
+		} else if value != nil {
+			lower = append(last.appendTo(lower), 0)
+		}
+	}
+	page := &wire.ListShardsResponse{}
+	return page, x.scanRows(lower, newKey(prefixArrival+1), func(key, value []byte) bool {
+		page.Segments = append(page.Segments, parseSegmentID(value).newSummary(value[segmentIDBytes:]))
+		page.Cursor = append(page.Cursor[:0], key[1:]...)
+		return len(page.Segments) < maxPageEntries
+	})
+}

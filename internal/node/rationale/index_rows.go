@@ -1,0 +1,106 @@
+package rationale
+
+import (
+	"encoding/binary"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// The rows of the index, by first key byte. Integers are big-endian.
+const (
+	// segment number (8), author (4) -> file (8), offset (4), length (4), root prefix (16)
+	prefixShard = 's'
+	// file (8), offset (4) -> segment number (8), author (4), length (4)
+	prefixArrival = 'a'
+	// no key -> file (8), offset (4) up to which the shard files are indexed
+	prefixReplayPosition = 'p'
+	// author (4) -> the length of all its records (8)
+	prefixStoredBytes = 'b'
+	// source (1), segment number (8), author (4) -> the length that the source reported (4)
+	prefixRepair = 'r'
+	// source (1) -> the cursor of the source's last page
+	prefixPeerCursor = 'c'
+	// no key -> the last segment number (8) and author (4) that the scrubber verified
+	prefixScrubCursor = 'v'
+)
+
+const (
+	segmentIDBytes  = 12
+	positionBytes   = 12
+	rootPrefixBytes = 16
+)
+
+// segmentID names a segment within the committee.
+type segmentID struct {
+	number uint64
+	author uint32
+}
+
+func getSegmentID(message interface {
+	GetSegment() uint64
+	GetAuthor() uint32
+}) segmentID {
+	return segmentID{message.GetSegment(), message.GetAuthor()}
+}
+
+func (id segmentID) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, id.number), id.author)
+}
+
+func parseSegmentID(encoded []byte) segmentID {
+	return segmentID{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
+}
+
+func (id segmentID) newSummary(encodedLength []byte) *wire.ShardSummary {
+	return &wire.ShardSummary{Author: id.author, Segment: id.number, ByteCount: binary.BigEndian.Uint32(encodedLength)}
+}
+
+func (p position) appendTo(buffer []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, p.file), p.offset)
+}
+
+func parsePosition(encoded []byte) position {
+	return position{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
+}
+
+// entry locates the record of one shard.
+type entry struct {
+	id segmentID
+	position
+	length     uint32
+	rootPrefix [rootPrefixBytes]byte
+}
+
+func newEntry(shard *wire.Shard, start position, length int) entry {
+	return entry{getSegmentID(shard), start, uint32(length), getRootPrefix(shard)}
+}
+
+func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
+	copy(prefix[:], shard.GetRoot())
+	return prefix
+}
+
+func (e entry) encodeValue() []byte {
+	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes))
+	return append(binary.BigEndian.AppendUint32(value, e.length), e.rootPrefix[:]...)
+}
+
+func parseEntry(id segmentID, value []byte) entry {
+	return entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:])}
+}
+
+func newKey(prefix ...byte) []byte { return append(make([]byte, 0, 16), prefix...) }
+
+func newShardKey(id segmentID) []byte { return id.appendTo(newKey(prefixShard)) }
+
+func newRepairKey(source int, id segmentID) []byte {
+	return id.appendTo(newKey(prefixRepair, byte(source)))
+}
+
+// newLowerBound returns the first key with prefix whose segment follows after, which may be nil.
+func newLowerBound(after *segmentID, prefix ...byte) []byte {
+	if after == nil {
+		return prefix
+	}
+	return append(after.appendTo(newKey(prefix...)), 0)
+}

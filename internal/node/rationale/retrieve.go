@@ -1,0 +1,70 @@
+package rationale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+const (
+	maxConcurrentRetrievals = 16
+	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
+	// the faulty holders never answer.
+	retrievalTimeout = 3 * time.Second
+)
+
+// Retrieve rebuilds the reply of replica author from the committee's shards. The result always
+// has the digest of locator. If too few valid shards are reachable, the error is ErrUnavailable.
+func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]byte, error) {
+	if author < 0 || author >= len(s.peers) {
+		return nil, fmt.Errorf("author %d does not exist; the committee has %d replicas", author, len(s.peers))
+	}
+	if err := s.retrievals.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.retrievals.Release(1)
+	deadline := time.Now().Add(retrievalTimeout)
+	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
+		return s.rebuildText(ctx, deadline, author, vocabulary, func(Locator) ([]byte, error) {
+			return nil, errors.New("a vocabulary must not depend on another vocabulary")
+		})
+	})
+}
+
+// rebuildText retries until deadline while needed holders do not answer, because a call fails at
+// once during a connection's backoff, also if the holder has just returned.
+func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author int, locator Locator, loadVocabulary vocabularyLoader) ([]byte, error) {
+	var text []byte
+	var err error
+	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
+	var result collection
+	collectContext, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	for {
+		result = s.collectShards(collectContext, segments, func(set []*wire.Shard) bool {
+			text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
+			return err == nil
+		})[0]
+		if err != nil || result.isSettled(s.coder.dataShardCount) || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
+			break
+		}
+	}
+	switch {
+	case result.isComplete:
+		return text, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case err == nil && !result.isSettled(s.coder.dataShardCount) && result.answerCount < cluster.ComputeQuorum(len(s.peers)):
+		err = ErrNoQuorum
+	case err == nil:
+		err = fmt.Errorf("%d replicas answered with %d matching shards, and %d are needed",
+			result.answerCount, result.largestSetSize, s.coder.dataShardCount)
+	}
+	return nil, fmt.Errorf("%w: segment %d of replica %d: %w", ErrUnavailable, locator.Segment, author, err)
+}

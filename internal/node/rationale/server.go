@@ -1,0 +1,135 @@
+package rationale
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+)
+
+type shardServer struct {
+	rpc.UnimplementedShardServiceServer
+	service *Service
+}
+
+func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) error {
+	link, err := s.service.links.FindCaller(stream.Context())
+	if err != nil {
+		return err
+	}
+	var sendMutex sync.Mutex
+	acknowledge := func(stored []bool) error {
+		sendMutex.Lock()
+		defer sendMutex.Unlock()
+		return stream.Send(&wire.ShardAcknowledgement{Stored: stored})
+	}
+	receive := func() error {
+		for {
+			batch, err := stream.Recv()
+			if err != nil {
+				return err
+			}
+			if err := s.checkBatch(batch.GetShards(), link.Peer); err != nil {
+				return status.Error(codes.InvalidArgument, err.Error())
+			}
+			if err := s.service.waitForQuota(stream.Context(), link.Peer); err != nil {
+				return err
+			}
+			stored, err := s.service.store.appendShards(batch.GetShards())
+			if err != nil {
+				return status.Error(codes.Unavailable, ErrClosed.Error())
+			}
+			if err := acknowledge(stored); err != nil {
+				return err
+			}
+		}
+	}
+	return s.service.peers[link.Peer].inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(nil) })
+}
+
+func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
+	if len(shards) == 0 || len(shards) > maxBatchShards {
+		return fmt.Errorf("a batch has 1 to %d shards, not %d", maxBatchShards, len(shards))
+	}
+	for _, shard := range shards {
+		if shard.GetAuthor() != uint32(author) {
+			return fmt.Errorf("replica %d sent a shard of replica %d", author, shard.GetAuthor())
+		}
+		if err := s.service.coder.checkShard(shard, s.service.config.Self); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// admitRead bounds the reads of the caller, including those whose call it has already canceled.
+func (s shardServer) admitRead(ctx context.Context) (release func(), err error) {
+	link, err := s.service.links.FindCaller(ctx)
+	if err != nil {
+		return nil, err
+	}
+	reads := s.service.peers[link.Peer].servedReads
+	if err := reads.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	return func() { reads.Release(1) }, nil
+}
+
+func (s shardServer) FetchShards(request *wire.FetchShardsRequest, stream rpc.ShardService_FetchShardsServer) error {
+	release, err := s.admitRead(stream.Context())
+	if err != nil {
+		return err
+	}
+	defer release()
+	batch, err := s.service.readLocalShards(request.GetSegments())
+	if err != nil {
+		return status.Error(codes.Unavailable, ErrClosed.Error())
+	}
+	if err := stream.Send(batch); err != nil {
+		return err
+	}
+	s.service.countSentBytes(batch)
+	// This Send blocks until the batch has left. gRPC would buffer a unary response after the call
+	// has ended, so a peer that never reads could accumulate them.
+	return stream.Send(&wire.ShardBatch{})
+}
+
+func (s shardServer) ListShards(ctx context.Context, request *wire.ListShardsRequest) (*wire.ListShardsResponse, error) {
+	release, err := s.admitRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	response, err := s.service.store.index.listArrivals(request.GetCursor())
+	if err != nil {
+		return nil, status.Error(codes.Unavailable, ErrClosed.Error())
+	}
+	return response, nil
+}
+
+// readLocalShards returns one batch that answers a prefix of segments. It schedules the repair of
+// the corrupt shards that it finds.
+func (s *Service) readLocalShards(segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
+	reader := s.store.files.newReader()
+	defer reader.closeFile()
+	batch, byteCount := &wire.ShardBatch{}, 0
+	for _, segment := range segments {
+		shard, err := s.store.readShard(reader, getSegmentID(segment))
+		if err != nil {
+			return nil, err
+		}
+		if shard == nil {
+			shard = &wire.Shard{}
+		}
+		batch.Shards = append(batch.Shards, shard)
+		if byteCount += len(shard.GetData()); byteCount >= batchBytes || len(batch.Shards) == maxBatchShards {
+			break
+		}
+	}
+	return batch, nil
+}

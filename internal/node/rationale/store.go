@@ -1,0 +1,242 @@
+package rationale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// After a burst, fsyncs are syncInterval apart, so that a busy node commits larger groups.
+const (
+	syncInterval = 10 * time.Millisecond
+	syncBurst    = 2
+)
+
+type appendRequest struct {
+	shards []*wire.Shard
+	// result receives whether each shard was accepted, once the accepted ones are durable.
+	result chan []bool
+}
+
+// shardStore holds the node's shards. A record is fsynced before it is indexed or acknowledged.
+type shardStore struct {
+	self      int
+	files     shardFiles
+	index     *index
+	fileBytes int64
+	requests  chan appendRequest
+	warnings  rate.Sometimes
+
+	// ctx ends at close or at the first storage failure, and stopped is closed after that.
+	ctx     context.Context
+	cancel  context.CancelFunc
+	stopped chan struct{}
+
+	// The remaining fields belong to runWriter. writer is nil until a file is needed.
+	writer     *fileWriter
+	lastNumber uint64
+}
+
+// openShardStore calls fail at most once, with the first storage failure after it has returned.
+func openShardStore(directory string, self int, settings settings, fail func(error)) (*shardStore, error) {
+	store := &shardStore{
+		self: self, files: shardFiles{settings.environment, directory}, fileBytes: settings.fileBytes,
+		requests: make(chan appendRequest), stopped: make(chan struct{}), warnings: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	err := storage.CreateDirectory(store.files.FileSystem, directory)
+	if err == nil {
+		store.index, err = openIndex(directory, settings.environment)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the rationale store: %w", err)
+	}
+	if err := store.replayFiles(); err != nil {
+		return nil, errors.Join(fmt.Errorf("replay the shard files in %s: %w", directory, err), store.index.closeDatabase())
+	}
+	store.ctx, store.cancel = context.WithCancel(context.Background())
+	var firstFailure sync.Once
+	store.index.fail = func(err error) {
+		firstFailure.Do(func() {
+			store.cancel()
+			fail(fmt.Errorf("rationale store %s: %w", directory, err))
+		})
+	}
+	go store.runWriter()
+	return store, nil
+}
+
+// replayFiles indexes the records that were written after the index was last synced.
+func (s *shardStore) replayFiles() error {
+	if err := s.index.loadStoredBytes(); err != nil {
+		return err
+	}
+	start, err := s.index.getReplayPosition()
+	if err != nil {
+		return err
+	}
+	numbers, err := s.files.listNumbers()
+	if err != nil {
+		return err
+	}
+	s.lastNumber = start.file
+	for _, number := range numbers {
+		if number < start.file {
+			continue
+		}
+		if number > start.file {
+			start = position{file: number}
+		}
+		entries, err := s.files.replayFile(start)
+		if err != nil {
+			return err
+		}
+		s.lastNumber = number + 1
+		if err := s.index.addEntries(entries, position{file: s.lastNumber}); err != nil {
+			return err
+		}
+	}
+	return errors.Join(storage.SyncDirectory(s.files.FileSystem, s.files.directory), s.index.syncRows())
+}
+
+// appendShards makes verified shards durable, and returns for each whether it was accepted. A
+// shard is refused if its segment is stored with another root. A repeated shard is written again,
+// because the earlier record may be corrupt.
+func (s *shardStore) appendShards(shards []*wire.Shard) ([]bool, error) {
+	request := appendRequest{shards, make(chan []bool, 1)}
+	select {
+	case s.requests <- request:
+	case <-s.stopped:
+		return nil, ErrClosed
+	}
+	select {
+	case accepted := <-request.result:
+		return accepted, nil
+	case <-s.stopped:
+		return nil, ErrClosed
+	}
+}
+
+func (s *shardStore) runWriter() {
+	defer close(s.stopped)
+	limiter := rate.NewLimiter(rate.Every(syncInterval), syncBurst)
+	for {
+		var group []appendRequest
+		select {
+		case request := <-s.requests:
+			group = append(group, request)
+		case <-s.ctx.Done():
+			return
+		}
+		if limiter.Wait(s.ctx) != nil {
+			return
+		}
+		// Every caller waits for its result, so the group has one request per author at most,
+		// and one of the repair.
+		for isDrained := false; !isDrained; {
+			select {
+			case request := <-s.requests:
+				group = append(group, request)
+			default:
+				isDrained = true
+			}
+		}
+		if err := s.commitGroup(group); err != nil {
+			s.index.fail(err)
+			return
+		}
+	}
+}
+
+func (s *shardStore) commitGroup(group []appendRequest) (err error) {
+	if s.writer == nil {
+		if s.writer, err = s.files.createFile(s.lastNumber); err != nil {
+			return err
+		}
+		s.lastNumber = s.writer.end.file
+	}
+	var entries []entry
+	results := make([][]bool, len(group))
+	groupEntries := map[segmentID]entry{}
+	for index, request := range group {
+		for _, shard := range request.shards {
+			previous, exists := groupEntries[getSegmentID(shard)]
+			if !exists {
+				if previous, exists, err = s.index.findEntry(getSegmentID(shard)); err != nil {
+					return err
+				}
+			}
+			isAccepted := !exists || previous.rootPrefix == getRootPrefix(shard)
+			results[index] = append(results[index], isAccepted)
+			if isAccepted {
+				added := s.writer.addRecord(shard)
+				entries, groupEntries[added.id] = append(entries, added), added
+			}
+		}
+	}
+	if err := s.writer.syncRecords(); err != nil {
+		return err
+	}
+	if err := s.index.addEntries(entries, s.writer.end); err != nil {
+		return err
+	}
+	for index, request := range group {
+		request.result <- results[index]
+	}
+	if int64(s.writer.end.offset) >= s.fileBytes {
+		return s.finishFile()
+	}
+	return nil
+}
+
+// finishFile closes the current file, if any, and syncs the index so that no restart replays it.
+func (s *shardStore) finishFile() error {
+	if writer := s.writer; writer != nil {
+		s.writer = nil
+		if err := errors.Join(writer.file.Close(), s.index.addEntries(nil, position{file: writer.end.file + 1})); err != nil {
+			return err
+		}
+	}
+	return s.index.syncRows()
+}
+
+// readShard returns the shard of a segment, or nil if it is absent or corrupt.
+func (s *shardStore) readShard(reader *fileReader, id segmentID) (*wire.Shard, error) {
+	stored, exists, err := s.index.findEntry(id)
+	if !exists {
+		return nil, err
+	}
+	return s.readEntry(reader, stored)
+}
+
+// readEntry returns nil for an unreadable record, and queues its shard for repair.
+func (s *shardStore) readEntry(reader *fileReader, stored entry) (*wire.Shard, error) {
+	shard, err := reader.readRecord(stored)
+	if err != nil {
+		s.warnings.Do(func() {
+			s.files.Logger.Warn("a shard is unreadable and will be rebuilt",
+				"path", s.files.getPath(stored.file), "offset", stored.offset, "error", err)
+		})
+		return nil, s.index.queueCorrupt(s.self, stored)
+	}
+	return shard, nil
+}
+
+func (s *shardStore) Close() error {
+	hasFailed := s.ctx.Err() != nil
+	s.cancel()
+	<-s.stopped
+	var err error
+	if !hasFailed {
+		err = s.finishFile()
+	} else if s.writer != nil {
+		err = s.writer.file.Close()
+	}
+	return errors.Join(err, s.index.closeDatabase())
+}

@@ -1,0 +1,198 @@
+package rationale
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/crc32"
+	"log/slog"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/faultfs"
+)
+
+// openStoreOn returns a store that starts a new file after every third test shard.
+func openStoreOn(t *testing.T, fileSystem vfs.FS) (*shardStore, error) {
+	settings := newDefaultSettings()
+	settings.fileBytes = 15_000
+	settings.environment = storage.Environment{FileSystem: fileSystem, Logger: slog.New(slog.DiscardHandler)}.WithDefaults()
+	return openShardStore(testDirectory, 0, settings, func(err error) { t.Error(err) })
+}
+
+func openTestStore(t *testing.T, fileSystem vfs.FS) *shardStore {
+	store, err := openStoreOn(t, fileSystem)
+	require.NoError(t, err)
+	return store
+}
+
+func newTestShard(number int) *wire.Shard {
+	return &wire.Shard{Segment: uint64(number), Root: []byte{byte(number)}, Data: generateText(number, 6000)}
+}
+
+func appendTestShards(t *testing.T, store *shardStore, first, end int) {
+	for number := first; number < end; number++ {
+		accepted, err := store.appendShards([]*wire.Shard{newTestShard(number)})
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, accepted)
+	}
+}
+
+// listStoredNumbers returns the indexed test shards below end, and requires them to be intact.
+func listStoredNumbers(t *testing.T, store *shardStore, end int) (numbers []int) {
+	reader := store.files.newReader()
+	defer reader.closeFile()
+	for number := range end {
+		stored, exists, err := store.index.findEntry(segmentID{number: uint64(number)})
+		require.NoError(t, err)
+		if exists {
+			shard, err := reader.readRecord(stored)
+			require.NoError(t, err)
+			require.True(t, shard.EqualVT(newTestShard(number)))
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
+}
+
+// createStoreDisk returns a disk with shardCount test shards, as a power loss leaves it.
+func createStoreDisk(t *testing.T, shardCount int) *vfs.MemFS {
+	disk := vfs.NewCrashableMem()
+	store := openTestStore(t, disk)
+	defer store.Close()
+	appendTestShards(t, store, 0, shardCount)
+	return disk.CrashClone(vfs.CrashCloneCfg{})
+}
+
+func requireRecovery(t *testing.T, disk vfs.FS, confirmedCount int) {
+	store := openTestStore(t, disk)
+	appendTestShards(t, store, 20, 21)
+	require.Subset(t, listStoredNumbers(t, store, 21), append(listRange(0, confirmedCount), 20))
+	require.NoError(t, store.Close())
+}
+
+// The crashes include torn writes, and files whose directory entry was not synced.
+func TestStoreCrashAtEveryOperation(t *testing.T) {
+	t.Parallel()
+	crashes := faultfs.ListCrashes(vfs.NewCrashableMem(), func(fileSystem vfs.FS, confirm func()) {
+		store := openTestStore(t, fileSystem)
+		for number := range 7 {
+			appendTestShards(t, store, number, number+1)
+			confirm()
+		}
+		require.NoError(t, store.Close())
+	})
+	require.Equal(t, 7, crashes[len(crashes)-1].ConfirmedCount)
+	for _, crash := range crashes {
+		requireRecovery(t, crash.Disk, crash.ConfirmedCount)
+	}
+}
+
+// The in-memory file system accepts writes of any alignment, and direct I/O does not.
+func TestStoreWritesUnalignedRecordsToRealDisk(t *testing.T) {
+	t.Parallel()
+	directory, settings := t.TempDir(), newDefaultSettings()
+	settings.environment = settings.environment.WithDefaults()
+	store, err := openShardStore(directory, 0, settings, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	for number := range 12 {
+		appendTestShards(t, store, number, number+1)
+		// Each read caches the partial last block, which the next write must invalidate.
+		require.Equal(t, listRange(0, number+1), listStoredNumbers(t, store, 12))
+	}
+	require.NoError(t, store.Close())
+	require.NoError(t, vfs.Default.RemoveAll(filepath.Join(directory, indexName)))
+	store, err = openShardStore(directory, 0, settings, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer store.Close()
+	require.Equal(t, listRange(0, 12), listStoredNumbers(t, store, 12))
+}
+
+func TestStoreCrashDuringRecovery(t *testing.T) {
+	t.Parallel()
+	disk := createStoreDisk(t, 5)
+	faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[1], func(content []byte) []byte {
+		return content[:len(bytes.TrimRight(content, "\x00"))-100]
+	})
+	indexPath := filepath.Join(testDirectory, indexName)
+	for _, path := range faultfs.ListFiles(t, disk, indexPath, "") {
+		if strings.HasPrefix(filepath.Base(path), "MANIFEST") {
+			faultfs.EditFile(t, disk, path, faultfs.FlipBit(0))
+		}
+	}
+	crashes := faultfs.ListCrashes(disk, func(fileSystem vfs.FS, _ func()) {
+		store := openTestStore(t, fileSystem)
+		require.Equal(t, listRange(0, 4), listStoredNumbers(t, store, 5))
+		require.NoError(t, store.Close())
+	})
+	for _, crash := range crashes {
+		requireRecovery(t, crash.Disk, 4)
+	}
+}
+
+func TestReplayContinuesAfterCorruptRecord(t *testing.T) {
+	for _, offset := range []int{0, markerBytes, markerBytes + 2, markerBytes + 4, 100} {
+		disk := createStoreDisk(t, 2)
+		faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[0], func(content []byte) []byte {
+			content[fileHeaderBytes+offset] ^= 0x40
+			return content
+		})
+		store := openTestStore(t, disk)
+		require.Equal(t, []int{1}, listStoredNumbers(t, store, 2))
+		require.NoError(t, store.Close())
+	}
+}
+
+func TestRestartReadsOnlyLastFile(t *testing.T) {
+	t.Parallel()
+	var openedCount atomic.Int32
+	store := openTestStore(t, errorfs.Wrap(createStoreDisk(t, 20), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpOpen && strings.HasSuffix(operation.Path, fileSuffix) {
+			openedCount.Add(1)
+		}
+		return nil
+	})))
+	defer store.Close()
+	require.EqualValues(t, 1, openedCount.Load())
+	require.Equal(t, listRange(0, 20), listStoredNumbers(t, store, 20))
+}
+
+func TestOpenRefusesNewerFileVersion(t *testing.T) {
+	disk := createStoreDisk(t, 1)
+	faultfs.EditFile(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[0], func(content []byte) []byte {
+		binary.BigEndian.PutUint32(content[len(fileMagic):], fileVersion+1)
+		binary.BigEndian.PutUint32(content[fileHeaderBytes-4:], crc32.Checksum(content[:fileHeaderBytes-4], checksumTable))
+		return content
+	})
+	_, err := openStoreOn(t, disk)
+	require.ErrorContains(t, err, "has format version 2")
+}
+
+func TestReaderChecksEveryByteOfFile(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openTestStore(t, disk)
+	defer store.Close()
+	_, err := store.appendShards([]*wire.Shard{{Segment: 1, Data: []byte("data")}})
+	require.NoError(t, err)
+	stored, _, err := store.index.findEntry(segmentID{number: 1})
+	require.NoError(t, err)
+	for offset := range stored.offset + stored.length {
+		for _, isCorrupt := range []bool{true, false} {
+			faultfs.EditFile(t, disk, store.files.getPath(stored.file), func(content []byte) []byte {
+				content[offset] ^= 1
+				return content
+			})
+			reader := store.files.newReader()
+			_, err := reader.readRecord(stored)
+			reader.closeFile()
+			require.Equal(t, isCorrupt, err != nil, "offset %d", offset)
+		}
+	}
+}

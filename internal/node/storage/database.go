@@ -1,0 +1,229 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+)
+
+// ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
+var ErrCorrupt = errors.New("stored data is corrupt")
+
+// minBlobValueBytes separates blocks, archive entries and records from their keys, but no index row.
+const minBlobValueBytes = 256
+
+// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole block.
+const maxRetainedBatchBytes = 4 << 20
+
+// DatabaseOptions configures OpenDatabase.
+type DatabaseOptions struct {
+	Environment
+	// CacheBytes bounds the block cache together with the memtables.
+	CacheBytes    int64
+	MemtableBytes uint64
+	// DisableLog turns off the write-ahead log, which makes Commit cheaper and Sync a memtable
+	// flush. It suits derived data that is synced rarely.
+	DisableLog bool
+	// Remedy tells the operator what to do about corruption. It is appended to such errors.
+	Remedy string
+}
+
+// Database is the Store that Pebble implements. It is safe for concurrent use.
+type Database struct {
+	engine  *pebble.DB
+	path    string
+	options DatabaseOptions
+
+	commitMutex sync.Mutex
+	batchCount  uint64
+}
+
+// OpenDatabase opens or creates the database in the directory path.
+func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
+	options.Environment = options.WithDefaults()
+	database := &Database{path: path, options: options}
+	engineOptions := &pebble.Options{
+		FS:     reopeningFS{markerOrderingFS{options.FileSystem}},
+		Merger: batchTallyMerger,
+		Logger: engineLogger{database},
+		// This format records synced offsets in the write-ahead log, so that recovery can tell
+		// corruption of synced data from a torn tail.
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		CacheSize:                   options.CacheBytes,
+		MemTableSize:                options.MemtableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		L0StopWritesThreshold:       48,
+		LBaseMaxBytes:               8 * int64(options.MemtableBytes),
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
+		DisableWAL:                  options.DisableLog,
+		MaxOpenFiles:                512,
+		EventListener: &pebble.EventListener{
+			BackgroundError: database.handleBackgroundError,
+			// The read that found the corruption returns it as an error.
+			DataCorruption: func(pebble.DataCorruptionInfo) {},
+		},
+	}
+	engineOptions.TargetFileSizes[0] = int64(options.MemtableBytes) / 4
+	engineOptions.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 64 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	engineOptions.Experimental.SpanPolicyFunc = splitByFirstByte
+	engineOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
+		// A flush writes each large value to a blob file, and compactions move only its reference.
+		// A blob file holds one key range, whose rows stay or are deleted in order, so it needs no rewrite.
+		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: math.MaxInt16, TargetGarbageRatio: 1}
+	}
+	engineOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	engine, err := pebble.Open(path, engineOptions)
+	// Pebble does not mark a missing, truncated or unparsable file as corruption.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && (!isSystemError || errors.Is(err, fs.ErrNotExist)) {
+		return nil, database.describeCorruption("open", err)
+	} else if err != nil {
+		return nil, database.describeError("open", err)
+	}
+	database.engine = engine
+	if err := database.checkContinuity(); err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	return database, nil
+}
+
+// splitByFirstByte ends a table where the first byte of the keys changes. Most key ranges only
+// grow at their end, so their new tables overlap no old ones and a compaction rewrites no old rows.
+func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if len(startKey) > 0 && startKey[0] < math.MaxUint8 {
+		endKey = []byte{startKey[0] + 1}
+	}
+	return policy, endKey, nil
+}
+
+// Get implements Store. It uses an iterator because Pebble's own Get ignores the Bloom filters of
+// the last level, and so decompresses a block for every absent key, such as each new claim ID.
+func (d *Database) Get(key []byte) (value []byte, err error) {
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return nil, d.describeError("read", err)
+	}
+	defer d.abortOnBlobCorruption()
+	// The prefix of a key is the whole key.
+	if iterator.SeekPrefixGE(key) {
+		value, err = iterator.ValueAndErr()
+		value = append([]byte{}, value...)
+	}
+	if err := errors.Join(err, iterator.Close()); err != nil {
+		return nil, d.describeError("read", err)
+	}
+	return value, nil
+}
+
+// Scan implements Store.
+func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	if lower = excludeReservedKeys(lower); upper != nil && bytes.Compare(lower, upper) >= 0 {
+		return nil
+	}
+	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return d.describeError("scan", err)
+	}
+	defer d.abortOnBlobCorruption()
+	for valid := iterator.First(); valid; valid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return d.describeError("scan", errors.Join(err, iterator.Close()))
+}
+
+// ContainsKeys reports for each key whether it is present. It shares one iterator, so for keys in
+// ascending order it is many times cheaper than Get.
+func (d *Database) ContainsKeys(keys [][]byte) ([]bool, error) {
+	iterator, err := d.engine.NewIter(nil)
+	if err != nil {
+		return nil, d.describeError("read", err)
+	}
+	isPresent := make([]bool, len(keys))
+	for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
+		isPresent[index] = iterator.SeekGE(keys[index]) && bytes.Equal(iterator.Key(), keys[index])
+	}
+	return isPresent, d.describeError("read", iterator.Close())
+}
+
+// NewBatch implements Store.
+func (d *Database) NewBatch() kv.Batch {
+	return databaseBatch{d, d.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))}
+}
+
+// Sync implements Store. Concurrent calls share one fsync.
+func (d *Database) Sync() error {
+	if d.options.DisableLog {
+		return d.describeError("sync", d.engine.Flush())
+	}
+	return d.describeError("sync", d.engine.LogData(nil, pebble.Sync))
+}
+
+// Close syncs the write-ahead log and closes the database. No other call may be in progress or follow.
+func (d *Database) Close() error { return d.describeError("close", d.engine.Close()) }
+
+func (d *Database) describeError(operation string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case pebble.IsCorruptionError(err):
+		return d.describeCorruption(operation, err)
+	default:
+		return fmt.Errorf("%s %s: %w", operation, d.path, err)
+	}
+}
+
+func (d *Database) describeCorruption(operation string, err error) error {
+	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
+}
+
+// abortOnBlobCorruption, when deferred, names the cause and the remedy of the panic with which
+// Pebble 2.1 reports a blob file that it cannot open. Only reads open blob files, because none is
+// ever rewritten. It cannot return an error, because the engine has leaked an iterator.
+func (d *Database) abortOnBlobCorruption() {
+	switch value := recover(); value {
+	case nil:
+	case "unknown metadata type: <nil>":
+		d.options.Abort(d.describeCorruption("read", errors.New("a blob file is missing or has a damaged footer")))
+	default:
+		panic(value)
+	}
+}
+
+// handleBackgroundError aborts because Pebble would retry a failed flush or compaction forever,
+// and writers would block without an error once the memtables are full.
+func (d *Database) handleBackgroundError(err error) {
+	d.options.Abort(d.describeError("flush or compact", err))
+}
+
+// databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
+type databaseBatch struct {
+	database *Database
+	batch    *pebble.Batch
+}
+
+func (b databaseBatch) Put(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+
+func (b databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+
+func (b databaseBatch) DeleteRange(lower, upper []byte) {
+	if lower = excludeReservedKeys(lower); bytes.Compare(lower, upper) < 0 {
+		_ = b.batch.DeleteRange(lower, upper, nil)
+	}
+}
+
+func (b databaseBatch) Commit() error {
+	defer b.batch.Close()
+	return b.database.describeError("write", b.database.commitNumbered(b.batch))
+}

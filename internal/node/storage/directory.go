@@ -1,0 +1,121 @@
+// Package storage holds a node's data directory and the Pebble database inside it.
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+)
+
+const (
+	lockName      = "LOCK"
+	storeName     = "store"
+	rationaleName = "rationales"
+
+	// Without cgo, Pebble's memory is on the Go heap, where the garbage collector can double it.
+	storeCacheBytes    = 192 << 20
+	storeMemtableBytes = 32 << 20
+)
+
+// Directory is a node's locked data directory.
+type Directory struct {
+	Store kv.Store
+	// RationalePath is the subdirectory that belongs to the rationale service.
+	RationalePath string
+
+	database *Database
+	lock     io.Closer
+}
+
+// OpenDirectory locks the data directory at path, and creates it if it does not exist. It
+// changes nothing in a directory that is locked or was created with another identity.
+func OpenDirectory(path string, identity Identity) (*Directory, error) {
+	return Environment{}.OpenDirectory(path, identity)
+}
+
+// OpenDirectory is the package-level OpenDirectory in the environment e.
+func (e Environment) OpenDirectory(path string, identity Identity) (*Directory, error) {
+	e = e.WithDefaults()
+	// Taking the lock writes a file, so the identity is checked before and again after.
+	if _, err := checkIdentity(e.FileSystem, path, identity); err != nil {
+		return nil, err
+	}
+	if err := CreateDirectory(e.FileSystem, path); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", path, err)
+	}
+	lock, err := e.FileSystem.Lock(filepath.Join(path, lockName))
+	if _, isOpenError := errors.AsType[*fs.PathError](err); isOpenError {
+		return nil, fmt.Errorf("lock data directory %s: %w", path, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("data directory %s is locked by another running node: %w", path, err)
+	}
+	directory := &Directory{RationalePath: filepath.Join(path, rationaleName), lock: lock}
+	if err := directory.openContents(e, path, identity); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *Directory) openContents(environment Environment, path string, identity Identity) error {
+	fileSystem := environment.FileSystem
+	exists, err := checkIdentity(fileSystem, path, identity)
+	if err != nil {
+		return err
+	}
+	if !exists {
+		if err := writeIdentity(fileSystem, path, identity); err != nil {
+			return fmt.Errorf("initialize data directory %s: %w", path, err)
+		}
+	}
+	storePath := filepath.Join(path, storeName)
+	if err := errors.Join(CreateDirectory(fileSystem, storePath), CreateDirectory(fileSystem, d.RationalePath)); err != nil {
+		return fmt.Errorf("initialize data directory %s: %w", path, err)
+	}
+	d.database, err = OpenDatabase(storePath, DatabaseOptions{
+		Environment:   environment,
+		CacheBytes:    storeCacheBytes,
+		MemtableBytes: storeMemtableBytes,
+		Remedy:        "move this directory away and restart the node, which then recovers from its peers",
+	})
+	d.Store = d.database
+	return err
+}
+
+// Close closes the store and releases the lock.
+func (d *Directory) Close() error { return errors.Join(d.database.Close(), d.lock.Close()) }
+
+// CreateDirectory creates path and its missing ancestors, and makes their entries durable. It
+// syncs the parent of an existing path too, because a previous process may have crashed first.
+func CreateDirectory(fileSystem vfs.FS, path string) error {
+	parent := filepath.Dir(filepath.Clean(path))
+	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) {
+		if err := CreateDirectory(fileSystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(fileSystem, parent)
+}
+
+// SyncDirectory makes the entries of the directory path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func containsData(fileSystem vfs.FS, path string) bool {
+	names, _ := fileSystem.List(path)
+	return slices.Contains(names, storeName) || slices.Contains(names, rationaleName)
+}

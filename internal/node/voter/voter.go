@@ -1,0 +1,210 @@
+// Package voter turns admitted attempts into votes: it asks the model, canonicalizes and checks
+// the reply, and makes the rationale durable at a quorum before it releases the vote.
+package voter
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// maxPrefetchCount bounds the model calls that may turn out to be wasted.
+	maxPrefetchCount = 128
+	// admissionTimeout is how long a prefetched answer waits for its attempt to be admitted.
+	admissionTimeout = 5 * time.Second
+)
+
+// Disperser stores a rationale durably at a quorum of the committee.
+type Disperser interface {
+	Disperse(ctx context.Context, text []byte) (rationale.Locator, error)
+}
+
+// Config wires a Voter.
+type Config struct {
+	Advisor   Advisor
+	Disperser Disperser
+	// ModelTimeout bounds one call of the advisor.
+	ModelTimeout time.Duration
+	// Deliver receives each finished vote, from many goroutines.
+	Deliver func(*wire.Vote)
+}
+
+// Voter runs one goroutine for each attempt that awaits this replica's vote.
+type Voter struct {
+	config Config
+	group  sync.WaitGroup
+
+	mutex sync.Mutex
+	// tasks is nil after Close.
+	tasks map[claim.Digest]*task
+	// prefetchCount is the number of tasks whose attempt is not yet admitted.
+	prefetchCount int
+
+	claimBytes atomic.Int64
+	replyBytes atomic.Int64
+}
+
+type task struct {
+	cancel, cancelAdvice context.CancelFunc
+	// admitted is closed at admission. It is nil if the task began after admission.
+	admitted     chan struct{}
+	isPrefetched bool
+}
+
+// New returns a Voter, which the caller must Close.
+func New(config Config) *Voter {
+	return &Voter{config: config, tasks: map[claim.Digest]*task{}}
+}
+
+// Start begins the vote on an admitted attempt, or lets a prefetch of it continue.
+func (v *Voter) Start(attempt *ledger.Attempt) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if running := v.tasks[attempt.Subject]; running == nil {
+		v.startTask(attempt, &task{})
+	} else if running.isPrefetched {
+		running.isPrefetched = false
+		v.prefetchCount--
+		close(running.admitted)
+	}
+}
+
+// Prefetch asks the model about an attempt that is expected to be admitted, which hides the time
+// that ordering takes. Nothing is stored or signed unless Start follows with the same subject.
+func (v *Voter) Prefetch(attempt *ledger.Attempt) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.tasks == nil || v.tasks[attempt.Subject] != nil || v.prefetchCount >= maxPrefetchCount {
+		return
+	}
+	prefetched := &task{admitted: make(chan struct{}), isPrefetched: true}
+	subject := attempt.Subject
+	v.prefetchCount++
+	v.startTask(attempt, prefetched)
+	time.AfterFunc(admissionTimeout, func() {
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if prefetched.isPrefetched {
+			v.removeTask(subject, prefetched)
+		}
+	})
+}
+
+// admittedKey is the context key of a prefetch's task.admitted.
+type admittedKey struct{}
+
+// WaitForAdmission takes the context of an Advisor's call, and returns once its attempt is admitted or ctx ends.
+func WaitForAdmission(ctx context.Context) {
+	if admitted, isPrefetched := ctx.Value(admittedKey{}).(chan struct{}); isPrefetched {
+		select {
+		case <-admitted:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// Cancel abandons the vote on subject, if one is under way.
+func (v *Voter) Cancel(subject claim.Digest) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if running := v.tasks[subject]; running != nil {
+		v.removeTask(subject, running)
+	}
+}
+
+// startTask requires v.mutex.
+func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
+	if v.tasks == nil {
+		return
+	}
+	// The contexts have no parent, whose lock and map of children would cost more than they do.
+	var ctx, adviceContext context.Context
+	ctx, started.cancel = context.WithCancel(context.Background())
+	adviceContext, started.cancelAdvice = context.WithTimeout(context.Background(), v.config.ModelTimeout)
+	if started.admitted != nil {
+		adviceContext = context.WithValue(adviceContext, admittedKey{}, started.admitted)
+	}
+	v.tasks[attempt.Subject] = started
+	subject := attempt.Subject
+	v.group.Go(func() {
+		defer func() {
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			v.removeTask(subject, started)
+		}()
+		advice := v.requestAdvice(adviceContext, attempt)
+		if started.admitted != nil {
+			select {
+			case <-started.admitted:
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() == nil {
+			if vote := v.buildVote(ctx, subject, advice); ctx.Err() == nil {
+				v.config.Deliver(vote)
+			}
+		}
+	})
+}
+
+// removeTask requires v.mutex.
+func (v *Voter) removeTask(subject claim.Digest, removed *task) {
+	// In this order, advice that was canceled never becomes a vote.
+	removed.cancel()
+	removed.cancelAdvice()
+	if removed.isPrefetched {
+		removed.isPrefetched = false
+		v.prefetchCount--
+	}
+	if v.tasks[subject] == removed {
+		delete(v.tasks, subject)
+	}
+}
+
+// GetBacklog returns the bytes of the narratives that await a model, and of the replies that
+// await dispersal.
+func (v *Voter) GetBacklog() (claimBytes, replyBytes int64) {
+	return v.claimBytes.Load(), v.replyBytes.Load()
+}
+
+// Close abandons all votes and waits for their goroutines.
+func (v *Voter) Close() {
+	v.mutex.Lock()
+	for subject, running := range v.tasks {
+		v.removeTask(subject, running)
+	}
+	v.tasks = nil
+	v.mutex.Unlock()
+	v.group.Wait()
+}
+
+func (v *Voter) requestAdvice(ctx context.Context, attempt *ledger.Attempt) Advice {
+	size := int64(len(attempt.Claim.Narrative))
+	v.claimBytes.Add(size)
+	defer v.claimBytes.Add(-size)
+	return v.config.Advisor.Advise(ctx, attempt.Claim, attempt.Policy)
+}
+
+func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, advice Advice) *wire.Vote {
+	vote := &wire.Vote{Subject: subject[:], PromptVersion: advice.PromptVersion}
+	if size := int64(len(advice.Reply)); size > 0 {
+		v.replyBytes.Add(size)
+		defer v.replyBytes.Add(-size)
+		locator, err := v.config.Disperser.Disperse(ctx, advice.Reply)
+		if err != nil {
+			vote.AbstentionReason = ReasonDispersalFailed
+			return vote
+		}
+		vote.RationaleDigest, vote.RationaleSegment = locator.Digest[:], locator.Segment
+	}
+	vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(advice.Form.Verdict), advice.Form.PayoutCents, advice.Form.ReasonCodes
+	vote.AbstentionReason = advice.AbstentionReason
+	return vote
+}

@@ -1,0 +1,150 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["COVERED_LOSS"],"rationale":"text"}`
+
+// fixture is a voter whose model and dispersal take one second each.
+type fixture struct {
+	voter         *Voter
+	attempt       *ledger.Attempt
+	reply         string
+	modelError    error
+	callCount     atomic.Int32
+	dispersedText atomic.Value
+	votes         chan *wire.Vote
+}
+
+func (f *fixture) Ask(ctx context.Context, _ *claim.Claim, _ *checker.Policy) (model.Reply, error) {
+	f.callCount.Add(1)
+	select {
+	case <-time.After(time.Second):
+		return model.Reply{Text: []byte(f.reply)}, f.modelError
+	case <-ctx.Done():
+		return model.Reply{}, ctx.Err()
+	}
+}
+
+func (f *fixture) Disperse(_ context.Context, text []byte) (rationale.Locator, error) {
+	time.Sleep(time.Second)
+	f.dispersedText.Store(string(text))
+	return rationale.Locator{Segment: 7}, nil
+}
+
+func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture {
+	subject := &claim.Claim{Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482500, Coverage: claim.Coverage{
+		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
+	}}}
+	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &ledger.Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
+	f.voter = New(Config{
+		Advisor: NewAdvisor(f, slog.New(slog.DiscardHandler)), Disperser: f, ModelTimeout: modelTimeout,
+		Deliver: func(vote *wire.Vote) { f.votes <- vote },
+	})
+	t.Cleanup(f.voter.Close)
+	return f
+}
+
+func TestVoteFollowsDispersal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, validReply, time.Minute)
+		f.voter.Start(f.attempt)
+		vote := <-f.votes
+		require.Equal(t, validReply, f.dispersedText.Load())
+		require.Empty(t, vote.AbstentionReason)
+		require.EqualValues(t, claim.Approve, vote.Verdict)
+		require.EqualValues(t, 432500, vote.PayoutCents)
+		require.EqualValues(t, 7, vote.RationaleSegment)
+	})
+}
+
+func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
+	for _, test := range []struct {
+		reply, expectedReason string
+		modelError            error
+		modelTimeout          time.Duration
+	}{
+		{reply: validReply[:30], expectedReason: string(claim.ErrTruncatedJSON), modelTimeout: time.Minute},
+		{reply: "", expectedReason: string(claim.ErrEmptyReply), modelTimeout: time.Minute},
+		{reply: `{"verdict":"approve","payout":4325.01,"reason_codes":["COVERED_LOSS"]}`, expectedReason: ReasonFailedCheck, modelTimeout: time.Minute},
+		{reply: validReply, expectedReason: ReasonModelFailed, modelError: errors.New("finish_reason is length"), modelTimeout: time.Minute},
+		{reply: validReply, expectedReason: ReasonModelTimeout, modelTimeout: time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, test.reply, test.modelTimeout)
+			f.modelError = test.modelError
+			f.voter.Start(f.attempt)
+			vote := <-f.votes
+			require.Equal(t, test.expectedReason, vote.AbstentionReason)
+			require.Zero(t, vote.Verdict)
+			require.Zero(t, vote.PayoutCents)
+		})
+	}
+}
+
+func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
+	var output strings.Builder
+	f := newFixture(t, validReply, time.Minute)
+	advisor := NewAdvisor(f, slog.New(slog.NewTextHandler(&output, nil)))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	require.Empty(t, output.String())
+	ctx, cancel = context.WithTimeout(t.Context(), 0)
+	defer cancel()
+	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	require.Contains(t, output.String(), "model call timed out")
+}
+
+func TestPrefetchedAnswerIsUsedOnlyAfterAdmission(t *testing.T) {
+	for admissionDelay, expectedCallCount := range map[time.Duration]int{
+		time.Millisecond: 1, admissionTimeout - time.Second: 1, admissionTimeout + time.Second: 2,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, validReply, time.Minute)
+			f.voter.Prefetch(f.attempt)
+			time.Sleep(admissionDelay)
+			require.Nil(t, f.dispersedText.Load())
+			f.voter.Start(f.attempt)
+			time.Sleep(time.Minute)
+			require.Len(t, f.votes, 1)
+			require.EqualValues(t, expectedCallCount, f.callCount.Load())
+			require.Zero(t, f.voter.prefetchCount)
+		})
+	}
+}
+
+func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
+	for _, abandon := range []func(*fixture){
+		func(f *fixture) { f.voter.Cancel(f.attempt.Subject); f.voter.group.Wait() },
+		func(f *fixture) { f.voter.Close(); f.voter.Start(f.attempt); f.voter.Prefetch(f.attempt) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFixture(t, validReply, time.Minute), time.Now()
+			f.voter.Start(f.attempt)
+			synctest.Wait()
+			abandon(f)
+			require.Zero(t, time.Since(start))
+			time.Sleep(time.Hour)
+			require.Empty(t, f.votes)
+			require.EqualValues(t, 1, f.callCount.Load())
+		})
+	}
+}

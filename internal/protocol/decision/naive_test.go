@@ -1,0 +1,130 @@
+package decision_test
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+)
+
+// naiveRule is a second implementation for a tally that awaits no vote. It follows the prose of
+// the rule with slices and maps, and shares no code with the package.
+type naiveRule struct {
+	families []int
+	input    decision.Input
+	policy   *checker.Policy
+}
+
+func (r naiveRule) computeThreshold() int {
+	sizes := map[int]int{}
+	largestSize := 0
+	for _, family := range r.families {
+		sizes[family]++
+		largestSize = max(largestSize, sizes[family])
+	}
+	replicaCount, faultLimit := len(r.families), (len(r.families)-1)/3
+	threshold := 0
+	for 2*threshold <= replicaCount+faultLimit || threshold <= faultLimit+largestSize {
+		threshold++
+	}
+	return threshold
+}
+
+func (r naiveRule) listAnswers(matches func(claim.Form) bool) []int {
+	var replicas []int
+	for replica, ballot := range r.input.Ballots {
+		if ballot.Cast && ballot.Standing != decision.Excluded && ballot.Form.Verdict != claim.NoVerdict && matches(ballot.Form) {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+func matchAny(claim.Form) bool { return true }
+
+func haveSameVerdict(lower, higher claim.Form) bool { return lower.Verdict == higher.Verdict }
+
+func fitOneWindow(lower, higher claim.Form) bool {
+	return haveSameVerdict(lower, higher) && slices.Equal(lower.ReasonCodes, higher.ReasonCodes) &&
+		higher.PayoutCents >= lower.PayoutCents && higher.PayoutCents <= lower.PayoutCents+max(100, lower.PayoutCents/50)
+}
+
+func (r naiveRule) isSupported(supporters []int, agree func(lower, higher claim.Form) bool) bool {
+	activeCount := 0
+	var dissenters []int
+	for _, replica := range r.listAnswers(matchAny) {
+		switch {
+		case r.input.Ballots[replica].Standing != decision.Active:
+		case slices.Contains(supporters, replica):
+			activeCount++
+		default:
+			dissenters = append(dissenters, replica)
+		}
+	}
+	for _, first := range dissenters {
+		for _, second := range dissenters {
+			if r.families[first] != r.families[second] && agree(r.input.Ballots[first].Form, r.input.Ballots[second].Form) {
+				return activeCount >= r.computeThreshold()+1+int(r.input.Caution)
+			}
+		}
+	}
+	return len(supporters) >= r.computeThreshold()
+}
+
+func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
+	var bestLowestCents int64
+	for _, anchor := range r.listAnswers(matchAny) {
+		lowest := r.input.Ballots[anchor].Form
+		supporters := r.listAnswers(func(form claim.Form) bool { return fitOneWindow(lowest, form) })
+		var amounts []int
+		for _, replica := range supporters {
+			amounts = append(amounts, int(r.input.Ballots[replica].Form.PayoutCents))
+		}
+		sort.Ints(amounts)
+		median := lowest
+		median.PayoutCents = int64(amounts[(len(amounts)-1)/2])
+		isBelowTier := slices.ContainsFunc(r.policy.GetTiers(), func(tier checker.Tier) bool {
+			return median.PayoutCents > tier.AboveCents && len(supporters) < tier.Supporters
+		})
+		if isBelowTier || !r.isSupported(supporters, fitOneWindow) || r.policy.Check(&testFacts, median) != nil {
+			continue
+		}
+		if len(supporters) > len(best.Supporters) || len(supporters) == len(best.Supporters) && lowest.PayoutCents < bestLowestCents {
+			best, bestLowestCents, found = decision.Result{Outcome: claim.SemanticCommit, Form: median, Supporters: supporters}, lowest.PayoutCents, true
+		}
+	}
+	return best, found
+}
+
+func (r naiveRule) decideOutcome() decision.Result {
+	if result, found := r.findSemanticCommit(); found {
+		return result
+	}
+	leadingCount := 0
+	for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
+		supporters := r.listAnswers(func(form claim.Form) bool { return form.Verdict == verdict })
+		if r.isSupported(supporters, haveSameVerdict) {
+			return decision.Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: supporters}
+		}
+		leadingCount = max(leadingCount, len(supporters))
+	}
+	overdueCount := 0
+	for _, ballot := range r.input.Ballots {
+		if r.input.Expired && !ballot.Cast && ballot.Standing != decision.Excluded {
+			overdueCount++
+		}
+	}
+	result := decision.Result{Outcome: claim.Abort, AbortReason: claim.InsufficientVotes}
+	if len(r.listAnswers(matchAny))+overdueCount >= r.computeThreshold() {
+		result.AbortReason = claim.SplitVerdict
+	}
+	if leadingCount+overdueCount >= r.computeThreshold() {
+		result.AbortReason = claim.Expired
+	}
+	if leadingCount >= r.computeThreshold() {
+		result.AbortReason = claim.Contested
+	}
+	return result
+}

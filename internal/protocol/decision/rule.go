@@ -1,0 +1,190 @@
+// Package decision computes the outcome of one attempt from its ordered votes. It is a pure
+// function, shared by the ledger and the offline verifier.
+//
+// A candidate is a verdict, or a full canonical form. It commits with t supporters, where t
+// exceeds the Byzantine replicas plus one whole family, and leaves the honest supporters a
+// majority of the honest replicas. A candidate is contested if active replicas of two families
+// agree with each other on a rival answer; it then needs t+1 active supporters, and more under
+// caution. When a wrong answer has t supporters, the remaining replicas are right and so agree.
+// When a right answer has them, the remaining replicas are mostly wrong in different ways.
+package decision
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// Ballot is the state of one replica in one tally.
+type Ballot struct {
+	Cast bool
+	// Form has claim.NoVerdict for a signed abstention.
+	Form     claim.Form
+	Standing Standing
+	// Awaited is true if the replica has not voted and is responsive.
+	Awaited bool
+}
+
+// Caution is the number of active supporters that a contested candidate needs beyond t+1.
+type Caution uint64
+
+// Input is the state of one tally.
+type Input struct {
+	// Ballots is indexed by replica.
+	Ballots []Ballot
+	// Expired is true once a quorum of watermarks has passed the attempt.
+	Expired bool
+	Caution Caution
+}
+
+// Result is the outcome of one attempt.
+type Result struct {
+	Outcome claim.Outcome
+	// Form is complete for a semantic commit, and holds only the verdict for a verdict commit.
+	Form        claim.Form
+	AbortReason claim.AbortReason
+	// Supporters is in ascending order, and empty for an abort.
+	Supporters []int
+}
+
+// Rule is the decision rule of one committee. It is immutable.
+type Rule struct {
+	families  Families
+	threshold int
+}
+
+// NewRule returns the rule for a committee, given the family index of each replica. It fails
+// if the honest replicas alone could not reach the support threshold.
+func NewRule(familyIndexes []int) (*Rule, error) {
+	replicaCount := len(familyIndexes)
+	if replicaCount == 0 || replicaCount > cluster.MaxReplicaCount {
+		return nil, fmt.Errorf("a committee has 1 to %d replicas, not %d", cluster.MaxReplicaCount, replicaCount)
+	}
+	families := GroupFamilies(familyIndexes)
+	threshold := ComputeThreshold(families)
+	if quorum := cluster.ComputeQuorum(replicaCount); threshold > quorum {
+		return nil, fmt.Errorf("the support threshold %d exceeds the quorum %d: among %d replicas, a family may have at most %d",
+			threshold, quorum, replicaCount, quorum-cluster.ComputeFaultLimit(replicaCount)-1)
+	}
+	return &Rule{families: families, threshold: threshold}, nil
+}
+
+// ComputeThreshold returns t = max((n+f)/2 + 1, f+d+1), where d is the largest family's size.
+func ComputeThreshold(families Families) int {
+	replicaCount, divergenceBudget := 0, 0
+	for _, members := range families {
+		replicaCount += members.Count()
+		divergenceBudget = max(divergenceBudget, members.Count())
+	}
+	faultLimit := cluster.ComputeFaultLimit(replicaCount)
+	return max((replicaCount+faultLimit)/2+1, faultLimit+divergenceBudget+1)
+}
+
+// GetThreshold returns t, the number of supporters that every commit has at least.
+func (r *Rule) GetThreshold() int { return r.threshold }
+
+// Evaluate returns the outcome, and whether it is certain: whether no awaited vote can change
+// its type. It is always certain once the tally has expired or no ballot is awaited, and it does
+// not allocate otherwise.
+//
+// A contested candidate is not abandoned while votes are awaited, because its dissenters may
+// become abstaining in the meantime. An abort costs an adjuster's time; the wait costs seconds.
+func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts) (result Result, certain bool) {
+	votes := newTally(input)
+	verdict, verdictSupporters := claim.Approve, votes.approving
+	if votes.denying.Count() > votes.approving.Count() {
+		verdict, verdictSupporters = claim.Deny, votes.denying
+	}
+	if r.AwaitsVerdict(verdictSupporters.Count(), votes.awaited.Count()) {
+		return Result{}, false
+	}
+	if verdictSupporters.Count() < r.threshold {
+		return r.buildAbort(votes, verdictSupporters), true
+	}
+
+	var grouping Grouping
+	grouping.Build(input.Ballots, votes.getAnswered(), policy)
+	var supporters replicaset.Set
+	var form claim.Form
+	largestWindowSize := 0
+	for _, window := range grouping.GetWindows() {
+		largestWindowSize = max(largestWindowSize, window.Count())
+		if window.Count() <= supporters.Count() || !r.isSupported(window, grouping.GetWindows(), votes) {
+			continue
+		}
+		median := input.Ballots[grouping.FindMedian(window)].Form
+		if window.Count() >= findTierThreshold(policy, median.PayoutCents) && policy.Check(facts, median) == nil {
+			supporters, form = window, median
+		}
+	}
+	if supporters != 0 {
+		return Result{Outcome: claim.SemanticCommit, Form: form, Supporters: listReplicas(supporters)}, true
+	}
+	if votes.awaited != 0 && largestWindowSize+votes.awaited.Count() >= r.threshold {
+		return Result{}, false
+	}
+
+	verdictGroups := []replicaset.Set{votes.approving, votes.denying}
+	if r.isSupported(verdictSupporters, verdictGroups, votes) && policy.CheckVerdict(facts, verdict) == nil {
+		return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
+	}
+	if votes.awaited != 0 {
+		return Result{}, false
+	}
+	return r.buildAbort(votes, verdictSupporters), true
+}
+
+// AwaitsVerdict reports whether the leading verdict lacks supporters that the awaited replicas
+// could supply. Evaluate is uncertain in that case.
+func (r *Rule) AwaitsVerdict(supporterCount, awaitedCount int) bool {
+	return supporterCount < r.threshold && supporterCount+awaitedCount >= r.threshold
+}
+
+// isSupported reports whether supporters, which is one of groups, suffices even if every awaited
+// replica joins a rival group.
+func (r *Rule) isSupported(supporters replicaset.Set, groups []replicaset.Set, votes tally) bool {
+	if supporters.Count() < r.threshold {
+		return false
+	}
+	if surplus := (supporters & votes.active).Count() - r.threshold; surplus > 0 && Caution(surplus) > votes.caution {
+		return true
+	}
+	for _, group := range groups {
+		if r.families.CountRepresented((group&^supporters|votes.awaited)&votes.active) >= 2 {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set) Result {
+	reason := claim.SplitVerdict
+	switch {
+	case verdictSupporters.Count() >= r.threshold:
+		reason = claim.Contested
+	case (verdictSupporters | votes.overdue).Count() >= r.threshold:
+		reason = claim.Expired
+	case (votes.getAnswered() | votes.awaited | votes.overdue).Count() < r.threshold:
+		reason = claim.InsufficientVotes
+	}
+	return Result{Outcome: claim.Abort, AbortReason: reason}
+}
+
+// findTierThreshold returns the number of supporters that the policy demands for payoutCents.
+func findTierThreshold(policy *checker.Policy, payoutCents int64) int {
+	threshold := 0
+	for _, tier := range policy.GetTiers() {
+		if payoutCents > tier.AboveCents {
+			threshold = max(threshold, tier.Supporters)
+		}
+	}
+	return threshold
+}
+
+func listReplicas(replicas replicaset.Set) []int {
+	return slices.AppendSeq(make([]int, 0, replicas.Count()), replicas.All())
+}
