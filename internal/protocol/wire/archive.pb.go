@@ -306,7 +306,7 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/ledger.proto\"\x9d\x01\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\x9d\x01\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
@@ -364,7 +364,7 @@ func file_quorate_v1_archive_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
-	file_quorate_v1_ledger_proto_init()
+	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_archive_proto_msgTypes[0].OneofWrappers = []any{
 		(*ArchiveEntry_Block)(nil),
 		(*ArchiveEntry_Tally)(nil),

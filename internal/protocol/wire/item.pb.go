@@ -137,112 +137,6 @@ func (*Item_Accusation) isItem_Kind() {}
 
 func (*Item_Admin) isItem_Kind() {}
 
-// Vote is one replica's answer on one attempt. The enclosing block's signature covers it.
-type Vote struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Digest of the claim digest, the attempt and the policy digest.
-	Subject []byte `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
-	// 0 is an abstention, 1 approve and 2 deny.
-	Verdict       uint32   `protobuf:"varint,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	PayoutCents   int64    `protobuf:"varint,3,opt,name=payout_cents,json=payoutCents,proto3" json:"payout_cents,omitempty"`
-	ReasonCodes   []string `protobuf:"bytes,4,rep,name=reason_codes,json=reasonCodes,proto3" json:"reason_codes,omitempty"`
-	PromptVersion string   `protobuf:"bytes,5,opt,name=prompt_version,json=promptVersion,proto3" json:"prompt_version,omitempty"`
-	// Set on an abstention only.
-	AbstentionReason string `protobuf:"bytes,6,opt,name=abstention_reason,json=abstentionReason,proto3" json:"abstention_reason,omitempty"`
-	// SHA-256 of the model's raw reply; empty if there was no reply.
-	RationaleDigest []byte `protobuf:"bytes,7,opt,name=rationale_digest,json=rationaleDigest,proto3" json:"rationale_digest,omitempty"`
-	// The author's segment that holds the reply.
-	RationaleSegment uint64 `protobuf:"fixed64,8,opt,name=rationale_segment,json=rationaleSegment,proto3" json:"rationale_segment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Vote) Reset() {
-	*x = Vote{}
-	mi := &file_quorate_v1_item_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Vote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Vote) ProtoMessage() {}
-
-func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_item_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Vote.ProtoReflect.Descriptor instead.
-func (*Vote) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_item_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Vote) GetSubject() []byte {
-	if x != nil {
-		return x.Subject
-	}
-	return nil
-}
-
-func (x *Vote) GetVerdict() uint32 {
-	if x != nil {
-		return x.Verdict
-	}
-	return 0
-}
-
-func (x *Vote) GetPayoutCents() int64 {
-	if x != nil {
-		return x.PayoutCents
-	}
-	return 0
-}
-
-func (x *Vote) GetReasonCodes() []string {
-	if x != nil {
-		return x.ReasonCodes
-	}
-	return nil
-}
-
-func (x *Vote) GetPromptVersion() string {
-	if x != nil {
-		return x.PromptVersion
-	}
-	return ""
-}
-
-func (x *Vote) GetAbstentionReason() string {
-	if x != nil {
-		return x.AbstentionReason
-	}
-	return ""
-}
-
-func (x *Vote) GetRationaleDigest() []byte {
-	if x != nil {
-		return x.RationaleDigest
-	}
-	return nil
-}
-
-func (x *Vote) GetRationaleSegment() uint64 {
-	if x != nil {
-		return x.RationaleSegment
-	}
-	return 0
-}
-
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The claim as JSON.
@@ -255,7 +149,7 @@ type Submission struct {
 
 func (x *Submission) Reset() {
 	*x = Submission{}
-	mi := &file_quorate_v1_item_proto_msgTypes[2]
+	mi := &file_quorate_v1_item_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -267,7 +161,7 @@ func (x *Submission) String() string {
 func (*Submission) ProtoMessage() {}
 
 func (x *Submission) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_item_proto_msgTypes[2]
+	mi := &file_quorate_v1_item_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,7 +174,7 @@ func (x *Submission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submission.ProtoReflect.Descriptor instead.
 func (*Submission) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_item_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_item_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Submission) GetClaim() []byte {
@@ -312,7 +206,7 @@ type SubmissionBatch struct {
 
 func (x *SubmissionBatch) Reset() {
 	*x = SubmissionBatch{}
-	mi := &file_quorate_v1_item_proto_msgTypes[3]
+	mi := &file_quorate_v1_item_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -324,7 +218,7 @@ func (x *SubmissionBatch) String() string {
 func (*SubmissionBatch) ProtoMessage() {}
 
 func (x *SubmissionBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_item_proto_msgTypes[3]
+	mi := &file_quorate_v1_item_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -337,7 +231,7 @@ func (x *SubmissionBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmissionBatch.ProtoReflect.Descriptor instead.
 func (*SubmissionBatch) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_item_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_item_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SubmissionBatch) GetClientKey() []byte {
@@ -386,7 +280,7 @@ type SignedAdminCommand struct {
 
 func (x *SignedAdminCommand) Reset() {
 	*x = SignedAdminCommand{}
-	mi := &file_quorate_v1_item_proto_msgTypes[4]
+	mi := &file_quorate_v1_item_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +292,7 @@ func (x *SignedAdminCommand) String() string {
 func (*SignedAdminCommand) ProtoMessage() {}
 
 func (x *SignedAdminCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_item_proto_msgTypes[4]
+	mi := &file_quorate_v1_item_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +305,7 @@ func (x *SignedAdminCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SignedAdminCommand.ProtoReflect.Descriptor instead.
 func (*SignedAdminCommand) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_item_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_item_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SignedAdminCommand) GetCommand() []byte {
@@ -433,7 +327,7 @@ var File_quorate_v1_item_proto protoreflect.FileDescriptor
 const file_quorate_v1_item_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/item.proto\x12\n" +
-	"quorate.v1\"\xd1\x01\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xd1\x01\n" +
 	"\x04Item\x12&\n" +
 	"\x04vote\x18\x01 \x01(\v2\x10.quorate.v1.VoteH\x00R\x04vote\x12?\n" +
 	"\vsubmissions\x18\x02 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\vsubmissions\x12 \n" +
@@ -441,16 +335,7 @@ const file_quorate_v1_item_proto_rawDesc = "" +
 	"accusation\x18\x03 \x01(\fH\x00R\n" +
 	"accusation\x126\n" +
 	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05adminB\x06\n" +
-	"\x04kind\"\xac\x02\n" +
-	"\x04Vote\x12\x18\n" +
-	"\asubject\x18\x01 \x01(\fR\asubject\x12\x18\n" +
-	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
-	"\fpayout_cents\x18\x03 \x01(\x03R\vpayoutCents\x12!\n" +
-	"\freason_codes\x18\x04 \x03(\tR\vreasonCodes\x12%\n" +
-	"\x0eprompt_version\x18\x05 \x01(\tR\rpromptVersion\x12+\n" +
-	"\x11abstention_reason\x18\x06 \x01(\tR\x10abstentionReason\x12)\n" +
-	"\x10rationale_digest\x18\a \x01(\fR\x0frationaleDigest\x12+\n" +
-	"\x11rationale_segment\x18\b \x01(\x06R\x10rationaleSegment\"D\n" +
+	"\x04kind\"D\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12 \n" +
@@ -478,19 +363,19 @@ func file_quorate_v1_item_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_item_proto_rawDescData
 }
 
-var file_quorate_v1_item_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_quorate_v1_item_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_quorate_v1_item_proto_goTypes = []any{
 	(*Item)(nil),               // 0: quorate.v1.Item
-	(*Vote)(nil),               // 1: quorate.v1.Vote
-	(*Submission)(nil),         // 2: quorate.v1.Submission
-	(*SubmissionBatch)(nil),    // 3: quorate.v1.SubmissionBatch
-	(*SignedAdminCommand)(nil), // 4: quorate.v1.SignedAdminCommand
+	(*Submission)(nil),         // 1: quorate.v1.Submission
+	(*SubmissionBatch)(nil),    // 2: quorate.v1.SubmissionBatch
+	(*SignedAdminCommand)(nil), // 3: quorate.v1.SignedAdminCommand
+	(*Vote)(nil),               // 4: quorate.v1.Vote
 }
 var file_quorate_v1_item_proto_depIdxs = []int32{
-	1, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
-	3, // 1: quorate.v1.Item.submissions:type_name -> quorate.v1.SubmissionBatch
-	4, // 2: quorate.v1.Item.admin:type_name -> quorate.v1.SignedAdminCommand
-	2, // 3: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
+	4, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
+	2, // 1: quorate.v1.Item.submissions:type_name -> quorate.v1.SubmissionBatch
+	3, // 2: quorate.v1.Item.admin:type_name -> quorate.v1.SignedAdminCommand
+	1, // 3: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -503,6 +388,7 @@ func file_quorate_v1_item_proto_init() {
 	if File_quorate_v1_item_proto != nil {
 		return
 	}
+	file_quorate_v1_vote_proto_init()
 	file_quorate_v1_item_proto_msgTypes[0].OneofWrappers = []any{
 		(*Item_Vote)(nil),
 		(*Item_Submissions)(nil),
@@ -515,7 +401,7 @@ func file_quorate_v1_item_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_item_proto_rawDesc), len(file_quorate_v1_item_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -277,136 +277,6 @@ func (x *LedgerState) GetReplayMicroseconds() uint64 {
 	return 0
 }
 
-type ReplicaState struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	VerifierKey string                 `protobuf:"bytes,1,opt,name=verifier_key,json=verifierKey,proto3" json:"verifier_key,omitempty"`
-	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	Watermark   uint64                 `protobuf:"varint,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	// The round clock at the delivery of the replica's latest block.
-	LastBlockClock uint64 `protobuf:"varint,4,opt,name=last_block_clock,json=lastBlockClock,proto3" json:"last_block_clock,omitempty"`
-	// Since the replica's latest vote: the tallies that reached a quorum of votes without it, the
-	// round clock at the first of them, and the tallies that expired without it.
-	MissedQuorumCount uint64 `protobuf:"varint,5,opt,name=missed_quorum_count,json=missedQuorumCount,proto3" json:"missed_quorum_count,omitempty"`
-	FirstMissClock    uint64 `protobuf:"varint,6,opt,name=first_miss_clock,json=firstMissClock,proto3" json:"first_miss_clock,omitempty"`
-	MissedExpiryCount uint64 `protobuf:"varint,7,opt,name=missed_expiry_count,json=missedExpiryCount,proto3" json:"missed_expiry_count,omitempty"`
-	Excluded          bool   `protobuf:"varint,8,opt,name=excluded,proto3" json:"excluded,omitempty"`
-	// Offenses below this round of the epoch precede a reinstatement.
-	FirstAccountableRound uint64 `protobuf:"varint,9,opt,name=first_accountable_round,json=firstAccountableRound,proto3" json:"first_accountable_round,omitempty"`
-	// The rounds of the offenses that have excluded the replica in this epoch.
-	UsedEvidenceRounds []uint64 `protobuf:"varint,10,rep,packed,name=used_evidence_rounds,json=usedEvidenceRounds,proto3" json:"used_evidence_rounds,omitempty"`
-	// The age in rounds of the replica's newest block, as of last_block_clock.
-	LastBlockAge  uint64 `protobuf:"varint,11,opt,name=last_block_age,json=lastBlockAge,proto3" json:"last_block_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ReplicaState) Reset() {
-	*x = ReplicaState{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ReplicaState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ReplicaState) ProtoMessage() {}
-
-func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
-func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *ReplicaState) GetVerifierKey() string {
-	if x != nil {
-		return x.VerifierKey
-	}
-	return ""
-}
-
-func (x *ReplicaState) GetAddress() string {
-	if x != nil {
-		return x.Address
-	}
-	return ""
-}
-
-func (x *ReplicaState) GetWatermark() uint64 {
-	if x != nil {
-		return x.Watermark
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetLastBlockClock() uint64 {
-	if x != nil {
-		return x.LastBlockClock
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetMissedQuorumCount() uint64 {
-	if x != nil {
-		return x.MissedQuorumCount
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetFirstMissClock() uint64 {
-	if x != nil {
-		return x.FirstMissClock
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetMissedExpiryCount() uint64 {
-	if x != nil {
-		return x.MissedExpiryCount
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetExcluded() bool {
-	if x != nil {
-		return x.Excluded
-	}
-	return false
-}
-
-func (x *ReplicaState) GetFirstAccountableRound() uint64 {
-	if x != nil {
-		return x.FirstAccountableRound
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetUsedEvidenceRounds() []uint64 {
-	if x != nil {
-		return x.UsedEvidenceRounds
-	}
-	return nil
-}
-
-func (x *ReplicaState) GetLastBlockAge() uint64 {
-	if x != nil {
-		return x.LastBlockAge
-	}
-	return 0
-}
-
 type AuthorizedClient struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -417,7 +287,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +299,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +312,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -455,576 +325,6 @@ func (x *AuthorizedClient) GetName() string {
 func (x *AuthorizedClient) GetPublicKey() []byte {
 	if x != nil {
 		return x.PublicKey
-	}
-	return nil
-}
-
-// Tally is one admitted attempt and its votes. Bit i of a mask stands for replica i.
-type Tally struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	AdmissionIndex uint64                 `protobuf:"varint,1,opt,name=admission_index,json=admissionIndex,proto3" json:"admission_index,omitempty"`
-	// The submission is at this index of the batch at claim_location.
-	ClaimLocation   *ItemLocation `protobuf:"bytes,2,opt,name=claim_location,json=claimLocation,proto3" json:"claim_location,omitempty"`
-	SubmissionIndex uint32        `protobuf:"varint,3,opt,name=submission_index,json=submissionIndex,proto3" json:"submission_index,omitempty"`
-	Facts           *ClaimFacts   `protobuf:"bytes,4,opt,name=facts,proto3" json:"facts,omitempty"`
-	PolicyDigest    []byte        `protobuf:"bytes,5,opt,name=policy_digest,json=policyDigest,proto3" json:"policy_digest,omitempty"`
-	// In delivery order.
-	Votes []*TallyVote `protobuf:"bytes,6,rep,name=votes,proto3" json:"votes,omitempty"`
-	// Replicas that were excluded while the tally was open.
-	DiscardedMask uint64 `protobuf:"varint,7,opt,name=discarded_mask,json=discardedMask,proto3" json:"discarded_mask,omitempty"`
-	// Present once the outcome is certain.
-	Input *DecisionInput `protobuf:"bytes,8,opt,name=input,proto3" json:"input,omitempty"`
-	// Present from then until the decisions before it in the history have been emitted.
-	Pending     *PendingDecision `protobuf:"bytes,9,opt,name=pending,proto3" json:"pending,omitempty"`
-	RecordIndex *uint64          `protobuf:"varint,10,opt,name=record_index,json=recordIndex,proto3,oneof" json:"record_index,omitempty"`
-	// The head of the history after this admission; absent once there is a record.
-	HistoryHead   []byte `protobuf:"bytes,11,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Tally) Reset() {
-	*x = Tally{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Tally) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Tally) ProtoMessage() {}
-
-func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
-func (*Tally) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *Tally) GetAdmissionIndex() uint64 {
-	if x != nil {
-		return x.AdmissionIndex
-	}
-	return 0
-}
-
-func (x *Tally) GetClaimLocation() *ItemLocation {
-	if x != nil {
-		return x.ClaimLocation
-	}
-	return nil
-}
-
-func (x *Tally) GetSubmissionIndex() uint32 {
-	if x != nil {
-		return x.SubmissionIndex
-	}
-	return 0
-}
-
-func (x *Tally) GetFacts() *ClaimFacts {
-	if x != nil {
-		return x.Facts
-	}
-	return nil
-}
-
-func (x *Tally) GetPolicyDigest() []byte {
-	if x != nil {
-		return x.PolicyDigest
-	}
-	return nil
-}
-
-func (x *Tally) GetVotes() []*TallyVote {
-	if x != nil {
-		return x.Votes
-	}
-	return nil
-}
-
-func (x *Tally) GetDiscardedMask() uint64 {
-	if x != nil {
-		return x.DiscardedMask
-	}
-	return 0
-}
-
-func (x *Tally) GetInput() *DecisionInput {
-	if x != nil {
-		return x.Input
-	}
-	return nil
-}
-
-func (x *Tally) GetPending() *PendingDecision {
-	if x != nil {
-		return x.Pending
-	}
-	return nil
-}
-
-func (x *Tally) GetRecordIndex() uint64 {
-	if x != nil && x.RecordIndex != nil {
-		return *x.RecordIndex
-	}
-	return 0
-}
-
-func (x *Tally) GetHistoryHead() []byte {
-	if x != nil {
-		return x.HistoryHead
-	}
-	return nil
-}
-
-// ItemLocation addresses a payload item in the archive.
-type ItemLocation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ArchiveIndex  uint64                 `protobuf:"varint,1,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
-	ItemIndex     uint32                 `protobuf:"varint,2,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ItemLocation) Reset() {
-	*x = ItemLocation{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ItemLocation) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ItemLocation) ProtoMessage() {}
-
-func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
-func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *ItemLocation) GetArchiveIndex() uint64 {
-	if x != nil {
-		return x.ArchiveIndex
-	}
-	return 0
-}
-
-func (x *ItemLocation) GetItemIndex() uint32 {
-	if x != nil {
-		return x.ItemIndex
-	}
-	return 0
-}
-
-type ClaimFacts struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	ClaimId         string                 `protobuf:"bytes,1,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
-	Attempt         uint32                 `protobuf:"varint,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	LossDate        string                 `protobuf:"bytes,3,opt,name=loss_date,json=lossDate,proto3" json:"loss_date,omitempty"`
-	ClaimedCents    int64                  `protobuf:"varint,4,opt,name=claimed_cents,json=claimedCents,proto3" json:"claimed_cents,omitempty"`
-	CoverageType    string                 `protobuf:"bytes,5,opt,name=coverage_type,json=coverageType,proto3" json:"coverage_type,omitempty"`
-	LimitCents      int64                  `protobuf:"varint,6,opt,name=limit_cents,json=limitCents,proto3" json:"limit_cents,omitempty"`
-	DeductibleCents int64                  `protobuf:"varint,7,opt,name=deductible_cents,json=deductibleCents,proto3" json:"deductible_cents,omitempty"`
-	EffectiveFrom   string                 `protobuf:"bytes,8,opt,name=effective_from,json=effectiveFrom,proto3" json:"effective_from,omitempty"`
-	EffectiveTo     string                 `protobuf:"bytes,9,opt,name=effective_to,json=effectiveTo,proto3" json:"effective_to,omitempty"`
-	NarrativeDigest []byte                 `protobuf:"bytes,10,opt,name=narrative_digest,json=narrativeDigest,proto3" json:"narrative_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *ClaimFacts) Reset() {
-	*x = ClaimFacts{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClaimFacts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClaimFacts) ProtoMessage() {}
-
-func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClaimFacts.ProtoReflect.Descriptor instead.
-func (*ClaimFacts) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
-}
-
-func (x *ClaimFacts) GetClaimId() string {
-	if x != nil {
-		return x.ClaimId
-	}
-	return ""
-}
-
-func (x *ClaimFacts) GetAttempt() uint32 {
-	if x != nil {
-		return x.Attempt
-	}
-	return 0
-}
-
-func (x *ClaimFacts) GetLossDate() string {
-	if x != nil {
-		return x.LossDate
-	}
-	return ""
-}
-
-func (x *ClaimFacts) GetClaimedCents() int64 {
-	if x != nil {
-		return x.ClaimedCents
-	}
-	return 0
-}
-
-func (x *ClaimFacts) GetCoverageType() string {
-	if x != nil {
-		return x.CoverageType
-	}
-	return ""
-}
-
-func (x *ClaimFacts) GetLimitCents() int64 {
-	if x != nil {
-		return x.LimitCents
-	}
-	return 0
-}
-
-func (x *ClaimFacts) GetDeductibleCents() int64 {
-	if x != nil {
-		return x.DeductibleCents
-	}
-	return 0
-}
-
-func (x *ClaimFacts) GetEffectiveFrom() string {
-	if x != nil {
-		return x.EffectiveFrom
-	}
-	return ""
-}
-
-func (x *ClaimFacts) GetEffectiveTo() string {
-	if x != nil {
-		return x.EffectiveTo
-	}
-	return ""
-}
-
-func (x *ClaimFacts) GetNarrativeDigest() []byte {
-	if x != nil {
-		return x.NarrativeDigest
-	}
-	return nil
-}
-
-type TallyVote struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
-	ArchiveIndex  uint64                 `protobuf:"varint,2,opt,name=archive_index,json=archiveIndex,proto3" json:"archive_index,omitempty"`
-	ItemIndex     uint32                 `protobuf:"varint,3,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
-	Verdict       uint32                 `protobuf:"varint,4,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	PayoutCents   int64                  `protobuf:"varint,5,opt,name=payout_cents,json=payoutCents,proto3" json:"payout_cents,omitempty"`
-	ReasonCodes   []string               `protobuf:"bytes,6,rep,name=reason_codes,json=reasonCodes,proto3" json:"reason_codes,omitempty"`
-	PromptVersion string                 `protobuf:"bytes,7,opt,name=prompt_version,json=promptVersion,proto3" json:"prompt_version,omitempty"`
-	// SHA-256 of the item.
-	ItemDigest    []byte `protobuf:"bytes,8,opt,name=item_digest,json=itemDigest,proto3" json:"item_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TallyVote) Reset() {
-	*x = TallyVote{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TallyVote) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TallyVote) ProtoMessage() {}
-
-func (x *TallyVote) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TallyVote.ProtoReflect.Descriptor instead.
-func (*TallyVote) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *TallyVote) GetReplica() uint32 {
-	if x != nil {
-		return x.Replica
-	}
-	return 0
-}
-
-func (x *TallyVote) GetArchiveIndex() uint64 {
-	if x != nil {
-		return x.ArchiveIndex
-	}
-	return 0
-}
-
-func (x *TallyVote) GetItemIndex() uint32 {
-	if x != nil {
-		return x.ItemIndex
-	}
-	return 0
-}
-
-func (x *TallyVote) GetVerdict() uint32 {
-	if x != nil {
-		return x.Verdict
-	}
-	return 0
-}
-
-func (x *TallyVote) GetPayoutCents() int64 {
-	if x != nil {
-		return x.PayoutCents
-	}
-	return 0
-}
-
-func (x *TallyVote) GetReasonCodes() []string {
-	if x != nil {
-		return x.ReasonCodes
-	}
-	return nil
-}
-
-func (x *TallyVote) GetPromptVersion() string {
-	if x != nil {
-		return x.PromptVersion
-	}
-	return ""
-}
-
-func (x *TallyVote) GetItemDigest() []byte {
-	if x != nil {
-		return x.ItemDigest
-	}
-	return nil
-}
-
-// DecisionInput is what the decision rule saw, apart from the forms.
-type DecisionInput struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	CastMask       uint64                 `protobuf:"varint,1,opt,name=cast_mask,json=castMask,proto3" json:"cast_mask,omitempty"`
-	AwaitedMask    uint64                 `protobuf:"varint,2,opt,name=awaited_mask,json=awaitedMask,proto3" json:"awaited_mask,omitempty"`
-	AbstainingMask uint64                 `protobuf:"varint,3,opt,name=abstaining_mask,json=abstainingMask,proto3" json:"abstaining_mask,omitempty"`
-	ExcludedMask   uint64                 `protobuf:"varint,4,opt,name=excluded_mask,json=excludedMask,proto3" json:"excluded_mask,omitempty"`
-	Expired        bool                   `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
-	Caution        uint64                 `protobuf:"varint,6,opt,name=caution,proto3" json:"caution,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
-}
-
-func (x *DecisionInput) Reset() {
-	*x = DecisionInput{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *DecisionInput) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*DecisionInput) ProtoMessage() {}
-
-func (x *DecisionInput) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use DecisionInput.ProtoReflect.Descriptor instead.
-func (*DecisionInput) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *DecisionInput) GetCastMask() uint64 {
-	if x != nil {
-		return x.CastMask
-	}
-	return 0
-}
-
-func (x *DecisionInput) GetAwaitedMask() uint64 {
-	if x != nil {
-		return x.AwaitedMask
-	}
-	return 0
-}
-
-func (x *DecisionInput) GetAbstainingMask() uint64 {
-	if x != nil {
-		return x.AbstainingMask
-	}
-	return 0
-}
-
-func (x *DecisionInput) GetExcludedMask() uint64 {
-	if x != nil {
-		return x.ExcludedMask
-	}
-	return 0
-}
-
-func (x *DecisionInput) GetExpired() bool {
-	if x != nil {
-		return x.Expired
-	}
-	return false
-}
-
-func (x *DecisionInput) GetCaution() uint64 {
-	if x != nil {
-		return x.Caution
-	}
-	return 0
-}
-
-type PendingDecision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Outcome       string                 `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
-	Verdict       uint32                 `protobuf:"varint,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	PayoutCents   int64                  `protobuf:"varint,3,opt,name=payout_cents,json=payoutCents,proto3" json:"payout_cents,omitempty"`
-	ReasonCodes   []string               `protobuf:"bytes,4,rep,name=reason_codes,json=reasonCodes,proto3" json:"reason_codes,omitempty"`
-	AbortReason   string                 `protobuf:"bytes,5,opt,name=abort_reason,json=abortReason,proto3" json:"abort_reason,omitempty"`
-	Supporters    []uint32               `protobuf:"varint,6,rep,packed,name=supporters,proto3" json:"supporters,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PendingDecision) Reset() {
-	*x = PendingDecision{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PendingDecision) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PendingDecision) ProtoMessage() {}
-
-func (x *PendingDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PendingDecision.ProtoReflect.Descriptor instead.
-func (*PendingDecision) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *PendingDecision) GetOutcome() string {
-	if x != nil {
-		return x.Outcome
-	}
-	return ""
-}
-
-func (x *PendingDecision) GetVerdict() uint32 {
-	if x != nil {
-		return x.Verdict
-	}
-	return 0
-}
-
-func (x *PendingDecision) GetPayoutCents() int64 {
-	if x != nil {
-		return x.PayoutCents
-	}
-	return 0
-}
-
-func (x *PendingDecision) GetReasonCodes() []string {
-	if x != nil {
-		return x.ReasonCodes
-	}
-	return nil
-}
-
-func (x *PendingDecision) GetAbortReason() string {
-	if x != nil {
-		return x.AbortReason
-	}
-	return ""
-}
-
-func (x *PendingDecision) GetSupporters() []uint32 {
-	if x != nil {
-		return x.Supporters
 	}
 	return nil
 }
@@ -1049,7 +349,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +361,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[10]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +374,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -1136,7 +436,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +448,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[11]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +461,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -1196,7 +496,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +508,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[12]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +521,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -1278,7 +578,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +590,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[13]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +603,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -1332,7 +632,7 @@ var File_quorate_v1_ledger_proto protoreflect.FileDescriptor
 const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/ledger.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\"\xb5\x02\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\xb5\x02\n" +
 	"\x0eLedgerSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.quorate.v1.ConsensusPositionR\bposition\x12-\n" +
@@ -1358,83 +658,11 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\farchive_size\x18\v \x01(\x04R\varchiveSize\x12%\n" +
 	"\x0earchive_digest\x18\f \x01(\fR\rarchiveDigest\x12.\n" +
 	"\x13replay_commit_count\x18\r \x01(\x04R\x11replayCommitCount\x12/\n" +
-	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\"\xc9\x03\n" +
-	"\fReplicaState\x12!\n" +
-	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
-	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12(\n" +
-	"\x10last_block_clock\x18\x04 \x01(\x04R\x0elastBlockClock\x12.\n" +
-	"\x13missed_quorum_count\x18\x05 \x01(\x04R\x11missedQuorumCount\x12(\n" +
-	"\x10first_miss_clock\x18\x06 \x01(\x04R\x0efirstMissClock\x12.\n" +
-	"\x13missed_expiry_count\x18\a \x01(\x04R\x11missedExpiryCount\x12\x1a\n" +
-	"\bexcluded\x18\b \x01(\bR\bexcluded\x126\n" +
-	"\x17first_accountable_round\x18\t \x01(\x04R\x15firstAccountableRound\x120\n" +
-	"\x14used_evidence_rounds\x18\n" +
-	" \x03(\x04R\x12usedEvidenceRounds\x12$\n" +
-	"\x0elast_block_age\x18\v \x01(\x04R\flastBlockAge\"E\n" +
+	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x87\x04\n" +
-	"\x05Tally\x12'\n" +
-	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
-	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
-	"\x10submission_index\x18\x03 \x01(\rR\x0fsubmissionIndex\x12,\n" +
-	"\x05facts\x18\x04 \x01(\v2\x16.quorate.v1.ClaimFactsR\x05facts\x12#\n" +
-	"\rpolicy_digest\x18\x05 \x01(\fR\fpolicyDigest\x12+\n" +
-	"\x05votes\x18\x06 \x03(\v2\x15.quorate.v1.TallyVoteR\x05votes\x12%\n" +
-	"\x0ediscarded_mask\x18\a \x01(\x04R\rdiscardedMask\x12/\n" +
-	"\x05input\x18\b \x01(\v2\x19.quorate.v1.DecisionInputR\x05input\x125\n" +
-	"\apending\x18\t \x01(\v2\x1b.quorate.v1.PendingDecisionR\apending\x12&\n" +
-	"\frecord_index\x18\n" +
-	" \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12!\n" +
-	"\fhistory_head\x18\v \x01(\fR\vhistoryHeadB\x0f\n" +
-	"\r_record_index\"R\n" +
-	"\fItemLocation\x12#\n" +
-	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +
-	"\n" +
-	"item_index\x18\x02 \x01(\rR\titemIndex\"\xe9\x02\n" +
-	"\n" +
-	"ClaimFacts\x12\x19\n" +
-	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\rR\aattempt\x12\x1b\n" +
-	"\tloss_date\x18\x03 \x01(\tR\blossDate\x12#\n" +
-	"\rclaimed_cents\x18\x04 \x01(\x03R\fclaimedCents\x12#\n" +
-	"\rcoverage_type\x18\x05 \x01(\tR\fcoverageType\x12\x1f\n" +
-	"\vlimit_cents\x18\x06 \x01(\x03R\n" +
-	"limitCents\x12)\n" +
-	"\x10deductible_cents\x18\a \x01(\x03R\x0fdeductibleCents\x12%\n" +
-	"\x0eeffective_from\x18\b \x01(\tR\reffectiveFrom\x12!\n" +
-	"\feffective_to\x18\t \x01(\tR\veffectiveTo\x12)\n" +
-	"\x10narrative_digest\x18\n" +
-	" \x01(\fR\x0fnarrativeDigest\"\x91\x02\n" +
-	"\tTallyVote\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
-	"\rarchive_index\x18\x02 \x01(\x04R\farchiveIndex\x12\x1d\n" +
-	"\n" +
-	"item_index\x18\x03 \x01(\rR\titemIndex\x12\x18\n" +
-	"\averdict\x18\x04 \x01(\rR\averdict\x12!\n" +
-	"\fpayout_cents\x18\x05 \x01(\x03R\vpayoutCents\x12!\n" +
-	"\freason_codes\x18\x06 \x03(\tR\vreasonCodes\x12%\n" +
-	"\x0eprompt_version\x18\a \x01(\tR\rpromptVersion\x12\x1f\n" +
-	"\vitem_digest\x18\b \x01(\fR\n" +
-	"itemDigest\"\xd1\x01\n" +
-	"\rDecisionInput\x12\x1b\n" +
-	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
-	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
-	"\x0fabstaining_mask\x18\x03 \x01(\x04R\x0eabstainingMask\x12#\n" +
-	"\rexcluded_mask\x18\x04 \x01(\x04R\fexcludedMask\x12\x18\n" +
-	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x18\n" +
-	"\acaution\x18\x06 \x01(\x04R\acaution\"\xce\x01\n" +
-	"\x0fPendingDecision\x12\x18\n" +
-	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x18\n" +
-	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
-	"\fpayout_cents\x18\x03 \x01(\x03R\vpayoutCents\x12!\n" +
-	"\freason_codes\x18\x04 \x03(\tR\vreasonCodes\x12!\n" +
-	"\fabort_reason\x18\x05 \x01(\tR\vabortReason\x12\x1e\n" +
-	"\n" +
-	"supporters\x18\x06 \x03(\rR\n" +
-	"supporters\"\xd5\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xd5\x02\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12#\n" +
@@ -1474,42 +702,32 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*ReplicaState)(nil),      // 2: quorate.v1.ReplicaState
-	(*AuthorizedClient)(nil),  // 3: quorate.v1.AuthorizedClient
-	(*Tally)(nil),             // 4: quorate.v1.Tally
-	(*ItemLocation)(nil),      // 5: quorate.v1.ItemLocation
-	(*ClaimFacts)(nil),        // 6: quorate.v1.ClaimFacts
-	(*TallyVote)(nil),         // 7: quorate.v1.TallyVote
-	(*DecisionInput)(nil),     // 8: quorate.v1.DecisionInput
-	(*PendingDecision)(nil),   // 9: quorate.v1.PendingDecision
-	(*ClaimRow)(nil),          // 10: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 11: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 12: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 13: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 14: quorate.v1.ConsensusPosition
+	(*AuthorizedClient)(nil),  // 2: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 3: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 4: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 5: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 6: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 7: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 8: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 9: quorate.v1.ReplicaState
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	14, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
-	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	4,  // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	2,  // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	3,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	5,  // 5: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
-	6,  // 6: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
-	7,  // 7: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
-	8,  // 8: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	9,  // 9: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
-	11, // 10: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	13, // 11: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	1, // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
+	8, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	9, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	2, // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	4, // 5: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	6, // 6: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1518,16 +736,16 @@ func file_quorate_v1_ledger_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
-	file_quorate_v1_ledger_proto_msgTypes[4].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
+	file_quorate_v1_tally_proto_init()
+	file_quorate_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
