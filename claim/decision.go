@@ -1,5 +1,7 @@
 package claim
 
+import "time"
+
 // Outcome is the type of a decision.
 type Outcome string
 
@@ -26,6 +28,10 @@ const (
 	Expired AbortReason = "expired"
 )
 
+// IsDisagreement reports whether the models disagreed, as opposed to too few of them answering.
+// Only such an abort counts toward the policy's max_attempts.
+func (r AbortReason) IsDisagreement() bool { return r == SplitVerdict || r == Contested }
+
 // DecisionKind is the value of Decision.Kind.
 const DecisionKind = "decision"
 
@@ -48,6 +54,16 @@ type Decision struct {
 	PolicyDigest Digest      `json:"policy_digest"`
 	// Simulated marks a decision of simulated models, which authorizes no payment.
 	Simulated bool `json:"simulated,omitzero"`
+
+	// The records of rules version 1 lack all of the following members.
+
+	// RulesVersion is the version of the replicated rules that the attempt pinned.
+	RulesVersion uint32 `json:"rules_version,omitzero"`
+	// Terms is the claim without its narrative. Later amendments and resolutions are checked against it.
+	Terms     *Terms    `json:"terms,omitzero"`
+	Submitter Submitter `json:"submitter,omitzero"`
+	// Time is the certified time of the record, in UTC. It never decreases along a log.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // IsCommit reports whether d is a semantic commit or a verdict commit.

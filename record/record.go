@@ -1,9 +1,11 @@
 // Package record defines the JSON of everything in a committee's log, and of admin commands and
-// status reports. It holds no logic beyond encoding; package verify checks these values.
+// status reports. It also defines what the records of a history mean for its payment and for the
+// queue. Package verify checks these values.
 package record
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,6 +22,8 @@ const (
 	KindExclusion     = "exclusion"
 	KindAdmin         = "admin"
 	KindEpoch         = "epoch"
+	KindResolution    = "resolution"
+	KindRules         = "rules"
 )
 
 // Entry is one record of the log. Exactly the field that Kind names is set. Its JSON is that
@@ -32,6 +36,24 @@ type Entry struct {
 	Exclusion     *Exclusion
 	Admin         *Admin
 	Epoch         *Epoch
+	Resolution    *Resolution
+	Rules         *RulesActivation
+	// Time is the "time" member of every kind but a decision, which has its own. Use GetTime.
+	Time time.Time
+}
+
+// GetTime returns the certified time of the record, which never decreases along a log. It is zero
+// for a record of rules version 1.
+func (e Entry) GetTime() time.Time {
+	if e.Decision != nil {
+		return e.Decision.Time
+	}
+	return e.Time
+}
+
+// RulesActivation records that a version of the replicated rules applies from here on.
+type RulesActivation struct {
+	Version uint32 `json:"version"`
 }
 
 // Recalibration records that the baseline of a family restarted.
@@ -51,6 +73,8 @@ type Admin struct {
 	Command AdminCommand `json:"command"`
 	Applied bool         `json:"applied"`
 	Error   string       `json:"error,omitzero"`
+	// Signers holds the admin keys that signed the command. Records of rules version 1 lack it.
+	Signers [][]byte `json:"signers,omitempty"`
 }
 
 // Epoch records the key change that starts an epoch. The previous epoch's keys certify it.
@@ -68,23 +92,30 @@ const (
 	ActionSetPolicy        = "set_policy"
 	ActionAddClientKey     = "add_client_key"
 	ActionRevokeClientKey  = "revoke_client_key"
+	// ActionActivateRules activates RulesVersion although some replicas do not support it.
+	ActionActivateRules = "activate_rules"
+	// ActionSetRetention drops the narratives, votes and rationales of the claims submitted before Horizon.
+	ActionSetRetention = "set_retention"
 )
 
-// AdminCommand is what the holder of the admin key signs. Action selects the other fields.
+// AdminCommand is what the holders of the admin keys sign. Action selects the other fields.
 type AdminCommand struct {
-	Sequence    uint64         `json:"sequence"`
-	Action      string         `json:"action"`
-	Replica     int            `json:"replica,omitzero"`
-	VerifierKey string         `json:"verifier_key,omitzero"`
-	Address     string         `json:"address,omitzero"`
-	Name        string         `json:"name,omitzero"`
-	PublicKey   []byte         `json:"public_key,omitzero"`
-	Policy      jsontext.Value `json:"policy,omitzero"`
+	Sequence     uint64         `json:"sequence"`
+	Action       string         `json:"action"`
+	Replica      int            `json:"replica,omitzero"`
+	VerifierKey  string         `json:"verifier_key,omitzero"`
+	Address      string         `json:"address,omitzero"`
+	Name         string         `json:"name,omitzero"`
+	PublicKey    []byte         `json:"public_key,omitzero"`
+	Policy       jsontext.Value `json:"policy,omitzero"`
+	RulesVersion uint32         `json:"rules_version,omitzero"`
+	Horizon      time.Time      `json:"horizon,omitzero"`
 }
 
 type tagged[Body any] struct {
-	Kind string `json:"kind"`
-	Body *Body  `json:",embed"`
+	Kind string    `json:"kind"`
+	Body *Body     `json:",embed"`
+	Time time.Time `json:"time,omitzero"`
 }
 
 // Encode returns the bytes of entry in the log. They are the same on every node. Invalid UTF-8,
@@ -115,15 +146,19 @@ func (e Entry) MarshalJSON() ([]byte, error) {
 		decision.Kind = KindDecision
 		value = &decision
 	case e.Recalibration != nil:
-		value = tagged[Recalibration]{KindRecalibration, e.Recalibration}
+		value = tagged[Recalibration]{KindRecalibration, e.Recalibration, e.Time}
 	case e.Standing != nil:
-		value = tagged[StandingChange]{KindStanding, e.Standing}
+		value = tagged[StandingChange]{KindStanding, e.Standing, e.Time}
 	case e.Exclusion != nil:
-		value = tagged[Exclusion]{KindExclusion, e.Exclusion}
+		value = tagged[Exclusion]{KindExclusion, e.Exclusion, e.Time}
 	case e.Admin != nil:
-		value = tagged[Admin]{KindAdmin, e.Admin}
+		value = tagged[Admin]{KindAdmin, e.Admin, e.Time}
 	case e.Epoch != nil:
-		value = tagged[Epoch]{KindEpoch, e.Epoch}
+		value = tagged[Epoch]{KindEpoch, e.Epoch, e.Time}
+	case e.Resolution != nil:
+		value = tagged[Resolution]{KindResolution, e.Resolution, e.Time}
+	case e.Rules != nil:
+		value = tagged[RulesActivation]{KindRules, e.Rules, e.Time}
 	default:
 		return nil, fmt.Errorf("record of kind %q has no body", e.Kind)
 	}
@@ -150,22 +185,27 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 	case KindDecision:
 		err = decisionErr
 	case KindRecalibration:
-		e.Recalibration, err = decodeBody[Recalibration](data)
+		e.Recalibration, e.Time, err = decodeBody[Recalibration](data)
 	case KindStanding:
-		e.Standing, err = decodeBody[StandingChange](data)
+		e.Standing, e.Time, err = decodeBody[StandingChange](data)
 	case KindExclusion:
-		e.Exclusion, err = decodeBody[Exclusion](data)
+		e.Exclusion, e.Time, err = decodeBody[Exclusion](data)
 	case KindAdmin:
-		e.Admin, err = decodeBody[Admin](data)
+		e.Admin, e.Time, err = decodeBody[Admin](data)
 	case KindEpoch:
-		e.Epoch, err = decodeBody[Epoch](data)
+		e.Epoch, e.Time, err = decodeBody[Epoch](data)
+	case KindResolution:
+		e.Resolution, e.Time, err = decodeBody[Resolution](data)
+	case KindRules:
+		e.Rules, e.Time, err = decodeBody[RulesActivation](data)
 	default:
 		err = fmt.Errorf("kind %.64q is unknown", header.Kind)
 	}
 	return err
 }
 
-func decodeBody[Body any](data []byte) (*Body, error) {
+func decodeBody[Body any](data []byte) (*Body, time.Time, error) {
 	value := tagged[Body]{Body: new(Body)}
-	return value.Body, json.Unmarshal(data, &value, json.RejectUnknownMembers(true))
+	err := json.Unmarshal(data, &value, json.RejectUnknownMembers(true))
+	return value.Body, value.Time, err
 }

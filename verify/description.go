@@ -21,6 +21,10 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("replica %d was excluded for %s", entry.Exclusion.Replica, entry.Exclusion.Evidence.Kind)
 	case entry.Epoch != nil:
 		return fmt.Sprintf("epoch %d gave replica %d a new key", entry.Epoch.Epoch, entry.Epoch.Replica)
+	case entry.Resolution != nil:
+		return describeResolution(entry.Resolution)
+	case entry.Rules != nil:
+		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
 	case entry.Admin.Applied:
 		return fmt.Sprintf("admin command %d, %q, was applied", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 	}
@@ -39,6 +43,17 @@ func describeDecision(decided *claim.Decision) string {
 	}
 	if decided.Simulated {
 		text += "; decided by SIMULATED models"
+	}
+	return text
+}
+
+func describeResolution(resolution *record.Resolution) string {
+	text := fmt.Sprintf("claim %s: resolution, %s, payout %d cents", resolution.ClaimID, resolution.Verdict, resolution.PayoutCents)
+	if name := resolution.Submitter.TokenName; name != "" {
+		text += fmt.Sprintf(", by token %q", name)
+	}
+	if resolution.Simulated {
+		text += "; made on a SIMULATED cluster"
 	}
 	return text
 }

@@ -24,6 +24,7 @@ const (
 	ClientService_Watch_FullMethodName        = "/quorate.v1.ClientService/Watch"
 	ClientService_Lookup_FullMethodName       = "/quorate.v1.ClientService/Lookup"
 	ClientService_ListHistory_FullMethodName  = "/quorate.v1.ClientService/ListHistory"
+	ClientService_ListQueue_FullMethodName    = "/quorate.v1.ClientService/ListQueue"
 	ClientService_ReadLog_FullMethodName      = "/quorate.v1.ClientService/ReadLog"
 	ClientService_GetRecords_FullMethodName   = "/quorate.v1.ClientService/GetRecords"
 	ClientService_GetStatus_FullMethodName    = "/quorate.v1.ClientService/GetStatus"
@@ -45,8 +46,11 @@ type ClientServiceClient interface {
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.Notification], error)
 	// Lookup reports the executed state of claim IDs, certified or not.
 	Lookup(ctx context.Context, in *wire.LookupRequest, opts ...grpc.CallOption) (*wire.LookupResponse, error)
-	// ListHistory reports the record indexes of one history's decisions.
+	// ListHistory reports the record indexes of one history's decisions and resolutions.
 	ListHistory(ctx context.Context, in *wire.HistoryRequest, opts ...grpc.CallOption) (*wire.HistoryResponse, error)
+	// ListQueue waits until log_size is certified and reports the histories that needed a person at
+	// that size. It answers UNAVAILABLE if log_size is too old.
+	ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -54,6 +58,7 @@ type ClientServiceClient interface {
 	GetRecords(ctx context.Context, in *wire.RecordsRequest, opts ...grpc.CallOption) (*wire.CertifiedRecords, error)
 	GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
+	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(ctx context.Context, in *wire.RationaleRequest, opts ...grpc.CallOption) (*wire.RationaleResponse, error)
@@ -110,6 +115,16 @@ func (c *clientServiceClient) ListHistory(ctx context.Context, in *wire.HistoryR
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.HistoryResponse)
 	err := c.cc.Invoke(ctx, ClientService_ListHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.QueueResponse)
+	err := c.cc.Invoke(ctx, ClientService_ListQueue_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -180,8 +195,11 @@ type ClientServiceServer interface {
 	Watch(*wire.WatchRequest, grpc.ServerStreamingServer[wire.Notification]) error
 	// Lookup reports the executed state of claim IDs, certified or not.
 	Lookup(context.Context, *wire.LookupRequest) (*wire.LookupResponse, error)
-	// ListHistory reports the record indexes of one history's decisions.
+	// ListHistory reports the record indexes of one history's decisions and resolutions.
 	ListHistory(context.Context, *wire.HistoryRequest) (*wire.HistoryResponse, error)
+	// ListQueue waits until log_size is certified and reports the histories that needed a person at
+	// that size. It answers UNAVAILABLE if log_size is too old.
+	ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -189,6 +207,7 @@ type ClientServiceServer interface {
 	GetRecords(context.Context, *wire.RecordsRequest) (*wire.CertifiedRecords, error)
 	GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
+	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
 	GetRationale(context.Context, *wire.RationaleRequest) (*wire.RationaleResponse, error)
@@ -213,6 +232,9 @@ func (UnimplementedClientServiceServer) Lookup(context.Context, *wire.LookupRequ
 }
 func (UnimplementedClientServiceServer) ListHistory(context.Context, *wire.HistoryRequest) (*wire.HistoryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListHistory not implemented")
+}
+func (UnimplementedClientServiceServer) ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListQueue not implemented")
 }
 func (UnimplementedClientServiceServer) ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
@@ -311,6 +333,24 @@ func _ClientService_ListHistory_Handler(srv interface{}, ctx context.Context, de
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClientServiceServer).ListHistory(ctx, req.(*wire.HistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_ListQueue_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.QueueRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ListQueue(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ListQueue_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ListQueue(ctx, req.(*wire.QueueRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -423,6 +463,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListHistory",
 			Handler:    _ClientService_ListHistory_Handler,
+		},
+		{
+			MethodName: "ListQueue",
+			Handler:    _ClientService_ListQueue_Handler,
 		},
 		{
 			MethodName: "ReadLog",

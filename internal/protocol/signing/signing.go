@@ -17,13 +17,28 @@ type Domain string
 // The domains of all signatures other than checkpoint notes and TLS.
 const (
 	DomainBlock      Domain = "quorate block v1"
-	DomainSubmission Domain = "quorate submission v1"
+	DomainSubmission Domain = "quorate submission v2"
 	DomainAdmin      Domain = "quorate admin v1"
 )
 
+// signMessage and verifySignature are variables only so that ReplaceScheme can replace them.
+var (
+	signMessage     = ed25519.Sign
+	verifySignature = ed25519.Verify
+)
+
+// ReplaceScheme replaces Ed25519 in the whole process. Only the tests of the cluster simulation
+// call it, before they start, because signatures would take most of their time.
+func ReplaceScheme(sign func(ed25519.PrivateKey, []byte) []byte, verify func(key ed25519.PublicKey, message, signature []byte) bool) {
+	signMessage, verifySignature = sign, verify
+}
+
+// SignMessage signs a message that has no domain, such as a checkpoint note.
+func SignMessage(key ed25519.PrivateKey, message []byte) []byte { return signMessage(key, message) }
+
 // Sign signs digest in domain for the committee that origin names.
 func Sign(key ed25519.PrivateKey, domain Domain, origin string, digest [32]byte) []byte {
-	return ed25519.Sign(key, buildMessage(domain, origin, digest))
+	return SignMessage(key, buildMessage(domain, origin, digest))
 }
 
 // Verify reports whether signature is the result of Sign with the same arguments.
@@ -34,7 +49,7 @@ func Verify(key ed25519.PublicKey, domain Domain, origin string, digest [32]byte
 // VerifyMessage applies the cofactorless verification equation of RFC 8032, which is also the
 // rule of OpenSSL and therefore of most third-party verifiers.
 func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, message, signature)
+	return len(key) == ed25519.PublicKeySize && verifySignature(key, message, signature)
 }
 
 func buildMessage(domain Domain, origin string, digest [32]byte) []byte {
@@ -59,9 +74,12 @@ func HashSubmissionBatch(batch *wire.SubmissionBatch) [32]byte {
 	writeBytes(batch.GetClientKey())
 	writeInteger(batch.GetSession())
 	writeInteger(batch.GetBatchNumber())
+	writeInteger(batch.GetLogSize())
 	for _, submission := range batch.GetSubmissions() {
 		writeBytes(submission.GetClaim())
 		writeBytes(submission.GetPredecessor())
+		writeBytes([]byte(submission.GetTokenName()))
+		writeBytes(submission.GetResolution())
 	}
 	return [32]byte(hasher.Sum(nil))
 }

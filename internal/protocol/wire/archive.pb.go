@@ -30,9 +30,12 @@ type ArchiveEntry struct {
 	//
 	//	*ArchiveEntry_Block
 	//	*ArchiveEntry_Tally
-	Kind          isArchiveEntry_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isArchiveEntry_Kind `protobuf_oneof:"kind"`
+	// The certified time of the previous entry in Unix milliseconds. The oldest retained entry thus
+	// proves that all entries before it are older than the retention horizon.
+	PreviousTimeMs int64 `protobuf:"varint,4,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ArchiveEntry) Reset() {
@@ -95,6 +98,13 @@ func (x *ArchiveEntry) GetTally() *Tally {
 		}
 	}
 	return nil
+}
+
+func (x *ArchiveEntry) GetPreviousTimeMs() int64 {
+	if x != nil {
+		return x.PreviousTimeMs
+	}
+	return 0
 }
 
 type isArchiveEntry_Kind interface {
@@ -306,11 +316,12 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\x9d\x01\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\xc7\x01\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
-	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tallyB\x06\n" +
+	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tally\x12(\n" +
+	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMsB\x06\n" +
 	"\x04kind\"\xc8\x01\n" +
 	"\rArchivedBlock\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +

@@ -40,6 +40,9 @@ func (this *ArchiveEntry) EqualVT(that *ArchiveEntry) bool {
 	if string(this.PreviousDigest) != string(that.PreviousDigest) {
 		return false
 	}
+	if this.PreviousTimeMs != that.PreviousTimeMs {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -237,6 +240,11 @@ func (m *ArchiveEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.PreviousTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimeMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.PreviousDigest) > 0 {
 		i -= len(m.PreviousDigest)
@@ -484,6 +492,9 @@ func (m *ArchiveEntry) SizeVT() (n int) {
 	}
 	if vtmsg, ok := m.Kind.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
+	}
+	if m.PreviousTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -734,6 +745,25 @@ func (m *ArchiveEntry) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &ArchiveEntry_Tally{Tally: v}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimeMs", wireType)
+			}
+			m.PreviousTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1350,6 +1380,25 @@ func (m *ArchiveEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &ArchiveEntry_Tally{Tally: v}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousTimeMs", wireType)
+			}
+			m.PreviousTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreviousTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,6 +41,16 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED         AdmissionStatus = 12
 	// The ledger holds its maximum number of open tallies.
 	AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL AdmissionStatus = 13
+	// A resolution does not follow the history's newest record, or the history has a pending attempt.
+	AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE AdmissionStatus = 14
+	// The checker rejects a resolution.
+	AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK AdmissionStatus = 15
+	// The claim ID has a resolution.
+	AdmissionStatus_ADMISSION_STATUS_RESOLVED AdmissionStatus = 16
+	// A resolution lacks its claim, and no record holds the claim's terms.
+	AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED AdmissionStatus = 17
+	// A resolution is malformed.
+	AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION AdmissionStatus = 18
 )
 
 // Enum value maps for AdmissionStatus.
@@ -60,6 +70,11 @@ var (
 		11: "ADMISSION_STATUS_WRONG_COMMITTEE",
 		12: "ADMISSION_STATUS_UNAUTHORIZED",
 		13: "ADMISSION_STATUS_LEDGER_FULL",
+		14: "ADMISSION_STATUS_STALE_SEQUENCE",
+		15: "ADMISSION_STATUS_FAILED_CHECK",
+		16: "ADMISSION_STATUS_RESOLVED",
+		17: "ADMISSION_STATUS_CLAIM_REQUIRED",
+		18: "ADMISSION_STATUS_INVALID_RESOLUTION",
 	}
 	AdmissionStatus_value = map[string]int32{
 		"ADMISSION_STATUS_UNSPECIFIED":                  0,
@@ -76,6 +91,11 @@ var (
 		"ADMISSION_STATUS_WRONG_COMMITTEE":              11,
 		"ADMISSION_STATUS_UNAUTHORIZED":                 12,
 		"ADMISSION_STATUS_LEDGER_FULL":                  13,
+		"ADMISSION_STATUS_STALE_SEQUENCE":               14,
+		"ADMISSION_STATUS_FAILED_CHECK":                 15,
+		"ADMISSION_STATUS_RESOLVED":                     16,
+		"ADMISSION_STATUS_CLAIM_REQUIRED":               17,
+		"ADMISSION_STATUS_INVALID_RESOLUTION":           18,
 	}
 )
 
@@ -329,10 +349,13 @@ func (x *BatchReceipt) GetReceipts() []*Receipt {
 type Receipt struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Status AdmissionStatus        `protobuf:"varint,1,opt,name=status,proto3,enum=quorate.v1.AdmissionStatus" json:"status,omitempty"`
-	// The decision that a duplicate already has, or the standing commit of the claim ID.
+	// The decision that a duplicate already has, or the resolution or else the commit of the claim ID.
 	RecordIndex *uint64 `protobuf:"varint,2,opt,name=record_index,json=recordIndex,proto3,oneof" json:"record_index,omitempty"`
 	// On a predecessor mismatch: the head of the history.
-	HeadDigest    []byte `protobuf:"bytes,3,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	HeadDigest []byte `protobuf:"bytes,3,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	// The cause of a refusal in words, and the invalid field if there is one. Honest nodes agree on both.
+	Detail        string `protobuf:"bytes,4,opt,name=detail,proto3" json:"detail,omitempty"`
+	Field         string `protobuf:"bytes,5,opt,name=field,proto3" json:"field,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -386,6 +409,20 @@ func (x *Receipt) GetHeadDigest() []byte {
 		return x.HeadDigest
 	}
 	return nil
+}
+
+func (x *Receipt) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *Receipt) GetField() string {
+	if x != nil {
+		return x.Field
+	}
+	return ""
 }
 
 type LookupRequest struct {
@@ -481,15 +518,20 @@ type ClaimState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The admitted attempts of the claim ID, from attempt 1.
 	Attempts []*AttemptState `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
-	// The remaining fields describe the whole history.
+	// Fields 2 to 7 describe the whole history.
 	// Hash chain over the claim digests of the admitted submissions; empty if the history is unknown.
-	HeadDigest              []byte  `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
-	AdmittedCount           uint64  `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
-	DecidedCount            uint64  `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
-	LatestRecordIndex       *uint64 `protobuf:"varint,5,opt,name=latest_record_index,json=latestRecordIndex,proto3,oneof" json:"latest_record_index,omitempty"`
-	LatestCommitRecordIndex *uint64 `protobuf:"varint,6,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	HeadDigest []byte `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
+	// Both counts include the resolutions.
+	AdmittedCount uint64 `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
+	DecidedCount  uint64 `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
+	// The newest decision, the newest commit and the newest resolution.
+	LatestRecordIndex           *uint64 `protobuf:"varint,5,opt,name=latest_record_index,json=latestRecordIndex,proto3,oneof" json:"latest_record_index,omitempty"`
+	LatestCommitRecordIndex     *uint64 `protobuf:"varint,6,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
+	LatestResolutionRecordIndex *uint64 `protobuf:"varint,7,opt,name=latest_resolution_record_index,json=latestResolutionRecordIndex,proto3,oneof" json:"latest_resolution_record_index,omitempty"`
+	// The resolution of the claim ID itself.
+	ResolutionRecordIndex *uint64 `protobuf:"varint,8,opt,name=resolution_record_index,json=resolutionRecordIndex,proto3,oneof" json:"resolution_record_index,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ClaimState) Reset() {
@@ -560,6 +602,20 @@ func (x *ClaimState) GetLatestRecordIndex() uint64 {
 func (x *ClaimState) GetLatestCommitRecordIndex() uint64 {
 	if x != nil && x.LatestCommitRecordIndex != nil {
 		return *x.LatestCommitRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetLatestResolutionRecordIndex() uint64 {
+	if x != nil && x.LatestResolutionRecordIndex != nil {
+		return *x.LatestResolutionRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetResolutionRecordIndex() uint64 {
+	if x != nil && x.ResolutionRecordIndex != nil {
+		return *x.ResolutionRecordIndex
 	}
 	return 0
 }
@@ -729,6 +785,130 @@ func (x *HistoryResponse) GetRecordIndexes() []uint64 {
 	return nil
 }
 
+type QueueRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The queue is evaluated on the first log_size records, so that honest nodes reply identically.
+	LogSize    uint64 `protobuf:"varint,1,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	MaxCount   uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
+	// Elements of record.ListQueueCauses. An empty list selects all.
+	Causes        []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueRequest) Reset() {
+	*x = QueueRequest{}
+	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueRequest) ProtoMessage() {}
+
+func (x *QueueRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueRequest.ProtoReflect.Descriptor instead.
+func (*QueueRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *QueueRequest) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *QueueRequest) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *QueueRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
+	}
+	return 0
+}
+
+func (x *QueueRequest) GetCauses() []string {
+	if x != nil {
+		return x.Causes
+	}
+	return nil
+}
+
+type QueueResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The newest record of each queued history, in ascending order.
+	RecordIndexes []uint64 `protobuf:"varint,1,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
+	// The number of histories with the requested causes, whatever first_index is.
+	Total         uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QueueResponse) Reset() {
+	*x = QueueResponse{}
+	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QueueResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QueueResponse) ProtoMessage() {}
+
+func (x *QueueResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QueueResponse.ProtoReflect.Descriptor instead.
+func (*QueueResponse) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *QueueResponse) GetRecordIndexes() []uint64 {
+	if x != nil {
+		return x.RecordIndexes
+	}
+	return nil
+}
+
+func (x *QueueResponse) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type ReadLogRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstIndex    uint64                 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
@@ -740,7 +920,7 @@ type ReadLogRequest struct {
 
 func (x *ReadLogRequest) Reset() {
 	*x = ReadLogRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +932,7 @@ func (x *ReadLogRequest) String() string {
 func (*ReadLogRequest) ProtoMessage() {}
 
 func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[11]
+	mi := &file_quorate_v1_client_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +945,7 @@ func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
 func (*ReadLogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadLogRequest) GetFirstIndex() uint64 {
@@ -799,7 +979,7 @@ type RecordsRequest struct {
 
 func (x *RecordsRequest) Reset() {
 	*x = RecordsRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -811,7 +991,7 @@ func (x *RecordsRequest) String() string {
 func (*RecordsRequest) ProtoMessage() {}
 
 func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[12]
+	mi := &file_quorate_v1_client_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -824,7 +1004,7 @@ func (x *RecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordsRequest.ProtoReflect.Descriptor instead.
 func (*RecordsRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RecordsRequest) GetIndexes() []uint64 {
@@ -854,7 +1034,7 @@ type CertifiedRecords struct {
 
 func (x *CertifiedRecords) Reset() {
 	*x = CertifiedRecords{}
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +1046,7 @@ func (x *CertifiedRecords) String() string {
 func (*CertifiedRecords) ProtoMessage() {}
 
 func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[13]
+	mi := &file_quorate_v1_client_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +1059,7 @@ func (x *CertifiedRecords) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CertifiedRecords.ProtoReflect.Descriptor instead.
 func (*CertifiedRecords) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CertifiedRecords) GetCheckpoint() []byte {
@@ -911,7 +1091,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1103,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[14]
+	mi := &file_quorate_v1_client_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1116,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
 }
 
 type StatusResponse struct {
@@ -949,7 +1129,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1141,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[15]
+	mi := &file_quorate_v1_client_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1154,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{15}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatusResponse) GetStatus() []byte {
@@ -993,7 +1173,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1185,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[16]
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1198,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{16}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditRequest) GetRecordIndex() uint64 {
@@ -1038,7 +1218,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1230,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[17]
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1243,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{17}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *AuditResponse) GetBundle() []byte {
@@ -1084,7 +1264,7 @@ type RationaleRequest struct {
 
 func (x *RationaleRequest) Reset() {
 	*x = RationaleRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1276,7 @@ func (x *RationaleRequest) String() string {
 func (*RationaleRequest) ProtoMessage() {}
 
 func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1289,7 @@ func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleRequest.ProtoReflect.Descriptor instead.
 func (*RationaleRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RationaleRequest) GetAuthor() uint32 {
@@ -1142,7 +1322,7 @@ type RationaleResponse struct {
 
 func (x *RationaleResponse) Reset() {
 	*x = RationaleResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1334,7 @@ func (x *RationaleResponse) String() string {
 func (*RationaleResponse) ProtoMessage() {}
 
 func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1347,7 @@ func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleResponse.ProtoReflect.Descriptor instead.
 func (*RationaleResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RationaleResponse) GetText() []byte {
@@ -1196,17 +1376,19 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\x98\x01\n" +
+	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\xc6\x01\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quorate.v1.AdmissionStatusR\x06status\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1f\n" +
 	"\vhead_digest\x18\x03 \x01(\fR\n" +
-	"headDigestB\x0f\n" +
+	"headDigest\x12\x16\n" +
+	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
+	"\x05field\x18\x05 \x01(\tR\x05fieldB\x0f\n" +
 	"\r_record_index\",\n" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tclaim_ids\x18\x01 \x03(\tR\bclaimIds\"@\n" +
 	"\x0eLookupResponse\x12.\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateR\x06states\"\xdd\x02\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateR\x06states\"\xa3\x04\n" +
 	"\n" +
 	"ClaimState\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateR\battempts\x12\x1f\n" +
@@ -1215,9 +1397,13 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0eadmitted_count\x18\x03 \x01(\x04R\radmittedCount\x12#\n" +
 	"\rdecided_count\x18\x04 \x01(\x04R\fdecidedCount\x123\n" +
 	"\x13latest_record_index\x18\x05 \x01(\x04H\x00R\x11latestRecordIndex\x88\x01\x01\x12@\n" +
-	"\x1alatest_commit_record_index\x18\x06 \x01(\x04H\x01R\x17latestCommitRecordIndex\x88\x01\x01B\x16\n" +
+	"\x1alatest_commit_record_index\x18\x06 \x01(\x04H\x01R\x17latestCommitRecordIndex\x88\x01\x01\x12H\n" +
+	"\x1elatest_resolution_record_index\x18\a \x01(\x04H\x02R\x1blatestResolutionRecordIndex\x88\x01\x01\x12;\n" +
+	"\x17resolution_record_index\x18\b \x01(\x04H\x03R\x15resolutionRecordIndex\x88\x01\x01B\x16\n" +
 	"\x14_latest_record_indexB\x1d\n" +
-	"\x1b_latest_commit_record_index\"\x88\x01\n" +
+	"\x1b_latest_commit_record_indexB!\n" +
+	"\x1f_latest_resolution_record_indexB\x1a\n" +
+	"\x18_resolution_record_index\"\x88\x01\n" +
 	"\fAttemptState\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1c\n" +
@@ -1229,7 +1415,16 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"8\n" +
 	"\x0fHistoryResponse\x12%\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04R\rrecordIndexes\"o\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04R\rrecordIndexes\"\x7f\n" +
+	"\fQueueRequest\x12\x19\n" +
+	"\blog_size\x18\x01 \x01(\x04R\alogSize\x12\x1f\n" +
+	"\vfirst_index\x18\x02 \x01(\x04R\n" +
+	"firstIndex\x12\x1b\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x16\n" +
+	"\x06causes\x18\x04 \x03(\tR\x06causes\"L\n" +
+	"\rQueueResponse\x12%\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04R\rrecordIndexes\x12\x14\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\"o\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -1258,7 +1453,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"'\n" +
 	"\x11RationaleResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text*\x9a\x04\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text*\xcf\x05\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +
@@ -1274,7 +1469,12 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x12$\n" +
 	" ADMISSION_STATUS_WRONG_COMMITTEE\x10\v\x12!\n" +
 	"\x1dADMISSION_STATUS_UNAUTHORIZED\x10\f\x12 \n" +
-	"\x1cADMISSION_STATUS_LEDGER_FULL\x10\rB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x1cADMISSION_STATUS_LEDGER_FULL\x10\r\x12#\n" +
+	"\x1fADMISSION_STATUS_STALE_SEQUENCE\x10\x0e\x12!\n" +
+	"\x1dADMISSION_STATUS_FAILED_CHECK\x10\x0f\x12\x1d\n" +
+	"\x19ADMISSION_STATUS_RESOLVED\x10\x10\x12#\n" +
+	"\x1fADMISSION_STATUS_CLAIM_REQUIRED\x10\x11\x12'\n" +
+	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_client_proto_rawDescOnce sync.Once
@@ -1289,7 +1489,7 @@ func file_quorate_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_quorate_v1_client_proto_goTypes = []any{
 	(AdmissionStatus)(0),      // 0: quorate.v1.AdmissionStatus
 	(*SubmitResponse)(nil),    // 1: quorate.v1.SubmitResponse
@@ -1303,16 +1503,18 @@ var file_quorate_v1_client_proto_goTypes = []any{
 	(*AttemptState)(nil),      // 9: quorate.v1.AttemptState
 	(*HistoryRequest)(nil),    // 10: quorate.v1.HistoryRequest
 	(*HistoryResponse)(nil),   // 11: quorate.v1.HistoryResponse
-	(*ReadLogRequest)(nil),    // 12: quorate.v1.ReadLogRequest
-	(*RecordsRequest)(nil),    // 13: quorate.v1.RecordsRequest
-	(*CertifiedRecords)(nil),  // 14: quorate.v1.CertifiedRecords
-	(*StatusRequest)(nil),     // 15: quorate.v1.StatusRequest
-	(*StatusResponse)(nil),    // 16: quorate.v1.StatusResponse
-	(*AuditRequest)(nil),      // 17: quorate.v1.AuditRequest
-	(*AuditResponse)(nil),     // 18: quorate.v1.AuditResponse
-	(*RationaleRequest)(nil),  // 19: quorate.v1.RationaleRequest
-	(*RationaleResponse)(nil), // 20: quorate.v1.RationaleResponse
-	(*LogRange)(nil),          // 21: quorate.v1.LogRange
+	(*QueueRequest)(nil),      // 12: quorate.v1.QueueRequest
+	(*QueueResponse)(nil),     // 13: quorate.v1.QueueResponse
+	(*ReadLogRequest)(nil),    // 14: quorate.v1.ReadLogRequest
+	(*RecordsRequest)(nil),    // 15: quorate.v1.RecordsRequest
+	(*CertifiedRecords)(nil),  // 16: quorate.v1.CertifiedRecords
+	(*StatusRequest)(nil),     // 17: quorate.v1.StatusRequest
+	(*StatusResponse)(nil),    // 18: quorate.v1.StatusResponse
+	(*AuditRequest)(nil),      // 19: quorate.v1.AuditRequest
+	(*AuditResponse)(nil),     // 20: quorate.v1.AuditResponse
+	(*RationaleRequest)(nil),  // 21: quorate.v1.RationaleRequest
+	(*RationaleResponse)(nil), // 22: quorate.v1.RationaleResponse
+	(*LogRange)(nil),          // 23: quorate.v1.LogRange
 }
 var file_quorate_v1_client_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
@@ -1320,7 +1522,7 @@ var file_quorate_v1_client_proto_depIdxs = []int32{
 	0,  // 2: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
 	8,  // 3: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
 	9,  // 4: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
-	21, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
+	23, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1344,7 +1546,7 @@ func file_quorate_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_client_proto_rawDesc), len(file_quorate_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -139,10 +139,14 @@ func (*Item_Admin) isItem_Kind() {}
 
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The claim as JSON.
+	// The claim as JSON. A resolution needs it only if no record holds the claim's terms.
 	Claim []byte `protobuf:"bytes,1,opt,name=claim,proto3" json:"claim,omitempty"`
 	// Head of the history (signing.AdvanceHistoryHead) before this submission; empty for the first.
-	Predecessor   []byte `protobuf:"bytes,2,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	Predecessor []byte `protobuf:"bytes,2,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
+	// The name of the gateway token that made the request; see claim.ValidateTokenName.
+	TokenName string `protobuf:"bytes,3,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// The JSON of a record.ResolutionRequest. If it is present, no vote is held.
+	Resolution    []byte `protobuf:"bytes,4,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,15 +195,32 @@ func (x *Submission) GetPredecessor() []byte {
 	return nil
 }
 
+func (x *Submission) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
+func (x *Submission) GetResolution() []byte {
+	if x != nil {
+		return x.Resolution
+	}
+	return nil
+}
+
 // SubmissionBatch carries one client signature for all of its submissions.
 type SubmissionBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClientKey []byte                 `protobuf:"bytes,1,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
 	// Drawn at random by each client instance; it routes receipts.
-	Session       uint64        `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
-	BatchNumber   uint64        `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
-	Submissions   []*Submission `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
-	Signature     []byte        `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Session     uint64        `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	BatchNumber uint64        `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	Submissions []*Submission `protobuf:"bytes,4,rep,name=submissions,proto3" json:"submissions,omitempty"`
+	Signature   []byte        `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The certified log size that the client knew when it signed. If that log lacks the newest change
+	// of the policy, the batch has no effect, so that a refused submission cannot be replayed later.
+	LogSize       uint64 `protobuf:"varint,6,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,11 +290,20 @@ func (x *SubmissionBatch) GetSignature() []byte {
 	return nil
 }
 
+func (x *SubmissionBatch) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
 type SignedAdminCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The JSON encoding of the command.
-	Command       []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	Signature     []byte `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Command []byte `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
+	// The signature of the admin_key of cluster.json. It counts like an element of approvals.
+	Signature     []byte           `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	Approvals     []*AdminApproval `protobuf:"bytes,3,rep,name=approvals,proto3" json:"approvals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +352,66 @@ func (x *SignedAdminCommand) GetSignature() []byte {
 	return nil
 }
 
+func (x *SignedAdminCommand) GetApprovals() []*AdminApproval {
+	if x != nil {
+		return x.Approvals
+	}
+	return nil
+}
+
+// AdminApproval is the signature of one admin key on a command.
+type AdminApproval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PublicKey     []byte                 `protobuf:"bytes,1,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"`
+	Signature     []byte                 `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdminApproval) Reset() {
+	*x = AdminApproval{}
+	mi := &file_quorate_v1_item_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdminApproval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdminApproval) ProtoMessage() {}
+
+func (x *AdminApproval) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_item_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdminApproval.ProtoReflect.Descriptor instead.
+func (*AdminApproval) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_item_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AdminApproval) GetPublicKey() []byte {
+	if x != nil {
+		return x.PublicKey
+	}
+	return nil
+}
+
+func (x *AdminApproval) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
 var File_quorate_v1_item_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_item_proto_rawDesc = "" +
@@ -335,20 +425,31 @@ const file_quorate_v1_item_proto_rawDesc = "" +
 	"accusation\x18\x03 \x01(\fH\x00R\n" +
 	"accusation\x126\n" +
 	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05adminB\x06\n" +
-	"\x04kind\"D\n" +
+	"\x04kind\"\x83\x01\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
 	"\x05claim\x18\x01 \x01(\fR\x05claim\x12 \n" +
-	"\vpredecessor\x18\x02 \x01(\fR\vpredecessor\"\xc5\x01\n" +
+	"\vpredecessor\x18\x02 \x01(\fR\vpredecessor\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x03 \x01(\tR\ttokenName\x12\x1e\n" +
+	"\n" +
+	"resolution\x18\x04 \x01(\fR\n" +
+	"resolution\"\xe0\x01\n" +
 	"\x0fSubmissionBatch\x12\x1d\n" +
 	"\n" +
 	"client_key\x18\x01 \x01(\fR\tclientKey\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\x128\n" +
 	"\vsubmissions\x18\x04 \x03(\v2\x16.quorate.v1.SubmissionR\vsubmissions\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\"L\n" +
+	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x19\n" +
+	"\blog_size\x18\x06 \x01(\x04R\alogSize\"\x85\x01\n" +
 	"\x12SignedAdminCommand\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\x127\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x19.quorate.v1.AdminApprovalR\tapprovals\"L\n" +
+	"\rAdminApproval\x12\x1d\n" +
+	"\n" +
+	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignatureB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
@@ -363,24 +464,26 @@ func file_quorate_v1_item_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_item_proto_rawDescData
 }
 
-var file_quorate_v1_item_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_quorate_v1_item_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_quorate_v1_item_proto_goTypes = []any{
 	(*Item)(nil),               // 0: quorate.v1.Item
 	(*Submission)(nil),         // 1: quorate.v1.Submission
 	(*SubmissionBatch)(nil),    // 2: quorate.v1.SubmissionBatch
 	(*SignedAdminCommand)(nil), // 3: quorate.v1.SignedAdminCommand
-	(*Vote)(nil),               // 4: quorate.v1.Vote
+	(*AdminApproval)(nil),      // 4: quorate.v1.AdminApproval
+	(*Vote)(nil),               // 5: quorate.v1.Vote
 }
 var file_quorate_v1_item_proto_depIdxs = []int32{
-	4, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
+	5, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
 	2, // 1: quorate.v1.Item.submissions:type_name -> quorate.v1.SubmissionBatch
 	3, // 2: quorate.v1.Item.admin:type_name -> quorate.v1.SignedAdminCommand
 	1, // 3: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: quorate.v1.SignedAdminCommand.approvals:type_name -> quorate.v1.AdminApproval
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_item_proto_init() }
@@ -401,7 +504,7 @@ func file_quorate_v1_item_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_item_proto_rawDesc), len(file_quorate_v1_item_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -145,6 +145,18 @@ type LedgerState struct {
 	// The commits, and their estimated execution time, since a snapshot was last due.
 	ReplayCommitCount  uint64 `protobuf:"varint,13,opt,name=replay_commit_count,json=replayCommitCount,proto3" json:"replay_commit_count,omitempty"`
 	ReplayMicroseconds uint64 `protobuf:"varint,14,opt,name=replay_microseconds,json=replayMicroseconds,proto3" json:"replay_microseconds,omitempty"`
+	// The version of the newest rules record. It is 0 in a log that began under rules.InitialVersion
+	// and has none, and 1 after a migration from format 1.
+	RulesVersion uint32 `protobuf:"varint,15,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The time of the next record, and the first value that it had. All times are Unix milliseconds.
+	TimeMs      int64 `protobuf:"varint,16,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	FirstTimeMs int64 `protobuf:"varint,17,opt,name=first_time_ms,json=firstTimeMs,proto3" json:"first_time_ms,omitempty"`
+	// The log size after the newest applied set_policy command.
+	PolicyLogSize uint64 `protobuf:"varint,18,opt,name=policy_log_size,json=policyLogSize,proto3" json:"policy_log_size,omitempty"`
+	// The value of time_ms when the last archive entry was appended.
+	ArchiveTimeMs int64 `protobuf:"varint,19,opt,name=archive_time_ms,json=archiveTimeMs,proto3" json:"archive_time_ms,omitempty"`
+	// Claims, votes and rationales from before this time are dropped.
+	RetentionHorizonMs int64 `protobuf:"varint,20,opt,name=retention_horizon_ms,json=retentionHorizonMs,proto3" json:"retention_horizon_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -277,6 +289,48 @@ func (x *LedgerState) GetReplayMicroseconds() uint64 {
 	return 0
 }
 
+func (x *LedgerState) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *LedgerState) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LedgerState) GetFirstTimeMs() int64 {
+	if x != nil {
+		return x.FirstTimeMs
+	}
+	return 0
+}
+
+func (x *LedgerState) GetPolicyLogSize() uint64 {
+	if x != nil {
+		return x.PolicyLogSize
+	}
+	return 0
+}
+
+func (x *LedgerState) GetArchiveTimeMs() int64 {
+	if x != nil {
+		return x.ArchiveTimeMs
+	}
+	return 0
+}
+
+func (x *LedgerState) GetRetentionHorizonMs() int64 {
+	if x != nil {
+		return x.RetentionHorizonMs
+	}
+	return 0
+}
+
 type AuthorizedClient struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -334,15 +388,26 @@ type ClaimRow struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Attempts []*DecidedAttempt      `protobuf:"bytes,1,rep,name=attempts,proto3" json:"attempts,omitempty"`
 	// The last of the attempts is a commit.
-	Committed bool `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	Committed             bool    `protobuf:"varint,2,opt,name=committed,proto3" json:"committed,omitempty"`
+	ResolutionRecordIndex *uint64 `protobuf:"varint,8,opt,name=resolution_record_index,json=resolutionRecordIndex,proto3,oneof" json:"resolution_record_index,omitempty"`
+	// The number of attempts that count toward the policy's max_attempts.
+	DisagreementCount uint32 `protobuf:"varint,9,opt,name=disagreement_count,json=disagreementCount,proto3" json:"disagreement_count,omitempty"`
 	// The remaining fields describe the history, in the row of its original claim ID only.
+	// The number of decisions and resolutions, and the newest decision.
 	DecidedCount            uint64  `protobuf:"varint,3,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
 	LatestRecordIndex       uint64  `protobuf:"varint,4,opt,name=latest_record_index,json=latestRecordIndex,proto3" json:"latest_record_index,omitempty"`
 	LatestCommitRecordIndex *uint64 `protobuf:"varint,5,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
-	// The claim digest of the latest decision, if that is an amendment's.
+	// The claim digest of the newest record, if that is an amendment's.
 	AmendmentDigest []byte `protobuf:"bytes,6,opt,name=amendment_digest,json=amendmentDigest,proto3" json:"amendment_digest,omitempty"`
-	// The hash chain over the claim digests of all decisions.
-	Head          []byte `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
+	// The hash chain over the claim digests of all decisions and resolutions.
+	Head                        []byte  `protobuf:"bytes,7,opt,name=head,proto3" json:"head,omitempty"`
+	LatestResolutionRecordIndex *uint64 `protobuf:"varint,10,opt,name=latest_resolution_record_index,json=latestResolutionRecordIndex,proto3,oneof" json:"latest_resolution_record_index,omitempty"`
+	// What is owed if simulated records count too. The policy's rules see this amount.
+	AwardedCents int64 `protobuf:"varint,11,opt,name=awarded_cents,json=awardedCents,proto3" json:"awarded_cents,omitempty"`
+	// The record whose claim the policy's rules see as the previous claim of an amendment.
+	PreviousClaimRecordIndex uint64 `protobuf:"varint,12,opt,name=previous_claim_record_index,json=previousClaimRecordIndex,proto3" json:"previous_claim_record_index,omitempty"`
+	// Why the history needs a person; empty if it does not.
+	QueueCause    string `protobuf:"bytes,13,opt,name=queue_cause,json=queueCause,proto3" json:"queue_cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -391,6 +456,20 @@ func (x *ClaimRow) GetCommitted() bool {
 	return false
 }
 
+func (x *ClaimRow) GetResolutionRecordIndex() uint64 {
+	if x != nil && x.ResolutionRecordIndex != nil {
+		return *x.ResolutionRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetDisagreementCount() uint32 {
+	if x != nil {
+		return x.DisagreementCount
+	}
+	return 0
+}
+
 func (x *ClaimRow) GetDecidedCount() uint64 {
 	if x != nil {
 		return x.DecidedCount
@@ -424,6 +503,34 @@ func (x *ClaimRow) GetHead() []byte {
 		return x.Head
 	}
 	return nil
+}
+
+func (x *ClaimRow) GetLatestResolutionRecordIndex() uint64 {
+	if x != nil && x.LatestResolutionRecordIndex != nil {
+		return *x.LatestResolutionRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetAwardedCents() int64 {
+	if x != nil {
+		return x.AwardedCents
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetPreviousClaimRecordIndex() uint64 {
+	if x != nil {
+		return x.PreviousClaimRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetQueueCause() string {
+	if x != nil {
+		return x.QueueCause
+	}
+	return ""
 }
 
 type DecidedAttempt struct {
@@ -489,9 +596,13 @@ type LedgerManifest struct {
 	// Present during a state transfer: the size of the log, which is ahead of the snapshot.
 	ImportedLogSize *uint64 `protobuf:"varint,5,opt,name=imported_log_size,json=importedLogSize,proto3,oneof" json:"imported_log_size,omitempty"`
 	// The archive entries that the node lacks, in ascending order.
-	Gaps          []*ArchiveGap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gaps []*ArchiveGap `protobuf:"bytes,6,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// The number of stored queue rows of each cause, in the order of record.ListQueueCauses.
+	QueueLengths []uint64 `protobuf:"varint,7,rep,packed,name=queue_lengths,json=queueLengths,proto3" json:"queue_lengths,omitempty"`
+	// The archive entries below this index are older than the retention horizon, and are deleted.
+	FirstRetainedIndex uint64 `protobuf:"varint,8,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LedgerManifest) Reset() {
@@ -564,6 +675,20 @@ func (x *LedgerManifest) GetGaps() []*ArchiveGap {
 		return x.Gaps
 	}
 	return nil
+}
+
+func (x *LedgerManifest) GetQueueLengths() []uint64 {
+	if x != nil {
+		return x.QueueLengths
+	}
+	return nil
+}
+
+func (x *LedgerManifest) GetFirstRetainedIndex() uint64 {
+	if x != nil {
+		return x.FirstRetainedIndex
+	}
+	return 0
 }
 
 type ArchiveGap struct {
@@ -641,7 +766,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xc7\x04\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xab\x06\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -658,30 +783,48 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\farchive_size\x18\v \x01(\x04R\varchiveSize\x12%\n" +
 	"\x0earchive_digest\x18\f \x01(\fR\rarchiveDigest\x12.\n" +
 	"\x13replay_commit_count\x18\r \x01(\x04R\x11replayCommitCount\x12/\n" +
-	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\"E\n" +
+	"\x13replay_microseconds\x18\x0e \x01(\x04R\x12replayMicroseconds\x12#\n" +
+	"\rrules_version\x18\x0f \x01(\rR\frulesVersion\x12\x17\n" +
+	"\atime_ms\x18\x10 \x01(\x03R\x06timeMs\x12\"\n" +
+	"\rfirst_time_ms\x18\x11 \x01(\x03R\vfirstTimeMs\x12&\n" +
+	"\x0fpolicy_log_size\x18\x12 \x01(\x04R\rpolicyLogSize\x12&\n" +
+	"\x0farchive_time_ms\x18\x13 \x01(\x03R\rarchiveTimeMs\x120\n" +
+	"\x14retention_horizon_ms\x18\x14 \x01(\x03R\x12retentionHorizonMs\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xd5\x02\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcf\x05\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
-	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12#\n" +
+	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
+	"\x17resolution_record_index\x18\b \x01(\x04H\x00R\x15resolutionRecordIndex\x88\x01\x01\x12-\n" +
+	"\x12disagreement_count\x18\t \x01(\rR\x11disagreementCount\x12#\n" +
 	"\rdecided_count\x18\x03 \x01(\x04R\fdecidedCount\x12.\n" +
 	"\x13latest_record_index\x18\x04 \x01(\x04R\x11latestRecordIndex\x12@\n" +
-	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x00R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
+	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x01R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
 	"\x10amendment_digest\x18\x06 \x01(\fR\x0famendmentDigest\x12\x12\n" +
-	"\x04head\x18\a \x01(\fR\x04headB\x1d\n" +
-	"\x1b_latest_commit_record_index\"V\n" +
+	"\x04head\x18\a \x01(\fR\x04head\x12H\n" +
+	"\x1elatest_resolution_record_index\x18\n" +
+	" \x01(\x04H\x02R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
+	"\rawarded_cents\x18\v \x01(\x03R\fawardedCents\x12=\n" +
+	"\x1bprevious_claim_record_index\x18\f \x01(\x04R\x18previousClaimRecordIndex\x12\x1f\n" +
+	"\vqueue_cause\x18\r \x01(\tR\n" +
+	"queueCauseB\x1a\n" +
+	"\x18_resolution_record_indexB\x1d\n" +
+	"\x1b_latest_commit_record_indexB!\n" +
+	"\x1f_latest_resolution_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
-	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xa3\x02\n" +
+	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xfa\x02\n" +
 	"\x0eLedgerManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x0fsnapshot_length\x18\x02 \x01(\x04R\x0esnapshotLength\x122\n" +
 	"\x15snapshot_commit_index\x18\x03 \x01(\x04R\x13snapshotCommitIndex\x12'\n" +
 	"\x0fsnapshot_digest\x18\x04 \x01(\fR\x0esnapshotDigest\x12/\n" +
 	"\x11imported_log_size\x18\x05 \x01(\x04H\x00R\x0fimportedLogSize\x88\x01\x01\x12*\n" +
-	"\x04gaps\x18\x06 \x03(\v2\x16.quorate.v1.ArchiveGapR\x04gapsB\x14\n" +
+	"\x04gaps\x18\x06 \x03(\v2\x16.quorate.v1.ArchiveGapR\x04gaps\x12#\n" +
+	"\rqueue_lengths\x18\a \x03(\x04R\fqueueLengths\x120\n" +
+	"\x14first_retained_index\x18\b \x01(\x04R\x12firstRetainedIndexB\x14\n" +
 	"\x12_imported_log_size\"b\n" +
 	"\n" +
 	"ArchiveGap\x12\x1f\n" +

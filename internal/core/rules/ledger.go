@@ -1,0 +1,44 @@
+package rules
+
+// Ledger holds the limits of admission and execution, and the schedule of snapshots.
+type Ledger struct {
+	// MaxOpenTallies is the number of open tallies at which admission stops.
+	MaxOpenTallies int
+	// MaxWastedChecks is the number of signature checks without effect after which only the votes
+	// of a block are executed. A false accusation counts as FalseAccusationWeight checks.
+	MaxWastedChecks       int
+	FalseAccusationWeight int
+
+	// SnapshotInterval is the largest number of commits between two snapshots.
+	SnapshotInterval uint64
+	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
+	// OpenTallyMicroseconds for each open tally if that is longer. The second bound keeps the cost of
+	// snapshots at about two encoded tallies for each claim.
+	MaxReplayMicroseconds uint64
+	OpenTallyMicroseconds uint64
+
+	// These estimates replace a clock, so that the schedule is a function of the commits alone.
+	BlockMicroseconds          uint64
+	ItemMicroseconds           uint64
+	SubmissionMicroseconds     uint64
+	ResolutionMicroseconds     uint64
+	SignatureMicroseconds      uint64
+	PayloadBytesPerMicrosecond uint64
+}
+
+var ledgerVersion2 = Ledger{
+	MaxOpenTallies:        200_000,
+	MaxWastedChecks:       128,
+	FalseAccusationWeight: 16,
+
+	SnapshotInterval:      600,
+	MaxReplayMicroseconds: 2_000_000,
+	OpenTallyMicroseconds: 80,
+
+	BlockMicroseconds:          10,
+	ItemMicroseconds:           8,
+	SubmissionMicroseconds:     40,
+	ResolutionMicroseconds:     100,
+	SignatureMicroseconds:      70,
+	PayloadBytesPerMicrosecond: 200,
+}

@@ -1,0 +1,38 @@
+// Package rules defines, for each version, the constants on which all replicas of a committee must
+// agree. A different value on one node would give it another log or another snapshot.
+//
+// A released version never changes. A change to a constant, or to any code or library that affects
+// the replicated state, needs a new version, and the code selects the behavior by that version.
+// A new version takes effect at a certified rules record, once every replica that is not excluded
+// reports that it supports it, or the admin overrides. An attempt keeps the version of its
+// admission. The ledger's golden replay test pins the behavior of each version.
+//
+// Version 1 has no definition here, because no node executes it. Package verify still checks its documents.
+package rules
+
+const (
+	// InitialVersion is the version of a log that has no rules record.
+	InitialVersion = 2
+	// LatestVersion is the highest version that this release supports.
+	LatestVersion = 2
+)
+
+// Definition holds the replicated constants of one version. It is immutable.
+type Definition struct {
+	Version  uint32
+	Ledger   Ledger
+	Voting   Voting
+	Ordering Ordering
+}
+
+var definitions = [LatestVersion + 1]*Definition{
+	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2},
+}
+
+// GetDefinition returns the definition of version, or nil if this release cannot execute it.
+func GetDefinition(version uint32) *Definition {
+	if version > LatestVersion {
+		return nil
+	}
+	return definitions[version]
+}
