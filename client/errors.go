@@ -37,6 +37,8 @@ const (
 	CodeAttemptLimit              = "attempt_limit"
 	CodeSuperseded                = "superseded"
 	CodeUnknownOriginal           = "unknown_original"
+	CodeResolved                  = "resolved"
+	CodeStaleSequence             = "stale_sequence"
 )
 
 var conflictDescriptions = map[string]string{
@@ -46,6 +48,8 @@ var conflictDescriptions = map[string]string{
 	CodeAttemptLimit:              "attempt exceeds the max_attempts of the policy",
 	CodeSuperseded:                "the history of this claim_id holds a later amendment",
 	CodeUnknownOriginal:           "claim_id amends a claim that is unknown",
+	CodeResolved:                  "this claim_id has a resolution and takes no further attempt; submit an amendment",
+	CodeStaleSequence:             "expected_sequence is not the newest sequence of the history, or an attempt is pending; read the history again",
 }
 
 // ConflictError is a proven refusal of a submission.

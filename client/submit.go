@@ -23,6 +23,14 @@ type Pending struct {
 	waiter   *waiter
 }
 
+type tokenNameKey struct{}
+
+// WithTokenName returns a context under which submissions and resolutions carry tokenName, which
+// the log then records as their origin. A gateway passes the name of the caller's bearer token.
+func WithTokenName(ctx context.Context, tokenName string) context.Context {
+	return context.WithValue(ctx, tokenNameKey{}, tokenName)
+}
+
 // Decide submits subject and waits for its verified result.
 func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Result, error) {
 	pending, err := c.Submit(ctx, subject)

@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 		newGetCommand(),
 		newStatusCommand(),
 		newAuditCommand(),
+		newTokenCommand(),
 		newAdminCommand(),
 		newVersionCommand(),
 		newInitCommand(),

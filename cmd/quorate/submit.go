@@ -49,6 +49,7 @@ func newSubmitCommand() *cobra.Command {
 	set.BoolVar(&flags.isDryRun, "dry-run", false, "print the parsed claims as JSON Lines and submit nothing")
 	set.IntVar(&flags.submit.Concurrency, "concurrency", 2000, "maximum number of claims that await a decision")
 	set.DurationVar(&flags.submit.RetryTimeout, "retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
+	set.BoolVar(&flags.submit.RetriesAborted, "retry-aborted", false, "follow each abort with the next attempt, and print only the last result")
 	set.StringVar(&flags.read.Encoding, "encoding", "utf-8", "encoding of a file without a byte-order mark, such as windows-1252")
 	set.StringVar(&flags.read.DateOrder, "date-order", "", "order of CSV dates such as 01/02/2027: dmy or mdy")
 	set.StringVar(&flags.read.ThousandsSeparator, "thousands-separator", "", `thousands separator of CSV amounts: "," or "."`)

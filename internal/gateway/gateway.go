@@ -44,6 +44,10 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	logger := cmp.Or(options.Logger, slog.Default())
 	options.Client.Logger, options.Client.EpochDirectory = logger, config.Directory
 
+	tokens, err := deployment.OpenTokenStore(config.Directory)
+	if err != nil {
+		return err
+	}
 	tlsConfig, err := loadTLSConfig(options.TLSCertificateFile, options.TLSKeyFile)
 	if err != nil {
 		return err
@@ -64,7 +68,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())
 	defer cancelRequests(nil)
 	server := &http.Server{
-		Handler:           newHandler(ctx, config, clusterClient, monitor, logger),
+		Handler:           newHandler(ctx, config.Cluster, tokens, clusterClient, monitor, logger),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"maps"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -13,6 +16,9 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 )
+
+// unknownRoute is the route label of a request for a path that the gateway does not have.
+const unknownRoute = "unknown"
 
 // durationBuckets spans a cached read to the 30 s within which claims must be decided.
 var durationBuckets = []float64{.002, .005, .01, .02, .05, .1, .25, .5, 1, 2, 4, 6, 8, 10, 12, 20, 30, 60}
@@ -57,11 +63,37 @@ func newMetrics(clusterClient *client.Client) *metrics {
 			Name: "quorate_gateway_waiting_submissions", Help: "Submission requests that wait for an admission or a decision.",
 		}),
 	}
-	// A rate over a counter misses its first increment unless the series starts at zero.
+	m.initializeSeries()
+	return m
+}
+
+// initializeSeries creates every series at zero, because a rate over a counter would otherwise miss
+// its first increment. The OpenAPI document lists the status codes of each route.
+func (m *metrics) initializeSeries() {
 	for _, outcome := range allOutcomes {
 		m.decisions.WithLabelValues(string(outcome))
 	}
-	return m
+	var document struct {
+		Paths map[string]map[string]struct {
+			Responses map[string]struct{} `json:"responses"`
+		} `json:"paths"`
+	}
+	if err := json.Unmarshal(openAPIDocument, &document); err != nil {
+		panic(err) // The document is embedded, and a test validates it.
+	}
+	initializeRoute := func(route string, codes ...string) {
+		m.requestDuration.WithLabelValues(route)
+		for _, code := range codes {
+			m.requests.WithLabelValues(route, code)
+		}
+	}
+	initializeRoute(unknownRoute, "404")
+	delete(document.Paths, "/metrics") // Scrapes are not counted.
+	for route, operations := range document.Paths {
+		for _, operation := range operations {
+			initializeRoute(route, slices.AppendSeq([]string{"405", "500"}, maps.Keys(operation.Responses))...)
+		}
+	}
 }
 
 func (m *metrics) newHandler() http.Handler {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
@@ -22,6 +23,7 @@ type request struct {
 	*http.Request
 	writer http.ResponseWriter
 	query  url.Values
+	token  deployment.Token
 }
 
 func newParameterProblem(name, format string, arguments ...any) error {

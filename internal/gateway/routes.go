@@ -2,13 +2,10 @@ package gateway
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
 	_ "embed" // For openapi.json.
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -27,13 +24,13 @@ var openAPIDocument []byte
 // handler holds what the routes share.
 type handler struct {
 	// serving ends when a shutdown begins.
-	serving     context.Context
-	config      *cluster.Config
-	client      *client.Client
-	monitor     *console.Monitor
-	tokenDigest [sha256.Size]byte
-	logger      *slog.Logger
-	metrics     *metrics
+	serving context.Context
+	config  *cluster.Config
+	client  *client.Client
+	monitor *console.Monitor
+	tokens  deployment.TokenStore
+	logger  *slog.Logger
+	metrics *metrics
 	// failureLog limits the warnings of an outage, in which every request fails.
 	failureLog rate.Sometimes
 }
@@ -42,6 +39,8 @@ type handler struct {
 type route struct {
 	method, path string
 	isPublic     bool
+	// scope is what the token must have. If it is empty, any token may call the route.
+	scope deployment.Scope
 	// parameters names the query parameters. Any other is refused, because a misspelled cursor
 	// would otherwise replay the feed.
 	parameters []string
@@ -51,16 +50,17 @@ type route struct {
 
 func (h *handler) listRoutes() []route {
 	return []route{
-		{method: http.MethodPost, path: "/v1/claims", parameters: []string{"wait"}, serve: h.submitClaim},
-		{method: http.MethodPost, path: "/v1/amendments", serve: h.submitAmendments},
-		{method: http.MethodGet, path: "/v1/claims/{id}", serve: serveClaimRead(h.client.Get)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/latest", serve: serveClaimRead(h.client.GetLatest)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/history", serve: serveClaimRead(h.readHistory)},
-		{method: http.MethodGet, path: "/v1/claims/{id}/audit", serve: serveClaimRead(h.client.GetAudit)},
-		{method: http.MethodGet, path: "/v1/decisions", parameters: []string{"after", "limit", "wait", "outcome"}, serve: h.readFeed},
-		{method: http.MethodGet, path: "/v1/status", parameters: []string{"committee"}, serve: h.readStatus},
-		{method: http.MethodGet, path: "/v1/evidence", serve: h.listEvidence},
-		{method: http.MethodGet, path: "/v1/activity", serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
+		{method: http.MethodPost, path: "/v1/claims", scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
+		{method: http.MethodPost, path: "/v1/amendments", scope: deployment.ScopeSubmit, serve: h.submitAmendments},
+		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.Get)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatest)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.readHistory)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, serve: serveClaimRead(h.client.GetAudit)},
+		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome"}, serve: h.readFeed},
+		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
+		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
+		{method: http.MethodGet, path: "/v1/activity", scope: deployment.ScopeRead, serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
+		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
 		{method: http.MethodGet, path: "/healthz", isPublic: true, serve: checkHealth},
 		{method: http.MethodGet, path: "/readyz", isPublic: true, serve: h.checkReadiness},
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
@@ -69,16 +69,16 @@ func (h *handler) listRoutes() []route {
 	}
 }
 
-func newHandler(serving context.Context, config *deployment.GatewayConfig, clusterClient *client.Client, monitor *console.Monitor, logger *slog.Logger) http.Handler {
+func newHandler(serving context.Context, config *cluster.Config, tokens deployment.TokenStore, clusterClient *client.Client, monitor *console.Monitor, logger *slog.Logger) http.Handler {
 	h := &handler{
-		serving:     serving,
-		config:      config.Cluster,
-		client:      clusterClient,
-		monitor:     monitor,
-		tokenDigest: sha256.Sum256([]byte(config.Token)),
-		logger:      logger,
-		metrics:     newMetrics(clusterClient),
-		failureLog:  rate.Sometimes{Interval: time.Second},
+		serving:    serving,
+		config:     config,
+		client:     clusterClient,
+		monitor:    monitor,
+		tokens:     tokens,
+		logger:     logger,
+		metrics:    newMetrics(clusterClient),
+		failureLog: rate.Sometimes{Interval: time.Second},
 	}
 	mux := http.NewServeMux()
 	for _, current := range h.listRoutes() {
@@ -91,7 +91,7 @@ func newHandler(serving context.Context, config *deployment.GatewayConfig, clust
 	mux.Handle("GET "+console.PathPrefix, console.NewHandler())
 	mux.Handle("GET /{$}", http.RedirectHandler(console.PathPrefix, http.StatusFound))
 	mux.Handle("GET /metrics", h.metrics.newHandler())
-	mux.Handle("/", h.serveRoute(route{path: "unknown", isPublic: true, serve: func(*request) (any, error) {
+	mux.Handle("/", h.serveRoute(route{path: unknownRoute, isPublic: true, serve: func(*request) (any, error) {
 		return nil, api.NewProblem(http.StatusNotFound, api.CodeUnknownRoute, "the gateway has no such path; /openapi.json lists the paths")
 	}}))
 	return mux
@@ -116,22 +116,23 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 
 func (h *handler) callRoute(current route, writer http.ResponseWriter, httpRequest *http.Request) (any, error) {
 	r := &request{Request: httpRequest, writer: writer}
-	if !current.isPublic {
-		if !h.isAuthorized(httpRequest) {
-			return nil, api.ErrUnauthorized
-		}
-		if err := r.parseQuery(current.parameters); err != nil {
+	if current.isPublic {
+		return current.serve(r)
+	}
+	var err error
+	if r.token, err = h.authenticateCaller(httpRequest); err != nil {
+		return nil, err
+	}
+	if current.scope != "" {
+		if err := r.requireScope(current.scope); err != nil {
 			return nil, err
 		}
 	}
+	if err := r.parseQuery(current.parameters); err != nil {
+		return nil, err
+	}
+	r.Request = r.WithContext(client.WithTokenName(r.Context(), r.token.Name))
 	return current.serve(r)
-}
-
-// isAuthorized compares digests, so that its duration reveals neither the token nor its length.
-func (h *handler) isAuthorized(httpRequest *http.Request) bool {
-	scheme, token, _ := strings.Cut(httpRequest.Header.Get("Authorization"), " ")
-	digest := sha256.Sum256([]byte(strings.TrimSpace(token)))
-	return subtle.ConstantTimeCompare(digest[:], h.tokenDigest[:]) == 1 && strings.EqualFold(scheme, "Bearer")
 }
 
 // limitWait returns a context that ends at deadline, or as soon as a shutdown begins.

@@ -5,6 +5,8 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
 // The integration tests validate every response against the same document.
@@ -17,6 +19,9 @@ func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
 	for path, item := range document.Paths.Map() {
 		for method, operation := range item.Operations() {
 			described := route{method: method, path: path, isPublic: operation.Security != nil}
+			if scope, hasScope := operation.Extensions["x-scope"].(string); hasScope {
+				described.scope = deployment.Scope(scope)
+			}
 			for _, parameter := range operation.Parameters {
 				if parameter.Value.In == openapi3.ParameterInQuery {
 					described.parameters = append(described.parameters, parameter.Value.Name)

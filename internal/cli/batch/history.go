@@ -39,6 +39,13 @@ func (h *historyTable) listAmendments(first *task) (tasks []*task) {
 	return tasks
 }
 
+// hasLaterAttempt reports whether the next row of the history of current has the same claim ID.
+func (h *historyTable) hasLaterAttempt(current *task) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return current.successor != nil && current.successor.ClaimID == current.ClaimID
+}
+
 // releaseTask removes the history of finished, unless it has a later or a failed row.
 func (h *historyTable) releaseTask(finished *task) {
 	h.mutex.Lock()

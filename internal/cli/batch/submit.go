@@ -30,6 +30,8 @@ type SubmitOptions struct {
 	// RetryTimeout ends the run once a request has failed transiently and no
 	// request has succeeded for this long.
 	RetryTimeout time.Duration
+	// RetriesAborted follows each abort with the next attempt of the same claim.
+	RetriesAborted bool
 }
 
 // Outcome is a row with either its result or Row.Err.
@@ -53,10 +55,11 @@ type task struct {
 func (t *task) isAmendment() bool { return claim.GetOriginalID(t.ClaimID) != t.ClaimID }
 
 type submitter struct {
-	poster  *poster
-	limiter *semaphore.Weighted
-	cancel  context.CancelCauseFunc
-	history historyTable
+	poster         *poster
+	limiter        *semaphore.Weighted
+	cancel         context.CancelCauseFunc
+	history        historyTable
+	retriesAborted bool
 }
 
 // Submit submits rows concurrently and calls report for each, in input order.
@@ -71,10 +74,11 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	s := &submitter{
-		poster:  &poster{gateway: gateway, retryTimeout: options.RetryTimeout},
-		limiter: semaphore.NewWeighted(int64(options.Concurrency)),
-		cancel:  cancel,
-		history: historyTable{tails: make(map[string]*task)},
+		poster:         &poster{gateway: gateway, retryTimeout: options.RetryTimeout},
+		limiter:        semaphore.NewWeighted(int64(options.Concurrency)),
+		cancel:         cancel,
+		retriesAborted: options.RetriesAborted,
+		history:        historyTable{tails: make(map[string]*task)},
 	}
 	window := make(chan *task, windowFactor*options.Concurrency)
 	var readErr error
@@ -171,6 +175,9 @@ func (s *submitter) postAmendments(ctx context.Context, first *task) {
 
 func (s *submitter) postTask(ctx context.Context, current *task, returnAtAdmission bool) {
 	current.Result, current.Err = s.poster.postWithRetries(ctx, current.Claim, returnAtAdmission)
+	if s.retriesAborted {
+		s.retryAborted(ctx, current)
+	}
 	if current.Err != nil && !isRowError(current.Err) {
 		s.cancel(fmt.Errorf("%s: %w", current.Location, current.Err))
 	}

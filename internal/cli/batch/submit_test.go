@@ -29,6 +29,8 @@ const decisionLatency = 5 * time.Second
 type fakeGateway struct {
 	// injectError runs under the mutex, before admission.
 	injectError func(subject *claim.Claim) error
+	// editDecision, if set, changes the default decision, which is an abort.
+	editDecision func(*claim.Decision)
 
 	mutex                       sync.Mutex
 	random                      *rand.Rand
@@ -68,7 +70,11 @@ func (g *fakeGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait 
 	if g.sleepUnlocked(ctx, min(wait, time.Until(g.decisionTimes[key]))); time.Until(g.decisionTimes[key]) > 0 {
 		return nil, client.ErrPending
 	}
-	return &verify.Result{Decision: claim.Decision{ClaimID: subject.ID, Attempt: subject.Attempt, Outcome: claim.Abort}}, nil
+	decision := claim.Decision{ClaimID: subject.ID, Attempt: subject.Attempt, Outcome: claim.Abort}
+	if g.editDecision != nil {
+		g.editDecision(&decision)
+	}
+	return &verify.Result{Decision: decision}, nil
 }
 
 func (g *fakeGateway) PostAmendments(ctx context.Context, subjects []*claim.Claim) (admittedCount int, err error) {
@@ -138,6 +144,43 @@ func TestNextAttemptWaitsForTheDecision(t *testing.T) {
 		_, err := collectOutcomes(t.Context(), gateway, readLines(formatJSON("A"), formatJSON("A~1"), string(retry.Encode()), formatJSON("A~2")))
 		require.NoError(t, err)
 		require.Equal(t, []string{"A#1", "A~1#1", "A~1#2", "A~2#1"}, gateway.admissions)
+	})
+}
+
+func TestRetryAbortedEndsAtACommitOrALimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outageEnd := time.Now().Add(time.Minute)
+		gateway := newFakeGateway(func(subject *claim.Claim) error {
+			switch {
+			case subject.ID == "limited" && subject.Attempt > 3:
+				return api.ConvertError(&client.ConflictError{Code: client.CodeAttemptLimit})
+			case subject.ID == "resolved" && subject.Attempt > 1:
+				return api.ConvertError(&client.ConflictError{Code: client.CodeResolved})
+			case subject.ID == "outage" && subject.Attempt > 1 && time.Now().Before(outageEnd):
+				return api.ConvertError(client.ErrUnavailable)
+			}
+			return nil
+		})
+		gateway.editDecision = func(decision *claim.Decision) {
+			if decision.ClaimID == "abstained" {
+				decision.AbortReason = claim.InsufficientVotes
+			} else if strings.HasPrefix(decision.ClaimID, "outage") && decision.Attempt == 2 {
+				decision.Outcome = claim.SemanticCommit
+			}
+		}
+		// The second run repeats the file, and must reach the same results with no new attempt.
+		for range 2 {
+			var results []string
+			rows := readLines(formatJSON("limited"), formatJSON("resolved"), formatJSON("outage"), formatJSON("outage~1"), formatJSON("abstained"))
+			options := SubmitOptions{Concurrency: 50, RetryTimeout: 2 * time.Minute, RetriesAborted: true}
+			require.NoError(t, Submit(t.Context(), gateway, rows, options, func(outcome Outcome) error {
+				require.NoError(t, outcome.Err)
+				results = append(results, fmt.Sprint(outcome.Result.Decision.Outcome, outcome.Result.Decision.Attempt))
+				return nil
+			}))
+			require.Equal(t, []string{"abort3", "abort1", "semantic_commit2", "semantic_commit2", "abort6"}, results)
+			require.Len(t, gateway.admissions, 3+1+2+2+6)
+		}
 	})
 }
 

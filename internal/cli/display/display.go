@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"golang.org/x/text/language"
@@ -26,6 +27,16 @@ func WriteJSON(output io.Writer, value any) error {
 		_, err = output.Write(append(encoded, '\n'))
 	}
 	return err
+}
+
+// WriteJSONLines writes each of values as one line.
+func WriteJSONLines[Value any](output io.Writer, values []Value) error {
+	for _, value := range values {
+		if err := WriteJSON(output, value); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // WriteResult writes one line for each field of result.
@@ -110,3 +121,10 @@ func escapeText(text string) string {
 }
 
 func joinText(texts []string) string { return escapeText(strings.Join(texts, ", ")) }
+
+func formatTime(instant time.Time) string {
+	if instant.IsZero() {
+		return "-"
+	}
+	return instant.UTC().Format(time.RFC3339)
+}

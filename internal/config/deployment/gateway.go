@@ -5,14 +5,10 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
-	"strings"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
-
-// minTokenLength refuses an edited token that is short enough to guess.
-const minTokenLength = 16
 
 // GatewayConfig is the content of a gateway directory.
 type GatewayConfig struct {
@@ -20,7 +16,7 @@ type GatewayConfig struct {
 	Cluster   *cluster.Config
 	// Key is the client key that signs submissions.
 	Key ed25519.PrivateKey
-	// Token is the bearer token of the HTTP API.
+	// Token is the secret of the default token of the HTTP API.
 	Token string
 }
 
@@ -50,14 +46,9 @@ func LoadGateway(directory string) (*GatewayConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	tokenPath := filepath.Join(directory, TokenFileName)
-	content, err := ReadSecret(tokenPath)
+	token, err := TokenStore{directory}.readDefaultSecret()
 	if err != nil {
 		return nil, err
-	}
-	token := strings.TrimSpace(string(content))
-	if len(token) < minTokenLength {
-		return nil, fmt.Errorf("%s holds a token of %d bytes; the minimum is %d", tokenPath, len(token), minTokenLength)
 	}
 	return &GatewayConfig{Directory: directory, Cluster: config, Key: key, Token: token}, nil
 }

@@ -18,6 +18,7 @@ const (
 	CodeInvalidParameter = "invalid_parameter"
 	CodeInvalidCursor    = "invalid_cursor"
 	CodeUnauthorized     = "unauthorized"
+	CodeForbidden        = "forbidden"
 	CodeNotFound         = "not_found"
 	CodeUnknownRoute     = "unknown_route"
 	CodeMethodNotAllowed = "method_not_allowed"
@@ -31,7 +32,10 @@ const (
 const ProblemContentType = "application/problem+json"
 
 // ErrUnauthorized means that the gateway refused the bearer token.
-var ErrUnauthorized = errors.New("the Authorization header does not hold the bearer token of this gateway")
+var ErrUnauthorized = errors.New("the Authorization header does not hold a bearer token of this gateway")
+
+// ErrForbidden means that the bearer token is valid and does not have the scope of the route.
+var ErrForbidden = errors.New("the token lacks a scope")
 
 // Problem is an RFC 9457 problem object. Its type is the default, about:blank, so Title is the
 // HTTP status phrase and Code identifies the problem.
@@ -56,6 +60,7 @@ var sentinelProblems = []struct {
 }{
 	{client.ErrInvalidCursor, http.StatusBadRequest, CodeInvalidCursor},
 	{ErrUnauthorized, http.StatusUnauthorized, CodeUnauthorized},
+	{ErrForbidden, http.StatusForbidden, CodeForbidden},
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},
 	{claim.ErrTooLarge, http.StatusRequestEntityTooLarge, CodeClaimTooLarge},
 	{client.ErrOverloaded, http.StatusTooManyRequests, CodeOverloaded},

@@ -1,0 +1,19 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+// WriteTokens writes one row for each token.
+func WriteTokens(output io.Writer, tokens []deployment.Token) error {
+	table := newTable(output)
+	fmt.Fprint(table, "NAME\tCREATED\tSCOPES\n")
+	for _, token := range tokens {
+		fmt.Fprintf(table, "%s\t%s\t%s\n", token.Name, formatTime(token.Created), strings.Trim(fmt.Sprint(token.Scopes), "[]"))
+	}
+	return table.Flush()
+}
