@@ -22,6 +22,18 @@ type Profile struct {
 	AmountJitter  float64 `yaml:"amount_jitter"`
 	PromptVersion string  `yaml:"prompt_version"`
 	Latency       Latency `yaml:"latency"`
+	// ErrorPersistence is the probability that another call or attempt for a claim repeats the
+	// family's draw of a shared error. Independent errors are always drawn again.
+	ErrorPersistence float64 `yaml:"error_persistence"`
+	// LatencyPersistence is the share of the variance of log-latency that repeats on every call
+	// for the same claim and replica.
+	LatencyPersistence float64 `yaml:"latency_persistence"`
+	// FastErrorBias makes an independent error 1+FastErrorBias times as likely in a reply that is
+	// faster than the median as in a slower one. The mean rate is unchanged.
+	FastErrorBias float64 `yaml:"fast_error_bias"`
+	// SlotCount is the number of calls that a replica's endpoint serves at once, while the others
+	// queue in order of arrival. 0 is unlimited.
+	SlotCount int `yaml:"slots"`
 }
 
 // Latency is a log-normal distribution, clamped to [Min, Max].
@@ -40,6 +52,11 @@ type Overrides struct {
 	AmountJitter  *float64         `yaml:"amount_jitter"`
 	PromptVersion *string          `yaml:"prompt_version"`
 	Latency       LatencyOverrides `yaml:"latency"`
+
+	ErrorPersistence   *float64 `yaml:"error_persistence"`
+	LatencyPersistence *float64 `yaml:"latency_persistence"`
+	FastErrorBias      *float64 `yaml:"fast_error_bias"`
+	SlotCount          *int     `yaml:"slots"`
 }
 
 // LatencyOverrides replaces fields of a Latency. A nil field keeps the existing value.
@@ -61,6 +78,10 @@ func (o *Overrides) ApplyTo(profile Profile) Profile {
 	overrideField(&profile.Latency.Median, o.Latency.Median)
 	overrideField(&profile.Latency.P99, o.Latency.P99)
 	overrideField(&profile.Latency.Max, o.Latency.Max)
+	overrideField(&profile.ErrorPersistence, o.ErrorPersistence)
+	overrideField(&profile.LatencyPersistence, o.LatencyPersistence)
+	overrideField(&profile.FastErrorBias, o.FastErrorBias)
+	overrideField(&profile.SlotCount, o.SlotCount)
 	return profile
 }
 
@@ -82,7 +103,7 @@ type Family struct {
 type FamilyChange struct {
 	Name      string `yaml:"name"`
 	Overrides `yaml:",inline"`
-	// Outage makes every call fail while true; nil keeps the existing value.
+	// Outage makes every call fail at once, as with HTTP 503, while true; nil keeps the existing value.
 	Outage *bool `yaml:"outage"`
 	// Ramp is the duration over which numeric parameters change linearly. The
 	// prompt version and Outage change at its start.

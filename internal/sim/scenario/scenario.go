@@ -56,7 +56,10 @@ func (a *Adversary) IsActive(elapsed time.Duration) bool {
 }
 
 // Behaviors lists the valid values of Adversary.Behavior.
-var Behaviors = []string{"flip", "inflate", "skew", "collude", "poison", "invalid", "equivocate", "mute", "stall", "withhold", "forge"}
+var Behaviors = []string{
+	"flip", "inflate", "skew", "collude", "poison", "invalid", "equivocate", "mute", "stall", "withhold", "forge",
+	"late", "rush", "disrupt",
+}
 
 // Event is one action at a time relative to the start of the load. Exactly one
 // field other than At is set.
@@ -98,7 +101,7 @@ func GetDefault() *Scenario {
 		Models: Models{
 			RationaleBytes: 20000,
 			Defaults: Profile{
-				Divergence: 0.03, Correlation: 0.5, AmountJitter: 0.004, PromptVersion: "v1",
+				Divergence: 0.03, Correlation: 0.5, AmountJitter: 0.004, PromptVersion: "v1", ErrorPersistence: 1,
 				Latency: Latency{Min: 500 * time.Millisecond, Median: 2 * time.Second, P99: 8 * time.Second, Max: 8 * time.Second},
 			},
 			Families: []Family{

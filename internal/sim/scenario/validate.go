@@ -18,6 +18,7 @@ const (
 	// maxRationaleBytes leaves room for the other fields of a reply.
 	maxRationaleBytes = 250_000
 	maxTemperature    = 2
+	maxFastErrorBias  = 1000
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,31}$`)
@@ -93,6 +94,10 @@ func (v *validator) validateProfile(key string, profile Profile) {
 	requireRange(v, key+".correlation", profile.Correlation, 0, 1)
 	requireRange(v, key+".malformed_rate", profile.MalformedRate, 0, 1)
 	requireRange(v, key+".amount_jitter", profile.AmountJitter, 0, 1)
+	requireRange(v, key+".error_persistence", profile.ErrorPersistence, 0, 1)
+	requireRange(v, key+".latency_persistence", profile.LatencyPersistence, 0, 1)
+	requireRange(v, key+".fast_error_bias", profile.FastErrorBias, 0, maxFastErrorBias)
+	requireRange(v, key+".slots", profile.SlotCount, 0, maxClaimCount)
 	v.requireCondition(namePattern.MatchString(profile.PromptVersion), key+".prompt_version", "must match %s, got %q", namePattern, profile.PromptVersion)
 	latency := profile.Latency
 	v.requireCondition(latency.Min <= latency.Median && latency.Median <= latency.P99 && latency.Median <= latency.Max, key+".latency",

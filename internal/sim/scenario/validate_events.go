@@ -43,6 +43,7 @@ func (v *validator) validateEvents() {
 		case "set_family":
 			profile, exists := profiles[event.SetFamily.Name]
 			v.requireCondition(exists, key+".name", "unknown family %q", event.SetFamily.Name)
+			v.requireCondition(event.SetFamily.SlotCount == nil, key+".slots", "cannot change during a run")
 			profiles[event.SetFamily.Name] = event.SetFamily.ApplyTo(profile)
 			v.validateProfile(key, profiles[event.SetFamily.Name])
 		case "partition":

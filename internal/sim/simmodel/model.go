@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -18,24 +20,36 @@ type simulatedModel struct {
 	world   *World
 	replica int
 	clock   Clock
+	// slots is nil if the endpoint serves any number of calls at once.
+	slots *semaphore.Weighted
 }
 
 // NewModel returns the model of replica. Each call waits for DrawLatency and
-// returns raw text with the meaning of DrawAnswer. The wording and the payout
-// jitter differ between calls, as they do with a real model.
+// returns raw text with the meaning of DrawAnswer. The wording
+// differs between calls, as it does with a real model.
 func (w *World) NewModel(replica int, clock Clock) model.Model {
-	return &simulatedModel{world: w, replica: replica, clock: clock}
+	simulated := &simulatedModel{world: w, replica: replica, clock: clock}
+	if slotCount := w.replicas[replica].timeline.getParameters(0).SlotCount; slotCount > 0 {
+		simulated.slots = semaphore.NewWeighted(int64(slotCount))
+	}
+	return simulated
 }
 
 func (m *simulatedModel) Ask(ctx context.Context, subject *claim.Claim, _ *checker.Policy) (model.Reply, error) {
 	facts, elapsed, variant := subject.GetFacts(), m.clock(), rand.Uint64()
-	answer := m.world.DrawAnswerVariant(&facts, m.replica, elapsed, variant)
+	answer := m.world.DrawAnswer(&facts, m.replica, elapsed)
 	reply := model.Reply{PromptVersion: answer.PromptVersion}
-	if !delay.Sleep(ctx, m.world.DrawLatency(&facts, m.replica, elapsed)) {
-		return reply, ctx.Err()
-	}
 	if m.world.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
 		return reply, ErrOutage
+	}
+	if m.slots != nil {
+		if err := m.slots.Acquire(ctx, 1); err != nil {
+			return reply, err
+		}
+		defer m.slots.Release(1)
+	}
+	if !delay.Sleep(ctx, m.world.DrawLatency(&facts, m.replica, elapsed)) {
+		return reply, ctx.Err()
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.
 	reply.Text = m.world.RenderReply(&facts, answer, variant)

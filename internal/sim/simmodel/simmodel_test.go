@@ -88,17 +88,52 @@ func TestDivergenceIsCorrelatedAndProportionalToTemperature(t *testing.T) {
 	}
 	requireRate(t, correlated, identicalCount, len(list))
 
-	// Families are independent, and so are attempts.
+	// Families are independent.
 	getRate := func(replica int) float64 {
 		return float64(countDivergent(world, list, 0, replica)) / float64(len(list))
 	}
 	requireRate(t, getRate(3)*getRate(6), countDivergent(world, list, 0, 3, 6), len(list))
-	divergent := slices.DeleteFunc(slices.Clone(list), func(facts *claim.Facts) bool { return !world.DrawAnswer(facts, 3, 0).Divergent })
-	expected := getRate(3)
-	for _, facts := range divergent {
-		facts.Attempt = 2
+}
+
+func TestSharedErrorsRepeatAndIndependentErrorsDoNot(t *testing.T) {
+	for profile, expectedRate := range map[string]float64{
+		"correlation: 1": 1, "correlation: 0": 0.25,
+		"correlation: 1, error_persistence: 0": 0.25, "correlation: 1, error_persistence: 0.6": 0.6 + 0.4*0.25,
+	} {
+		world := parseWorld(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.25, "+profile+"}}")
+		divergent := slices.DeleteFunc(generateFacts(8000), func(facts *claim.Facts) bool { return !world.DrawAnswer(facts, 0, 0).Divergent })
+		repeatCount := 0
+		for _, facts := range divergent {
+			if world.DrawCallAnswer(facts, 0, 0, 1).Divergent {
+				repeatCount++
+			}
+			facts.Attempt = 2
+		}
+		requireRate(t, expectedRate, repeatCount, len(divergent))
+		requireRate(t, expectedRate, countDivergent(world, divergent, 0, 0), len(divergent))
 	}
-	requireRate(t, expected, countDivergent(world, divergent, 0, 3), len(divergent))
+}
+
+func TestLatencyPersistenceIsTheRepeatedShareOfTheVariance(t *testing.T) {
+	list := generateFacts(20_000)
+	for _, persistence := range []float64{0, 0.5, 1} {
+		world := parseWorld(t, fmt.Sprintf("models: {defaults: {latency_persistence: %v, latency: {min: 0s, max: 1h}}}", persistence))
+		var variance, covariance float64
+		for _, facts := range list {
+			first, second := math.Log(world.DrawLatency(facts, 0, 0).Seconds()/2), math.Log(world.DrawCallLatency(facts, 0, 0, 1).Seconds()/2)
+			variance, covariance = variance+first*first/float64(len(list)), covariance+first*second/float64(len(list))
+		}
+		require.InEpsilon(t, 0.596*0.596, variance, 0.04)
+		require.InDelta(t, persistence, covariance/variance, 0.03)
+	}
+}
+
+func TestFastErrorBiasMovesErrorsToFastReplies(t *testing.T) {
+	world := parseWorld(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.2, correlation: 0, fast_error_bias: 2}}")
+	list := generateFacts(20_000)
+	requireRate(t, 0.2, countDivergent(world, list, 0, 0), len(list))
+	fast := slices.DeleteFunc(list, func(facts *claim.Facts) bool { return world.DrawLatency(facts, 0, 0) >= 2*time.Second })
+	requireRate(t, 0.3, countDivergent(world, fast, 0, 0), len(fast))
 }
 
 func TestFamilyMeanEqualsDivergenceAtExtremeParameters(t *testing.T) {

@@ -61,6 +61,9 @@ func (t timeline) getParameters(elapsed time.Duration) parameters {
 	result.Correlation = interpolateValue(from.Correlation, result.Correlation, progress)
 	result.MalformedRate = interpolateValue(from.MalformedRate, result.MalformedRate, progress)
 	result.AmountJitter = interpolateValue(from.AmountJitter, result.AmountJitter, progress)
+	result.ErrorPersistence = interpolateValue(from.ErrorPersistence, result.ErrorPersistence, progress)
+	result.LatencyPersistence = interpolateValue(from.LatencyPersistence, result.LatencyPersistence, progress)
+	result.FastErrorBias = interpolateValue(from.FastErrorBias, result.FastErrorBias, progress)
 	result.Latency = scenario.Latency{
 		Min:    interpolateValue(from.Latency.Min, result.Latency.Min, progress),
 		Median: interpolateValue(from.Latency.Median, result.Latency.Median, progress),

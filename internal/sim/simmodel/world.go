@@ -19,13 +19,17 @@ type Clock func() time.Duration
 
 // Labels of the independent random streams.
 const (
-	labelReference = iota + 1
+	labelJitter = iota
+	labelReference
 	labelAttempt
 	labelShared
 	labelFamily
 	labelReplica
 	labelLatency
 	labelClaim
+	labelCall
+	labelErrorPersistence
+	labelLatencyPersistence
 )
 
 // Answer is the meaning of one replica's reply.
@@ -94,38 +98,56 @@ func (w *World) GetReference(facts *claim.Facts) claim.Form {
 	return drawReference(w.deriveClaimStream(facts).deriveStream(labelReference), facts).toForm()
 }
 
-// DrawAnswer returns the answer of replica at the time elapsed.
-func (w *World) DrawAnswer(facts *claim.Facts, replica int, elapsed time.Duration) Answer {
-	return w.DrawAnswerVariant(facts, replica, elapsed, 0)
+// deriveCallStream returns the root of the draws that are made again for each call.
+func deriveCallStream(claimStream stream, attempt, callIndex int) stream {
+	attemptStream := claimStream.deriveIndexed(labelAttempt, attempt)
+	if callIndex == 0 {
+		return attemptStream
+	}
+	return attemptStream.deriveIndexed(labelCall, callIndex)
 }
 
-// DrawAnswerVariant is DrawAnswer for a replica that asks repeatedly. Each
-// variant has the same meaning, and its own jitter on an agreeing payout.
-func (w *World) DrawAnswerVariant(facts *claim.Facts, replica int, elapsed time.Duration, variant uint64) Answer {
+// DrawAnswer returns the answer to the first call of replica at the time elapsed.
+func (w *World) DrawAnswer(facts *claim.Facts, replica int, elapsed time.Duration) Answer {
+	return w.DrawCallAnswer(facts, replica, elapsed, 0)
+}
+
+// DrawCallAnswer returns the answer to one of the calls that replica makes for an attempt. The
+// first call has callIndex 0, and any other callIndex is a hedge or a call for a second ballot.
+func (w *World) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) Answer {
 	member := &w.replicas[replica]
 	profile := member.timeline.getParameters(elapsed)
 	claimStream := w.deriveClaimStream(facts)
-	attemptStream := claimStream.deriveIndexed(labelAttempt, facts.Attempt)
-	replicaStream := attemptStream.deriveIndexed(labelReplica, replica)
+	callStream := deriveCallStream(claimStream, facts.Attempt, callIndex)
+	replicaStream := callStream.deriveIndexed(labelReplica, replica)
 	answer := Answer{PromptVersion: profile.PromptVersion}
 	if replicaStream.drawBernoulli(profile.MalformedRate) || profile.isInOutage {
 		answer.Malformed = true
 		return answer
 	}
 
+	// A persistent error repeats because the call reuses the draws of the claim's very first call.
+	errorStream := callStream
+	if random := callStream.deriveIndexed(labelErrorPersistence, member.family); random.drawBernoulli(profile.ErrorPersistence) {
+		errorStream = deriveCallStream(claimStream, 1, 0)
+	}
+	sharedStream := errorStream.deriveStream(labelShared)
+	familyStream := errorStream.deriveIndexed(labelFamily, member.family)
+	independentRate := member.computeIndependentRate(profile.Divergence, profile.Correlation) * 2 / (2 + profile.FastErrorBias)
+	if profile.FastErrorBias > 0 && drawLatencyScore(claimStream, callStream, replica, profile.LatencyPersistence) < 0 {
+		independentRate *= 1 + profile.FastErrorBias
+	}
 	reference := drawReference(claimStream.deriveStream(labelReference), facts)
-	sharedStream := attemptStream.deriveStream(labelShared)
-	familyStream := attemptStream.deriveIndexed(labelFamily, member.family)
 	var source stream
 	switch {
 	case sharedStream.drawBernoulli(w.sharedDivergence) && w.isInFamilyPair(&sharedStream, member.family):
 		source = sharedStream
 	case familyStream.drawBernoulli(profile.Divergence * profile.Correlation):
 		source = familyStream
-	case replicaStream.drawBernoulli(member.computeIndependentRate(profile.Divergence, profile.Correlation)):
+	case replicaStream.drawBernoulli(independentRate):
 		source = replicaStream
 	default:
-		answer.Form = addJitter(replicaStream.deriveStream(variant), facts, reference, profile.AmountJitter*member.temperature).toForm()
+		answer.Form = addJitter(replicaStream.deriveStream(labelJitter), facts, reference, profile.AmountJitter*member.temperature).toForm()
 		return answer
 	}
 	answer.Form, answer.Divergent = drawDivergent(source, facts, reference).toForm(), true
@@ -167,15 +189,29 @@ func (m *replicaModel) computeIndependentRate(divergence, correlation float64) f
 	return 1
 }
 
-// DrawLatency returns the duration of a model call that replica starts at the time elapsed.
+// DrawLatency returns the duration of the first call that replica starts at the time elapsed.
 func (w *World) DrawLatency(facts *claim.Facts, replica int, elapsed time.Duration) time.Duration {
-	latency := w.replicas[replica].timeline.getParameters(elapsed).Latency
+	return w.DrawCallLatency(facts, replica, elapsed, 0)
+}
+
+// DrawCallLatency returns the duration of the call that DrawCallAnswer answers.
+func (w *World) DrawCallLatency(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) time.Duration {
+	profile := w.replicas[replica].timeline.getParameters(elapsed)
+	latency := profile.Latency
 	if latency.Median == 0 {
 		return latency.Min
 	}
 	const normalP99 = 2.3263478740408408
-	random := w.deriveClaimStream(facts).deriveIndexed(labelAttempt, facts.Attempt).deriveIndexed(labelLatency, replica)
+	claimStream := w.deriveClaimStream(facts)
+	score := drawLatencyScore(claimStream, deriveCallStream(claimStream, facts.Attempt, callIndex), replica, profile.LatencyPersistence)
 	sigma := math.Log(float64(latency.P99)/float64(latency.Median)) / normalP99
-	nanoseconds := float64(latency.Median) * math.Exp(sigma*random.drawNormal())
+	nanoseconds := float64(latency.Median) * math.Exp(sigma*score)
 	return time.Duration(min(max(nanoseconds, float64(latency.Min)), float64(latency.Max)))
+}
+
+// drawLatencyScore returns a standard normal variate. The share persistence of its variance depends
+// only on the claim and the replica.
+func drawLatencyScore(claimStream, callStream stream, replica int, persistence float64) float64 {
+	fresh, persistent := callStream.deriveIndexed(labelLatency, replica), claimStream.deriveIndexed(labelLatencyPersistence, replica)
+	return math.Sqrt(1-persistence)*fresh.drawNormal() + math.Sqrt(persistence)*persistent.drawNormal()
 }
