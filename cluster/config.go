@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -25,11 +26,15 @@ type Config struct {
 	Version int    `json:"version"`
 	ID      string `json:"cluster_id"`
 	// Simulated marks a cluster whose decisions come from simulated models.
-	Simulated  bool              `json:"simulated"`
-	AdminKey   ed25519.PublicKey `json:"admin_key"`
-	ClientKeys []ClientKey       `json:"client_keys"`
-	Committees []Committee       `json:"committees"`
-	Policy     jsontext.Value    `json:"policy"`
+	Simulated bool              `json:"simulated"`
+	AdminKey  ed25519.PublicKey `json:"admin_key"`
+	// AdditionalAdminKeys lists the admin keys other than AdminKey.
+	AdditionalAdminKeys []ed25519.PublicKey `json:"additional_admin_keys,omitempty"`
+	// AdminThreshold is the number of admin keys that must sign a command; 0 means 1.
+	AdminThreshold int            `json:"admin_threshold,omitzero"`
+	ClientKeys     []ClientKey    `json:"client_keys"`
+	Committees     []Committee    `json:"committees"`
+	Policy         jsontext.Value `json:"policy"`
 }
 
 // ClientKey authorizes its holder to submit and read claims.
@@ -68,8 +73,10 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
-// Parse decodes and validates the content of cluster.json.
+// Parse decodes and validates the content of cluster.json. It skips a leading UTF-8 byte-order
+// mark, which some editors add.
 func Parse(data []byte) (*Config, error) {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	var config Config
 	if err := json.Unmarshal(data, &config, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("not a cluster configuration: %w", err)
@@ -87,10 +94,11 @@ func (c *Config) Validate() error {
 		return fmt.Errorf("version is %d; this release reads version %d", c.Version, FormatVersion)
 	case !clusterIDPattern.MatchString(c.ID):
 		return fmt.Errorf("cluster_id %q does not match %s", c.ID, clusterIDPattern)
-	case len(c.AdminKey) != ed25519.PublicKeySize:
-		return errors.New("admin_key is not an Ed25519 public key")
 	case len(c.Committees) == 0:
 		return errors.New("committees is empty")
+	}
+	if err := c.validateAdminKeys(); err != nil {
+		return err
 	}
 	for index, key := range c.ClientKeys {
 		if len(key.PublicKey) != ed25519.PublicKeySize {
@@ -133,5 +141,12 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 	if committee < 0 || committee >= len(c.Committees) {
 		return nil, fmt.Errorf("committee %d does not exist; the cluster has %d", committee, len(c.Committees))
 	}
-	return NewMembership(c.GetOrigin(committee), 0, c.Committees[committee].Replicas)
+	membership, err := NewMembership(c.GetOrigin(committee), 0, c.Committees[committee].Replicas)
+	if err != nil {
+		return nil, err
+	}
+	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {
+		return nil, err
+	}
+	return membership, nil
 }

@@ -20,6 +20,8 @@ type Membership struct {
 	Replicas []Replica
 	// Keys holds the decoded verifier key of each replica.
 	Keys []ed25519.PublicKey
+	// GenesisDigest is the result of Config.ComputeGenesisDigest, if the membership derives from a Config.
+	GenesisDigest string
 }
 
 // NewMembership validates replicas and decodes their keys.
@@ -98,10 +100,14 @@ func (m *Membership) WithReplacement(index int, verifierKey, address string) (*M
 		replicas[index].Address = address
 	}
 	next, err := NewMembership(m.Origin, m.Epoch+1, replicas)
-	if err == nil && next.Keys[index].Equal(m.Keys[index]) {
+	if err != nil {
+		return nil, err
+	}
+	if next.Keys[index].Equal(m.Keys[index]) {
 		return nil, fmt.Errorf("the new key of replica %d equals its current key", index)
 	}
-	return next, err
+	next.GenesisDigest = m.GenesisDigest
+	return next, nil
 }
 
 // FormatVerifierKey returns the signed-note verifier key of replica index.

@@ -34,13 +34,9 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			n.voter.Cancel(subject)
 		}
 		n.sessions.deliverReceipts(output.Receipts)
-		if output.Sync {
-			// After a failed fsync the page cache no longer tells what is on disk, so the node stops.
-			if err := n.store.Sync(); err != nil {
-				return fmt.Errorf("fsync failed: %w", err)
-			}
+		if err := output.SyncAndSend(n.store, n.sendMessage); err != nil {
+			return err
 		}
-		n.sendMessages(output.Messages)
 		timer.Reset(output.Deadline - n.getTime())
 	}
 }
@@ -62,13 +58,11 @@ func (n *node) advanceReplica() (replica.Output, *view, error) {
 	return output, n.captureView(n.view.Load()), err
 }
 
-func (n *node) sendMessages(messages []replica.Message) {
-	for _, message := range messages {
-		if message.Peer == replica.Broadcast {
-			n.broadcastMessage(message.Content)
-		} else {
-			n.sender.Send(message.Peer, message.Content)
-		}
+func (n *node) sendMessage(message replica.Message) {
+	if message.Peer == replica.Broadcast {
+		n.broadcastMessage(message.Content)
+	} else {
+		n.sender.Send(message.Peer, message.Content)
 	}
 }
 

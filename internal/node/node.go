@@ -91,10 +91,11 @@ type node struct {
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.
 func Run(ctx context.Context, options Options) (err error) {
 	config := options.Config
-	directory, err := storage.OpenDirectory(options.DataDirectory, storage.Identity{
-		ClusterID: config.Cluster.ID, CommitteeCount: len(config.Cluster.Committees),
-		Committee: config.Committee, Replica: config.Replica, PublicKey: signing.GetPublicKey(config.Key),
-	})
+	identity, err := storage.NewIdentity(config.Cluster, config.Committee, config.Replica, signing.GetPublicKey(config.Key))
+	if err != nil {
+		return err
+	}
+	directory, err := storage.OpenDirectory(options.DataDirectory, identity)
 	if err != nil {
 		return err
 	}
@@ -213,7 +214,7 @@ func (n *node) isReplicaKey(key ed25519.PublicKey) bool {
 }
 
 func (n *node) isClientKey(key ed25519.PublicKey) bool {
-	return key.Equal(n.config.Cluster.AdminKey) || n.view.Load().clients.ContainsKey(key)
+	return n.config.Cluster.IsAdminKey(key) || n.view.Load().clients.ContainsKey(key)
 }
 
 // getTime returns monotonic time. No decision depends on the wall clock.

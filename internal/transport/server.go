@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -56,16 +57,27 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		return nil, err
 	}
 	isReplica := func(ed25519.PublicKey) bool { return false }
+	var genesis genesisOption
 	for _, option := range options {
-		if replicaKeys, matches := option.(replicaKeysOption); matches {
-			isReplica = replicaKeys.isReplica
+		switch typed := option.(type) {
+		case replicaKeysOption:
+			isReplica = typed.isReplica
+		case genesisOption:
+			genesis = typed
 		}
 	}
 	streams := newQuota(isReplica, MaxReplicaStreams, maxClientStreams)
-	admitStream := func(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	admitStream := func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		callerKey := GetCallerKey(ctx)
 		if !isAuthorized(callerKey) {
 			return nil, status.Error(codes.PermissionDenied, "the caller's key is not authorized")
+		}
+		if err := genesis.checkCaller(callerKey, call.Header); err != nil {
+			return nil, err
+		}
+		if isReplica(callerKey) && strings.HasPrefix(call.FullMethodName, "/quorate.v1.RelayService/") {
+			// The relay bounds its own calls, of which a replica needs one for each peer.
+			return ctx, nil
 		}
 		usage, release, err := streams.acquireUnit(callerKey)
 		if err != nil {

@@ -42,9 +42,20 @@ func OpenDirectory(path string, identity Identity) (*Directory, error) {
 
 // OpenDirectory is the package-level OpenDirectory in the environment e.
 func (e Environment) OpenDirectory(path string, identity Identity) (*Directory, error) {
+	return e.openDirectory(path, identity, nil)
+}
+
+// OpenFormat1Directory is OpenDirectory for the migration, which must end with WriteIdentity. It
+// also opens a directory of format 1.
+func OpenFormat1Directory(path string, identity Identity) (*Directory, error) {
+	return Environment{}.openDirectory(path, identity, ErrFormat1)
+}
+
+// openDirectory ignores an identity check that fails with toleratedError.
+func (e Environment) openDirectory(path string, identity Identity, toleratedError error) (*Directory, error) {
 	e = e.WithDefaults()
 	// Taking the lock writes a file, so the identity is checked before and again after.
-	if _, err := checkIdentity(e.FileSystem, path, identity); err != nil {
+	if _, err := checkIdentity(e.FileSystem, path, identity); err != nil && !errors.Is(err, toleratedError) {
 		return nil, err
 	}
 	if err := CreateDirectory(e.FileSystem, path); err != nil {
@@ -57,16 +68,16 @@ func (e Environment) OpenDirectory(path string, identity Identity) (*Directory, 
 		return nil, fmt.Errorf("data directory %s is locked by another running node: %w", path, err)
 	}
 	directory := &Directory{RationalePath: filepath.Join(path, rationaleName), lock: lock}
-	if err := directory.openContents(e, path, identity); err != nil {
+	if err := directory.openContents(e, path, identity, toleratedError); err != nil {
 		return nil, errors.Join(err, lock.Close())
 	}
 	return directory, nil
 }
 
-func (d *Directory) openContents(environment Environment, path string, identity Identity) error {
+func (d *Directory) openContents(environment Environment, path string, identity Identity, toleratedError error) error {
 	fileSystem := environment.FileSystem
 	exists, err := checkIdentity(fileSystem, path, identity)
-	if err != nil {
+	if err != nil && !errors.Is(err, toleratedError) {
 		return err
 	}
 	if !exists {

@@ -48,6 +48,7 @@ func TestOpenRefusesAnotherIdentity(t *testing.T) {
 		"belongs to replica 3 of committee 1, not replica 4":            func(i *Identity) { i.Replica = 4 },
 		"not replica 3 of committee 0":                                  func(i *Identity) { i.Committee = 0 },
 		"a replacement replica must start with an empty data directory": func(i *Identity) { i.PublicKey = []byte{4} },
+		"restore the original cluster.json":                             func(i *Identity) { i.GenesisDigest = "other" },
 	} {
 		identity := testIdentity
 		edit(&identity)
@@ -73,10 +74,32 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func TestOpenRefusesInvalidIdentityFile(t *testing.T) {
 	path := createDirectory(t)
 	identityPath := filepath.Join(path, identityName)
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"version":2}`), 0o600))
-	requireRefusal(t, path, testIdentity, "has format version 2")
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"version":3}`), 0o600))
+	requireRefusal(t, path, testIdentity, "has format version 3")
 	require.NoError(t, os.WriteFile(identityPath, []byte(`{"vers`), 0o600))
 	requireRefusal(t, path, testIdentity, "has no valid identity.json")
 	require.NoError(t, os.Remove(identityPath))
 	requireRefusal(t, path, testIdentity, "has no valid identity.json")
+}
+
+func TestOnlyMigrationOpensFormat1(t *testing.T) {
+	path := createDirectory(t)
+	format1 := `{"version":1,"cluster_id":"alpha","committee_count":2,"committee":1,"replica":3,"public_key":"AQID"}`
+	require.NoError(t, os.WriteFile(filepath.Join(path, identityName), []byte(format1), 0o600))
+	identity := testIdentity
+	identity.GenesisDigest = "digest"
+	requireRefusal(t, path, identity, ErrFormat1.Error())
+
+	_, err := OpenFormat1Directory(path, Identity{ClusterID: "beta"})
+	require.ErrorContains(t, err, "belongs to cluster alpha")
+	directory, err := OpenFormat1Directory(path, identity)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
+	_, err = OpenDirectory(path, identity)
+	require.ErrorIs(t, err, ErrFormat1)
+
+	require.NoError(t, WriteIdentity(path, identity))
+	directory, err = OpenDirectory(path, identity)
+	require.NoError(t, err)
+	require.NoError(t, directory.Close())
 }

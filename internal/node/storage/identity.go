@@ -11,13 +11,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/cluster"
 )
 
 const (
 	identityName = "identity.json"
 	// formatVersion covers the layout of the data directory and the rows of its store.
-	formatVersion = 1
+	formatVersion = 2
 )
+
+// ErrFormat1 means that the data directory belongs to this node but needs the migration to the
+// current format. OpenDirectory has changed nothing in it.
+var ErrFormat1 = errors.New("has format version 1")
 
 // Identity names the only node that may open a data directory.
 type Identity struct {
@@ -26,6 +32,17 @@ type Identity struct {
 	Committee      int    `json:"committee"`
 	Replica        int    `json:"replica"`
 	PublicKey      []byte `json:"public_key"`
+	// GenesisDigest is the result of cluster.Config.ComputeGenesisDigest.
+	GenesisDigest string `json:"genesis_digest"`
+}
+
+// NewIdentity returns the identity of the replica that holds publicKey.
+func NewIdentity(config *cluster.Config, committee, replica int, publicKey []byte) (Identity, error) {
+	genesisDigest, err := config.ComputeGenesisDigest()
+	return Identity{
+		ClusterID: config.ID, CommitteeCount: len(config.Committees), Committee: committee, Replica: replica,
+		PublicKey: publicKey, GenesisDigest: genesisDigest,
+	}, err
 }
 
 type identityFile struct {
@@ -44,7 +61,7 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (exists bo
 		err = fmt.Errorf("has no valid %s; move the directory away and restart the node, which then recovers from its peers: %w", identityName, err)
 	case err != nil:
 		err = fmt.Errorf("is not readable: %w", err)
-	case stored.Version != formatVersion:
+	case stored.Version != formatVersion && stored.Version != 1:
 		err = fmt.Errorf("has format version %d; this binary reads version %d", stored.Version, formatVersion)
 	case stored.ClusterID != expected.ClusterID:
 		err = fmt.Errorf("belongs to cluster %s, not cluster %s", stored.ClusterID, expected.ClusterID)
@@ -55,6 +72,11 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (exists bo
 			stored.Replica, stored.Committee, expected.Replica, expected.Committee)
 	case !bytes.Equal(stored.PublicKey, expected.PublicKey):
 		err = fmt.Errorf("was written with another key of replica %d; a replacement replica must start with an empty data directory", stored.Replica)
+	case stored.Version == 1:
+		err = ErrFormat1
+	case stored.GenesisDigest != expected.GenesisDigest:
+		err = fmt.Errorf("was written under a cluster.json with genesis digest %.16s, but this cluster.json has %.16s; "+
+			"restore the original cluster.json, and change the policy or the keys with `quorate admin`", stored.GenesisDigest, expected.GenesisDigest)
 	default:
 		return true, nil
 	}
@@ -75,6 +97,12 @@ func readIdentity(fileSystem vfs.FS, path string) (stored identityFile, err erro
 		return stored, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return stored, nil
+}
+
+// WriteIdentity marks the directory path as being in the current format. It is the last step of a
+// migration, and is atomic and durable.
+func WriteIdentity(path string, identity Identity) error {
+	return writeIdentity(Environment{}.WithDefaults().FileSystem, path, identity)
 }
 
 // writeIdentity creates the identity file atomically and durably.

@@ -23,11 +23,15 @@ type Checkpoint struct {
 	// StateLength is 0 if the commit has no snapshot.
 	StateDigest [32]byte
 	StateLength uint64
+	// Generation counts the losses that the admin has accepted. See LossAcceptance.
+	Generation uint32
 }
 
 const (
 	textFormat      = "%s\n%d\n%s\ncommit %d\nepoch %d\n"
 	stateLineFormat = "state %s %d\n"
+	// The text of generation 0 has no generation line, and so is the text of format 1.
+	generationLineFormat = "generation %d\n"
 )
 
 // FormatText returns the bytes that each replica signs with plain Ed25519.
@@ -36,6 +40,9 @@ func (c Checkpoint) FormatText() []byte {
 	text := fmt.Appendf(nil, textFormat, c.Origin, c.Size, encode(c.Root[:]), c.CommitIndex, c.Epoch)
 	if c.StateLength > 0 {
 		text = fmt.Appendf(text, stateLineFormat, encode(c.StateDigest[:]), c.StateLength)
+	}
+	if c.Generation > 0 {
+		text = fmt.Appendf(text, generationLineFormat, c.Generation)
 	}
 	return text
 }
@@ -62,11 +69,16 @@ func parseText(text []byte) (parsed Checkpoint, err error) {
 	if parsed.Root, err = parseHash(root); err != nil {
 		return parsed, err
 	}
-	if reader.Len() > 0 {
+	if bytes.HasPrefix(text[len(text)-reader.Len():], []byte("state ")) {
 		if _, err = fmt.Fscanf(reader, stateLineFormat, &stateDigest, &parsed.StateLength); err != nil {
 			return parsed, err
 		}
 		if parsed.StateDigest, err = parseHash(stateDigest); err != nil {
+			return parsed, err
+		}
+	}
+	if reader.Len() > 0 {
+		if _, err = fmt.Fscanf(reader, generationLineFormat, &parsed.Generation); err != nil {
 			return parsed, err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -41,6 +42,9 @@ type Options struct {
 	ConfigureNode func(nodeIndex int, options *node.Options)
 	Policy        *checker.Policy
 	Expiry        time.Duration
+	// IsReal clears the simulated flag of cluster.json, so that decisions owe money. Simulated
+	// models still answer.
+	IsReal bool
 	// LogLevel is the lowest level in the test's log. The default is slog.LevelWarn.
 	LogLevel slog.Leveler
 }
@@ -117,6 +121,9 @@ func (c *Cluster) createDeployment() {
 	c.t.Cleanup(lease.Release)
 	options.BasePort, options.Policy, options.Expiry = lease.FirstPort, c.options.Policy, c.options.Expiry
 	require.NoError(c.t, deployment.Init(c.Directory, options))
+	if c.options.IsReal {
+		c.EditClusterFiles(func(config *cluster.Config) { config.Simulated = false })
+	}
 	c.Nodes, err = deployment.LoadNodes(c.Directory)
 	require.NoError(c.t, err)
 	c.Gateway, err = deployment.LoadGateway(deployment.GetGatewayDirectory(c.Directory))
@@ -126,13 +133,31 @@ func (c *Cluster) createDeployment() {
 	c.GatewayURL, c.Token = "http://"+c.gatewayAddress, c.Gateway.Token
 }
 
+// EditClusterFiles applies edit to every copy of cluster.json. It does not reload Nodes or Gateway.
+func (c *Cluster) EditClusterFiles(edit func(*cluster.Config)) {
+	c.t.Helper()
+	config, err := cluster.Load(deployment.GetClusterPath(c.Directory))
+	require.NoError(c.t, err)
+	edit(config)
+	content, err := config.Encode()
+	require.NoError(c.t, err)
+	paths, err := filepath.Glob(deployment.GetClusterPath(filepath.Join(c.Directory, "*")))
+	require.NoError(c.t, err)
+	for _, path := range append(paths, deployment.GetClusterPath(c.Directory)) {
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
 // StartNode starts a stopped node. It does not wait, because a node becomes ready only with a quorum.
 func (c *Cluster) StartNode(nodeIndex int) {
 	c.t.Helper()
 	require.Nil(c.t, c.nodes[nodeIndex], "node %d is running", nodeIndex)
-	options, err := launch.NewNodeOptions(c.Nodes[nodeIndex], c.Scenario, c.clock)
+	// Only a simulated cluster gets simulated models, so they are selected for a simulated copy.
+	simulatedNode, simulatedCluster := *c.Nodes[nodeIndex], *c.Nodes[nodeIndex].Cluster
+	simulatedNode.Cluster, simulatedCluster.Simulated = &simulatedCluster, true
+	options, err := launch.NewNodeOptions(&simulatedNode, c.Scenario, c.clock)
 	require.NoError(c.t, err)
-	options.Logger = c.logger
+	options.Config, options.Logger = c.Nodes[nodeIndex], c.logger
 	if c.options.ConfigureNode != nil {
 		c.options.ConfigureNode(nodeIndex, &options)
 	}
