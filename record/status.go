@@ -49,6 +49,14 @@ type ReplicaStatus struct {
 	Reason string `json:"reason,omitzero"`
 	// Responsive is false if the replica is excluded, or its recent blocks or votes are missing.
 	Responsive bool `json:"responsive"`
+	// Stalled is set by a client, if the certified log of the replica's node does not advance.
+	Stalled bool `json:"stalled"`
+	// ModelAvailable is false if the replica reports that its model cannot answer.
+	ModelAvailable bool `json:"model_available"`
+	// Version is the software version that the replica reports, and MaxRulesVersion is the highest
+	// rules version that it supports. Both are zero until its first report.
+	Version         string `json:"version"`
+	MaxRulesVersion uint32 `json:"max_rules_version"`
 	// Divergence is the recent fraction of scored votes that differed from the other families.
 	Divergence     float64 `json:"divergence"`
 	ScoredCount    uint64  `json:"scored_count"`
@@ -64,14 +72,17 @@ type FamilyStatus struct {
 	PromptVersions []string `json:"prompt_versions"`
 }
 
-// FaultBudget counts each faulty replica once, under the first of its three causes that applies.
+// FaultBudget counts each faulty replica once, under the first of its causes that applies.
 type FaultBudget struct {
 	// Limit is f, the number of faulty replicas that the committee tolerates.
 	Limit        int `json:"limit"`
 	Excluded     int `json:"excluded"`
 	Unresponsive int `json:"unresponsive"`
-	Abstaining   int `json:"abstaining"`
-	// Remaining is Limit minus the three counts. It is negative if the budget is exceeded.
+	Stalled      int `json:"stalled"`
+	// Unavailable counts the replicas whose model cannot answer.
+	Unavailable int `json:"model_unavailable"`
+	Abstaining  int `json:"abstaining"`
+	// Remaining is Limit minus the other counts. It is negative if the budget is exceeded.
 	Remaining int `json:"remaining"`
 }
 
@@ -84,10 +95,14 @@ func NewFaultBudget(replicas []ReplicaStatus) FaultBudget {
 			budget.Excluded++
 		case !replica.Responsive:
 			budget.Unresponsive++
+		case replica.Stalled:
+			budget.Stalled++
+		case !replica.ModelAvailable:
+			budget.Unavailable++
 		case replica.Standing == Abstaining:
 			budget.Abstaining++
 		}
 	}
-	budget.Remaining = budget.Limit - budget.Excluded - budget.Unresponsive - budget.Abstaining
+	budget.Remaining = budget.Limit - budget.Excluded - budget.Unresponsive - budget.Stalled - budget.Unavailable - budget.Abstaining
 	return budget
 }

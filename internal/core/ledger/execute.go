@@ -13,6 +13,8 @@ import (
 // Effects is what one commit asks of the node.
 type Effects struct {
 	Admitted []*Attempt
+	// Decided lists the subjects whose outcome no further ballot can change.
+	Decided []claim.Digest
 	// Closed lists the subjects whose tallies take no more votes.
 	Closed   []claim.Digest
 	Receipts []ClientReceipt
@@ -33,6 +35,8 @@ type Attempt struct {
 	AdmissionIndex uint64
 	Claim          *claim.Claim
 	Policy         *checker.Policy
+	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
+	Ordinal uint32
 }
 
 // ClientReceipt is the receipt of one batch, for the client that signed it.

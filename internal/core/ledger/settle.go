@@ -65,7 +65,9 @@ func (e *execution) expireTallies() error {
 
 func (e *execution) settleTally(open *tally, isExpired bool) error {
 	if open.Input == nil {
-		e.evaluateTally(open, isExpired)
+		if e.evaluateTally(open, isExpired); open.Input != nil {
+			e.effects.Decided = append(e.effects.Decided, open.subject)
+		}
 	}
 	if open.Pending != nil {
 		if err := e.emitDecisions(open.getOriginalID()); err != nil {

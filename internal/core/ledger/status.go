@@ -21,7 +21,7 @@ func (l *Ledger) GetStatus() record.Status {
 	report, current := l.calibration.GetReport(), l.conditions
 	status.Cautious = report.Cautious
 	for index, replica := range l.membership.Replicas {
-		scores := report.Replicas[index]
+		scores, newest := report.Replicas[index], l.state.Replicas[index].Report
 		if l.IsExcluded(index) {
 			scores.Reason = reasonEvidence
 		}
@@ -31,7 +31,8 @@ func (l *Ledger) GetStatus() record.Status {
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason,
 			Responsive: !hasReplica(current.excludedMask|current.silentMask|current.muteMask|current.laggingMask, index),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
-			PromptVersion: scores.PromptVersion,
+			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
+			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),
 		})
 	}
 	for _, family := range report.Families {

@@ -48,7 +48,7 @@ func (t *tally) getMissingMask() uint64 { return ^(t.votedMask | t.DiscardedMask
 func (t *tally) lacksVote(replica int) bool { return hasReplica(t.getMissingMask(), replica) }
 
 func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
-	return &Attempt{Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy}
+	return &Attempt{Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy, Ordinal: 1}
 }
 
 // addTally opens a tally. Calls must be in admission order.

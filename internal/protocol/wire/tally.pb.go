@@ -39,9 +39,13 @@ type ReplicaState struct {
 	// The rounds of the offenses that have excluded the replica in this epoch.
 	UsedEvidenceRounds []uint64 `protobuf:"varint,10,rep,packed,name=used_evidence_rounds,json=usedEvidenceRounds,proto3" json:"used_evidence_rounds,omitempty"`
 	// The age in rounds of the replica's newest block, as of last_block_clock.
-	LastBlockAge  uint64 `protobuf:"varint,11,opt,name=last_block_age,json=lastBlockAge,proto3" json:"last_block_age,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastBlockAge uint64 `protobuf:"varint,11,opt,name=last_block_age,json=lastBlockAge,proto3" json:"last_block_age,omitempty"`
+	// The replica's newest report, and the round of the epoch and the incarnation of its block.
+	Report            *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
+	ReportRound       uint64  `protobuf:"varint,13,opt,name=report_round,json=reportRound,proto3" json:"report_round,omitempty"`
+	ReportIncarnation uint64  `protobuf:"fixed64,14,opt,name=report_incarnation,json=reportIncarnation,proto3" json:"report_incarnation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -151,6 +155,27 @@ func (x *ReplicaState) GetLastBlockAge() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetReport() *Report {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetReportRound() uint64 {
+	if x != nil {
+		return x.ReportRound
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetReportIncarnation() uint64 {
+	if x != nil {
+		return x.ReportIncarnation
+	}
+	return 0
+}
+
 // Tally is one admitted attempt and its votes. Bit i of a mask stands for replica i.
 type Tally struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -170,9 +195,14 @@ type Tally struct {
 	Pending     *PendingDecision `protobuf:"bytes,9,opt,name=pending,proto3" json:"pending,omitempty"`
 	RecordIndex *uint64          `protobuf:"varint,10,opt,name=record_index,json=recordIndex,proto3,oneof" json:"record_index,omitempty"`
 	// The head of the history after this admission; absent once there is a record.
-	HistoryHead   []byte `protobuf:"bytes,11,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryHead []byte `protobuf:"bytes,11,opt,name=history_head,json=historyHead,proto3" json:"history_head,omitempty"`
+	// The rules version that the attempt pins. It is 0 in an archived tally of rules version 1.
+	RulesVersion uint32 `protobuf:"varint,12,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	// The replicas that were asked for a second ballot, and those of them that have not replied.
+	RevoteMask        uint64 `protobuf:"varint,13,opt,name=revote_mask,json=revoteMask,proto3" json:"revote_mask,omitempty"`
+	PendingRevoteMask uint64 `protobuf:"varint,14,opt,name=pending_revote_mask,json=pendingRevoteMask,proto3" json:"pending_revote_mask,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -280,6 +310,27 @@ func (x *Tally) GetHistoryHead() []byte {
 		return x.HistoryHead
 	}
 	return nil
+}
+
+func (x *Tally) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Tally) GetRevoteMask() uint64 {
+	if x != nil {
+		return x.RevoteMask
+	}
+	return 0
+}
+
+func (x *Tally) GetPendingRevoteMask() uint64 {
+	if x != nil {
+		return x.PendingRevoteMask
+	}
+	return 0
 }
 
 // ItemLocation addresses a payload item in the archive.
@@ -461,9 +512,14 @@ type TallyVote struct {
 	ReasonCodes   []string               `protobuf:"bytes,6,rep,name=reason_codes,json=reasonCodes,proto3" json:"reason_codes,omitempty"`
 	PromptVersion string                 `protobuf:"bytes,7,opt,name=prompt_version,json=promptVersion,proto3" json:"prompt_version,omitempty"`
 	// SHA-256 of the item.
-	ItemDigest    []byte `protobuf:"bytes,8,opt,name=item_digest,json=itemDigest,proto3" json:"item_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ItemDigest       []byte `protobuf:"bytes,8,opt,name=item_digest,json=itemDigest,proto3" json:"item_digest,omitempty"`
+	IsSecond         bool   `protobuf:"varint,9,opt,name=is_second,json=isSecond,proto3" json:"is_second,omitempty"`
+	Incarnation      uint64 `protobuf:"fixed64,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	AbstentionReason string `protobuf:"bytes,11,opt,name=abstention_reason,json=abstentionReason,proto3" json:"abstention_reason,omitempty"`
+	FailedRule       string `protobuf:"bytes,12,opt,name=failed_rule,json=failedRule,proto3" json:"failed_rule,omitempty"`
+	FailedRuleError  string `protobuf:"bytes,13,opt,name=failed_rule_error,json=failedRuleError,proto3" json:"failed_rule_error,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *TallyVote) Reset() {
@@ -552,6 +608,41 @@ func (x *TallyVote) GetItemDigest() []byte {
 	return nil
 }
 
+func (x *TallyVote) GetIsSecond() bool {
+	if x != nil {
+		return x.IsSecond
+	}
+	return false
+}
+
+func (x *TallyVote) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *TallyVote) GetAbstentionReason() string {
+	if x != nil {
+		return x.AbstentionReason
+	}
+	return ""
+}
+
+func (x *TallyVote) GetFailedRule() string {
+	if x != nil {
+		return x.FailedRule
+	}
+	return ""
+}
+
+func (x *TallyVote) GetFailedRuleError() string {
+	if x != nil {
+		return x.FailedRuleError
+	}
+	return ""
+}
+
 // DecisionInput is what the decision rule saw, apart from the forms.
 type DecisionInput struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -561,6 +652,7 @@ type DecisionInput struct {
 	ExcludedMask   uint64                 `protobuf:"varint,4,opt,name=excluded_mask,json=excludedMask,proto3" json:"excluded_mask,omitempty"`
 	Expired        bool                   `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	Caution        uint64                 `protobuf:"varint,6,opt,name=caution,proto3" json:"caution,omitempty"`
+	SecondCastMask uint64                 `protobuf:"varint,7,opt,name=second_cast_mask,json=secondCastMask,proto3" json:"second_cast_mask,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -633,6 +725,13 @@ func (x *DecisionInput) GetExpired() bool {
 func (x *DecisionInput) GetCaution() uint64 {
 	if x != nil {
 		return x.Caution
+	}
+	return 0
+}
+
+func (x *DecisionInput) GetSecondCastMask() uint64 {
+	if x != nil {
+		return x.SecondCastMask
 	}
 	return 0
 }
@@ -726,7 +825,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\"\xc9\x03\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xc7\x04\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -739,7 +838,10 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x17first_accountable_round\x18\t \x01(\x04R\x15firstAccountableRound\x120\n" +
 	"\x14used_evidence_rounds\x18\n" +
 	" \x03(\x04R\x12usedEvidenceRounds\x12$\n" +
-	"\x0elast_block_age\x18\v \x01(\x04R\flastBlockAge\"\x87\x04\n" +
+	"\x0elast_block_age\x18\v \x01(\x04R\flastBlockAge\x12*\n" +
+	"\x06report\x18\f \x01(\v2\x12.quorate.v1.ReportR\x06report\x12!\n" +
+	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
+	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\"\xfd\x04\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -752,7 +854,11 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\apending\x18\t \x01(\v2\x1b.quorate.v1.PendingDecisionR\apending\x12&\n" +
 	"\frecord_index\x18\n" +
 	" \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12!\n" +
-	"\fhistory_head\x18\v \x01(\fR\vhistoryHeadB\x0f\n" +
+	"\fhistory_head\x18\v \x01(\fR\vhistoryHead\x12#\n" +
+	"\rrules_version\x18\f \x01(\rR\frulesVersion\x12\x1f\n" +
+	"\vrevote_mask\x18\r \x01(\x04R\n" +
+	"revoteMask\x12.\n" +
+	"\x13pending_revote_mask\x18\x0e \x01(\x04R\x11pendingRevoteMaskB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +
@@ -771,7 +877,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x0eeffective_from\x18\b \x01(\tR\reffectiveFrom\x12!\n" +
 	"\feffective_to\x18\t \x01(\tR\veffectiveTo\x12)\n" +
 	"\x10narrative_digest\x18\n" +
-	" \x01(\fR\x0fnarrativeDigest\"\x91\x02\n" +
+	" \x01(\fR\x0fnarrativeDigest\"\xca\x03\n" +
 	"\tTallyVote\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
 	"\rarchive_index\x18\x02 \x01(\x04R\farchiveIndex\x12\x1d\n" +
@@ -782,14 +888,22 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\freason_codes\x18\x06 \x03(\tR\vreasonCodes\x12%\n" +
 	"\x0eprompt_version\x18\a \x01(\tR\rpromptVersion\x12\x1f\n" +
 	"\vitem_digest\x18\b \x01(\fR\n" +
-	"itemDigest\"\xd1\x01\n" +
+	"itemDigest\x12\x1b\n" +
+	"\tis_second\x18\t \x01(\bR\bisSecond\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x06R\vincarnation\x12+\n" +
+	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
+	"\vfailed_rule\x18\f \x01(\tR\n" +
+	"failedRule\x12*\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xfb\x01\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
 	"\x0fabstaining_mask\x18\x03 \x01(\x04R\x0eabstainingMask\x12#\n" +
 	"\rexcluded_mask\x18\x04 \x01(\x04R\fexcludedMask\x12\x18\n" +
 	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x18\n" +
-	"\acaution\x18\x06 \x01(\x04R\acaution\"\xce\x01\n" +
+	"\acaution\x18\x06 \x01(\x04R\acaution\x12(\n" +
+	"\x10second_cast_mask\x18\a \x01(\x04R\x0esecondCastMask\"\xce\x01\n" +
 	"\x0fPendingDecision\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
@@ -821,18 +935,20 @@ var file_quorate_v1_tally_proto_goTypes = []any{
 	(*TallyVote)(nil),       // 4: quorate.v1.TallyVote
 	(*DecisionInput)(nil),   // 5: quorate.v1.DecisionInput
 	(*PendingDecision)(nil), // 6: quorate.v1.PendingDecision
+	(*Report)(nil),          // 7: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
-	2, // 0: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
-	3, // 1: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
-	4, // 2: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
-	5, // 3: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	6, // 4: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	7, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
+	2, // 1: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
+	3, // 2: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
+	4, // 3: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
+	5, // 4: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
+	6, // 5: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_tally_proto_init() }
@@ -840,6 +956,7 @@ func file_quorate_v1_tally_proto_init() {
 	if File_quorate_v1_tally_proto != nil {
 		return
 	}
+	file_quorate_v1_vote_proto_init()
 	file_quorate_v1_tally_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -37,8 +37,21 @@ type Vote struct {
 	RationaleDigest []byte `protobuf:"bytes,7,opt,name=rationale_digest,json=rationaleDigest,proto3" json:"rationale_digest,omitempty"`
 	// The author's segment that holds the reply.
 	RationaleSegment uint64 `protobuf:"fixed64,8,opt,name=rationale_segment,json=rationaleSegment,proto3" json:"rationale_segment,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// 1 for a first ballot and 2 for a second ballot. Rules version 1 has only first ballots, with 0.
+	Ordinal uint32 `protobuf:"varint,9,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// Set on a second ballot only: the SHA-256 of the item of the author's first ballot.
+	FirstBallotDigest []byte `protobuf:"bytes,10,opt,name=first_ballot_digest,json=firstBallotDigest,proto3" json:"first_ballot_digest,omitempty"`
+	// The rules version that the attempt pins. It is 0 in a vote of rules version 1.
+	RulesVersion uint32 `protobuf:"varint,11,opt,name=rules_version,json=rulesVersion,proto3" json:"rules_version,omitempty"`
+	ModelName    string `protobuf:"bytes,12,opt,name=model_name,json=modelName,proto3" json:"model_name,omitempty"`
+	// SHA-256 of the prompt that the model received.
+	PromptDigest []byte `protobuf:"bytes,13,opt,name=prompt_digest,json=promptDigest,proto3" json:"prompt_digest,omitempty"`
+	// Set on an abstention whose reply failed the checker: the rule's name, and the error if the
+	// rule could not be evaluated.
+	FailedRule      string `protobuf:"bytes,14,opt,name=failed_rule,json=failedRule,proto3" json:"failed_rule,omitempty"`
+	FailedRuleError string `protobuf:"bytes,15,opt,name=failed_rule_error,json=failedRuleError,proto3" json:"failed_rule_error,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Vote) Reset() {
@@ -127,12 +140,169 @@ func (x *Vote) GetRationaleSegment() uint64 {
 	return 0
 }
 
+func (x *Vote) GetOrdinal() uint32 {
+	if x != nil {
+		return x.Ordinal
+	}
+	return 0
+}
+
+func (x *Vote) GetFirstBallotDigest() []byte {
+	if x != nil {
+		return x.FirstBallotDigest
+	}
+	return nil
+}
+
+func (x *Vote) GetRulesVersion() uint32 {
+	if x != nil {
+		return x.RulesVersion
+	}
+	return 0
+}
+
+func (x *Vote) GetModelName() string {
+	if x != nil {
+		return x.ModelName
+	}
+	return ""
+}
+
+func (x *Vote) GetPromptDigest() []byte {
+	if x != nil {
+		return x.PromptDigest
+	}
+	return nil
+}
+
+func (x *Vote) GetFailedRule() string {
+	if x != nil {
+		return x.FailedRule
+	}
+	return ""
+}
+
+func (x *Vote) GetFailedRuleError() string {
+	if x != nil {
+		return x.FailedRuleError
+	}
+	return ""
+}
+
+// Report is what a block's author observes on its own clocks. It replaces the author's earlier
+// reports. Bit i of a mask stands for replica i.
+type Report struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The answer window has passed for every admission index below this value.
+	WindowWatermark uint64 `protobuf:"varint,1,opt,name=window_watermark,json=windowWatermark,proto3" json:"window_watermark,omitempty"`
+	// Half of the answer window has passed for every admission index below this value.
+	RevoteWatermark uint64 `protobuf:"varint,2,opt,name=revote_watermark,json=revoteWatermark,proto3" json:"revote_watermark,omitempty"`
+	// The replicas from which the author has heard nothing for the unreachability timeout.
+	UnreachableMask uint64 `protobuf:"varint,3,opt,name=unreachable_mask,json=unreachableMask,proto3" json:"unreachable_mask,omitempty"`
+	// The replicas from which the author has heard nothing for a whole answer window.
+	AbsentMask uint64 `protobuf:"varint,4,opt,name=absent_mask,json=absentMask,proto3" json:"absent_mask,omitempty"`
+	// The author's wall clock; 0 if it has none.
+	UnixMilliseconds int64 `protobuf:"varint,5,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	// The highest rules version that the author's software supports.
+	MaxRulesVersion  uint32 `protobuf:"varint,6,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
+	SoftwareVersion  string `protobuf:"bytes,7,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
+	ModelUnavailable bool   `protobuf:"varint,8,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Report) Reset() {
+	*x = Report{}
+	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Report) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Report) ProtoMessage() {}
+
+func (x *Report) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_vote_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Report.ProtoReflect.Descriptor instead.
+func (*Report) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_vote_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Report) GetWindowWatermark() uint64 {
+	if x != nil {
+		return x.WindowWatermark
+	}
+	return 0
+}
+
+func (x *Report) GetRevoteWatermark() uint64 {
+	if x != nil {
+		return x.RevoteWatermark
+	}
+	return 0
+}
+
+func (x *Report) GetUnreachableMask() uint64 {
+	if x != nil {
+		return x.UnreachableMask
+	}
+	return 0
+}
+
+func (x *Report) GetAbsentMask() uint64 {
+	if x != nil {
+		return x.AbsentMask
+	}
+	return 0
+}
+
+func (x *Report) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
+}
+
+func (x *Report) GetMaxRulesVersion() uint32 {
+	if x != nil {
+		return x.MaxRulesVersion
+	}
+	return 0
+}
+
+func (x *Report) GetSoftwareVersion() string {
+	if x != nil {
+		return x.SoftwareVersion
+	}
+	return ""
+}
+
+func (x *Report) GetModelUnavailable() bool {
+	if x != nil {
+		return x.ModelUnavailable
+	}
+	return false
+}
+
 var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/vote.proto\x12\n" +
-	"quorate.v1\"\xac\x02\n" +
+	"quorate.v1\"\xac\x04\n" +
 	"\x04Vote\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
@@ -141,7 +311,27 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x0eprompt_version\x18\x05 \x01(\tR\rpromptVersion\x12+\n" +
 	"\x11abstention_reason\x18\x06 \x01(\tR\x10abstentionReason\x12)\n" +
 	"\x10rationale_digest\x18\a \x01(\fR\x0frationaleDigest\x12+\n" +
-	"\x11rationale_segment\x18\b \x01(\x06R\x10rationaleSegmentB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x11rationale_segment\x18\b \x01(\x06R\x10rationaleSegment\x12\x18\n" +
+	"\aordinal\x18\t \x01(\rR\aordinal\x12.\n" +
+	"\x13first_ballot_digest\x18\n" +
+	" \x01(\fR\x11firstBallotDigest\x12#\n" +
+	"\rrules_version\x18\v \x01(\rR\frulesVersion\x12\x1d\n" +
+	"\n" +
+	"model_name\x18\f \x01(\tR\tmodelName\x12#\n" +
+	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
+	"\vfailed_rule\x18\x0e \x01(\tR\n" +
+	"failedRule\x12*\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError\"\xdb\x02\n" +
+	"\x06Report\x12)\n" +
+	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
+	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
+	"\x10unreachable_mask\x18\x03 \x01(\x04R\x0funreachableMask\x12\x1f\n" +
+	"\vabsent_mask\x18\x04 \x01(\x04R\n" +
+	"absentMask\x12+\n" +
+	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\x12*\n" +
+	"\x11max_rules_version\x18\x06 \x01(\rR\x0fmaxRulesVersion\x12)\n" +
+	"\x10software_version\x18\a \x01(\tR\x0fsoftwareVersion\x12+\n" +
+	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailableB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_vote_proto_rawDescOnce sync.Once
@@ -155,9 +345,10 @@ func file_quorate_v1_vote_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_vote_proto_rawDescData
 }
 
-var file_quorate_v1_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_quorate_v1_vote_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_quorate_v1_vote_proto_goTypes = []any{
-	(*Vote)(nil), // 0: quorate.v1.Vote
+	(*Vote)(nil),   // 0: quorate.v1.Vote
+	(*Report)(nil), // 1: quorate.v1.Report
 }
 var file_quorate_v1_vote_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -178,7 +369,7 @@ func file_quorate_v1_vote_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_vote_proto_rawDesc), len(file_quorate_v1_vote_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
