@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"net"
+	"slices"
 	"sync"
 
 	"google.golang.org/grpc"
@@ -31,6 +33,8 @@ type LinksConfig struct {
 	// Addresses overrides the addresses of the membership.
 	Addresses   map[int]string
 	DialOptions []grpc.DialOption
+	// Relay connects to the peers to which the direct path fails. It may be nil.
+	Relay *Relay
 	// Run is called on a new goroutine for each link, and must return when its context ends.
 	// Calls for one peer do not overlap.
 	Run func(*Link)
@@ -67,7 +71,7 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 		if previous != nil {
 			previous.cancel()
 		}
-		connection, err := Dial(address, l.config.Key, key, l.config.DialOptions...)
+		connection, err := Dial(address, l.config.Key, key, l.listDialOptions(peer)...)
 		if err != nil {
 			panic(err) // Dial performs no I/O, so only an invalid LinksConfig causes an error.
 		}
@@ -86,6 +90,15 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 	}
 }
 
+func (l *Links) listDialOptions(peer int) []grpc.DialOption {
+	if l.config.Relay == nil {
+		return l.config.DialOptions
+	}
+	return append(slices.Clip(l.config.DialOptions), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		return l.config.Relay.dialPeer(ctx, peer, address)
+	}))
+}
+
 // Get returns the current link of peer, or nil if there is none.
 func (l *Links) Get(peer int) *Link {
 	l.mutex.Lock()
@@ -95,7 +108,10 @@ func (l *Links) Get(peer int) *Link {
 
 // FindCaller returns the link of the peer that called the gRPC handler of ctx.
 func (l *Links) FindCaller(ctx context.Context) (*Link, error) {
-	key := GetCallerKey(ctx)
+	return l.findKey(GetCallerKey(ctx))
+}
+
+func (l *Links) findKey(key ed25519.PublicKey) (*Link, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for _, link := range l.links {

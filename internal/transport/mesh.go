@@ -34,7 +34,10 @@ type MeshConfig struct {
 	Self int
 	Key  ed25519.PrivateKey
 	// Addresses overrides the addresses of the membership.
-	Addresses map[int]string
+	Addresses   map[int]string
+	DialOptions []grpc.DialOption
+	// Relay connects to the peers to which the direct path fails. It may be nil.
+	Relay *Relay
 	// Receive may block, which slows that peer alone. Calls for one peer do not overlap.
 	Receive func(peer int, messages []*wire.PeerMessage)
 	// SetConnected reports that peer has accepted the outbound stream, or that the stream has
@@ -61,7 +64,9 @@ type Mesh struct {
 // NewMesh returns a mesh that connects at the first call of SetMembership.
 func NewMesh(config MeshConfig) *Mesh {
 	mesh := &Mesh{config: config}
-	mesh.links = NewLinks(LinksConfig{Self: config.Self, Key: config.Key, Addresses: config.Addresses, Run: mesh.runLink})
+	mesh.links = NewLinks(LinksConfig{
+		Self: config.Self, Key: config.Key, Addresses: config.Addresses, DialOptions: config.DialOptions, Relay: config.Relay, Run: mesh.runLink,
+	})
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
 	}
