@@ -212,9 +212,11 @@ type Notification struct {
 	CertifiedLogSize uint64                 `protobuf:"varint,2,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	Epoch            uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How many claims the node can accept beyond those that it has admitted. Absent: no limit.
-	Headroom      *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Headroom *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
+	// From 0 to 1 while the node rebuilds its rationale shards; absent otherwise.
+	ShardRebuildProgress *float32 `protobuf:"fixed32,5,opt,name=shard_rebuild_progress,json=shardRebuildProgress,proto3,oneof" json:"shard_rebuild_progress,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -271,6 +273,13 @@ func (x *Notification) GetEpoch() uint32 {
 func (x *Notification) GetHeadroom() uint32 {
 	if x != nil && x.Headroom != nil {
 		return *x.Headroom
+	}
+	return 0
+}
+
+func (x *Notification) GetShardRebuildProgress() float32 {
+	if x != nil && x.ShardRebuildProgress != nil {
+		return *x.ShardRebuildProgress
 	}
 	return 0
 }
@@ -1365,13 +1374,15 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xb6\x01\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x8c\x02\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
-	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01B\v\n" +
-	"\t_headroom\"\x9f\x01\n" +
+	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
+	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01B\v\n" +
+	"\t_headroomB\x19\n" +
+	"\x17_shard_rebuild_progress\"\x9f\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +

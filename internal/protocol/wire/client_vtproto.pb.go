@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -86,6 +87,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 		return false
 	}
 	if p, q := this.Headroom, that.Headroom; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.ShardRebuildProgress, that.ShardRebuildProgress; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -736,6 +740,12 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardRebuildProgress != nil {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(*m.ShardRebuildProgress))))
+		i--
+		dAtA[i] = 0x2d
 	}
 	if m.Headroom != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.Headroom))
@@ -1787,6 +1797,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.Headroom != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.Headroom))
 	}
+	if m.ShardRebuildProgress != nil {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2399,6 +2412,18 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Headroom = &v
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardRebuildProgress", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.ShardRebuildProgress = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4934,6 +4959,18 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Headroom = &v
+		case 5:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardRebuildProgress", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			v2 := float32(math.Float32frombits(v))
+			m.ShardRebuildProgress = &v2
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
