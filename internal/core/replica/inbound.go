@@ -50,6 +50,7 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	if peer == r.self || r.err != nil {
 		return
 	}
+	r.peers[peer].lastHeardTime = now
 	switch content := message.Content.GetKind().(type) {
 	case *wire.PeerMessage_Block:
 		if r.core != nil && message.Block.Epoch == r.getActiveMembership().Epoch {

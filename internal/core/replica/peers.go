@@ -10,7 +10,8 @@ import (
 
 // peerState is what this replica knows of one peer. None of it is trusted on its own.
 type peerState struct {
-	connected bool
+	connected     bool
+	lastHeardTime time.Duration
 	// status is the peer's last status; nil while it is disconnected or silent.
 	status     *wire.PeerStatus
 	statusTime time.Duration

@@ -260,7 +260,10 @@ type ConsensusPosition struct {
 	// Round of the last commit; 0 before the first commit of an epoch.
 	CommittedRound uint64 `protobuf:"varint,1,opt,name=committed_round,json=committedRound,proto3" json:"committed_round,omitempty"`
 	// Delivered blocks above the garbage-collection round, sorted by (round, author, digest).
-	Delivered     []*BlockReference `protobuf:"bytes,2,rep,name=delivered,proto3" json:"delivered,omitempty"`
+	Delivered []*BlockReference `protobuf:"bytes,2,rep,name=delivered,proto3" json:"delivered,omitempty"`
+	// The DAG's first blocks, which have no parents, are in the round after this one. A position
+	// with only this field is the start of a DAG.
+	GenesisRound  uint64 `protobuf:"varint,3,opt,name=genesis_round,json=genesisRound,proto3" json:"genesis_round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,282 @@ func (x *ConsensusPosition) GetDelivered() []*BlockReference {
 	return nil
 }
 
+func (x *ConsensusPosition) GetGenesisRound() uint64 {
+	if x != nil {
+		return x.GenesisRound
+	}
+	return 0
+}
+
+// Acknowledgement is a replica's signed statement that it has stored some blocks of one round, and
+// will acknowledge no other block of their authors in that round.
+type Acknowledgement struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Epoch  uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Round  uint64                 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	Signer uint32                 `protobuf:"varint,3,opt,name=signer,proto3" json:"signer,omitempty"`
+	// Bit mask of the authors of the blocks.
+	Authors uint64 `protobuf:"varint,4,opt,name=authors,proto3" json:"authors,omitempty"`
+	// The 32-byte digests of the blocks, concatenated in the order of their authors.
+	Digests       []byte `protobuf:"bytes,5,opt,name=digests,proto3" json:"digests,omitempty"`
+	Signature     []byte `protobuf:"bytes,6,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acknowledgement) Reset() {
+	*x = Acknowledgement{}
+	mi := &file_quorate_v1_block_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acknowledgement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acknowledgement) ProtoMessage() {}
+
+func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_block_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
+func (*Acknowledgement) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Acknowledgement) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetSigner() uint32 {
+	if x != nil {
+		return x.Signer
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetAuthors() uint64 {
+	if x != nil {
+		return x.Authors
+	}
+	return 0
+}
+
+func (x *Acknowledgement) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+func (x *Acknowledgement) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+// RoundCertificate holds acknowledgements of one round. It certifies each block that the
+// acknowledgements of a quorum of signers name.
+type RoundCertificate struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Acknowledgements []*Acknowledgement     `protobuf:"bytes,1,rep,name=acknowledgements,proto3" json:"acknowledgements,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RoundCertificate) Reset() {
+	*x = RoundCertificate{}
+	mi := &file_quorate_v1_block_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundCertificate) ProtoMessage() {}
+
+func (x *RoundCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_block_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundCertificate.ProtoReflect.Descriptor instead.
+func (*RoundCertificate) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RoundCertificate) GetAcknowledgements() []*Acknowledgement {
+	if x != nil {
+		return x.Acknowledgements
+	}
+	return nil
+}
+
+// SyncRequest asks for the certified blocks that the sender lacks in a range of rounds, and for the
+// receiver's own blocks and acknowledgements that have no certificate yet.
+type SyncRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Epoch      uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	FirstRound uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
+	LastRound  uint64                 `protobuf:"varint,3,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	// Element i is the bit mask of the authors whose certificate of round first_round + i the sender has.
+	CertifiedAuthors []uint64 `protobuf:"varint,4,rep,packed,name=certified_authors,json=certifiedAuthors,proto3" json:"certified_authors,omitempty"`
+	// Element i is the bit mask of the authors whose block of that round the sender has.
+	HeldAuthors []uint64 `protobuf:"varint,5,rep,packed,name=held_authors,json=heldAuthors,proto3" json:"held_authors,omitempty"`
+	// The response ends with the round in which it reaches this size.
+	MaxBytes      uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncRequest) Reset() {
+	*x = SyncRequest{}
+	mi := &file_quorate_v1_block_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncRequest) ProtoMessage() {}
+
+func (x *SyncRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_block_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
+func (*SyncRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SyncRequest) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetFirstRound() uint64 {
+	if x != nil {
+		return x.FirstRound
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
+func (x *SyncRequest) GetCertifiedAuthors() []uint64 {
+	if x != nil {
+		return x.CertifiedAuthors
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetHeldAuthors() []uint64 {
+	if x != nil {
+		return x.HeldAuthors
+	}
+	return nil
+}
+
+func (x *SyncRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// SyncResponse follows the certificates and blocks that answer a SyncRequest.
+type SyncResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response omits later rounds because of a limit.
+	IsTruncated   bool `protobuf:"varint,1,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncResponse) Reset() {
+	*x = SyncResponse{}
+	mi := &file_quorate_v1_block_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncResponse) ProtoMessage() {}
+
+func (x *SyncResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_block_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
+func (*SyncResponse) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SyncResponse) GetIsTruncated() bool {
+	if x != nil {
+		return x.IsTruncated
+	}
+	return false
+}
+
 var File_quorate_v1_block_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_block_proto_rawDesc = "" +
@@ -333,10 +612,31 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\x05Block\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x124\n" +
 	"\aparents\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\aparents\x12\x14\n" +
-	"\x05items\x18\x03 \x03(\fR\x05items\"v\n" +
+	"\x05items\x18\x03 \x03(\fR\x05items\"\x9b\x01\n" +
 	"\x11ConsensusPosition\x12'\n" +
 	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x128\n" +
-	"\tdelivered\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\tdeliveredB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\tdelivered\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\tdelivered\x12#\n" +
+	"\rgenesis_round\x18\x03 \x01(\x04R\fgenesisRound\"\xa7\x01\n" +
+	"\x0fAcknowledgement\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06signer\x18\x03 \x01(\rR\x06signer\x12\x18\n" +
+	"\aauthors\x18\x04 \x01(\x04R\aauthors\x12\x18\n" +
+	"\adigests\x18\x05 \x01(\fR\adigests\x12\x1c\n" +
+	"\tsignature\x18\x06 \x01(\fR\tsignature\"[\n" +
+	"\x10RoundCertificate\x12G\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xd0\x01\n" +
+	"\vSyncRequest\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
+	"\vfirst_round\x18\x02 \x01(\x04R\n" +
+	"firstRound\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\x12+\n" +
+	"\x11certified_authors\x18\x04 \x03(\x04R\x10certifiedAuthors\x12!\n" +
+	"\fheld_authors\x18\x05 \x03(\x04R\vheldAuthors\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"1\n" +
+	"\fSyncResponse\x12!\n" +
+	"\fis_truncated\x18\x01 \x01(\bR\visTruncatedB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_block_proto_rawDescOnce sync.Once
@@ -350,22 +650,27 @@ func file_quorate_v1_block_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_block_proto_rawDescData
 }
 
-var file_quorate_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_quorate_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_quorate_v1_block_proto_goTypes = []any{
 	(*BlockHeader)(nil),       // 0: quorate.v1.BlockHeader
 	(*BlockReference)(nil),    // 1: quorate.v1.BlockReference
 	(*Block)(nil),             // 2: quorate.v1.Block
 	(*ConsensusPosition)(nil), // 3: quorate.v1.ConsensusPosition
+	(*Acknowledgement)(nil),   // 4: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),  // 5: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),       // 6: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),      // 7: quorate.v1.SyncResponse
 }
 var file_quorate_v1_block_proto_depIdxs = []int32{
 	0, // 0: quorate.v1.Block.header:type_name -> quorate.v1.BlockHeader
 	1, // 1: quorate.v1.Block.parents:type_name -> quorate.v1.BlockReference
 	1, // 2: quorate.v1.ConsensusPosition.delivered:type_name -> quorate.v1.BlockReference
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: quorate.v1.RoundCertificate.acknowledgements:type_name -> quorate.v1.Acknowledgement
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_block_proto_init() }
@@ -379,7 +684,7 @@ func file_quorate_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_block_proto_rawDesc), len(file_quorate_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -126,6 +126,11 @@ type PeerMessage struct {
 	//	*PeerMessage_ElidedBlock
 	//	*PeerMessage_FullBlocksRequest
 	//	*PeerMessage_AnnouncedBatch
+	//	*PeerMessage_Acknowledgement
+	//	*PeerMessage_RoundCertificate
+	//	*PeerMessage_SyncRequest
+	//	*PeerMessage_SyncResponse
+	//	*PeerMessage_ConflictingHeader
 	Kind          isPeerMessage_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -348,6 +353,51 @@ func (x *PeerMessage) GetAnnouncedBatch() *SubmissionBatch {
 	return nil
 }
 
+func (x *PeerMessage) GetAcknowledgement() *Acknowledgement {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_Acknowledgement); ok {
+			return x.Acknowledgement
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetRoundCertificate() *RoundCertificate {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_RoundCertificate); ok {
+			return x.RoundCertificate
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSyncRequest() *SyncRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SyncRequest); ok {
+			return x.SyncRequest
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetSyncResponse() *SyncResponse {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_SyncResponse); ok {
+			return x.SyncResponse
+		}
+	}
+	return nil
+}
+
+func (x *PeerMessage) GetConflictingHeader() *BlockHeader {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_ConflictingHeader); ok {
+			return x.ConflictingHeader
+		}
+	}
+	return nil
+}
+
 type isPeerMessage_Kind interface {
 	isPeerMessage_Kind()
 }
@@ -435,6 +485,27 @@ type PeerMessage_AnnouncedBatch struct {
 	AnnouncedBatch *SubmissionBatch `protobuf:"bytes,20,opt,name=announced_batch,json=announcedBatch,proto3,oneof"`
 }
 
+type PeerMessage_Acknowledgement struct {
+	Acknowledgement *Acknowledgement `protobuf:"bytes,21,opt,name=acknowledgement,proto3,oneof"`
+}
+
+type PeerMessage_RoundCertificate struct {
+	RoundCertificate *RoundCertificate `protobuf:"bytes,22,opt,name=round_certificate,json=roundCertificate,proto3,oneof"`
+}
+
+type PeerMessage_SyncRequest struct {
+	SyncRequest *SyncRequest `protobuf:"bytes,23,opt,name=sync_request,json=syncRequest,proto3,oneof"`
+}
+
+type PeerMessage_SyncResponse struct {
+	SyncResponse *SyncResponse `protobuf:"bytes,24,opt,name=sync_response,json=syncResponse,proto3,oneof"`
+}
+
+type PeerMessage_ConflictingHeader struct {
+	// The header of the block that the sender holds, where the receiver has acknowledged another.
+	ConflictingHeader *BlockHeader `protobuf:"bytes,25,opt,name=conflicting_header,json=conflictingHeader,proto3,oneof"`
+}
+
 func (*PeerMessage_Block) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CheckpointSignature) isPeerMessage_Kind() {}
@@ -474,6 +545,16 @@ func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
 func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_AnnouncedBatch) isPeerMessage_Kind() {}
+
+func (*PeerMessage_Acknowledgement) isPeerMessage_Kind() {}
+
+func (*PeerMessage_RoundCertificate) isPeerMessage_Kind() {}
+
+func (*PeerMessage_SyncRequest) isPeerMessage_Kind() {}
+
+func (*PeerMessage_SyncResponse) isPeerMessage_Kind() {}
+
+func (*PeerMessage_ConflictingHeader) isPeerMessage_Kind() {}
 
 // ElidedBlock is a block without its references to the previous round, which the receiver
 // restores from the blocks that it holds.
@@ -1301,8 +1382,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xde\n" +
-	"\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xbd\r\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
@@ -1325,7 +1405,12 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
 	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
 	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12F\n" +
-	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatchB\x06\n" +
+	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatch\x12G\n" +
+	"\x0facknowledgement\x18\x15 \x01(\v2\x1b.quorate.v1.AcknowledgementH\x00R\x0facknowledgement\x12K\n" +
+	"\x11round_certificate\x18\x16 \x01(\v2\x1c.quorate.v1.RoundCertificateH\x00R\x10roundCertificate\x12<\n" +
+	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
+	"\rsync_response\x18\x18 \x01(\v2\x18.quorate.v1.SyncResponseH\x00R\fsyncResponse\x12H\n" +
+	"\x12conflicting_header\x18\x19 \x01(\v2\x17.quorate.v1.BlockHeaderH\x00R\x11conflictingHeaderB\x06\n" +
 	"\x04kind\"v\n" +
 	"\vElidedBlock\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
@@ -1420,9 +1505,13 @@ var file_quorate_v1_peer_proto_goTypes = []any{
 	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
 	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
 	(*SubmissionBatch)(nil),      // 20: quorate.v1.SubmissionBatch
-	(*BlockReference)(nil),       // 21: quorate.v1.BlockReference
-	(*BlockHeader)(nil),          // 22: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 23: quorate.v1.LogRange
+	(*Acknowledgement)(nil),      // 21: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 22: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 23: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 24: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 25: quorate.v1.BlockHeader
+	(*BlockReference)(nil),       // 26: quorate.v1.BlockReference
+	(*LogRange)(nil),             // 27: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
@@ -1444,14 +1533,19 @@ var file_quorate_v1_peer_proto_depIdxs = []int32{
 	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
 	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
 	20, // 18: quorate.v1.PeerMessage.announced_batch:type_name -> quorate.v1.SubmissionBatch
-	21, // 19: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	22, // 20: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	23, // 21: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 19: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	22, // 20: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	23, // 21: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	24, // 22: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	25, // 23: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	26, // 24: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
+	25, // 25: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	27, // 26: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1484,6 +1578,11 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_ElidedBlock)(nil),
 		(*PeerMessage_FullBlocksRequest)(nil),
 		(*PeerMessage_AnnouncedBatch)(nil),
+		(*PeerMessage_Acknowledgement)(nil),
+		(*PeerMessage_RoundCertificate)(nil),
+		(*PeerMessage_SyncRequest)(nil),
+		(*PeerMessage_SyncResponse)(nil),
+		(*PeerMessage_ConflictingHeader)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
