@@ -33,7 +33,6 @@ func ConfigureRuntime(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemoryLimitBytes)
 	}
-	requestHugePages()
 	go scaleProcessors(ctx)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(maxGCPercent)
