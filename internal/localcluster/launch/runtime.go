@@ -27,13 +27,11 @@ const (
 	nodeMemoryLimitBytes = 1500 << 20
 )
 
-// ConfigureRuntime sets the defaults of a node process. GOGC and GOMEMLIMIT override them, and
-// GOMAXPROCS is an upper bound.
+// ConfigureRuntime sets the defaults of a node process. GOGC and GOMEMLIMIT override them.
 func ConfigureRuntime(ctx context.Context) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(nodeMemoryLimitBytes)
 	}
-	go scaleProcessors(ctx)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(maxGCPercent)
 		go adjustGCPercent(ctx)
