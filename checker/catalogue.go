@@ -37,38 +37,38 @@ type catalogueEntry struct {
 
 func compileCatalogue(codes []Code, compiler *ruleCompiler) (map[string]*catalogueEntry, error) {
 	if len(codes) > maxCodeCount {
-		return nil, fmt.Errorf("codes must have at most %d entries, got %d", maxCodeCount, len(codes))
+		return nil, newKeyError("codes", " must have at most %d entries, got %d", maxCodeCount, len(codes))
 	}
 	entries := make(map[string]*catalogueEntry)
 	hasMaterialCode := make(map[claim.Verdict]bool)
 	for index, code := range codes {
-		entry := &catalogueEntry{Code: code}
+		entry, path := &catalogueEntry{Code: code}, fmt.Sprintf("codes[%d]", index)
 		for _, name := range append([]string{code.Code}, code.Aliases...) {
 			if !codePattern.MatchString(name) {
-				return nil, fmt.Errorf("codes[%d]: code or alias %.80q must match %s", index, name, codePattern)
+				return nil, newKeyError(path, ": code or alias %.80q must match %s", name, codePattern)
 			}
 			if entries[name] != nil {
-				return nil, fmt.Errorf("codes[%d]: code or alias %s is a duplicate", index, name)
+				return nil, newKeyError(path, ": code or alias %s is a duplicate", name)
 			}
 			entries[name] = entry
 		}
 		if code.Informational {
 			if code.Requires != "" || code.Verdict != claim.NoVerdict {
-				return nil, fmt.Errorf("codes[%d] (%s): an informational code is never checked, so it cannot have verdict or requires", index, code.Code)
+				return nil, newKeyError(path, " (%s): an informational code is never checked, so it cannot have verdict or requires", code.Code)
 			}
 			continue
 		}
 		hasMaterialCode[code.Verdict] = true
 		if code.Requires != "" {
 			var err error
-			if entry.requirement, err = compiler.compileRule("requirement of reason code "+code.Code, claim.NoVerdict, code.Requires); err != nil {
-				return nil, fmt.Errorf("codes[%d] (%s): requires: %w", index, code.Code, err)
+			if entry.requirement, err = compiler.compileRule(code.Code, claim.NoVerdict, code.Requires); err != nil {
+				return nil, newKeyError(path, " (%s): requires: %v", code.Code, err)
 			}
 		}
 	}
 	for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 		if !hasMaterialCode[verdict] && !hasMaterialCode[claim.NoVerdict] {
-			return nil, fmt.Errorf("codes has no material code for verdict %q", verdict)
+			return nil, newKeyError("codes", " has no material code for verdict %q", verdict)
 		}
 	}
 	return entries, nil

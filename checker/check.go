@@ -24,7 +24,7 @@ func (p *Policy) checkForm(facts *claim.Facts, form claim.Form, selection ruleSe
 	if len(form.ReasonCodes) == 0 || len(form.ReasonCodes) > claim.MaxReasonCodes {
 		return fmt.Errorf("reason_codes must have 1 to %d entries, got %d", claim.MaxReasonCodes, len(form.ReasonCodes))
 	}
-	input := &ruleInput{facts: facts, form: form}
+	input := &ruleInput{policy: p, facts: facts, form: form}
 	// The codes are validated before any rule runs, because the cost bound of a
 	// rule assumes their maximum length.
 	var entries [claim.MaxReasonCodes]*catalogueEntry
@@ -56,7 +56,7 @@ func (p *Policy) checkForm(facts *claim.Facts, form claim.Form, selection ruleSe
 // CheckVerdict returns nil if verdict satisfies the rules of p that reference
 // neither the payout nor the reason codes.
 func (p *Policy) CheckVerdict(facts *claim.Facts, verdict claim.Verdict) error {
-	return p.evaluateRules(&ruleInput{facts: facts, form: claim.Form{Verdict: verdict}}, verdictRules)
+	return p.evaluateRules(&ruleInput{policy: p, facts: facts, form: claim.Form{Verdict: verdict}}, verdictRules)
 }
 
 func (p *Policy) evaluateRules(input *ruleInput, selection ruleSelection) error {

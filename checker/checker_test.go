@@ -214,3 +214,20 @@ func TestCheckPayoutEqualsCheckAfterAValidForm(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicyErrorsNameTheLine(t *testing.T) {
+	for _, test := range [][3]string{
+		{`"max_attempts": 3`, `"max_attempts": 0`, "line 3: max_attempts"},
+		{`"max_attempts": 3`, `"max_attempts": 3,`, "line 3: invalid JSON"},
+		{`"basis_points"`, `"points"`, "line 4: unknown key"},
+		{`"tiers": []`, `"answer_window_ms": 8`, "line 5: answer_window_ms"},
+		{`"tiers": []`, `"facts": [{"name": "a", "type": "float"}]`, "line 5: facts[0].type"},
+		{`payout_cents == 0`, `payout == 0`, "line 7: rules[0] (denial_pays_nothing)"},
+	} {
+		_, err := parseEdited(test[0], test[1])
+		require.ErrorContains(t, err, test[2])
+	}
+	marked, err := parseEdited("{", "\ufeff{")
+	require.NoError(t, err)
+	require.Equal(t, GetDefaultPolicy().GetDigest(), marked.GetDigest())
+}

@@ -4,12 +4,14 @@
 package checker
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -27,6 +29,10 @@ const (
 	maxSupporters           = 64
 	basisPointsPerUnit      = 10_000
 	maxToleranceBasisPoints = 1_000
+
+	defaultAnswerWindowMilliseconds = 8_500
+	minAnswerWindowMilliseconds     = 100
+	maxAnswerWindowMilliseconds     = 600_000
 )
 
 // Tier requires at least Supporters supporters for a payout above AboveCents.
@@ -57,6 +63,9 @@ type policyDefinition struct {
 	Tiers       []Tier     `json:"tiers"`
 	Rules       []Rule     `json:"rules"`
 	Codes       []Code     `json:"codes"`
+	// These members are omitted when absent, so that a policy without them keeps its digest.
+	AnswerWindowMilliseconds int64  `json:"answer_window_ms,omitzero"`
+	Facts                    []Fact `json:"facts,omitempty"`
 }
 
 // Policy is a compiled policy document. It is immutable and safe for concurrent
@@ -66,6 +75,7 @@ type Policy struct {
 	document   []byte
 	digest     claim.Digest
 	rules      []*compiledRule
+	variables  variableSet
 	// codes maps every code and every alias to its entry.
 	codes map[string]*catalogueEntry
 }
@@ -84,21 +94,29 @@ var loadDefaultPolicy = sync.OnceValue(func() *Policy {
 // GetDefaultPolicy returns the policy that a new cluster starts with.
 func GetDefaultPolicy() *Policy { return loadDefaultPolicy() }
 
-// ParsePolicy validates and compiles a JSON policy document.
-func ParsePolicy(document []byte) (*Policy, error) {
+// ParsePolicy validates and compiles a JSON policy document, which may start with a byte-order mark.
+func ParsePolicy(document []byte) (*Policy, error) { return parsePolicy(document, true) }
+
+// ParseAdoptedPolicy is ParsePolicy for a document that a committee has already adopted, such as
+// the one in a snapshot or behind a certified decision. It does not estimate the cost again, because
+// the estimate of an earlier release accepted some documents that the current one refuses.
+func ParseAdoptedPolicy(document []byte) (*Policy, error) { return parsePolicy(document, false) }
+
+func parsePolicy(document []byte, limitsCost bool) (*Policy, error) {
+	document = bytes.TrimPrefix(document, []byte("\ufeff"))
 	policy := &Policy{}
-	if err := policy.loadDocument(document); err != nil {
-		return nil, fmt.Errorf("policy: %w", err)
+	if err := policy.loadDocument(document, limitsCost); err != nil {
+		return nil, fmt.Errorf("policy: %w", locateError(document, err))
 	}
 	return policy, nil
 }
 
-func (p *Policy) loadDocument(document []byte) error {
+func (p *Policy) loadDocument(document []byte, limitsCost bool) error {
 	if len(document) > MaxPolicyBytes {
 		return fmt.Errorf("document has %d bytes; the limit is %d", len(document), MaxPolicyBytes)
 	}
 	if err := json.Unmarshal(document, &p.definition, json.RejectUnknownMembers(true)); err != nil {
-		return convertDecodeError(err)
+		return err
 	}
 	if err := p.definition.validateFields(); err != nil {
 		return err
@@ -115,11 +133,15 @@ func (p *Policy) loadDocument(document []byte) error {
 	}
 	p.document, p.digest = canonical, sha256.Sum256(canonical)
 
-	compiler := newRuleCompiler()
+	p.variables = newVariableSet(p.definition.Facts)
+	compiler, err := newRuleCompiler(p.variables, limitsCost)
+	if err != nil {
+		return err
+	}
 	for index, definition := range p.definition.Rules {
-		compiled, err := compiler.compileRule("rule "+definition.Name, definition.Verdict, definition.Expression)
+		compiled, err := compiler.compileRule(definition.Name, definition.Verdict, definition.Expression)
 		if err != nil {
-			return fmt.Errorf("rules[%d] (%s): %w", index, definition.Name, err)
+			return newKeyError(fmt.Sprintf("rules[%d]", index), " (%s): %v", definition.Name, err)
 		}
 		p.rules = append(p.rules, compiled)
 	}
@@ -130,39 +152,41 @@ func (p *Policy) loadDocument(document []byte) error {
 func (d *policyDefinition) validateFields() error {
 	switch {
 	case d.Version != policyVersion:
-		return fmt.Errorf("version must be %d, got %d", policyVersion, d.Version)
+		return newKeyError("version", " must be %d, got %d", policyVersion, d.Version)
 	case d.MaxAttempts < 1 || d.MaxAttempts > claim.MaxAttempt:
-		return fmt.Errorf("max_attempts must be between 1 and %d, got %d", claim.MaxAttempt, d.MaxAttempts)
+		return newKeyError("max_attempts", " must be between 1 and %d, got %d", claim.MaxAttempt, d.MaxAttempts)
+	case d.AnswerWindowMilliseconds != 0 && (d.AnswerWindowMilliseconds < minAnswerWindowMilliseconds || d.AnswerWindowMilliseconds > maxAnswerWindowMilliseconds):
+		return newKeyError("answer_window_ms", " must be between %d and %d, got %d", minAnswerWindowMilliseconds, maxAnswerWindowMilliseconds, d.AnswerWindowMilliseconds)
 	case d.Tolerance == nil:
-		return errors.New("tolerance is required")
+		return newKeyError("tolerance", " is required")
 	case d.Tolerance.MinimumCents < 0 || d.Tolerance.MinimumCents > claim.MaxCents:
-		return fmt.Errorf("tolerance.minimum_cents must be between 0 and %d, got %d", int64(claim.MaxCents), d.Tolerance.MinimumCents)
+		return newKeyError("tolerance.minimum_cents", " must be between 0 and %d, got %d", int64(claim.MaxCents), d.Tolerance.MinimumCents)
 	case d.Tolerance.BasisPoints < 0 || d.Tolerance.BasisPoints > maxToleranceBasisPoints:
-		return fmt.Errorf("tolerance.basis_points must be between 0 and %d, got %d", maxToleranceBasisPoints, d.Tolerance.BasisPoints)
+		return newKeyError("tolerance.basis_points", " must be between 0 and %d, got %d", maxToleranceBasisPoints, d.Tolerance.BasisPoints)
 	case len(d.Tiers) > maxTierCount:
-		return fmt.Errorf("tiers must have at most %d entries, got %d", maxTierCount, len(d.Tiers))
+		return newKeyError("tiers", " must have at most %d entries, got %d", maxTierCount, len(d.Tiers))
 	case len(d.Rules) == 0 || len(d.Rules) > maxRuleCount:
-		return fmt.Errorf("rules must have 1 to %d entries, got %d", maxRuleCount, len(d.Rules))
+		return newKeyError("rules", " must have 1 to %d entries, got %d", maxRuleCount, len(d.Rules))
 	}
 	previous := Tier{AboveCents: -1}
 	for index, tier := range d.Tiers {
 		if tier.AboveCents <= previous.AboveCents || tier.AboveCents > claim.MaxCents {
-			return fmt.Errorf("tiers[%d].above_cents must be between %d and %d, got %d", index, previous.AboveCents+1, int64(claim.MaxCents), tier.AboveCents)
+			return newKeyError(fmt.Sprintf("tiers[%d].above_cents", index), " must be between %d and %d, got %d", previous.AboveCents+1, int64(claim.MaxCents), tier.AboveCents)
 		}
 		if tier.Supporters <= previous.Supporters || tier.Supporters > maxSupporters {
-			return fmt.Errorf("tiers[%d].supporters must be between %d and %d, got %d", index, previous.Supporters+1, maxSupporters, tier.Supporters)
+			return newKeyError(fmt.Sprintf("tiers[%d].supporters", index), " must be between %d and %d, got %d", previous.Supporters+1, maxSupporters, tier.Supporters)
 		}
 		previous = tier
 	}
 	for index, definition := range d.Rules {
 		if !ruleNamePattern.MatchString(definition.Name) {
-			return fmt.Errorf("rules[%d].name must match %s, got %.64q", index, ruleNamePattern, definition.Name)
+			return newKeyError(fmt.Sprintf("rules[%d].name", index), " must match %s, got %.64q", ruleNamePattern, definition.Name)
 		}
 		if slices.ContainsFunc(d.Rules[:index], func(other Rule) bool { return other.Name == definition.Name }) {
-			return fmt.Errorf("rules[%d].name %q is a duplicate", index, definition.Name)
+			return newKeyError(fmt.Sprintf("rules[%d].name", index), " %q is a duplicate", definition.Name)
 		}
 	}
-	return nil
+	return validateDeclarations("facts", d.Facts, false)
 }
 
 // GetDocument returns the policy as canonical JSON (RFC 8785).
@@ -171,8 +195,13 @@ func (p *Policy) GetDocument() []byte { return p.document }
 // GetDigest returns the SHA-256 digest of GetDocument.
 func (p *Policy) GetDigest() claim.Digest { return p.digest }
 
-// GetMaxAttempts returns the highest attempt number that the ledger admits.
+// GetMaxAttempts returns the number of aborts by disagreement after which a claim ID gets no further attempt.
 func (p *Policy) GetMaxAttempts() int { return p.definition.MaxAttempts }
+
+// GetAnswerWindow returns the time from admission within which every honest vote counts.
+func (p *Policy) GetAnswerWindow() time.Duration {
+	return time.Duration(cmp.Or(p.definition.AnswerWindowMilliseconds, defaultAnswerWindowMilliseconds)) * time.Millisecond
+}
 
 // GetTiers returns the payout tiers. Both of their fields strictly increase.
 func (p *Policy) GetTiers() []Tier { return p.definition.Tiers }

@@ -1,36 +1,46 @@
 package checker
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
-	"sync"
+	"strings"
 
 	"cel.dev/cel-go/cel"
 	"cel.dev/cel-go/common/types"
-	"cel.dev/cel-go/ext"
 
 	"github.com/lorvane/quorate/claim"
 )
 
-const (
-	maxExpressionLength = 2048
-	// maxPolicyCost bounds the sum of the worst-case CEL costs of a policy's
-	// expressions. The bound is static, so evaluation needs no cost tracking and
-	// a cost limit can never fail an honest vote.
-	maxPolicyCost = 10_000
-)
+const maxExpressionLength = 2048
+
+// RuleError reports that a form fails one expression of the policy.
+type RuleError struct {
+	// Rule is the name of a rule, or a reason code whose requirement failed.
+	Rule string
+	// Cause is the runtime error of the expression. It is empty if the expression is false.
+	Cause string
+}
+
+func (e *RuleError) Error() string {
+	description := "rule " + e.Rule
+	if codePattern.MatchString(e.Rule) {
+		description = "requirement of reason code " + e.Rule
+	}
+	if e.Cause != "" {
+		return description + " failed to evaluate: " + e.Cause
+	}
+	return description + " is violated"
+}
 
 var ruleNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_]{0,63}$`)
 
 // compiledRule is a CEL expression that must be true.
 type compiledRule struct {
-	description   string
+	name          string
 	verdict       claim.Verdict
 	needsFullForm bool
 	needsPayout   bool
 	program       cel.Program
-	violation     error
 }
 
 // ruleSelection is a subset of a policy's rules.
@@ -52,56 +62,59 @@ func (r *compiledRule) isSelected(selection ruleSelection) bool {
 func (r *compiledRule) evaluateInput(input *ruleInput) error {
 	result, _, err := r.program.Eval(input)
 	if err != nil {
-		return fmt.Errorf("%s failed to evaluate: %w", r.description, err)
+		return &RuleError{Rule: r.name, Cause: fmt.Sprintf("%.160s", err)}
 	}
 	if result != types.True {
-		return r.violation
+		return &RuleError{Rule: r.name}
 	}
 	return nil
 }
 
-var getEnvironment = sync.OnceValue(func() *cel.Env {
-	options := []cel.EnvOption{
-		// Version 0 holds math.least and math.greatest. Pinning it keeps a library
-		// upgrade from changing which policies are valid.
-		ext.Math(ext.MathVersion(0)),
-		cel.Function("day_number", cel.Overload("day_number_string", []*cel.Type{cel.StringType}, cel.IntType, cel.UnaryBinding(computeDayNumber))),
-		cel.ParserExpressionSizeLimit(maxExpressionLength),
-	}
+// ruleCompiler compiles the expressions of one policy against one cost budget.
+type ruleCompiler struct {
+	environment   *cel.Env
+	variables     variableSet
+	limitsCost    bool
+	remainingCost uint64
+}
+
+func newRuleCompiler(variables variableSet, limitsCost bool) (*ruleCompiler, error) {
+	var options []cel.EnvOption
 	for name, declaration := range variables {
 		options = append(options, cel.Variable(name, declaration.celType))
 	}
-	environment, err := cel.NewEnv(options...)
-	if err != nil {
-		panic(err)
-	}
-	return environment
-})
+	environment, err := getBaseEnvironment().Extend(options...)
+	return &ruleCompiler{environment: environment, variables: variables, limitsCost: limitsCost, remainingCost: maxPolicyCost}, err
+}
 
-// ruleCompiler compiles the expressions of one policy against one cost budget.
-type ruleCompiler struct{ remainingCost uint64 }
-
-func newRuleCompiler() *ruleCompiler { return &ruleCompiler{remainingCost: maxPolicyCost} }
-
-func (c *ruleCompiler) compileRule(description string, verdict claim.Verdict, expression string) (*compiledRule, error) {
-	environment := getEnvironment()
-	checked, err := checkExpression(environment, expression)
+func (c *ruleCompiler) compileRule(name string, verdict claim.Verdict, expression string) (*compiledRule, error) {
+	checked, err := checkExpression(c.environment, expression)
 	if err != nil {
 		return nil, err
 	}
-	compiled := &compiledRule{description: description, verdict: verdict, violation: errors.New(description + " is violated")}
+	// An expression cannot read a variable without spelling its name, and evaluating a rule that
+	// only appears to read the payout does no harm.
+	compiled := &compiledRule{name: name, verdict: verdict, needsPayout: strings.Contains(expression, payoutVariable)}
 	for _, reference := range checked.NativeRep().ReferenceMap() {
-		compiled.needsFullForm = compiled.needsFullForm || variables[reference.Name].needsFullForm
-		compiled.needsPayout = compiled.needsPayout || reference.Name == payoutVariable
+		compiled.needsFullForm = compiled.needsFullForm || c.variables.findVariable(reference.Name).needsFullForm
 	}
-	cost, err := environment.EstimateCost(checked, sizeEstimator{})
-	if err != nil {
-		return nil, err
+	if c.limitsCost {
+		if err := c.chargeCost(checked); err != nil {
+			return nil, err
+		}
 	}
-	if cost.Max > c.remainingCost {
-		return nil, fmt.Errorf("worst-case CEL cost %d exceeds the remaining %d of the policy's limit of %d", cost.Max, c.remainingCost, maxPolicyCost)
-	}
-	c.remainingCost -= cost.Max
-	compiled.program, err = environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
+	compiled.program, err = c.environment.Program(checked, cel.EvalOptions(cel.OptOptimize))
 	return compiled, err
+}
+
+func (c *ruleCompiler) chargeCost(checked *cel.Ast) error {
+	maxCost, err := estimateCost(c.environment, checked, c.variables)
+	if err != nil {
+		return err
+	}
+	if maxCost > c.remainingCost {
+		return fmt.Errorf("worst-case CEL cost %d exceeds the remaining %d of the policy's limit of %d", maxCost, c.remainingCost, maxPolicyCost)
+	}
+	c.remainingCost -= maxCost
+	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"cel.dev/cel-go/cel"
-	"cel.dev/cel-go/common/cost"
 	"cel.dev/cel-go/common/types"
 	"cel.dev/cel-go/common/types/ref"
 
@@ -14,57 +13,97 @@ import (
 // variable declares a name that a CEL expression can reference.
 type variable struct {
 	celType *cel.Type
-	// maxSize bounds the length of a string or list for cost estimation.
-	maxSize uint64
+	// maxSize bounds the length of a string or list for cost estimation, and maxElementSize
+	// bounds the length of the strings in a list.
+	maxSize, maxElementSize uint64
 	// needsFullForm marks a variable that a verdict-only form lacks.
 	needsFullForm bool
 	getValue      func(*ruleInput) ref.Val
 }
+
+// variableSet holds the variables of one policy by name.
+type variableSet map[string]variable
 
 const (
 	dateLength     = uint64(len(time.DateOnly))
 	payoutVariable = "payout_cents"
 )
 
-var variables = map[string]variable{
-	"claim_id":                  declareString(claim.MaxIDLength, func(input *ruleInput) string { return input.facts.ID }),
-	"attempt":                   declareInteger(func(input *ruleInput) int64 { return int64(input.facts.Attempt) }),
-	"loss_date":                 declareString(dateLength, func(input *ruleInput) string { return input.facts.LossDate }),
-	"claimed_cents":             declareInteger(func(input *ruleInput) int64 { return input.facts.ClaimedCents }),
-	"coverage.type":             declareString(claim.MaxCoverageTypeLength, func(input *ruleInput) string { return input.facts.Coverage.Type }),
-	"coverage.limit_cents":      declareInteger(func(input *ruleInput) int64 { return input.facts.Coverage.LimitCents }),
-	"coverage.deductible_cents": declareInteger(func(input *ruleInput) int64 { return input.facts.Coverage.DeductibleCents }),
-	"coverage.effective_from":   declareString(dateLength, func(input *ruleInput) string { return input.facts.Coverage.EffectiveFrom }),
-	"coverage.effective_to":     declareString(dateLength, func(input *ruleInput) string { return input.facts.Coverage.EffectiveTo }),
-	"verdict":                   declareString(uint64(len("approve")), func(input *ruleInput) string { return input.form.Verdict.String() }),
-	payoutVariable: {
-		celType: cel.IntType, needsFullForm: true,
-		getValue: func(input *ruleInput) ref.Val { return types.Int(input.form.PayoutCents) },
-	},
-	"reason_codes": {
-		celType: cel.ListType(cel.StringType), maxSize: claim.MaxReasonCodes, needsFullForm: true,
-		getValue: func(input *ruleInput) ref.Val {
-			return types.NewStringList(types.DefaultTypeAdapter, input.form.ReasonCodes)
+func newVariableSet(facts []Fact) variableSet {
+	variables := variableSet{
+		"claim_id":     {celType: cel.StringType, maxSize: claim.MaxIDLength, getValue: func(input *ruleInput) ref.Val { return types.String(input.facts.ID) }},
+		"attempt":      {celType: cel.IntType, getValue: func(input *ruleInput) ref.Val { return types.Int(input.facts.Attempt) }},
+		"is_amendment": {celType: cel.BoolType, getValue: func(input *ruleInput) ref.Val { return types.Bool(input.facts.IsAmendment()) }},
+		"owed_cents":   {celType: cel.IntType, getValue: func(input *ruleInput) ref.Val { return types.Int(input.facts.History.OwedCents) }},
+		"verdict": {
+			celType: cel.StringType, maxSize: uint64(len("approve")),
+			getValue: func(input *ruleInput) ref.Val { return types.String(input.form.Verdict.String()) },
 		},
-	},
+		payoutVariable: {
+			celType: cel.IntType, needsFullForm: true,
+			getValue: func(input *ruleInput) ref.Val { return types.Int(input.form.PayoutCents) },
+		},
+		"reason_codes": {
+			celType: cel.ListType(cel.StringType), maxSize: claim.MaxReasonCodes, maxElementSize: maxCodeLength, needsFullForm: true,
+			getValue: func(input *ruleInput) ref.Val {
+				return types.NewStringList(types.DefaultTypeAdapter, input.form.ReasonCodes)
+			},
+		},
+	}
+	variables.declareSummary("", func(facts *claim.Facts) claim.Summary { return facts.GetSummary() })
+	variables.declareEarlierClaim("original.", func(history *claim.HistoryContext) claim.Summary { return history.Original })
+	variables.declareEarlierClaim("previous.", func(history *claim.HistoryContext) claim.Summary { return history.Previous })
+	variables.declareFacts(facts)
+	return variables
 }
 
-func declareString(maxSize uint64, getField func(*ruleInput) string) variable {
-	return variable{celType: cel.StringType, maxSize: maxSize, getValue: func(input *ruleInput) ref.Val { return types.String(getField(input)) }}
+// declareEarlierClaim adds the terms of an earlier claim of the history. An original claim stands
+// in for its own predecessors, so a rule that compares the two needs no special case.
+func (v variableSet) declareEarlierClaim(prefix string, selectSummary func(*claim.HistoryContext) claim.Summary) {
+	getSummary := func(facts *claim.Facts) claim.Summary {
+		if !facts.IsAmendment() {
+			return facts.GetSummary()
+		}
+		return selectSummary(&facts.History)
+	}
+	v.declareSummary(prefix, getSummary)
+	v[prefix+"is_known"] = variable{celType: cel.BoolType, getValue: func(input *ruleInput) ref.Val {
+		return types.Bool(getSummary(input.facts) != claim.Summary{})
+	}}
 }
 
-func declareInteger(getField func(*ruleInput) int64) variable {
-	return variable{celType: cel.IntType, getValue: func(input *ruleInput) ref.Val { return types.Int(getField(input)) }}
+func (v variableSet) declareSummary(prefix string, getSummary func(*claim.Facts) claim.Summary) {
+	declareTerm := func(name string, celType *cel.Type, maxSize uint64, getTerm func(claim.Summary) ref.Val) {
+		v[prefix+name] = variable{celType: celType, maxSize: maxSize, getValue: func(input *ruleInput) ref.Val {
+			summary := getSummary(input.facts)
+			if prefix != "" && summary == (claim.Summary{}) {
+				return types.NewErr("%s%s is unknown, because the record of that claim holds no terms", prefix, name)
+			}
+			return getTerm(summary)
+		}}
+	}
+	declareTerm("loss_date", cel.StringType, dateLength, func(s claim.Summary) ref.Val { return types.String(s.LossDate) })
+	declareTerm("claimed_cents", cel.IntType, 0, func(s claim.Summary) ref.Val { return types.Int(s.ClaimedCents) })
+	declareTerm("coverage.type", cel.StringType, claim.MaxCoverageTypeLength, func(s claim.Summary) ref.Val { return types.String(s.Coverage.Type) })
+	declareTerm("coverage.limit_cents", cel.IntType, 0, func(s claim.Summary) ref.Val { return types.Int(s.Coverage.LimitCents) })
+	declareTerm("coverage.deductible_cents", cel.IntType, 0, func(s claim.Summary) ref.Val { return types.Int(s.Coverage.DeductibleCents) })
+	declareTerm("coverage.effective_from", cel.StringType, dateLength, func(s claim.Summary) ref.Val { return types.String(s.Coverage.EffectiveFrom) })
+	declareTerm("coverage.effective_to", cel.StringType, dateLength, func(s claim.Summary) ref.Val { return types.String(s.Coverage.EffectiveTo) })
 }
 
 // ruleInput implements cel.Activation. It converts only the variables that a rule reads.
 type ruleInput struct {
-	facts *claim.Facts
-	form  claim.Form
+	policy *Policy
+	facts  *claim.Facts
+	form   claim.Form
+
+	hasDecodedFacts    bool
+	declaredFacts      map[string]any
+	declaredFactsError error
 }
 
 func (input *ruleInput) ResolveName(name string) (any, bool) {
-	declaration, ok := variables[name]
+	declaration, ok := input.policy.variables[name]
 	if !ok {
 		return nil, false
 	}
@@ -72,33 +111,3 @@ func (input *ruleInput) ResolveName(name string) (any, bool) {
 }
 
 func (*ruleInput) Parent() cel.Activation { return nil }
-
-// sizeEstimator gives CEL's static cost analysis the maximum sizes of the variables.
-type sizeEstimator struct{}
-
-func (sizeEstimator) EstimateSize(node cost.AstNode) *cost.SizeEstimate {
-	path := node.Path()
-	if len(path) == 0 || variables[path[0]].maxSize == 0 {
-		return nil
-	}
-	if len(path) > 1 { // An element of reason_codes, the only container.
-		return &cost.SizeEstimate{Max: maxCodeLength}
-	}
-	return &cost.SizeEstimate{Max: variables[path[0]].maxSize}
-}
-
-func (sizeEstimator) EstimateCallCost(string, string, *cost.AstNode, []cost.AstNode) *cost.CallEstimate {
-	return nil
-}
-
-// computeDayNumber implements the CEL function day_number: the number of days
-// from 1970-01-01 to a date in the format YYYY-MM-DD.
-func computeDayNumber(value ref.Val) ref.Val {
-	text, _ := value.(types.String)
-	date, err := time.Parse(time.DateOnly, string(text))
-	if err != nil {
-		return types.NewErr("day_number requires a date in the format YYYY-MM-DD")
-	}
-	const secondsPerDay = 24 * 60 * 60
-	return types.Int(date.Unix() / secondsPerDay)
-}

@@ -45,17 +45,20 @@ type Coverage struct {
 
 // Terms holds the structured fields of a claim. Dates have the format YYYY-MM-DD.
 type Terms struct {
-	ID           string   `json:"claim_id"`
-	Attempt      int      `json:"attempt"`
-	LossDate     string   `json:"loss_date"`
-	ClaimedCents int64    `json:"claimed_cents"`
-	Coverage     Coverage `json:"coverage"`
+	ID            string        `json:"claim_id"`
+	Attempt       int           `json:"attempt"`
+	LossDate      string        `json:"loss_date"`
+	ClaimedCents  int64         `json:"claimed_cents"`
+	Coverage      Coverage      `json:"coverage"`
+	DeclaredFacts DeclaredFacts `json:"facts,omitzero"`
 }
 
 // Claim is one attempt at one claim ID, as a client submits it.
 type Claim struct {
 	Terms
 	Narrative string `json:"narrative"`
+	// History is not part of a submission. The ledger sets it on the claim that a model answers.
+	History HistoryContext `json:"-"`
 }
 
 // claimDocument is the JSON form of a Claim. Its pointers distinguish an
@@ -66,6 +69,7 @@ type claimDocument struct {
 	LossDate     *string           `json:"loss_date"`
 	ClaimedCents *int64            `json:"claimed_cents"`
 	Coverage     *coverageDocument `json:"coverage"`
+	Facts        jsontext.Value    `json:"facts,omitzero"`
 	Narrative    *string           `json:"narrative"`
 }
 
@@ -118,6 +122,12 @@ func Parse(data []byte) (*Claim, error) {
 	if missing != "" {
 		return nil, &FieldError{missing, "is required"}
 	}
+	if document.Facts != nil {
+		var err error
+		if c.DeclaredFacts, err = ParseDeclaredFacts(document.Facts); err != nil {
+			return nil, err
+		}
+	}
 	// The decoder has validated the narrative's UTF-8, and Encode is never
 	// longer than data, so only the terms remain to be validated.
 	if err := c.Terms.Validate(); err != nil {
@@ -146,9 +156,12 @@ func (c *Claim) Encode() []byte {
 	if c.Attempt == 1 {
 		document.Attempt = nil
 	}
+	if c.DeclaredFacts != "" {
+		document.Facts = jsontext.Value(c.DeclaredFacts)
+	}
 	data, err := json.Marshal(&document, jsontext.AllowInvalidUTF8(true))
 	if err != nil {
-		panic(errors.Join(errors.New("claim: marshaling strings and integers failed"), err))
+		panic(errors.Join(errors.New("claim: DeclaredFacts is not valid JSON"), err))
 	}
 	return data
 }

@@ -37,7 +37,7 @@ func convertDecodeError(err error) *FieldError {
 	field := formatFieldName(semantic.JSONPointer)
 	switch {
 	case errors.Is(err, json.ErrUnknownName):
-		return &FieldError{field, "is an unknown key (keys are case-sensitive)"}
+		return &FieldError{field, "is an unknown key (keys are case-sensitive, and a fact that the policy declares belongs in \"facts\")"}
 	case errors.Is(err, strconv.ErrRange):
 		return &FieldError{field, "overflows a 64-bit integer"}
 	case semantic.GoType == nil || semantic.GoType.Kind() == reflect.Struct:

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	claimDomain   = "quorate/claim/v1\x00"
-	subjectDomain = "quorate/subject/v1\x00"
+	claimDomain          = "quorate/claim/v1\x00"
+	subjectDomain        = "quorate/subject/v1\x00"
+	historySubjectDomain = "quorate/history-subject/v2\x00"
 )
 
 // Digest is a SHA-256 digest. Its text and JSON form is lowercase hexadecimal.
@@ -36,32 +37,47 @@ func (d *Digest) UnmarshalText(text []byte) error {
 type Facts struct {
 	Terms
 	NarrativeDigest Digest `json:"narrative_digest"`
+	// History is covered by the subject of a vote, but not by the claim digest.
+	History HistoryContext `json:"history,omitzero"`
 }
 
 // GetFacts returns the terms of c and the SHA-256 digest of its narrative.
 func (c *Claim) GetFacts() Facts {
 	// Sum256 only reads its argument, and a conversion would copy the narrative.
-	return Facts{Terms: c.Terms, NarrativeDigest: sha256.Sum256(unsafe.Slice(unsafe.StringData(c.Narrative), len(c.Narrative)))}
+	return Facts{Terms: c.Terms, History: c.History, NarrativeDigest: sha256.Sum256(unsafe.Slice(unsafe.StringData(c.Narrative), len(c.Narrative)))}
 }
 
 // ComputeDigest returns the claim digest: SHA-256 of a domain tag and every
 // field in declaration order. Integers are 8 bytes, big-endian, and a string is
-// preceded by its length in that format, so JSON layout has no effect.
+// preceded by its length in that format, so JSON layout has no effect. The declared
+// facts come last, after the narrative's digest, and only if there are any.
 func (f *Facts) ComputeDigest() Digest {
 	data := append(make([]byte, 0, 512), claimDomain...)
 	data = appendString(data, f.ID)
 	data = appendInteger(data, int64(f.Attempt))
-	data = appendString(data, f.LossDate)
-	data = appendInteger(data, f.ClaimedCents)
-	data = appendString(data, f.Coverage.Type)
-	data = appendInteger(data, f.Coverage.LimitCents)
-	data = appendInteger(data, f.Coverage.DeductibleCents)
-	data = appendString(data, f.Coverage.EffectiveFrom)
-	data = appendString(data, f.Coverage.EffectiveTo)
-	return sha256.Sum256(append(data, f.NarrativeDigest[:]...))
+	data = append(appendSummary(data, f.GetSummary()), f.NarrativeDigest[:]...)
+	if f.DeclaredFacts != "" {
+		data = appendString(data, string(f.DeclaredFacts))
+	}
+	return sha256.Sum256(data)
 }
 
-// ComputeSubject returns the digest that a vote signs to identify one attempt under one policy.
+// ComputeSubject returns the digest that a vote on f signs. It covers every input of the checker.
+func (f *Facts) ComputeSubject(policyDigest Digest) Digest {
+	return f.History.ExtendSubject(ComputeSubject(f.ComputeDigest(), f.Attempt, policyDigest))
+}
+
+// ExtendSubject returns the subject of an attempt that pins h, from the result of ComputeSubject.
+func (h *HistoryContext) ExtendSubject(subject Digest) Digest {
+	if *h == (HistoryContext{}) {
+		return subject
+	}
+	data := append(append(make([]byte, 0, 512), historySubjectDomain...), subject[:]...)
+	return sha256.Sum256(appendInteger(appendSummary(appendSummary(data, h.Original), h.Previous), h.OwedCents))
+}
+
+// ComputeSubject returns the digest that a vote signs to identify one attempt under one policy,
+// if the attempt has no history context.
 func ComputeSubject(claimDigest Digest, attempt int, policyDigest Digest) Digest {
 	data := append(make([]byte, 0, 128), subjectDomain...)
 	data = append(data, claimDigest[:]...)

@@ -20,9 +20,9 @@ func (c *Claim) Validate() error {
 	if !utf8.ValidString(c.Narrative) {
 		return &FieldError{"narrative", "is not valid UTF-8"}
 	}
-	// A byte encodes to at most 6 bytes and the terms to less than 1 KiB, so a
+	// A byte encodes to at most 6 bytes and the fixed terms to less than 1 KiB, so a
 	// short narrative needs no trial encoding.
-	if 6*len(c.Narrative)+1024 > MaxBytes && len(c.Encode()) > MaxBytes {
+	if 6*len(c.Narrative)+len(c.DeclaredFacts)+1024 > MaxBytes && len(c.Encode()) > MaxBytes {
 		return ErrTooLarge
 	}
 	return nil
@@ -40,6 +40,7 @@ func (t *Terms) Validate() error {
 		validateRange("coverage.deductible_cents", t.Coverage.DeductibleCents, 0, MaxCents),
 		validateDate("coverage.effective_from", t.Coverage.EffectiveFrom),
 		validateDate("coverage.effective_to", t.Coverage.EffectiveTo),
+		t.DeclaredFacts.validateEncoding(),
 	)
 	if err == nil && t.Coverage.EffectiveTo < t.Coverage.EffectiveFrom {
 		return &FieldError{"coverage.effective_to", "precedes coverage.effective_from"}
