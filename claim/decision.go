@@ -57,6 +57,8 @@ type Decision struct {
 
 	// The records of rules version 1 lack all of the following members.
 
+	// Explanation says why an abort or a verdict commit is not a semantic commit.
+	Explanation *Explanation `json:"explanation,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Terms is the claim without its narrative. Later amendments and resolutions are checked against it.

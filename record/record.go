@@ -11,7 +11,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/calibration"
 )
 
 // The values of a record's "kind" member.
@@ -56,11 +55,21 @@ type RulesActivation struct {
 	Version uint32 `json:"version"`
 }
 
-// Recalibration records that the baseline of a family restarted.
-type Recalibration = calibration.Recalibration
+// Recalibration records that the baseline of a family restarted. Rates are fractions.
+type Recalibration struct {
+	Family           string  `json:"family"`
+	Baseline         float64 `json:"baseline"`
+	PreviousBaseline float64 `json:"previous_baseline"`
+	PromptVersion    string  `json:"prompt_version"`
+	Cause            string  `json:"cause"`
+}
 
 // StandingChange records that a replica became active or abstaining.
-type StandingChange = calibration.StandingChange
+type StandingChange struct {
+	Replica  int      `json:"replica"`
+	Standing Standing `json:"standing"`
+	Reason   string   `json:"reason"`
+}
 
 // Exclusion records that a replica's payloads are ignored from here on, and why.
 type Exclusion struct {

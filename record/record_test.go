@@ -44,6 +44,6 @@ func TestEncodeReplacesInvalidUTF8(t *testing.T) {
 }
 
 func TestFaultBudgetCountsEachReplicaOnce(t *testing.T) {
-	replicas := []ReplicaStatus{{Standing: Excluded}, {Standing: Abstaining}, {Standing: Abstaining, Responsive: true}, {Responsive: true}}
+	replicas := []ReplicaStatus{{Standing: Excluded}, {Standing: Abstaining}, {Standing: Abstaining, Responsive: true, ModelAvailable: true}, {Responsive: true, ModelAvailable: true}}
 	require.Equal(t, FaultBudget{Limit: 1, Excluded: 1, Unresponsive: 1, Abstaining: 1, Remaining: -2}, NewFaultBudget(replicas))
 }

@@ -20,16 +20,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ClientService_Submit_FullMethodName       = "/quorate.v1.ClientService/Submit"
-	ClientService_Watch_FullMethodName        = "/quorate.v1.ClientService/Watch"
-	ClientService_Lookup_FullMethodName       = "/quorate.v1.ClientService/Lookup"
-	ClientService_ListHistory_FullMethodName  = "/quorate.v1.ClientService/ListHistory"
-	ClientService_ListQueue_FullMethodName    = "/quorate.v1.ClientService/ListQueue"
-	ClientService_ReadLog_FullMethodName      = "/quorate.v1.ClientService/ReadLog"
-	ClientService_GetRecords_FullMethodName   = "/quorate.v1.ClientService/GetRecords"
-	ClientService_GetStatus_FullMethodName    = "/quorate.v1.ClientService/GetStatus"
-	ClientService_GetAudit_FullMethodName     = "/quorate.v1.ClientService/GetAudit"
-	ClientService_GetRationale_FullMethodName = "/quorate.v1.ClientService/GetRationale"
+	ClientService_Submit_FullMethodName          = "/quorate.v1.ClientService/Submit"
+	ClientService_Watch_FullMethodName           = "/quorate.v1.ClientService/Watch"
+	ClientService_Lookup_FullMethodName          = "/quorate.v1.ClientService/Lookup"
+	ClientService_ListHistory_FullMethodName     = "/quorate.v1.ClientService/ListHistory"
+	ClientService_ListQueue_FullMethodName       = "/quorate.v1.ClientService/ListQueue"
+	ClientService_ReadLog_FullMethodName         = "/quorate.v1.ClientService/ReadLog"
+	ClientService_GetRecords_FullMethodName      = "/quorate.v1.ClientService/GetRecords"
+	ClientService_ExchangeHistory_FullMethodName = "/quorate.v1.ClientService/ExchangeHistory"
+	ClientService_GetStatus_FullMethodName       = "/quorate.v1.ClientService/GetStatus"
+	ClientService_GetAudit_FullMethodName        = "/quorate.v1.ClientService/GetAudit"
+	ClientService_GetRationale_FullMethodName    = "/quorate.v1.ClientService/GetRationale"
 )
 
 // ClientServiceClient is the client API for ClientService service.
@@ -56,6 +57,9 @@ type ClientServiceClient interface {
 	// GetRecords waits until all the indexes are certified and returns one range for each.
 	// It answers NOT_FOUND if the node has not executed one of them.
 	GetRecords(ctx context.Context, in *wire.RecordsRequest, opts ...grpc.CallOption) (*wire.CertifiedRecords, error)
+	// ExchangeHistory shows the node a checkpoint or a loss acceptance. A node answers it even while
+	// it is not ready.
+	ExchangeHistory(ctx context.Context, in *wire.HistoryReport, opts ...grpc.CallOption) (*wire.HistoryState, error)
 	GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
@@ -151,6 +155,16 @@ func (c *clientServiceClient) GetRecords(ctx context.Context, in *wire.RecordsRe
 	return out, nil
 }
 
+func (c *clientServiceClient) ExchangeHistory(ctx context.Context, in *wire.HistoryReport, opts ...grpc.CallOption) (*wire.HistoryState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.HistoryState)
+	err := c.cc.Invoke(ctx, ClientService_ExchangeHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clientServiceClient) GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.StatusResponse)
@@ -205,6 +219,9 @@ type ClientServiceServer interface {
 	// GetRecords waits until all the indexes are certified and returns one range for each.
 	// It answers NOT_FOUND if the node has not executed one of them.
 	GetRecords(context.Context, *wire.RecordsRequest) (*wire.CertifiedRecords, error)
+	// ExchangeHistory shows the node a checkpoint or a loss acceptance. A node answers it even while
+	// it is not ready.
+	ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error)
 	GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
@@ -241,6 +258,9 @@ func (UnimplementedClientServiceServer) ReadLog(context.Context, *wire.ReadLogRe
 }
 func (UnimplementedClientServiceServer) GetRecords(context.Context, *wire.RecordsRequest) (*wire.CertifiedRecords, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRecords not implemented")
+}
+func (UnimplementedClientServiceServer) ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeHistory not implemented")
 }
 func (UnimplementedClientServiceServer) GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
@@ -391,6 +411,24 @@ func _ClientService_GetRecords_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_ExchangeHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.HistoryReport)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ExchangeHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ExchangeHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ExchangeHistory(ctx, req.(*wire.HistoryReport))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClientService_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.StatusRequest)
 	if err := dec(in); err != nil {
@@ -475,6 +513,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRecords",
 			Handler:    _ClientService_GetRecords_Handler,
+		},
+		{
+			MethodName: "ExchangeHistory",
+			Handler:    _ClientService_ExchangeHistory_Handler,
 		},
 		{
 			MethodName: "GetStatus",

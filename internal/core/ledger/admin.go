@@ -41,8 +41,12 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 	if next := e.nextMembership; next != nil {
 		replaced := next.Replicas[command.Replica]
 		e.replacedReplica = command.Replica
+		// The addresses in cluster.json may differ between nodes, so only a command's address is replicated.
+		if command.Address != "" {
+			e.state.Replicas[command.Replica].Address = command.Address
+		}
 		e.state.EpochRecords = append(e.state.EpochRecords, e.appendRecord(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{
-			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: replaced.Address,
+			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: command.Address,
 		}}))
 	}
 }
@@ -93,12 +97,12 @@ func (e *execution) startEpoch() {
 	e.membership = e.nextMembership
 	e.state.Epoch, e.state.HighestRound = e.membership.Epoch, 0
 	for _, replica := range e.state.Replicas {
-		replica.FirstAccountableRound, replica.UsedEvidenceRounds = 0, nil
+		replica.FirstAccountableRound, replica.UsedEvidenceRounds, replica.ReportRound = 0, nil, 0
 	}
 	// The new replica keeps the watermark, which never decreases, and the time of the last block, so
 	// that nobody waits for a replica that has not started yet.
 	replica, replaced := e.state.Replicas[e.replacedReplica], e.membership.Replicas[e.replacedReplica]
-	replica.VerifierKey, replica.Address, replica.Excluded = replaced.VerifierKey, replaced.Address, false
+	replica.VerifierKey, replica.Excluded, replica.Report = replaced.VerifierKey, false, nil
 	e.observeVote(e.replacedReplica)
 	e.calibration.ResetReplica(e.replacedReplica)
 	e.effects.EpochEnded = true

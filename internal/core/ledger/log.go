@@ -28,10 +28,10 @@ func (l *Ledger) appendEncodedRecord(encoded []byte) uint64 {
 
 func (l *Ledger) appendCalibrationChanges(changes calibration.Changes) {
 	for index := range changes.Recalibrations {
-		l.appendRecord(record.Entry{Kind: record.KindRecalibration, Recalibration: &changes.Recalibrations[index]})
+		l.appendRecord(record.Entry{Kind: record.KindRecalibration, Recalibration: (*record.Recalibration)(&changes.Recalibrations[index])})
 	}
 	for index := range changes.Standings {
-		l.appendRecord(record.Entry{Kind: record.KindStanding, Standing: &changes.Standings[index]})
+		l.appendRecord(record.Entry{Kind: record.KindStanding, Standing: (*record.StandingChange)(&changes.Standings[index])})
 	}
 }
 

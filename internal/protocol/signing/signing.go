@@ -19,6 +19,7 @@ const (
 	DomainBlock      Domain = "quorate block v1"
 	DomainSubmission Domain = "quorate submission v2"
 	DomainAdmin      Domain = "quorate admin v1"
+	DomainLoss       Domain = "quorate loss v1"
 )
 
 // signMessage and verifySignature are variables only so that ReplaceScheme can replace them.
@@ -38,12 +39,12 @@ func SignMessage(key ed25519.PrivateKey, message []byte) []byte { return signMes
 
 // Sign signs digest in domain for the committee that origin names.
 func Sign(key ed25519.PrivateKey, domain Domain, origin string, digest [32]byte) []byte {
-	return SignMessage(key, buildMessage(domain, origin, digest))
+	return SignMessage(key, BuildMessage(domain, origin, digest))
 }
 
 // Verify reports whether signature is the result of Sign with the same arguments.
 func Verify(key ed25519.PublicKey, domain Domain, origin string, digest [32]byte, signature []byte) bool {
-	return VerifyMessage(key, buildMessage(domain, origin, digest), signature)
+	return VerifyMessage(key, BuildMessage(domain, origin, digest), signature)
 }
 
 // VerifyMessage applies the cofactorless verification equation of RFC 8032, which is also the
@@ -52,7 +53,8 @@ func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && verifySignature(key, message, signature)
 }
 
-func buildMessage(domain Domain, origin string, digest [32]byte) []byte {
+// BuildMessage returns the bytes that Sign signs.
+func BuildMessage(domain Domain, origin string, digest [32]byte) []byte {
 	message := make([]byte, 0, len(domain)+len(origin)+len(digest)+2)
 	message = append(append(message, domain...), 0)
 	message = append(append(message, origin...), 0)

@@ -30,6 +30,7 @@ type Item struct {
 	//	*Item_Submissions
 	//	*Item_Accusation
 	//	*Item_Admin
+	//	*Item_Report
 	Kind          isItem_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *Item) GetAdmin() *SignedAdminCommand {
 	return nil
 }
 
+func (x *Item) GetReport() *Report {
+	if x != nil {
+		if x, ok := x.Kind.(*Item_Report); ok {
+			return x.Report
+		}
+	}
+	return nil
+}
+
 type isItem_Kind interface {
 	isItem_Kind()
 }
@@ -129,6 +139,10 @@ type Item_Admin struct {
 	Admin *SignedAdminCommand `protobuf:"bytes,4,opt,name=admin,proto3,oneof"`
 }
 
+type Item_Report struct {
+	Report *Report `protobuf:"bytes,5,opt,name=report,proto3,oneof"`
+}
+
 func (*Item_Vote) isItem_Kind() {}
 
 func (*Item_Submissions) isItem_Kind() {}
@@ -136,6 +150,8 @@ func (*Item_Submissions) isItem_Kind() {}
 func (*Item_Accusation) isItem_Kind() {}
 
 func (*Item_Admin) isItem_Kind() {}
+
+func (*Item_Report) isItem_Kind() {}
 
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -417,14 +433,15 @@ var File_quorate_v1_item_proto protoreflect.FileDescriptor
 const file_quorate_v1_item_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/item.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xd1\x01\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xff\x01\n" +
 	"\x04Item\x12&\n" +
 	"\x04vote\x18\x01 \x01(\v2\x10.quorate.v1.VoteH\x00R\x04vote\x12?\n" +
 	"\vsubmissions\x18\x02 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\vsubmissions\x12 \n" +
 	"\n" +
 	"accusation\x18\x03 \x01(\fH\x00R\n" +
 	"accusation\x126\n" +
-	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05adminB\x06\n" +
+	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05admin\x12,\n" +
+	"\x06report\x18\x05 \x01(\v2\x12.quorate.v1.ReportH\x00R\x06reportB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\n" +
 	"Submission\x12\x14\n" +
@@ -472,18 +489,20 @@ var file_quorate_v1_item_proto_goTypes = []any{
 	(*SignedAdminCommand)(nil), // 3: quorate.v1.SignedAdminCommand
 	(*AdminApproval)(nil),      // 4: quorate.v1.AdminApproval
 	(*Vote)(nil),               // 5: quorate.v1.Vote
+	(*Report)(nil),             // 6: quorate.v1.Report
 }
 var file_quorate_v1_item_proto_depIdxs = []int32{
 	5, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
 	2, // 1: quorate.v1.Item.submissions:type_name -> quorate.v1.SubmissionBatch
 	3, // 2: quorate.v1.Item.admin:type_name -> quorate.v1.SignedAdminCommand
-	1, // 3: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
-	4, // 4: quorate.v1.SignedAdminCommand.approvals:type_name -> quorate.v1.AdminApproval
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: quorate.v1.Item.report:type_name -> quorate.v1.Report
+	1, // 4: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
+	4, // 5: quorate.v1.SignedAdminCommand.approvals:type_name -> quorate.v1.AdminApproval
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_item_proto_init() }
@@ -497,6 +516,7 @@ func file_quorate_v1_item_proto_init() {
 		(*Item_Submissions)(nil),
 		(*Item_Accusation)(nil),
 		(*Item_Admin)(nil),
+		(*Item_Report)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
