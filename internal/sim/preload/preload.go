@@ -81,7 +81,10 @@ func buildSnapshot(config *cluster.Config, logSize uint64, logRoot [32]byte) ([]
 
 func populateNode(node *deployment.NodeConfig, template *storage.Directory, snapshot []byte) (err error) {
 	path := deployment.GetDataDirectory(node.Directory)
-	identity := storage.NewIdentity(node.Cluster, 0, node.Replica, signing.GetPublicKey(node.Key))
+	identity, err := storage.NewIdentity(node.Cluster, 0, node.Replica, signing.GetPublicKey(node.Key))
+	if err != nil {
+		return err
+	}
 	if err := template.CloneStore(path, identity); err != nil {
 		return err
 	}
