@@ -61,8 +61,8 @@ type Decision struct {
 	Explanation *Explanation `json:"explanation,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
-	// Terms is the claim without its narrative. Later amendments and resolutions are checked against it.
-	Terms     *Terms    `json:"terms,omitzero"`
+	// Terms is what later amendments and resolutions of the history are checked against.
+	Terms     Summary   `json:"terms,omitzero"`
 	Submitter Submitter `json:"submitter,omitzero"`
 	// Time is the certified time of the record, in UTC. It never decreases along a log.
 	Time time.Time `json:"time,omitzero"`

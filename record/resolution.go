@@ -85,7 +85,7 @@ type Resolution struct {
 	// Simulated marks a resolution on a cluster of simulated models, which authorizes no payment.
 	Simulated    bool            `json:"simulated,omitzero"`
 	RulesVersion uint32          `json:"rules_version"`
-	Terms        claim.Terms     `json:"terms"`
+	Terms        claim.Summary   `json:"terms"`
 	Submitter    claim.Submitter `json:"submitter"`
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // pendingHistory is the queue, in admission order, of one history's tallies that have no record.
@@ -122,6 +123,18 @@ func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err
 	}
 	l.changedRows[claimID] = row
 	return row, nil
+}
+
+// appendDecision completes the decision of open, which is the first pending tally of its history,
+// appends it to the log and returns its index.
+func (l *Ledger) appendDecision(open *tally, decided *claim.Decision) (uint64, error) {
+	history, err := l.editRow(open.getOriginalID(), open.isFirstInHistory)
+	if err != nil {
+		return 0, err
+	}
+	decided.Sequence, decided.Terms = history.DecidedCount+1, open.facts.GetSummary()
+	recordIndex := l.appendRecord(record.Entry{Kind: record.KindDecision, Decision: decided})
+	return recordIndex, l.indexDecision(history, decided, recordIndex)
 }
 
 // indexDecision adds the decision at recordIndex to history, the row from editRow of its

@@ -32,9 +32,9 @@ func TestOneTemplateServesSeveralClusters(t *testing.T) {
 		nodes := createNodes(t)
 		require.NoError(t, PopulateNodes(t.Context(), nodes, decisionCount, templatePath))
 		for _, node := range nodes {
-			directory, err := storage.OpenDirectory(deployment.GetDataDirectory(node.Directory), storage.Identity{
-				ClusterID: node.Cluster.ID, CommitteeCount: 1, Replica: node.Replica, PublicKey: signing.GetPublicKey(node.Key),
-			})
+			identity, err := storage.NewIdentity(node.Cluster, 0, node.Replica, signing.GetPublicKey(node.Key))
+			require.NoError(t, err)
+			directory, err := storage.OpenDirectory(deployment.GetDataDirectory(node.Directory), identity)
 			require.NoError(t, err)
 			state, err := ledger.Open(node.Cluster, 0, directory.Store)
 			require.NoError(t, err)

@@ -1,0 +1,79 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/record"
+)
+
+// ErrUnsupportedRules means that the log has activated a rules version that this release lacks.
+var ErrUnsupportedRules = errors.New("install a newer release of quorate and restart the node")
+
+// GetRules returns the rules that the next admission pins.
+func (l *Ledger) GetRules() *rules.Definition {
+	// The state is outside these bounds only until the end of the running commit.
+	return rules.GetDefinition(min(max(l.state.RulesVersion, rules.InitialVersion), rules.LatestVersion))
+}
+
+func checkRulesVersion(version uint32) error {
+	if version > rules.LatestVersion {
+		return fmt.Errorf("the committee has activated rules version %d, and this release supports up to version %d: %w",
+			version, rules.LatestVersion, ErrUnsupportedRules)
+	}
+	return nil
+}
+
+// applyReports derives the time and the rules version from the newest report of each replica. It
+// runs once for each commit, after its blocks. A node that lacks the resulting version gets an
+// error, and saves no snapshot of this commit, so a newer release replays it.
+func (l *Ledger) applyReports() error {
+	l.advanceTime()
+	if l.state.RulesVersion == 1 {
+		// A migrated log cannot continue under version 1, so it waits for no report.
+		l.activateRules(rules.InitialVersion)
+	}
+	commonVersion := uint32(math.MaxUint32)
+	for _, replica := range l.state.Replicas {
+		if !replica.Excluded {
+			commonVersion = min(commonVersion, replica.Report.GetMaxRulesVersion())
+		}
+	}
+	if l.isNewRulesVersion(commonVersion) && l.countRulesSupporters(commonVersion) >= l.membership.GetQuorum() {
+		l.activateRules(commonVersion)
+	}
+	return checkRulesVersion(l.state.RulesVersion)
+}
+
+// overrideRules activates version at the admin's command. It still requires a quorum of supporters,
+// because the other replicas stop, and fewer could not certify any record.
+func (l *Ledger) overrideRules(version uint32) error {
+	if !l.isNewRulesVersion(version) {
+		return fmt.Errorf("rules_version %d is not above the active version %d", version, max(l.state.RulesVersion, rules.InitialVersion))
+	}
+	if count, quorum := l.countRulesSupporters(version), l.membership.GetQuorum(); count < quorum {
+		return fmt.Errorf("rules_version %d is supported by %d replicas; %d are required", version, count, quorum)
+	}
+	l.state.RulesVersion = version
+	return nil
+}
+
+func (l *Ledger) isNewRulesVersion(version uint32) bool {
+	return version > max(l.state.RulesVersion, rules.InitialVersion)
+}
+
+func (l *Ledger) countRulesSupporters(version uint32) (count int) {
+	for _, replica := range l.state.Replicas {
+		if !replica.Excluded && replica.Report.GetMaxRulesVersion() >= version {
+			count++
+		}
+	}
+	return count
+}
+
+func (l *Ledger) activateRules(version uint32) {
+	l.state.RulesVersion = version
+	l.appendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: version}})
+}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// maxTimeMilliseconds is the end of the year 9999, the last time that RFC 3339 can express.
+const maxTimeMilliseconds = 253_402_300_799_999
+
+// GetTime returns the time that the next record gets. It is zero until a quorum has reported its clocks.
+func (l *Ledger) GetTime() time.Time { return convertMilliseconds(l.state.TimeMs) }
+
+func convertMilliseconds(unixMilliseconds int64) time.Time {
+	if unixMilliseconds == 0 {
+		return time.Time{}
+	}
+	return time.UnixMilli(unixMilliseconds).UTC()
+}
+
+// advanceTime sets the time to the (f+1)-th highest reported clock, unless that would move it back.
+// That is the median of the 2f+1 highest clocks, so it lies between the clocks of two honest
+// replicas, and the outdated reports of stopped replicas do not delay it.
+func (l *Ledger) advanceTime() {
+	clocks := make([]int64, 0, 64)
+	for _, replica := range l.state.Replicas {
+		if clock := int64(min(replica.Report.GetUnixMilliseconds(), maxTimeMilliseconds)); clock > 0 {
+			clocks = append(clocks, clock)
+		}
+	}
+	if len(clocks) < l.membership.GetQuorum() {
+		return
+	}
+	slices.Sort(clocks)
+	l.state.TimeMs = max(l.state.TimeMs, clocks[len(clocks)-1-l.membership.GetFaultLimit()])
+	l.state.FirstTimeMs = cmp.Or(l.state.FirstTimeMs, l.state.TimeMs)
+}
