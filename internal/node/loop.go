@@ -82,7 +82,7 @@ func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 	for _, message := range messages {
 		if batch := message.GetAnnouncedBatch(); batch != nil {
 			n.prefetcher.observeBatch(batch)
-		} else if inbound, valid := n.elision.Receive(peer, message, n.replica.Decode); valid {
+		} else if inbound, valid := n.replica.Decode(message); valid {
 			n.deliverMessage(peer, inbound)
 		}
 	}

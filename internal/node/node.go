@@ -31,7 +31,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
-	"github.com/lorvane/quorate/internal/transport/elision"
 )
 
 // Options configures Run.
@@ -79,7 +78,7 @@ type node struct {
 	finishedVotes []*wire.Vote
 
 	mesh       *transport.Mesh
-	elision    *elision.Codec
+	relay      *transport.Relay
 	sender     transport.Sender
 	rationales *rationale.Service
 	voter      *voter.Voter
@@ -117,6 +116,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	n.relay = transport.NewRelay(config.Replica, config.Key, config.PeerAddresses)
+	defer n.relay.Close()
 	n.rationales, err = rationale.Open(rationale.Config{
 		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
 		SentBytes: n.metrics.sentBytes.WithLabelValues("rationale"), Logger: n.logger, Fail: fail,
@@ -175,14 +176,16 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 
 	n.mesh = transport.NewMesh(transport.MeshConfig{
 		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
+		Relay: n.relay, DialOptions: n.listDialOptions(),
 		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receiveMessages)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
 		ReportUnreachable: func(peer int, err error) { n.logger.Warn("peer is unreachable", "peer", peer, "error", err) },
 	})
 	defer n.mesh.Close()
-	n.elision = elision.New(n.config.Replica, n.replica.GetMembership().GetSize(), n.mesh)
-	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.elision))
+	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.mesh))
 
-	serverOptions := append([]grpc.ServerOption{grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey)}, hooks.ServerOptions...)
+	serverOptions := append([]grpc.ServerOption{
+		grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey), transport.WithRelay(n.relay), n.requireGenesis(fail),
+	}, hooks.ServerOptions...)
 	server, err := transport.NewServer(n.config.Key, n.isKnownKey, serverOptions...)
 	if err != nil {
 		return err
@@ -199,6 +202,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 }
 
 func (n *node) connectPeers(membership *cluster.Membership) {
+	n.relay.SetMembership(membership)
 	n.mesh.SetMembership(membership)
 	n.rationales.SetMembership(membership)
 }

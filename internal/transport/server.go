@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -75,10 +74,6 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		if err := genesis.checkCaller(callerKey, call.Header); err != nil {
 			return nil, err
 		}
-		if isReplica(callerKey) && strings.HasPrefix(call.FullMethodName, "/quorate.v1.RelayService/") {
-			// The relay bounds its own calls, of which a replica needs one for each peer.
-			return ctx, nil
-		}
 		usage, release, err := streams.acquireUnit(callerKey)
 		if err != nil {
 			return nil, status.Errorf(codes.ResourceExhausted, "too many concurrent calls: %v", err)
@@ -90,7 +85,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		return context.WithValue(ctx, requestTicketKey{}, &requestTicket{tokens: usage.requestTokens}), nil
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(limitedCredentials{credentials.NewTLS(config), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
+		grpc.Creds(limitedCredentials{dispatchRelayConnections(credentials.NewTLS(config), options), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
 		grpc.InTapHandle(admitStream),
 		grpc.StatsHandler(requestGate{}),
 		grpc.ChainUnaryInterceptor((&responseBudget{}).interceptCall),

@@ -100,12 +100,12 @@ func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 }
 
 func (r *Replica) signCheckpoints() {
-	if !r.recovery.isComplete {
+	if !r.hasRecovered() {
 		return
 	}
 	for _, pending := range r.certifier.pending {
 		if pending.ownSignature == nil && r.isMember(r.epochs.Load().findMembership(pending.Epoch)) {
-			pending.ownSignature, pending.signedAt = ed25519.Sign(r.config.Key, pending.text), r.now
+			pending.ownSignature, pending.signedAt = signing.SignMessage(r.config.Key, pending.text), r.now
 			r.output.Sync, r.certifier.hasUncountedSignatures = true, true
 			r.sendSignature(pending)
 		}

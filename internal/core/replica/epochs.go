@@ -30,6 +30,11 @@ func (c *epochChain) findMembership(epoch uint32) *cluster.Membership {
 	return c.memberships[epoch]
 }
 
+// findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.
+func (r *Replica) findMembership(epoch uint32) *cluster.Membership {
+	return r.epochs.Load().findMembership(epoch)
+}
+
 // GetMembership returns the newest certified membership, whose keys the host must accept.
 func (r *Replica) GetMembership() *cluster.Membership {
 	memberships := r.epochs.Load().memberships

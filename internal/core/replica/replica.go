@@ -56,7 +56,9 @@ type Output struct {
 	// Attempts need one AddVote each. An incarnation lists an attempt at most once.
 	Attempts []*ledger.Attempt
 	// Closed lists the subjects that no longer need a vote.
-	Closed   []claim.Digest
+	Closed []claim.Digest
+	// Decided lists the subjects that have an outcome, and so need no further model calls.
+	Decided  []claim.Digest
 	Receipts []ledger.ClientReceipt
 	// Deadline is the latest time for the next Advance.
 	Deadline time.Duration
@@ -80,28 +82,17 @@ type Replica struct {
 	self   int
 	store  kv.Store
 	ledger *ledger.Ledger
-	blocks *blockStore
 	epochs atomic.Pointer[epochChain]
-	// core is nil while records are imported, and between the end of an epoch and the
-	// certificate of that end.
-	core *consensus.Core
 
-	peers        []peerState
-	mempool      mempool
+	ordering
 	expiry       expiryTimer
-	proposer     proposer
 	certifier    certifier
-	recovery     recovery
-	catchUp      catchUp
 	transfer     *transfer
 	archiveFetch fetcher
 	snapshots    []retainedSnapshot
-	// accusedAt holds the time of the last accusation of each replica.
-	accusedAt map[int]time.Duration
 
 	now        time.Duration
 	nextTick   time.Duration
-	lastCommit time.Duration
 	lastStatus time.Duration
 	ready      bool
 	counters   Counters
@@ -117,21 +108,13 @@ func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	size := config.Consensus.ReplicaCount
-	blocks, err := openBlockStore(store, state, size)
-	if err != nil {
-		return nil, err
-	}
 	r := &Replica{
-		config: config, self: config.Consensus.Self, store: store, ledger: state, blocks: blocks,
-		peers:     newPeerStates(size),
-		mempool:   newMempool(),
-		certifier: newCertifier(size),
-		accusedAt: map[int]time.Duration{},
-		now:       now, nextTick: now, lastCommit: now, expiry: expiryTimer{lastProgressTime: now},
+		config: config, self: config.Consensus.Self, store: store, ledger: state,
+		certifier: newCertifier(config.Consensus.ReplicaCount),
+		now:       now, nextTick: now, expiry: expiryTimer{lastProgressTime: now},
 	}
-	r.catchUp.fetch.peer, r.archiveFetch.peer = r.self, r.self
-	if err := errors.Join(r.loadEpochs(), r.loadRecovery()); err != nil {
+	r.archiveFetch.peer = r.self
+	if err := errors.Join(r.loadEpochs(), r.openOrdering()); err != nil {
 		return nil, err
 	}
 	if state.IsImporting() {
@@ -167,23 +150,15 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 
 	output := r.output
 	r.output = Output{}
-	output.Deadline = r.nextTick
+	output.Deadline = min(r.nextTick, r.getOrderingDeadline())
 	if hasMoreCommits || r.certifier.hasUncountedSignatures {
 		output.Deadline = now
-	} else if r.canPropose() {
-		output.Deadline = min(output.Deadline, r.core.GetDeadline())
 	}
 	return output, nil
 }
 
 func (r *Replica) runTick() {
-	if !r.isProposingSteadily() {
-		// The round may have stalled because blocks were lost. A peer that lacks the parents of
-		// the repeated block fetches them from here.
-		r.sendOwnBlock(Broadcast)
-		r.broadcastStatus()
-	}
-	r.requestRecoveryReports()
+	r.tickOrdering()
 	r.resendSignatures()
 	if r.transfer != nil {
 		r.requestSnapshotOffers()

@@ -82,7 +82,7 @@ func (r *Replica) advanceTransfer() {
 	t := r.transfer
 	switch {
 	case t == nil:
-	case r.core != nil && !r.isStalled() && !r.isBehind(fetchLagRounds) && r.recovery.isComplete:
+	case r.isCaughtUp():
 		// A peer still had the blocks.
 		r.transfer = nil
 	case t.target.Note == nil:
@@ -184,8 +184,8 @@ func (r *Replica) skipPeer(f *fetcher) { f.deadline = min(f.deadline, r.now+tick
 
 // leaveConsensus precedes any change to the ledger that does not come from a commit.
 func (r *Replica) leaveConsensus() {
-	r.stopEpoch()
-	r.ready, r.proposer.hasDeliveredBlock = false, false
+	r.stopOrdering()
+	r.ready = false
 	r.certifier.pending = nil
 }
 
@@ -197,9 +197,8 @@ func (r *Replica) installSnapshot() {
 		return
 	}
 	r.counters.StateTransfers++
-	r.lastCommit, r.snapshots = r.now, nil
+	r.snapshots = nil
 	r.expiry.recordProgress(r.now)
-	r.catchUp.fetch.abandonPeer()
 	r.closeSkippedSubjects()
 	r.adoptSnapshot()
 	r.adoptCertified(target)

@@ -126,6 +126,7 @@ type PeerMessage struct {
 	//	*PeerMessage_ElidedBlock
 	//	*PeerMessage_FullBlocksRequest
 	//	*PeerMessage_AnnouncedBatch
+	//	*PeerMessage_HistoryReport
 	//	*PeerMessage_Acknowledgement
 	//	*PeerMessage_RoundCertificate
 	//	*PeerMessage_SyncRequest
@@ -353,6 +354,15 @@ func (x *PeerMessage) GetAnnouncedBatch() *SubmissionBatch {
 	return nil
 }
 
+func (x *PeerMessage) GetHistoryReport() *HistoryReport {
+	if x != nil {
+		if x, ok := x.Kind.(*PeerMessage_HistoryReport); ok {
+			return x.HistoryReport
+		}
+	}
+	return nil
+}
+
 func (x *PeerMessage) GetAcknowledgement() *Acknowledgement {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Acknowledgement); ok {
@@ -485,6 +495,10 @@ type PeerMessage_AnnouncedBatch struct {
 	AnnouncedBatch *SubmissionBatch `protobuf:"bytes,20,opt,name=announced_batch,json=announcedBatch,proto3,oneof"`
 }
 
+type PeerMessage_HistoryReport struct {
+	HistoryReport *HistoryReport `protobuf:"bytes,26,opt,name=history_report,json=historyReport,proto3,oneof"`
+}
+
 type PeerMessage_Acknowledgement struct {
 	Acknowledgement *Acknowledgement `protobuf:"bytes,21,opt,name=acknowledgement,proto3,oneof"`
 }
@@ -545,6 +559,8 @@ func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
 func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_AnnouncedBatch) isPeerMessage_Kind() {}
+
+func (*PeerMessage_HistoryReport) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Acknowledgement) isPeerMessage_Kind() {}
 
@@ -1379,10 +1395,10 @@ var File_quorate_v1_peer_proto protoreflect.FileDescriptor
 const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/peer.proto\x12\n" +
-	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
+	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xbd\r\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x81\x0e\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
@@ -1405,7 +1421,8 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
 	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
 	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12F\n" +
-	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatch\x12G\n" +
+	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatch\x12B\n" +
+	"\x0ehistory_report\x18\x1a \x01(\v2\x19.quorate.v1.HistoryReportH\x00R\rhistoryReport\x12G\n" +
 	"\x0facknowledgement\x18\x15 \x01(\v2\x1b.quorate.v1.AcknowledgementH\x00R\x0facknowledgement\x12K\n" +
 	"\x11round_certificate\x18\x16 \x01(\v2\x1c.quorate.v1.RoundCertificateH\x00R\x10roundCertificate\x12<\n" +
 	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
@@ -1505,13 +1522,14 @@ var file_quorate_v1_peer_proto_goTypes = []any{
 	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
 	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
 	(*SubmissionBatch)(nil),      // 20: quorate.v1.SubmissionBatch
-	(*Acknowledgement)(nil),      // 21: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 22: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 23: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 24: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 25: quorate.v1.BlockHeader
-	(*BlockReference)(nil),       // 26: quorate.v1.BlockReference
-	(*LogRange)(nil),             // 27: quorate.v1.LogRange
+	(*HistoryReport)(nil),        // 21: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 22: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 23: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 24: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 25: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 26: quorate.v1.BlockHeader
+	(*BlockReference)(nil),       // 27: quorate.v1.BlockReference
+	(*LogRange)(nil),             // 28: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
@@ -1533,19 +1551,20 @@ var file_quorate_v1_peer_proto_depIdxs = []int32{
 	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
 	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
 	20, // 18: quorate.v1.PeerMessage.announced_batch:type_name -> quorate.v1.SubmissionBatch
-	21, // 19: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	22, // 20: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	23, // 21: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	24, // 22: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	25, // 23: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	26, // 24: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	25, // 25: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	27, // 26: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	21, // 19: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	22, // 20: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	23, // 21: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	24, // 22: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	25, // 23: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	26, // 24: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	27, // 25: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
+	26, // 26: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	28, // 27: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1555,6 +1574,7 @@ func file_quorate_v1_peer_proto_init() {
 	}
 	file_quorate_v1_archive_proto_init()
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_history_proto_init()
 	file_quorate_v1_item_proto_init()
 	file_quorate_v1_log_proto_init()
 	file_quorate_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
@@ -1578,6 +1598,7 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_ElidedBlock)(nil),
 		(*PeerMessage_FullBlocksRequest)(nil),
 		(*PeerMessage_AnnouncedBatch)(nil),
+		(*PeerMessage_HistoryReport)(nil),
 		(*PeerMessage_Acknowledgement)(nil),
 		(*PeerMessage_RoundCertificate)(nil),
 		(*PeerMessage_SyncRequest)(nil),
