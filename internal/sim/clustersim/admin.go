@@ -95,15 +95,15 @@ func (s *simulation) handleCertifiedAdminRecord(result *record.Admin) {
 	s.admin.isOutstanding = false
 	switch {
 	case result.Command.Action == record.ActionSetPolicy && result.Applied:
-		s.countSituation(SituationPolicyChange, 1)
+		s.countCoverage(CoveragePolicyChange, 1)
 	case result.Command.Action == record.ActionReinstateReplica && result.Applied:
-		s.countSituation(SituationReinstatement, 1)
+		s.countCoverage(CoverageReinstatement, 1)
 	}
 }
 
 // handleCertifiedEpoch starts the new machine. Half of the old ones keep running.
 func (s *simulation) handleCertifiedEpoch(source *process) {
-	s.countSituation(SituationEpoch, 1)
+	s.countCoverage(CoverageEpoch, 1)
 	index, key := s.admin.replacement.index, s.admin.replacement.key
 	s.admin.replacement = nil
 	for _, old := range s.listMachines(func(m *machine) bool { return m.index == index }) {

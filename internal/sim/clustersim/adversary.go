@@ -52,7 +52,7 @@ func (s *simulation) drawAdversary() *adversary {
 		falsifiesData:        s.drawChance(0.5),
 		falsifiesStatus:      s.drawChance(0.5),
 		withholdsSubmissions: s.drawChance(0.7),
-		voting:               drawElement(s.random, []votingStrategy{voteWithDivergent, voteWithDivergent, voteNever, voteInvalid}),
+		voting:               drawElement(s.random, []votingStrategy{voteWithDivergent, voteWithDivergent, voteAgainst, voteNever, voteInvalid}),
 	}
 }
 

@@ -93,10 +93,10 @@ func (s *simulation) checkAudits() {
 		if err != nil {
 			s.failCheck(CheckAudit, "record %d of %v: %v", index, m, err)
 		}
-		s.countSituation(SituationAudit, 1)
+		s.countCoverage(CoverageAudit, 1)
 		// The keys of shared blocks start with "b".
 		_ = m.store.Scan([]byte("b"), []byte("c"), func(_, _ []byte) bool {
-			s.countSituation(SituationSharedBlock, 1)
+			s.countCoverage(CoverageSharedBlock, 1)
 			return true
 		})
 	}

@@ -114,6 +114,12 @@ func (s *simulation) appendRecord(encoded []byte) {
 	switch {
 	case entry.Decision != nil:
 		s.checkDecision(entry.Decision)
+	case entry.Standing != nil && entry.Standing.Standing == record.Abstaining:
+		if s.machines[entry.Standing.Replica].adversary == nil {
+			s.countCoverage(CoverageAbstainingHonest, 1)
+		} else {
+			s.countCoverage(CoverageAbstainingByzantine, 1)
+		}
 	case entry.Exclusion != nil:
 		s.checkExclusion(entry.Exclusion)
 	case entry.Epoch != nil:

@@ -26,15 +26,15 @@ func (s *simulation) checkDecision(decision *claim.Decision) {
 	}
 	decided.decision, h.lastDecided = decision, decided
 
-	for situation, isReached := range map[Situation]bool{
-		SituationCommit:         decision.IsCommit(),
-		SituationAbort:          !decision.IsCommit(),
-		SituationExpiry:         decision.AbortReason == claim.Expired,
-		SituationAmendment:      decision.ClaimID != h.originalID,
-		SituationRetriedAttempt: decision.Attempt > 1,
+	for point, isReached := range map[CoveragePoint]bool{
+		CoverageCommit:         decision.IsCommit(),
+		CoverageAbort:          !decision.IsCommit(),
+		CoverageExpiry:         decision.AbortReason == claim.Expired,
+		CoverageAmendment:      decision.ClaimID != h.originalID,
+		CoverageRetriedAttempt: decision.Attempt > 1,
 	} {
 		if isReached {
-			s.countSituation(situation, 1)
+			s.countCoverage(point, 1)
 		}
 	}
 	if decision.IsCommit() {
@@ -52,13 +52,12 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 	if err != nil {
 		s.failCheck(CheckValidity, "the commit of %s fails the checker: %v", decision.ClaimID, err)
 	}
-	verdicts, _ := s.computeVerdicts(decision.ClaimDigest)
 	var honestCount, agreeingCount int
-	for index, verdict := range verdicts {
+	for index, replies := range decided.replies {
 		// The first machine of an index shows whether it was ever Byzantine.
 		if s.machines[index].adversary == nil {
 			honestCount++
-			if verdict == decision.Verdict {
+			if replies[0].Verdict == decision.Verdict {
 				agreeingCount++
 			}
 		}
@@ -70,7 +69,7 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 
 func (s *simulation) checkExclusion(exclusion *record.Exclusion) {
 	s.traceEvent("replica %d is excluded for %s", exclusion.Replica, exclusion.Evidence.Kind)
-	s.countSituation(SituationExclusion, 1)
+	s.countCoverage(CoverageExclusion, 1)
 	membership := s.log.memberships[exclusion.Evidence.GetEpoch()]
 	if _, err := verify.CheckEvidence(&exclusion.Evidence, membership); err != nil {
 		s.failCheck(CheckExclusion, "the evidence against replica %d is invalid: %v", exclusion.Replica, err)

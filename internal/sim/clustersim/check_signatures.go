@@ -28,6 +28,8 @@ type signatureHistory struct {
 	votes   map[signedVote]string
 	// conflicts holds the pairs of honest blocks of one round, which are no evidence.
 	conflicts [][2]*wire.BlockHeader
+	// observeBlock is called with each new block.
+	observeBlock func(*block.Block)
 }
 
 type signedSlot struct {
@@ -66,7 +68,7 @@ type holder struct {
 func newSignatureHistory() signatureHistory {
 	return signatureHistory{
 		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
-		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{},
+		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
 	}
 }
 
@@ -81,15 +83,12 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 			s.checkDurability(p, "checkpoint signature")
 		}
 	}
-	if encoded := content.GetBlock(); encoded != nil {
-		sent := s.network.decoded[string(encoded)].Block
-		if sent == nil {
-			sent = requireValue(block.Decode(encoded))
-		}
+	if sent := s.decodeBlock(content); sent != nil {
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
 			s.checkVotes(p, sent)
 			s.recordSignedBlock(p, sent)
+			s.signed.observeBlock(sent)
 		}
 	}
 }
@@ -155,5 +154,5 @@ func (s *simulation) checkConflict(p *process, round epochRound, earlier *signed
 		s.failCheck(CheckBlockConflict, "%v signs %+v again after it has detected its loss", m, round)
 	}
 	s.traceEvent("%v signs %+v again after an undetected loss", m, round)
-	s.countSituation(SituationHonestConflict, 1)
+	s.countCoverage(CoverageHonestConflict, 1)
 }

@@ -40,7 +40,10 @@ type submission struct {
 	claim   *claim.Claim
 	// order is the index in history.submissions.
 	order int
-	// isAdmitted is set by a quorum of receipts.
+	// replies is indexed by replica.
+	replies []ballotReplies
+	// isOrdered is set by the first receipt of an honest replica, and isAdmitted by a quorum of receipts.
+	isOrdered   bool
 	isAdmitted  bool
 	decision    *claim.Decision
 	isCertified bool
@@ -64,7 +67,9 @@ func (s *simulation) startClient() {
 	for range s.parameters.historyCount {
 		s.startHistory()
 	}
-	s.scheduleReads()
+	if s.parameters.historyCount > 0 {
+		s.scheduleReads()
+	}
 }
 
 func (s *simulation) startHistory() {
@@ -75,7 +80,7 @@ func (s *simulation) startHistory() {
 }
 
 func (s *simulation) addSubmission(h *history, claimID string, attempt int) *submission {
-	added := &submission{history: h, order: len(h.submissions), claim: &claim.Claim{
+	added := &submission{history: h, order: len(h.submissions), replies: s.drawReplies(), claim: &claim.Claim{
 		Terms: claim.Terms{
 			ID: claimID, Attempt: attempt, LossDate: "2026-03-01", ClaimedCents: initialMaxPayoutCents,
 			Coverage: claim.Coverage{Type: "property", LimitCents: initialMaxPayoutCents, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31"},
@@ -90,7 +95,7 @@ func (s *simulation) addSubmission(h *history, claimID string, attempt int) *sub
 
 func (s *simulation) signBatch(signed *submission, predecessor []byte) *batch {
 	content := &wire.SubmissionBatch{
-		ClientKey: signing.GetPublicKey(s.clientKey), BatchNumber: uint64(len(s.client.batches)),
+		ClientKey: signing.GetPublicKey(s.clientKey), BatchNumber: uint64(len(s.client.batches)), LogSize: s.log.certifiedSize,
 		Submissions: []*wire.Submission{{Claim: signed.claim.Encode(), Predecessor: predecessor}},
 	}
 	content.Signature = signing.Sign(s.clientKey, signing.DomainSubmission, s.config.GetOrigin(0), signing.HashSubmissionBatch(content))
@@ -159,7 +164,7 @@ func (s *simulation) submitItem(item *wire.Item) {
 		})
 	}
 	if m.adversary != nil && m.adversary.withholdsSubmissions || !s.isHealed && s.drawChance(0.1) {
-		s.countSituation(SituationReplayedSubmission, 1)
+		s.countCoverage(CoverageReplayedSubmission, 1)
 		submitAfter(s.drawDuration(time.Second, 4*time.Second))
 		submitAfter(s.drawDuration(time.Second, 10*time.Second))
 		return
@@ -169,6 +174,7 @@ func (s *simulation) submitItem(item *wire.Item) {
 
 func (s *simulation) receiveReceipt(sender *machine, receipt ledger.ClientReceipt) {
 	b := s.client.batches[receipt.BatchNumber]
+	b.submission.isOrdered = b.submission.isOrdered || sender.adversary == nil
 	key := receiptKey{receipt.CommitIndex, receipt.Receipts[0].Status}
 	previousCount := bits.OnesCount64(b.reporters[key])
 	b.reporters[key] |= 1 << sender.index
@@ -179,7 +185,7 @@ func (s *simulation) receiveReceipt(sender *machine, receipt ledger.ClientReceip
 	case wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
 		b.submission.isAdmitted = true
 	case wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH:
-		s.countSituation(SituationPredecessorMismatch, 1)
+		s.countCoverage(CoveragePredecessorMismatch, 1)
 		b.isRefused = true
 	}
 }

@@ -101,7 +101,7 @@ func (s *simulation) injectFullRestart() {
 	if !s.drawChance(0.3) {
 		return
 	}
-	s.countSituation(SituationFullRestart, 1)
+	s.countCoverage(CoverageFullRestart, 1)
 	for _, m := range s.listMachines(isRunning) {
 		s.restartMachine(m, s.drawDuration(0, time.Second))
 	}
@@ -137,7 +137,7 @@ func (s *simulation) injectWipe() {
 
 func (s *simulation) wipeMachine(m *machine, outage time.Duration) {
 	s.traceEvent("%v is wiped", m)
-	s.countSituation(SituationWipe, 1)
+	s.countCoverage(CoverageWipe, 1)
 	s.restartMachine(m, outage)
 	s.replaceDisk(m, memstore.New())
 }
@@ -161,7 +161,7 @@ func (s *simulation) injectRollback() {
 			return
 		}
 		s.traceEvent("%v is rolled back by %v", m, delay)
-		s.countSituation(SituationRollback, 1)
+		s.countCoverage(CoverageRollback, 1)
 		s.restartMachine(m, s.drawOutage()/4)
 		s.replaceDisk(m, backup)
 		if isHidden {

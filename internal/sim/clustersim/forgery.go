@@ -50,7 +50,7 @@ func (s *simulation) forgeAccusation(accuser *block.Block) []byte {
 	if len(pairs) == 0 {
 		return nil
 	}
-	s.countSituation(SituationFalseAccusation, 1)
+	s.countCoverage(CoverageFalseAccusation, 1)
 	pair := drawElement(s.random, pairs)
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: record.NewBlockEquivocation(pair[0], pair[1]).Encode()}})
 }

@@ -32,6 +32,9 @@ type machine struct {
 	isUnrecovered bool
 	lossTime      time.Duration
 	highestSigned epochRound
+
+	egress, ingress networkInterface
+	cpuTime         time.Duration
 }
 
 // process is one incarnation. It does what the host of a replica must do.
@@ -45,7 +48,12 @@ type process struct {
 	resumeTime  time.Duration
 	connected   []bool
 
-	isSyncing bool
+	// isBusy holds while the event loop computes or syncs an output.
+	isBusy bool
+	// hasInput is set by an input that arrives meanwhile.
+	hasInput bool
+	// inputCost is the CPU time of the inputs since the last Advance.
+	inputCost time.Duration
 	// timerTime is the time of the earliest scheduled Advance, or 0.
 	timerTime time.Duration
 	// hasNewHighestRound is set once this process has signed above all earlier ones.
@@ -58,6 +66,7 @@ func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)"
 
 func (s *simulation) addMachine(index int, key ed25519.PrivateKey) *machine {
 	added := &machine{id: len(s.machines), index: index, key: key, store: memstore.New()}
+	added.limitBandwidth(s.parameters.bitsPerSecond)
 	s.machines = append(s.machines, added)
 	return added
 }
@@ -75,6 +84,8 @@ func (s *simulation) listMachines(matches func(*machine) bool) []*machine {
 func isHonestMember(m *machine) bool { return m.adversary == nil && !m.isRetired }
 
 func isRunning(m *machine) bool { return m.process != nil }
+
+func isReady(m *machine) bool { return isRunning(m) && m.process.IsReady() }
 
 func (s *simulation) getClock(p *process) time.Duration { return s.now + p.clockOffset }
 
@@ -104,7 +115,7 @@ func (s *simulation) startMachine(m *machine) {
 	}
 	s.traceEvent("%v starts at commit %d", m, p.GetLedger().GetCommitIndex())
 	if p.GetLedger().IsImporting() {
-		s.countSituation(SituationCrashInTransfer, 1)
+		s.countCoverage(CoverageCrashInTransfer, 1)
 	}
 	m.process = p
 	s.advanceProcess(p)
@@ -121,7 +132,7 @@ func (s *simulation) crashMachine(m *machine) {
 	keptCount := drawElement(s.random, []int{0, s.random.IntN(unsyncedCount + 1), unsyncedCount})
 	s.traceEvent("%v crashes and keeps %d of %d unsynced batches", m, keptCount, unsyncedCount)
 	if keptCount < unsyncedCount {
-		s.countSituation(SituationLostWrites, 1)
+		s.countCoverage(CoverageLostWrites, 1)
 	}
 	s.countReplicaEvents(p)
 	m.store.SetInjector(nil)
@@ -137,10 +148,10 @@ func (s *simulation) replaceDisk(m *machine, store *memstore.Store) {
 
 func (s *simulation) countReplicaEvents(p *process) {
 	counters := p.GetCounters()
-	s.countSituation(SituationStateTransfer, int(counters.StateTransfers))
-	s.countSituation(SituationRejectedResponse, int(counters.RejectedResponses))
-	s.countSituation(SituationIncarnationConflict, int(counters.IncarnationConflicts))
-	s.countSituation(SituationLeaderTimeout, int(counters.LeaderTimeouts))
+	s.countCoverage(CoverageStateTransfer, int(counters.StateTransfers))
+	s.countCoverage(CoverageRejectedResponse, int(counters.RejectedResponses))
+	s.countCoverage(CoverageIncarnationConflict, int(counters.IncarnationConflicts))
+	s.countCoverage(CoverageLeaderTimeout, int(counters.LeaderTimeouts))
 }
 
 // scheduleOnProcess runs run after delay and after any pause of p, unless p has ended.
@@ -161,7 +172,7 @@ func (s *simulation) runOnProcess(p *process, run func()) {
 // scheduleAdvance ensures an Advance within delay.
 func (s *simulation) scheduleAdvance(p *process, delay time.Duration) {
 	timerTime := s.now + max(delay, 10*time.Microsecond)
-	if p.isSyncing || p.timerTime != 0 && p.timerTime <= timerTime {
+	if p.isBusy || p.timerTime != 0 && p.timerTime <= timerTime {
 		return
 	}
 	p.timerTime = timerTime
@@ -174,39 +185,49 @@ func (s *simulation) scheduleAdvance(p *process, delay time.Duration) {
 
 // notifyInput schedules the Advance that follows an input. The delay batches some inputs.
 func (s *simulation) notifyInput(p *process) {
-	s.scheduleAdvance(p, s.drawDuration(0, s.parameters.maxNetworkDelay/4))
+	p.hasInput = p.isBusy
+	s.scheduleAdvance(p, s.drawDuration(0, s.parameters.maxInputDelay))
 }
 
 func (s *simulation) advanceProcess(p *process) {
 	p.timerTime = 0
-	output, err := p.Advance(s.getClock(p))
+	var output replica.Output
+	var err error
+	cost := p.inputCost + s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
+	p.inputCost, p.machine.cpuTime = 0, p.machine.cpuTime+cost
 	if err != nil {
 		s.handleFailure(p.machine, err)
 		return
 	}
 	if p.HasLostState() && !p.hasDetectedLoss {
 		p.hasDetectedLoss = true
-		s.countSituation(SituationDetectedLoss, 1)
+		s.countCoverage(CoverageDetectedLoss, 1)
 		s.traceEvent("%v detects lost state", p.machine)
 	}
-	if !output.Sync {
-		s.performOutput(p, output)
-		s.scheduleAdvance(p, output.Deadline-s.getClock(p))
-		return
+	if output.Sync {
+		cost += s.drawDuration(0, s.parameters.maxSyncDelay)
+		if !s.isHealed && s.drawChance(0.005) {
+			cost += s.drawDuration(0, 500*time.Millisecond)
+		}
 	}
-	p.isSyncing = true
-	delay := s.drawDuration(0, s.parameters.maxSyncDelay)
-	if !s.isHealed && s.drawChance(0.005) {
-		delay = s.drawDuration(0, 500*time.Millisecond)
-	}
-	s.scheduleOnProcess(p, delay, func() {
-		if err := p.machine.store.Sync(); err != nil {
+	p.isBusy = true
+	s.scheduleOnProcess(p, cost, func() {
+		// Messages are delivered by later events, so no peer acts before observeProcess.
+		err := output.SyncAndSend(p.machine.store, func(message replica.Message) {
+			s.observeMessage(p, message.Content)
+			s.sendMessage(p, message)
+		})
+		if err != nil {
 			s.handleFailure(p.machine, err)
 			return
 		}
-		p.isSyncing = false
+		p.isBusy = false
 		s.performOutput(p, output)
-		s.scheduleAdvance(p, 0)
+		if p.hasInput {
+			output.Deadline = 0
+		}
+		p.hasInput = false
+		s.scheduleAdvance(p, output.Deadline-s.getClock(p))
 	})
 }
 
@@ -214,7 +235,7 @@ func (s *simulation) handleFailure(m *machine, err error) {
 	if !errors.Is(err, memstore.ErrInjected) {
 		s.failCheck(CheckNoPanic, "%v failed: %v", m, err)
 	}
-	s.countSituation(SituationStorageFailure, 1)
+	s.countCoverage(CoverageStorageFailure, 1)
 	s.restartMachine(m, s.drawOutage())
 }
 
@@ -225,10 +246,6 @@ func (s *simulation) restartMachine(m *machine, outage time.Duration) {
 
 func (s *simulation) performOutput(p *process, output replica.Output) {
 	s.observeProcess(p)
-	for _, message := range output.Messages {
-		s.observeMessage(p, message.Content)
-		s.sendMessage(p, message)
-	}
 	for _, attempt := range output.Attempts {
 		s.scheduleVote(p, attempt)
 	}

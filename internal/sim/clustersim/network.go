@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -25,9 +26,38 @@ type network struct {
 	lastArrival map[link]time.Duration
 	// intercept, if set by a scripted test, takes over the deliveries for which it returns true.
 	intercept func(receiver *machine, content *wire.PeerMessage, deliver func()) bool
-	// decoded memoizes Replica.Decode for valid blocks, whose signature check would otherwise
-	// dominate the run time.
-	decoded map[string]replica.Inbound
+	// rewrite, if set by an attack, replaces a message before it is sent, or drops it by returning nil.
+	rewrite func(sender, receiver *machine, content *wire.PeerMessage) *wire.PeerMessage
+	// decoded memoizes Replica.Decode for valid blocks, and blocks memoizes block.Decode. Otherwise
+	// hashing each block at each receiver would dominate the run time.
+	decoded map[encodingKey]replica.Inbound
+	blocks  map[encodingKey]*block.Block
+}
+
+// encodingKey identifies the bytes of an encoded block by their address. They never change once sent.
+type encodingKey struct {
+	first  *byte
+	length int
+}
+
+// getEncodingKey returns the zero value unless content is a block.
+func getEncodingKey(content *wire.PeerMessage) encodingKey {
+	if encoded := content.GetBlock(); len(encoded) > 0 {
+		return encodingKey{&encoded[0], len(encoded)}
+	}
+	return encodingKey{}
+}
+
+// decodeBlock returns nil unless content is a well-formed block.
+func (s *simulation) decodeBlock(content *wire.PeerMessage) *block.Block {
+	key := getEncodingKey(content)
+	if key.length == 0 {
+		return nil
+	}
+	if s.network.blocks[key] == nil {
+		s.network.blocks[key], _ = block.Decode(content.GetBlock())
+	}
+	return s.network.blocks[key]
 }
 
 // isLinked reports whether messages pass from sender to receiver: each must accept the other's key.
@@ -56,6 +86,11 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 			continue
 		}
 		content, delay := message.Content, s.drawNetworkDelay()
+		if s.network.rewrite != nil {
+			if content = s.network.rewrite(sender.machine, m, content); content == nil {
+				continue
+			}
+		}
 		if sender.machine.adversary != nil {
 			if message.Peer == replica.Broadcast && content.GetBlock() != nil && s.isForging(sender.machine.adversary) {
 				content = s.forgeBlock(sender.machine, content.GetBlock())
@@ -66,15 +101,20 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 			}
 			delay += addedDelay
 		}
-		if route := (link{sender.machine.id, m.id}); !s.network.isReordering {
-			delay = max(delay, s.network.lastArrival[route]-s.now)
-			s.network.lastArrival[route] = s.now + delay
-		}
-		receiver := m.process
-		deliver := func() { s.runOnProcess(receiver, func() { s.receiveMessage(receiver, sender.machine, content) }) }
-		if s.network.intercept == nil || !s.network.intercept(m, content, deliver) {
-			s.scheduleAfter(delay, deliver)
-		}
+		s.transmitMessage(sender.machine, m.process, content, delay)
+	}
+}
+
+// transmitMessage delivers content after its transmission time plus delay.
+func (s *simulation) transmitMessage(sender *machine, receiver *process, content *wire.PeerMessage, delay time.Duration) {
+	delay += s.reserveBandwidth(sender, receiver.machine, content.SizeVT())
+	if route := (link{sender.id, receiver.machine.id}); !s.network.isReordering {
+		delay = max(delay, s.network.lastArrival[route]-s.now)
+		s.network.lastArrival[route] = s.now + delay
+	}
+	deliver := func() { s.runOnProcess(receiver, func() { s.receiveMessage(receiver, sender, content) }) }
+	if s.network.intercept == nil || !s.network.intercept(receiver.machine, content, deliver) {
+		s.scheduleAfter(delay, deliver)
 	}
 }
 
@@ -86,16 +126,25 @@ func (s *simulation) receiveMessage(receiver *process, sender *machine, content 
 	if !acceptsKey(receiver, sender) {
 		return
 	}
-	inbound, isValid := s.network.decoded[string(content.GetBlock())]
+	key, sizeCost := getEncodingKey(content), time.Duration(content.SizeVT())*byteCost
+	inbound, isValid := s.network.decoded[key]
+	decodingCost := sizeCost + verificationCost
 	if !isValid || inbound.Block.Epoch > receiver.GetMembership().Epoch {
-		if inbound, isValid = receiver.Decode(content); !isValid {
-			return
-		}
-		if inbound.Block != nil {
-			s.network.decoded[string(content.GetBlock())] = inbound
+		decodingCost = sizeCost + s.measureSignatures(func() { inbound, isValid = receiver.Decode(content) })
+		if isValid && key.length > 0 {
+			s.network.decoded[key] = inbound
 		}
 	}
-	receiver.Receive(s.getClock(receiver), sender.index, inbound)
+	route := link{sender.id, receiver.machine.id}
+	s.network.lastArrival[route] = max(s.network.lastArrival[route], s.now) + decodingCost
+	receiver.machine.cpuTime += decodingCost
+	if !isValid {
+		return
+	}
+	receiver.inputCost += messageCost + sizeCost + s.measureSignatures(func() { receiver.Receive(s.getClock(receiver), sender.index, inbound) })
+	if inbound.Block != nil {
+		receiver.inputCost += time.Duration(len(inbound.Block.Items)) * itemCost
+	}
 	s.notifyInput(receiver)
 }
 

@@ -3,6 +3,8 @@ package clustersim
 import (
 	"math/rand/v2"
 	"time"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
 )
 
 // familyCount gives families of 4, 3, 3 and 3 replicas in a committee of 13.
@@ -21,6 +23,12 @@ type parameters struct {
 
 	maxNetworkDelay time.Duration
 	maxSyncDelay    time.Duration
+	// maxInputDelay is the longest that the event loop takes to wake up for an input.
+	maxInputDelay time.Duration
+	// bitsPerSecond is the bandwidth of each machine in each direction; 0 is unlimited.
+	bitsPerSecond int
+	// hasDivergentModel makes the model of replica 0 wrong on every claim.
+	hasDivergentModel bool
 	// historyCount is the number of claim histories that the client extends concurrently.
 	historyCount int
 
@@ -47,10 +55,23 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		expiry:            drawMilliseconds(2000, 5000),
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),
+		maxInputDelay:     drawMilliseconds(1, 5, 15),
+		bitsPerSecond:     drawElement(random, []int{0, 100e6, 1e9}),
+		hasDivergentModel: random.IntN(8) == 0,
 		historyCount:      1 + random.IntN(4),
 		faultDuration:     drawMilliseconds(8000, 15000, 25000),
 		meanFaultInterval: drawMilliseconds(300, 800, 2000),
 		faultMask:         random.Uint64() | random.Uint64()&random.Uint64(),
+	}
+}
+
+// buildProductionParameters returns the parameters of a timed run, which has no faults or clients of its own.
+func buildProductionParameters(maxNetworkDelay time.Duration) parameters {
+	config := consensus.NewConfig(productionReplicaCount, 0)
+	return parameters{
+		replicaCount: productionReplicaCount, garbageDepth: config.GarbageDepth, minRoundInterval: config.MinRoundInterval,
+		quorumTimeout: config.MinQuorumTimeout, expiry: 20 * time.Second,
+		maxNetworkDelay: maxNetworkDelay, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: time.Millisecond, bitsPerSecond: 1e9,
 	}
 }
 

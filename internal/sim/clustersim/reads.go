@@ -49,7 +49,7 @@ func (s *simulation) attemptRead(h *history, handle func(*wire.ClaimState)) {
 		if bits.OnesCount64(repliers) < s.getQuorum() {
 			return
 		}
-		s.countSituation(SituationQuorumRead, 1)
+		s.countCoverage(CoverageQuorumRead, 1)
 		if decidedCount < expectedCount {
 			s.failCheck(CheckRead, "replicas %b report %d decisions of %s; %d were certified", repliers, decidedCount, h.originalID, expectedCount)
 		}

@@ -22,7 +22,7 @@ func runScripted(t *testing.T, seed uint64, replicaCount int, script func(*simul
 	s := newSimulation(buildOptions(seed, replicaCount), rand.New(rand.NewPCG(seed, 0)), parameters{
 		replicaCount: replicaCount, garbageDepth: 6, snapshotInterval: 4, minRoundInterval: 50 * time.Millisecond,
 		quorumTimeout: time.Second, expiry: 5 * time.Second,
-		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, historyCount: 3,
+		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: 1250 * time.Microsecond, historyCount: 3,
 	})
 	require.NoError(t, s.runScript(func() {
 		s.runFor(2 * time.Second)
@@ -147,20 +147,20 @@ func TestFetchOfPrunedRoundsBecomesStateTransfer(t *testing.T) {
 // TestCrashDuringStateTransfer fails each write of an empty replica in turn.
 func TestCrashDuringStateTransfer(t *testing.T) {
 	t.Parallel()
-	counts := map[Situation]int{}
+	counts := map[CoveragePoint]int{}
 	for writeIndex := range 30 {
 		report := runScripted(t, uint64(writeIndex), 4, func(s *simulation) {
 			s.runFor(time.Second)
 			m := s.machines[1]
 			s.wipeMachine(m, 0)
 			s.failWrite(m, writeIndex/2, func() bool { return true })
-			waitUntil(t, s, 10*time.Second, func() bool { return s.report.Counts[SituationStorageFailure] > 0 })
+			waitUntil(t, s, 10*time.Second, func() bool { return s.report.Counts[CoverageStorageFailure] > 0 })
 		})
-		for situation, count := range report.Counts {
-			counts[situation] += count
+		for point, count := range report.Counts {
+			counts[point] += count
 		}
 	}
-	requireReached(t, counts, SituationStateTransfer, SituationCrashInTransfer)
+	requireReached(t, counts, CoverageStateTransfer, CoverageCrashInTransfer)
 }
 
 // TestStateTransferRejectsFalseData alters one byte of the first snapshot and the first records
@@ -235,7 +235,7 @@ func TestReplicaThatKnowsOneCurrentKeyCatchesUp(t *testing.T) {
 		}
 		s.runFor(3 * time.Second)
 	})
-	require.Equal(t, 2, report.Counts[SituationEpoch])
+	require.Equal(t, 2, report.Counts[CoverageEpoch])
 }
 
 func restartAllMachines(s *simulation) {
@@ -252,8 +252,8 @@ func TestFullRestart(t *testing.T) {
 			requireNewCertificate(t, s, 4*time.Second)
 		}
 	})
-	requireReached(t, report.Counts, SituationLostWrites)
-	require.Zero(t, report.Counts[SituationDetectedLoss])
+	requireReached(t, report.Counts, CoverageLostWrites)
+	require.Zero(t, report.Counts[CoverageDetectedLoss])
 }
 
 // TestFullRestartAtEpochBoundary restarts every replica after it has stored the last commit of an
@@ -269,7 +269,7 @@ func TestFullRestartAtEpochBoundary(t *testing.T) {
 		s.runFor(time.Second)
 		restartAllMachines(s)
 	})
-	requireReached(t, report.Counts, SituationEpoch)
+	requireReached(t, report.Counts, CoverageEpoch)
 }
 
 // TestReportOfReplacedKeyDoesNotCount wipes a replica, which then knows only the first keys and
@@ -308,6 +308,6 @@ func TestRestoreOfHalfTheDisks(t *testing.T) {
 			}
 			s.runFor(time.Second)
 		})
-		require.Equal(t, 2, report.Counts[SituationDetectedLoss])
+		require.Equal(t, 2, report.Counts[CoverageDetectedLoss])
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -22,7 +23,17 @@ var (
 	maxFailures  = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	onlyCheck    = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
 	isTracing    = flag.Bool("trace-events", false, "print the faults and stages of each run")
+	usesEd25519  = flag.Bool("ed25519", false, "make real signatures, which is several times slower and turns off their part of the CPU model")
 )
+
+func TestMain(m *testing.M) {
+	if flag.Parse(); !*usesEd25519 {
+		installHashSignatures()
+	}
+	// A run allocates quickly and retains little.
+	debug.SetGCPercent(400)
+	m.Run()
+}
 
 // TestSeeds runs a range of seeds. To reproduce one:
 //
@@ -31,7 +42,7 @@ func TestSeeds(t *testing.T) {
 	var (
 		mutex         sync.Mutex
 		failureCount  int
-		counts        = map[Situation]int{}
+		counts        = map[CoveragePoint]int{}
 		runsBySize    = map[int]int{}
 		recoveryTimes []time.Duration
 		group         errgroup.Group
@@ -54,8 +65,8 @@ func TestSeeds(t *testing.T) {
 			} else if report.RecoveryTime > livenessTimeout/2 {
 				t.Logf("seed %d, %d replicas: recovery took %v", seed, report.ReplicaCount, report.RecoveryTime)
 			}
-			for situation, count := range report.Counts {
-				counts[situation] += count
+			for point, count := range report.Counts {
+				counts[point] += count
 			}
 			runsBySize[report.ReplicaCount]++
 			recoveryTimes = append(recoveryTimes, report.RecoveryTime)
@@ -68,17 +79,18 @@ func TestSeeds(t *testing.T) {
 	runCount := len(recoveryTimes)
 	t.Logf("runs by committee size: %v; recovery time p50 %v, p99 %v, max %v",
 		runsBySize, recoveryTimes[runCount/2], recoveryTimes[runCount*99/100], recoveryTimes[runCount-1])
-	for _, situation := range slices.Sorted(maps.Keys(counts)) {
-		t.Logf("%s: %d", situation, counts[situation])
+	for _, point := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%s: %d", point, counts[point])
 	}
 	if runCount >= 300 && *onlyCheck == "" {
 		requireReached(t, counts,
-			SituationCommit, SituationAbort, SituationExpiry, SituationAmendment, SituationRetriedAttempt,
-			SituationPredecessorMismatch, SituationReplayedSubmission, SituationQuorumRead, SituationAudit,
-			SituationExclusion, SituationReinstatement, SituationEpoch, SituationPolicyChange, SituationLostWrites,
-			SituationStorageFailure, SituationCrashInTransfer, SituationFullRestart, SituationWipe, SituationRollback,
-			SituationDetectedLoss, SituationHonestConflict, SituationIncarnationConflict, SituationStateTransfer,
-			SituationSharedBlock, SituationRejectedResponse, SituationFalseAccusation, SituationLeaderTimeout)
+			CoverageCommit, CoverageAbort, CoverageExpiry, CoverageAmendment, CoverageRetriedAttempt,
+			CoveragePredecessorMismatch, CoverageReplayedSubmission, CoverageQuorumRead, CoverageAudit,
+			CoverageExclusion, CoverageReinstatement, CoverageEpoch, CoveragePolicyChange, CoverageLostWrites,
+			CoverageStorageFailure, CoverageCrashInTransfer, CoverageFullRestart, CoverageWipe, CoverageRollback,
+			CoverageDetectedLoss, CoverageHonestConflict, CoverageIncarnationConflict, CoverageStateTransfer,
+			CoverageSharedBlock, CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
+			CoverageAbstainingHonest, CoverageAbstainingByzantine)
 	}
 }
 
@@ -90,10 +102,10 @@ func buildOptions(seed uint64, replicaCount int) Options {
 	return options
 }
 
-func requireReached(t *testing.T, counts map[Situation]int, situations ...Situation) {
+func requireReached(t *testing.T, counts map[CoveragePoint]int, points ...CoveragePoint) {
 	t.Helper()
-	for _, situation := range situations {
-		require.Positive(t, counts[situation], "no run reached %s", situation)
+	for _, point := range points {
+		require.Positive(t, counts[point], "no run reached %s", point)
 	}
 }
 

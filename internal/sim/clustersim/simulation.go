@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
@@ -27,8 +28,8 @@ type Options struct {
 // Report describes a run.
 type Report struct {
 	ReplicaCount int
-	// Counts shows which situations the run reached.
-	Counts map[Situation]int
+	// Counts shows which coverage points the run reached.
+	Counts map[CoveragePoint]int
 	// RecoveryTime is the virtual time from the heal until all liveness conditions held.
 	RecoveryTime time.Duration
 	// Fingerprint covers the time of every event and the final log.
@@ -64,6 +65,9 @@ type simulation struct {
 	client   client
 	admin    admin
 
+	// signatureCost is the CPU time of all signatures so far, if the simulation is metered.
+	signatureCost time.Duration
+
 	isHealed bool
 	report   Report
 }
@@ -82,7 +86,7 @@ func Run(options Options) (Report, error) {
 
 func newSimulation(options Options, random *rand.Rand, parameters parameters) *simulation {
 	s := &simulation{options: options, parameters: parameters, random: random}
-	s.report = Report{ReplicaCount: parameters.replicaCount, Counts: map[Situation]int{}}
+	s.report = Report{ReplicaCount: parameters.replicaCount, Counts: map[CoveragePoint]int{}}
 	s.clientKey, s.adminKey = s.generateKey(), s.generateKey()
 	s.config = &cluster.Config{
 		Version: cluster.FormatVersion, ID: "simulation", Simulated: true,
@@ -97,7 +101,7 @@ func newSimulation(options Options, random *rand.Rand, parameters parameters) *s
 			Index: index, Family: string(rune('a' + index%familyCount)), VerifierKey: simkeys.FormatVerifierKey(index, key),
 		})
 	}
-	s.network = network{lastArrival: map[link]time.Duration{}, decoded: map[string]replica.Inbound{}}
+	s.network = network{lastArrival: map[link]time.Duration{}, decoded: map[encodingKey]replica.Inbound{}, blocks: map[encodingKey]*block.Block{}}
 	s.log, s.signed, s.admin = newCanonicalLog(s.config), newSignatureHistory(), newAdmin()
 	s.assignAdversaries()
 	return s
@@ -129,8 +133,8 @@ func (s *simulation) failCheck(check Check, format string, arguments ...any) {
 	panic(&Violation{Check: check, Time: s.now, Detail: fmt.Sprintf(format, arguments...)})
 }
 
-func (s *simulation) countSituation(situation Situation, count int) {
-	s.report.Counts[situation] += count
+func (s *simulation) countCoverage(point CoveragePoint, count int) {
+	s.report.Counts[point] += count
 }
 
 func (s *simulation) traceEvent(format string, arguments ...any) {

@@ -1,9 +1,7 @@
 package clustersim
 
 import (
-	"encoding/binary"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -11,17 +9,33 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const initialMaxPayoutCents = 1_000_000
+const (
+	initialMaxPayoutCents = 1_000_000
+	// infiniteLatency is the latency of a ballot that is never cast.
+	infiniteLatency = 1000 * time.Hour
+)
 
-// votingStrategy is how a Byzantine replica votes.
+// votingStrategy is how a Byzantine replica deviates from its model's replies.
 type votingStrategy int
 
 const (
-	// voteWithDivergent joins the wrong verdict whenever honest replicas may give it too.
-	voteWithDivergent votingStrategy = iota
+	voteAsScripted votingStrategy = iota
+	// voteWithDivergent joins the wrong verdict whenever another model gives it.
+	voteWithDivergent
+	// voteAgainst gives the wrong verdict on every claim, which makes the replica abstaining.
+	voteAgainst
 	voteNever
 	voteInvalid
 )
+
+// modelReply is the result of one model call. Approve is the right verdict.
+type modelReply struct {
+	Verdict claim.Verdict `json:",omitzero"`
+	Latency time.Duration
+}
+
+// ballotReplies holds the replies for one replica's first and second ballot on one attempt.
+type ballotReplies [2]modelReply
 
 // buildPolicy returns a policy that caps the payout. Honest votes are near the cap, so a vote
 // under one policy fails the checker of a lower one.
@@ -31,43 +45,56 @@ func buildPolicy(maxPayoutCents int64) []byte {
 		"codes": [{"code": "COVERED", "verdict": "approve"}, {"code": "EXCLUDED", "verdict": "deny"}]}`, maxPayoutCents)
 }
 
-// computeVerdicts returns the verdict of each replica's model on one attempt, and whether the
-// attempt is one on which models diverge. Approve is the right verdict.
-func (s *simulation) computeVerdicts(claimDigest claim.Digest) (verdicts []claim.Verdict, isAmbiguous bool) {
-	random := rand.New(rand.NewPCG(s.options.Seed, binary.BigEndian.Uint64(claimDigest[:])))
-	divergence := drawElement(random, []float64{0, 0, 0, 0, 0.15, 0.4})
-	for range s.parameters.replicaCount {
-		switch draw := random.Float64(); {
-		case draw < divergence:
-			verdicts = append(verdicts, claim.Deny)
-		case draw > 0.97:
-			verdicts = append(verdicts, claim.NoVerdict)
-		default:
-			verdicts = append(verdicts, claim.Approve)
+// drawReplies returns the replies of each replica's model on one attempt.
+func (s *simulation) drawReplies() []ballotReplies {
+	replies := make([]ballotReplies, s.parameters.replicaCount)
+	divergence := drawElement(s.random, []float64{0, 0, 0, 0, 0.15, 0.4})
+	for index := range replies {
+		for ballot := range replies[index] {
+			reply := modelReply{claim.Approve, s.drawDuration(0, 400*time.Millisecond)}
+			switch draw := s.random.Float64(); {
+			case draw < divergence || index == 0 && s.parameters.hasDivergentModel:
+				reply.Verdict = claim.Deny
+			case draw > 0.97:
+				reply.Verdict = claim.NoVerdict
+			}
+			if s.drawChance(0.02) {
+				reply.Latency = s.drawDuration(0, 2*s.parameters.expiry)
+			}
+			replies[index][ballot] = reply
 		}
 	}
-	return verdicts, divergence > 0
+	return replies
+}
+
+func (s *submission) hasDenial() bool {
+	for _, replies := range s.replies {
+		if replies[0].Verdict == claim.Deny {
+			return true
+		}
+	}
+	return false
 }
 
 // scheduleVote answers after a model latency. The amount differs with each call, so a replica
 // that asked twice and signed both answers would equivocate.
 func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	facts := attempt.Claim.GetFacts()
-	verdicts, isAmbiguous := s.computeVerdicts(facts.ComputeDigest())
-	verdict := verdicts[p.machine.index]
+	submitted := s.client.submissions[facts.ComputeDigest()]
+	reply := submitted.replies[p.machine.index][0]
 	payoutCents := s.admin.maxPayoutsByPolicy[attempt.Policy.GetDigest()] - s.random.Int64N(100)
 	if a := p.machine.adversary; a != nil {
 		switch {
 		case a.voting == voteNever:
 			return
 		case a.voting == voteInvalid && s.drawChance(0.2):
-			verdict, payoutCents = claim.Approve, 2*initialMaxPayoutCents
-		case isAmbiguous:
-			verdict = claim.Deny
+			reply.Verdict, payoutCents = claim.Approve, 2*initialMaxPayoutCents
+		case a.voting == voteAgainst || a.voting != voteAsScripted && submitted.hasDenial():
+			reply.Verdict = claim.Deny
 		}
 	}
-	vote := &wire.Vote{Subject: attempt.Subject[:], Verdict: uint32(verdict), PromptVersion: "v1"}
-	switch verdict {
+	vote := &wire.Vote{Subject: attempt.Subject[:], Verdict: uint32(reply.Verdict), PromptVersion: "v1"}
+	switch reply.Verdict {
 	case claim.Approve:
 		vote.PayoutCents, vote.ReasonCodes = payoutCents, []string{"COVERED"}
 	case claim.Deny:
@@ -75,11 +102,7 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	default:
 		vote.AbstentionReason = "malformed"
 	}
-	latency := s.drawDuration(0, 400*time.Millisecond)
-	if s.drawChance(0.02) {
-		latency = s.drawDuration(0, 2*s.parameters.expiry)
-	}
-	s.scheduleOnProcess(p, latency, func() {
+	s.scheduleOnProcess(p, reply.Latency, func() {
 		s.signed.answers[modelAnswer{p.machine, string(wire.Encode(vote))}] = true
 		p.AddVote(vote)
 		s.notifyInput(p)

@@ -1,0 +1,121 @@
+package clustersim
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// attackPlan determines one timed run: a workload within the stated limits, and everything that
+// the Byzantine replicas do. The search stores plans as JSON.
+type attackPlan struct {
+	Seed            uint64
+	MaxNetworkDelay time.Duration
+	Byzantine       replicaset.Set
+
+	// BurstCount claims arrive at once, and then claims arrive at the peak rate for LoadDuration.
+	BurstCount   int
+	LoadDuration time.Duration
+	// The honest models of Slow answer after SlowLatency, and the others after FastLatency.
+	Slow                     replicaset.Set
+	SlowLatency, FastLatency time.Duration
+	// Profiles apply to the claims in rotation.
+	Profiles []claimProfile
+
+	Rules []attackRule
+}
+
+// claimProfile holds the ballots on one claim. Honest second ballots approve.
+type claimProfile struct {
+	// Denying and Abstaining are the honest replicas whose first ballots do not approve.
+	Denying, Abstaining replicaset.Set
+	// Byzantine holds the ballots of the Byzantine replicas in index order.
+	Byzantine [4]ballotReplies
+}
+
+// attackAction is what an attackRule does.
+type attackAction string
+
+const (
+	// These actions change the messages of Kinds that Senders send to Receivers.
+	actionDrop  attackAction = "drop"
+	actionDelay attackAction = "delay"
+	// actionReplay sends Count more copies after Delay.
+	actionReplay attackAction = "replay"
+	// actionFalsify changes the fields that Salt selects.
+	actionFalsify attackAction = "falsify"
+
+	// actionIgnore discards the messages of Kinds that Receivers send to Senders.
+	actionIgnore attackAction = "ignore"
+	// actionAlter replaces the own blocks of Senders by versions with the rule's blockEdit.
+	actionAlter attackAction = "alter"
+	// actionForge makes each of Senders sign Count more blocks with the rule's blockEdit, RoundOffset
+	// rounds from the current one, and send them to Receivers after Delay.
+	actionForge attackAction = "forge"
+	// actionLoad keeps the rounds at full speed with items that the ledger ignores.
+	actionLoad attackAction = "load"
+)
+
+// attackRule applies from Start for Duration, in every round that is a multiple of RoundPeriod.
+type attackRule struct {
+	Action             attackAction
+	Senders, Receivers replicaset.Set
+	// Kinds has one bit for each field number of wire.PeerMessage. Bit 0 selects the sender's own
+	// blocks, and the bit of the block field selects the blocks that it relays.
+	Kinds           uint64
+	Start, Duration time.Duration
+	RoundPeriod     uint64
+	Delay           time.Duration
+	Count           int
+	RoundOffset     int
+	Salt            uint64
+	blockEdit
+}
+
+// blockEdit describes how a signed block differs from an honest one.
+type blockEdit struct {
+	// KeepsIncarnation makes a conflict evidence.
+	KeepsIncarnation bool
+	// OmittedParents are left out as long as a quorum of parents remains.
+	OmittedParents replicaset.Set
+	// ReferencesForgery adds the last block that an earlier rule has signed as a parent.
+	ReferencesForgery bool
+	// FalseParentDepth, unless 0, adds a nonexistent parent that many rounds back.
+	FalseParentDepth uint64
+	// FalsifiesClocks changes the watermark and the fields of the items other than votes.
+	FalsifiesClocks bool
+	// PaddingBytes and ForgedBatchCount add items that cost bandwidth and signature checks.
+	PaddingBytes, ForgedBatchCount int
+}
+
+// runPlan returns a *Violation if the run fails a check of the simulation.
+func runPlan(plan attackPlan, options Options) (measurement, error) {
+	options.Seed = plan.Seed
+	return runTimed(options, plan.MaxNetworkDelay, plan.Byzantine, func(r *timedRun) {
+		startAttack(newCoalition(r), plan.Rules)
+		getReplies := func(index int) ballotReplies { return plan.getReplies(len(r.claims), index) }
+		for range plan.BurstCount {
+			r.submitClaim(getReplies)
+		}
+		r.runLoad(peakClaimInterval, plan.LoadDuration, getReplies)
+	})
+}
+
+func (p attackPlan) getReplies(claimIndex, replica int) ballotReplies {
+	profile := p.Profiles[claimIndex%len(p.Profiles)]
+	if p.Byzantine.Contains(replica) {
+		return profile.Byzantine[(p.Byzantine & (1<<replica - 1)).Count()]
+	}
+	approval := modelReply{claim.Approve, p.FastLatency}
+	if p.Slow.Contains(replica) {
+		approval.Latency = p.SlowLatency
+	}
+	replies := ballotReplies{approval, approval}
+	if profile.Denying.Contains(replica) {
+		replies[0].Verdict = claim.Deny
+	} else if profile.Abstaining.Contains(replica) {
+		replies[0].Verdict = claim.NoVerdict
+	}
+	return replies
+}

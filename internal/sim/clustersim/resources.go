@@ -1,0 +1,57 @@
+package clustersim
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+)
+
+// The CPU model follows the node. Each peer's messages are decoded on a goroutine of their own, so
+// that cost delays only that peer's later messages. Everything else shares the event loop, and
+// delays the next output. Signatures are counted; the other costs are estimated from sizes.
+const (
+	// messageCost and itemCost are charged to the event loop.
+	messageCost = 5 * time.Microsecond
+	itemCost    = time.Microsecond
+	// byteCost is charged twice: to the peer's goroutine for hashing, and to the event loop for storing.
+	byteCost = time.Nanosecond
+	// framingBytes approximates the TCP, TLS and gRPC headers of a message.
+	framingBytes = 100
+)
+
+// networkInterface is one direction of a machine's network interface. The flows that have a backlog
+// share it equally, as TCP connections do.
+type networkInterface struct {
+	// bitsPerSecond is 0 for an unlimited interface.
+	bitsPerSecond int
+	// flowEndTimes holds, by replica index, the time at which each flow's backlog is transmitted.
+	flowEndTimes [cluster.MaxReplicaCount]time.Duration
+	byteCount    int
+}
+
+// transmitBytes appends byteCount bytes to the flow of peer, and returns when the last one passes.
+func (i *networkInterface) transmitBytes(now time.Duration, peer, byteCount int) time.Duration {
+	i.byteCount += byteCount
+	if i.bitsPerSecond == 0 {
+		return now
+	}
+	startTime, flowCount := max(now, i.flowEndTimes[peer]), 1
+	for other, endTime := range i.flowEndTimes {
+		if other != peer && endTime > now {
+			flowCount++
+		}
+	}
+	seconds := float64(8*byteCount*flowCount) / float64(i.bitsPerSecond)
+	i.flowEndTimes[peer] = startTime + time.Duration(seconds*float64(time.Second))
+	return i.flowEndTimes[peer]
+}
+
+func (m *machine) limitBandwidth(bitsPerSecond int) {
+	m.egress.bitsPerSecond, m.ingress.bitsPerSecond = bitsPerSecond, bitsPerSecond
+}
+
+// reserveBandwidth returns the time that a message of byteCount bytes spends in both interfaces.
+func (s *simulation) reserveBandwidth(sender, receiver *machine, byteCount int) time.Duration {
+	byteCount += framingBytes
+	return max(sender.egress.transmitBytes(s.now, receiver.index, byteCount), receiver.ingress.transmitBytes(s.now, sender.index, byteCount)) - s.now
+}

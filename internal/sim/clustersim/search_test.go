@@ -1,0 +1,54 @@
+package clustersim
+
+import (
+	"context"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var (
+	corpusDirectory = flag.String("corpus", "", "directory in which TestSearch keeps its best plans, and from which it resumes")
+	searchDuration  = flag.Duration("search-time", 10*time.Minute, "duration of TestSearch")
+	planPath        = flag.String("plan", "", "file of the corpus that TestPlan runs")
+)
+
+// TestSearch looks for the worst attack of four replicas:
+//
+//	go test ./internal/sim/clustersim -run TestSearch -timeout 0 -v -corpus DIRECTORY -search-time 1h
+func TestSearch(t *testing.T) {
+	if *corpusDirectory == "" {
+		t.Skip("-corpus is not set")
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), *searchDuration)
+	defer cancel()
+	c, err := runSearch(ctx, *corpusDirectory, rand.Uint64())
+	require.NoError(t, err)
+	for _, objective := range slices.Sorted(maps.Keys(c.best)) {
+		ranked := c.rankResults(objective)
+		for _, result := range ranked[:min(len(ranked), 3)] {
+			t.Logf("%s: %.4g %q", c.buildPath(objective, result.Plan), objectives[objective](result), result.listFailures())
+		}
+	}
+	t.Logf("%d of %d plans exceed a bound", c.failureCount, c.runCount)
+	require.Zero(t, c.failureCount)
+}
+
+// TestPlan repeats one plan of a corpus:
+//
+//	go test ./internal/sim/clustersim -run 'TestPlan$' -v -plan FILE -trace-events
+func TestPlan(t *testing.T) {
+	if *planPath == "" {
+		t.Skip("-plan is not set")
+	}
+	plan, err := readPlan(*planPath)
+	require.NoError(t, err)
+	result := evaluatePlan(plan, buildOptions(plan.Seed, 0))
+	t.Logf("%+v", result)
+	require.Empty(t, result.listFailures())
+}

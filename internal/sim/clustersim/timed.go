@@ -1,0 +1,176 @@
+package clustersim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// The committee and the load of a timed run are those of production.
+const (
+	productionReplicaCount = 13
+	peakClaimInterval      = 90 * time.Millisecond
+	maxModelLatency        = 8 * time.Second
+)
+
+// The bounds that hold on a timely network, whatever f Byzantine replicas do.
+const (
+	waitLimit  = 10 * time.Second
+	pauseLimit = 2 * time.Second
+)
+
+const pollInterval = 10 * time.Millisecond
+
+// timedRun is a simulation with the production parameters, the bandwidth and CPU model, and a
+// timely network. It submits claims without regard to earlier ones, and measures them.
+type timedRun struct {
+	*simulation
+	byzantine replicaset.Set
+	claims    []*timedClaim
+	// lastCommits holds, by replica index, the last commit and the time since which the replica has
+	// been waiting for the next one.
+	lastCommits [productionReplicaCount]timedCommit
+	maxPause    time.Duration
+}
+
+type timedCommit struct {
+	index uint64
+	time  time.Duration
+}
+
+type timedClaim struct {
+	*submission
+	submitTime time.Duration
+	// admissionDelay and wait grow until the claim is admitted and certified, respectively.
+	admissionDelay, wait time.Duration
+}
+
+// measurement summarizes a timed run.
+type measurement struct {
+	// MaxWait is the longest time from a submission to its certificate.
+	MaxWait time.Duration
+	// MaxAdmissionDelay is the longest time that an honest replica took to have a claim ordered.
+	MaxAdmissionDelay time.Duration
+	// MaxPause is the longest time for which an honest replica executed no commit while a claim
+	// waited to be ordered.
+	MaxPause time.Duration
+	// MaxSentBytes and MaxCPUTime are those of the busiest honest replica.
+	MaxSentBytes int
+	MaxCPUTime   time.Duration
+	Duration     time.Duration
+	Outcomes     map[claim.Outcome]int
+	// Mismatches describes the decisions that differ from the oracle's.
+	Mismatches []string
+}
+
+// runTimed starts a committee, runs script once every replica is ready, and waits for the claims
+// that script has submitted. Runs that overlap must have different seeds.
+func runTimed(options Options, maxNetworkDelay time.Duration, byzantine replicaset.Set, script func(*timedRun)) (result measurement, err error) {
+	s := newSimulation(options, rand.New(rand.NewPCG(options.Seed, 1)), buildProductionParameters(maxNetworkDelay))
+	defer s.meterSignatures()()
+	s.isHealed = true
+	for index := range byzantine.All() {
+		s.machines[index].adversary = &adversary{}
+	}
+	r := &timedRun{simulation: s, byzantine: byzantine}
+	err = s.runScript(func() {
+		if !s.runUntil(func() bool { return len(s.listMachines(isReady)) == len(s.machines) }, pollInterval, livenessTimeout) {
+			s.failCheck(CheckLiveness, "the committee does not start\n%s", s.describeMachines())
+		}
+		r.pollProgress()
+		script(r)
+		s.runUntil(r.isEveryClaimCertified, 10*pollInterval, waitLimit+5*time.Second)
+		result = r.measureRun()
+	})
+	return result, err
+}
+
+func (r *timedRun) isEveryClaimCertified() bool {
+	for _, c := range r.claims {
+		if !c.isCertified {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *timedRun) pollProgress() {
+	isOrderingDue := false
+	for _, c := range r.claims {
+		if !c.isCertified {
+			c.wait = r.now - c.submitTime
+		}
+		if !c.isOrdered {
+			c.admissionDelay, isOrderingDue = r.now-c.submitTime, true
+		}
+	}
+	for _, m := range r.listMachines(isHonestMember) {
+		last := &r.lastCommits[m.index]
+		if !isRunning(m) {
+			last.time = r.now
+		} else if index := m.process.observed.commitIndex; !isOrderingDue || index != last.index {
+			*last = timedCommit{index, r.now}
+		}
+		r.maxPause = max(r.maxPause, r.now-last.time)
+	}
+	r.scheduleAfter(pollInterval, r.pollProgress)
+}
+
+// submitClaim gives a new claim to the next honest replica that is ready. getReplies returns the
+// ballots of the replica at each index.
+func (r *timedRun) submitClaim(getReplies func(index int) ballotReplies) {
+	h := &history{originalID: fmt.Sprintf("timed-%d", len(r.claims))}
+	added := r.addSubmission(h, h.originalID, 1)
+	for index := range added.replies {
+		added.replies[index] = getReplies(index)
+	}
+	entries := r.listMachines(func(m *machine) bool { return isHonestMember(m) && isReady(m) && m.process.resumeTime <= r.now })
+	if len(entries) == 0 {
+		r.failCheck(CheckLiveness, "no honest replica is ready\n%s", r.describeMachines())
+	}
+	entry := entries[len(r.claims)%len(entries)]
+	if err := entry.process.Submit(r.signBatch(added, nil).item); err != nil {
+		r.failCheck(CheckLiveness, "%v refuses %s: %v", entry, h.originalID, err)
+	}
+	r.notifyInput(entry.process)
+	r.claims = append(r.claims, &timedClaim{submission: added, submitTime: r.now})
+}
+
+// runLoad submits one claim in each interval of duration.
+func (r *timedRun) runLoad(interval, duration time.Duration, getReplies func(index int) ballotReplies) {
+	for range duration / interval {
+		r.submitClaim(getReplies)
+		r.runFor(interval)
+	}
+}
+
+func (r *timedRun) measureRun() measurement {
+	result := measurement{MaxPause: r.maxPause, Duration: r.now, Outcomes: map[claim.Outcome]int{}, Mismatches: r.compareWithOracle()}
+	for _, c := range r.claims {
+		result.MaxWait, result.MaxAdmissionDelay = max(result.MaxWait, c.wait), max(result.MaxAdmissionDelay, c.admissionDelay)
+		if c.isCertified {
+			result.Outcomes[c.decision.Outcome]++
+		}
+	}
+	for _, m := range r.listMachines(isHonestMember) {
+		result.MaxSentBytes, result.MaxCPUTime = max(result.MaxSentBytes, m.egress.byteCount), max(result.MaxCPUTime, m.cpuTime)
+	}
+	return result
+}
+
+// listFailures describes each bound that the run has exceeded.
+func (m measurement) listFailures() (failures []string) {
+	if len(m.Mismatches) > 0 {
+		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
+	}
+	if m.MaxWait > waitLimit {
+		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))
+	}
+	if m.MaxPause > pauseLimit {
+		failures = append(failures, fmt.Sprintf("ordering pauses for %v", m.MaxPause))
+	}
+	return failures
+}
