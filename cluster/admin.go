@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 // MaxAdminKeyCount limits the admin keys, and with them the signature checks of one command.
@@ -40,7 +42,7 @@ func (c *Config) VerifyAdminSignatures(message []byte, signatures []AdminSignatu
 			return fmt.Errorf("the key of signature %d is not an admin key of cluster %s", index, c.ID)
 		case containsKey(signers, signature.PublicKey):
 			return fmt.Errorf("signature %d repeats the admin key of an earlier signature", index)
-		case !ed25519.Verify(signature.PublicKey, message, signature.Signature):
+		case !signing.VerifyMessage(signature.PublicKey, message, signature.Signature):
 			return fmt.Errorf("admin signature %d is invalid", index)
 		}
 		signers = append(signers, signature.PublicKey)

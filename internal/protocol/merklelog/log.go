@@ -74,13 +74,25 @@ func (l *Log) Append(record []byte) {
 func (l *Log) GetSize() uint64 { return l.size.Load() }
 
 // GetRoot returns the root hash of the whole tree.
-func (l *Log) GetRoot() [32]byte {
-	if l.GetSize() == 0 {
+func (l *Log) GetRoot() [32]byte { return computeRoot(l.frontier.Hashes()) }
+
+// ComputePrefixRoot returns the root hash of the tree of the first size leaves.
+func (l *Log) ComputePrefixRoot(size uint64) ([32]byte, error) {
+	if size > l.GetSize() {
+		return [32]byte{}, fmt.Errorf("tree size %d is outside the log of %d records", size, l.GetSize())
+	}
+	hashes, err := l.readCompactRange(0, size)
+	return computeRoot(hashes), err
+}
+
+// computeRoot returns the root hash of the tree whose compact range from leaf 0 is hashes.
+func computeRoot(hashes [][]byte) [32]byte {
+	if len(hashes) == 0 {
 		return [32]byte(hasher.EmptyRoot())
 	}
-	root, err := l.frontier.GetRootHash(nil)
-	if err != nil {
-		panic(err) // The frontier begins at leaf 0.
+	root := hashes[len(hashes)-1]
+	for _, left := range slices.Backward(hashes[:len(hashes)-1]) {
+		root = hasher.HashChildren(left, root)
 	}
 	return [32]byte(root)
 }

@@ -76,6 +76,19 @@ func (r *Range) addCompactRange(begin, end uint64, hashes [][]byte) (*compact.Ra
 	return compactRange, nil
 }
 
+// FindPrefixRoot returns the root hash of the tree of the first size leaves. The range determines
+// it for each size from FirstIndex to the end of the range.
+func (r *Range) FindPrefixRoot(size uint64) (root [32]byte, found bool) {
+	if size < r.FirstIndex || size > r.FirstIndex+uint64(len(r.Records)) {
+		return root, false
+	}
+	var hashes [][]byte
+	for _, nodeID := range compact.RangeNodes(0, size, nil) {
+		hashes = append(hashes, r.nodes[nodeID])
+	}
+	return computeRoot(hashes), true
+}
+
 // ProveInclusion returns the inclusion proof of the record at log index, which must be in the
 // range. Proofs of one range share their hashes, so the caller must not modify them.
 func (r *Range) ProveInclusion(index uint64) [][]byte {

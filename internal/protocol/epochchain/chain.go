@@ -1,0 +1,167 @@
+// Package epochchain decides which checkpoints of a committee are valid. It follows the certified
+// key changes from cluster.json, and the log generation that the admin has signed. Nodes and
+// clients share it.
+package epochchain
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/verify"
+)
+
+// ErrLaterGeneration means that a checkpoint needs a loss acceptance that the chain lacks.
+var ErrLaterGeneration = errors.New("the checkpoint is of a later log generation")
+
+// Chain is the verified sequence of a committee's memberships in one log generation. It is
+// immutable, so goroutines can share it; Extend and AcceptLoss return a new one.
+type Chain struct {
+	// Certificates[e] proves the record that began epoch e+1. EncodedCertificates[e] is its JSON.
+	Certificates        []verify.Certificate
+	EncodedCertificates [][]byte
+	// Acceptance started the generation, and EncodedAcceptance is its JSON. Both are nil in generation 0.
+	Acceptance        *checkpoint.LossAcceptance
+	EncodedAcceptance []byte
+
+	config *cluster.Config
+	// memberships is indexed by epoch.
+	memberships []*cluster.Membership
+}
+
+// New returns the chain of committee in epoch 0 and generation 0.
+func New(config *cluster.Config, committee int) (*Chain, error) {
+	genesis, err := config.NewMembership(committee)
+	if err != nil {
+		return nil, err
+	}
+	return &Chain{config: config, memberships: []*cluster.Membership{genesis}}, nil
+}
+
+// GetMembership returns the membership of the newest epoch.
+func (c *Chain) GetMembership() *cluster.Membership { return c.memberships[len(c.memberships)-1] }
+
+// FindMembership returns the membership of epoch, or nil if the chain does not reach it.
+func (c *Chain) FindMembership(epoch uint32) *cluster.Membership {
+	if epoch > c.GetMembership().Epoch {
+		return nil
+	}
+	return c.memberships[epoch]
+}
+
+// GetGeneration returns the number of losses that the admin has accepted.
+func (c *Chain) GetGeneration() uint32 {
+	if c.Acceptance == nil {
+		return 0
+	}
+	return c.Acceptance.Generation
+}
+
+// ListEpochDigests returns the SHA-256 digest of the record of each epoch from 1 to lastEpoch.
+func (c *Chain) ListEpochDigests(lastEpoch uint32) [][]byte {
+	var digests [][]byte
+	for _, certificate := range c.Certificates[:min(lastEpoch, c.GetMembership().Epoch)] {
+		digest := sha256.Sum256(certificate.Record)
+		digests = append(digests, digest[:])
+	}
+	return digests
+}
+
+// VerifyNote returns the checkpoint in signedNote if it is of the chain's generation and a quorum
+// of its epoch has signed it.
+func (c *Chain) VerifyNote(signedNote []byte) (checkpoint.Checkpoint, error) {
+	asserted, err := checkpoint.ParseUnverified(signedNote)
+	membership := c.FindMembership(asserted.Epoch)
+	switch {
+	case err != nil:
+	case asserted.Generation > c.GetGeneration():
+		err = ErrLaterGeneration
+	case asserted.Generation < c.GetGeneration():
+		err = fmt.Errorf("the checkpoint is of log generation %d, which generation %d has replaced", asserted.Generation, c.GetGeneration())
+	case membership == nil:
+		err = fmt.Errorf("the checkpoint is of epoch %d, whose keys are not proven", asserted.Epoch)
+	default:
+		return checkpoint.Verify(signedNote, membership)
+	}
+	return checkpoint.Checkpoint{}, err
+}
+
+// Extend appends the JSON certificates of the epochs after knownEpoch, except those that the chain
+// already has or that an accepted loss has voided. With an error it returns the chain up to the
+// first invalid certificate. It returns c itself if nothing is appended.
+func (c *Chain) Extend(knownEpoch uint32, encodedCertificates [][]byte) (*Chain, error) {
+	for offset, encoded := range encodedCertificates {
+		if int(knownEpoch)+offset != len(c.Certificates) {
+			continue
+		}
+		extended, err := c.appendEpoch(encoded)
+		if err != nil {
+			return c, fmt.Errorf("certificate of epoch %d: %w", len(c.memberships), err)
+		}
+		c = extended
+	}
+	return c, nil
+}
+
+func (c *Chain) appendEpoch(encoded []byte) (*Chain, error) {
+	var certificate verify.Certificate
+	if err := json.Unmarshal(encoded, &certificate); err != nil {
+		return nil, err
+	}
+	if c.isVoid(len(c.Certificates), &certificate) {
+		return c, nil
+	}
+	membership, err := verify.AdvanceEpoch(c.GetMembership(), &certificate)
+	if err != nil {
+		return nil, err
+	}
+	// The sender's encoding may hold line breaks or padding, which nothing above has verified.
+	certificate.Epochs = nil
+	if encoded, err = json.Marshal(certificate); err != nil {
+		return nil, err
+	}
+	extended := *c
+	extended.memberships = append(slices.Clip(c.memberships), membership)
+	extended.Certificates = append(slices.Clip(c.Certificates), certificate)
+	extended.EncodedCertificates = append(slices.Clip(c.EncodedCertificates), encoded)
+	return &extended, nil
+}
+
+// isVoid reports whether certificate, which ends endedEpoch, is of an earlier generation and proves
+// a record that the current generation has not inherited.
+func (c *Chain) isVoid(endedEpoch int, certificate *verify.Certificate) bool {
+	signed, err := checkpoint.ParseUnverified([]byte(certificate.Checkpoint))
+	if err != nil || signed.Generation >= c.GetGeneration() {
+		return false
+	}
+	digest := sha256.Sum256(certificate.Record)
+	return endedEpoch >= len(c.Acceptance.EpochDigests) || !bytes.Equal(c.Acceptance.EpochDigests[endedEpoch], digest[:])
+}
+
+// AcceptLoss returns the chain of the generation that the encoded acceptance starts, without the
+// void epochs after minEpoch. It returns c itself if encoded is empty, invalid or not newer.
+func (c *Chain) AcceptLoss(encoded []byte, minEpoch uint32) (*Chain, error) {
+	if len(encoded) == 0 || bytes.Equal(encoded, c.EncodedAcceptance) {
+		return c, nil
+	}
+	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
+	if err != nil || acceptance.Generation <= c.GetGeneration() {
+		return c, err
+	}
+	if err := acceptance.Verify(c.config, c.GetMembership().Origin); err != nil {
+		return c, err
+	}
+	next := &Chain{config: c.config, Acceptance: acceptance, EncodedAcceptance: acceptance.Encode()}
+	epoch := min(int(minEpoch), len(c.Certificates))
+	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
+		epoch++
+	}
+	next.memberships, next.Certificates, next.EncodedCertificates = c.memberships[:epoch+1], c.Certificates[:epoch], c.EncodedCertificates[:epoch]
+	return next, nil
+}
