@@ -8,10 +8,21 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/claim"
 )
+
+var errUnknownColumns = errors.New("the row may be another header, so the columns of the rows below it are unknown")
+
+// parsedRow collects the cells of one row.
+type parsedRow struct {
+	claim.Claim
+	facts map[string]any
+}
 
 type csvReader struct {
 	*header
@@ -23,6 +34,9 @@ type csvReader struct {
 }
 
 func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
+	if options.LoadPolicy != nil {
+		options.LoadPolicy = sync.OnceValues(options.LoadPolicy)
+	}
 	parsed, err := readHeader(input, &options)
 	if err != nil {
 		return nil, err
@@ -41,6 +55,9 @@ func (r *csvReader) readRow() (Row, error) {
 				// The following lines may be the rest of a narrative, and must not become claims.
 				return Row{}, fmt.Errorf("%s: %w; the end of the row is unknown", row.Location, row.Err)
 			}
+			if len(cells) == 0 || slices.ContainsFunc(cells, func(cell string) bool { return findField(cell) != nil }) {
+				return Row{}, fmt.Errorf("%s: %w; %w", row.Location, row.Err, errUnknownColumns)
+			}
 			return row, nil
 		}
 		if errors.Is(err, io.EOF) {
@@ -51,15 +68,49 @@ func (r *csvReader) readRow() (Row, error) {
 		}
 		line, _ := r.records.FieldPos(0)
 		row := r.newRow(line, cells)
-		for _, cell := range cells {
+		for index, cell := range cells {
 			r.rowOffset -= strings.Count(cell, "\n")
+			if lineNumber := r.findEnclosedClaim(cell); lineNumber > 0 {
+				return Row{}, fmt.Errorf("%s: %s: line %d of the cell has the cells of a claim; remove the stray quote that joins the rows, or submit this claim as JSON",
+					row.Location, r.describeColumn(index), lineNumber)
+			}
 		}
-		// Concatenated exports repeat the header.
-		if slices.ContainsFunc(cells, isNonBlank) && !slices.Equal(cells, r.headings) {
-			row.Claim, row.Err = r.parseClaim(cells)
+		if !slices.ContainsFunc(cells, isNonBlank) {
+			continue
+		}
+		if row.Claim, row.Err = r.parseClaim(cells); row.Err == nil {
 			return row, nil
 		}
+		if isHeader, err := r.adoptHeader(cells); err != nil || !isHeader {
+			return row, err
+		}
 	}
+}
+
+// findEnclosedClaim returns the number of the first line of cell, after line 1, that looks like
+// a row of its own, or 0. Two stray quotes make valid CSV in which one cell encloses whole rows.
+func (r *csvReader) findEnclosedClaim(cell string) (lineNumber int) {
+	for line := range strings.SplitSeq(cell, "\n") {
+		if lineNumber++; lineNumber > 1 && hasClaimShape(line, r.delimiter) {
+			return lineNumber
+		}
+	}
+	return 0
+}
+
+// adoptHeader reports whether cells, which are not a valid claim, are a header, and then applies it
+// to the following rows. Each part of concatenated exports has its own order of columns.
+func (r *csvReader) adoptHeader(cells []string) (bool, error) {
+	if next := newHeader(cells, r.delimiter); next != nil {
+		next.rowNumber = r.rowNumber
+		r.header = next
+		return true, next.resolveColumns(&r.options)
+	}
+	filled := slices.DeleteFunc(slices.Clone(cells), func(cell string) bool { return !isNonBlank(cell) })
+	if len(filled) >= requiredFieldCount && countValueCells(filled) == 0 {
+		return false, fmt.Errorf("row %d has no date or amount; %w", r.rowNumber, errUnknownColumns)
+	}
+	return false, nil
 }
 
 func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
@@ -78,10 +129,19 @@ func (r *csvReader) findColumn(name string) int {
 }
 
 func (r *csvReader) parseClaim(cells []string) (*claim.Claim, error) {
-	parsed := &claim.Claim{Terms: claim.Terms{Attempt: 1}}
+	parsed := &parsedRow{Claim: claim.Claim{Terms: claim.Terms{Attempt: 1}}, facts: map[string]any{}}
 	for index := range max(len(cells), len(r.columns)) {
 		if err := r.parseCell(parsed, cells, index); err != nil {
 			return nil, fmt.Errorf("%s: %w", r.describeColumn(index), err)
+		}
+	}
+	if len(parsed.facts) > 0 {
+		encoded, err := json.Marshal(parsed.facts)
+		if err != nil {
+			return nil, err
+		}
+		if parsed.DeclaredFacts, err = claim.ParseDeclaredFacts(encoded); err != nil {
+			return nil, err
 		}
 	}
 	err := parsed.Validate()
@@ -91,10 +151,10 @@ func (r *csvReader) parseClaim(cells []string) (*claim.Claim, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", r.describeColumn(r.findColumn("narrative")), err)
 	}
-	return parsed, nil
+	return &parsed.Claim, nil
 }
 
-func (r *csvReader) parseCell(target *claim.Claim, cells []string, index int) error {
+func (r *csvReader) parseCell(target *parsedRow, cells []string, index int) error {
 	isInHeader := index < len(r.columns)
 	switch {
 	case index >= len(cells):

@@ -16,19 +16,20 @@ import (
 const (
 	maxTitleLines = 100
 	// minHeaderFields distinguishes a header from a title that mentions a field.
-	minHeaderFields = 3
-	delimiters      = ",;\t|"
+	minHeaderFields    = 3
+	requiredFieldCount = 9
+	delimiters         = ",;\t|"
 )
 
 // field is a claim field that a CSV column can hold.
 type field struct {
 	name       string
 	isOptional bool
-	parse      func(c *claim.Claim, cell string, options *ReadOptions) error
+	parse      func(target *parsedRow, cell string, options *ReadOptions) error
 }
 
 var fields = []*field{
-	{name: "claim_id", parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.ID })},
+	{name: "claim_id", parse: bindCell(parseClaimID, func(c *claim.Claim) *string { return &c.ID })},
 	{name: "attempt", isOptional: true, parse: bindCell(parseAttempt, func(c *claim.Claim) *int { return &c.Attempt })},
 	{name: "loss_date", parse: bindCell(parseDate, func(c *claim.Claim) *string { return &c.LossDate })},
 	{name: "claimed_cents", parse: bindCell(parseCents, func(c *claim.Claim) *int64 { return &c.ClaimedCents })},
@@ -40,9 +41,9 @@ var fields = []*field{
 	{name: "narrative", parse: bindCell(parseText, func(c *claim.Claim) *string { return &c.Narrative })},
 }
 
-func bindCell[T any](parse func(string, *ReadOptions) (T, error), getTarget func(*claim.Claim) *T) func(*claim.Claim, string, *ReadOptions) error {
-	return func(c *claim.Claim, cell string, options *ReadOptions) (err error) {
-		*getTarget(c), err = parse(cell, options)
+func bindCell[T any](parse func(string, *ReadOptions) (T, error), getTarget func(*claim.Claim) *T) func(*parsedRow, string, *ReadOptions) error {
+	return func(target *parsedRow, cell string, options *ReadOptions) (err error) {
+		*getTarget(&target.Claim), err = parse(cell, options)
 		return err
 	}
 }
@@ -92,12 +93,25 @@ func readHeader(input *bufio.Reader, options *ReadOptions) (*header, error) {
 		for _, delimiter := range delimiters {
 			if candidate := splitHeader(line, delimiter); candidate != nil {
 				candidate.rowNumber = 1 + strings.Count(strings.TrimSuffix(consumed.String(), "\n"), "\n")
-				return candidate, candidate.validateColumns(options)
+				if err := checkTitle(consumed.String()[:titleBytes], candidate.rowNumber); err != nil {
+					return nil, err
+				}
+				return candidate, candidate.resolveColumns(options)
 			}
 		}
 	}
 	return nil, fmt.Errorf("input is not JSON, and its first %d lines have no CSV header with the columns %s; save a workbook as CSV UTF-8",
 		maxTitleLines, formatFieldNames(fields))
+}
+
+// checkTitle returns an error if skipping the lines above the header would drop a claim.
+func checkTitle(title string, headerRowNumber int) error {
+	for index, line := range strings.Split(title, "\n") {
+		if strings.ContainsFunc(delimiters, func(delimiter rune) bool { return hasClaimShape(line, delimiter) }) {
+			return fmt.Errorf("row %d has the cells of a claim, but the header is in row %d; move the header above it", index+1, headerRowNumber)
+		}
+	}
+	return nil
 }
 
 // splitHeader returns nil if line is not a header with that delimiter.
@@ -106,6 +120,11 @@ func splitHeader(line string, delimiter rune) *header {
 	if err != nil {
 		return nil
 	}
+	return newHeader(headings, delimiter)
+}
+
+// newHeader returns nil if too few of the headings name a field.
+func newHeader(headings []string, delimiter rune) *header {
 	candidate, fieldCount := &header{delimiter: delimiter, headings: headings}, 0
 	for _, heading := range headings {
 		column := findField(heading)
@@ -127,7 +146,8 @@ func newRecordReader(input io.Reader, delimiter rune) *csv.Reader {
 	return reader
 }
 
-func (h *header) validateColumns(options *ReadOptions) error {
+// resolveColumns adds the columns of declared facts, and validates all columns.
+func (h *header) resolveColumns(options *ReadOptions) error {
 	missing := slices.DeleteFunc(slices.Clone(fields), func(candidate *field) bool {
 		return candidate.isOptional || slices.Contains(h.columns, candidate)
 	})
@@ -135,6 +155,17 @@ func (h *header) validateColumns(options *ReadOptions) error {
 		return fmt.Errorf("row %d: header lacks the required columns %s", h.rowNumber, formatFieldNames(missing))
 	}
 	for index, column := range h.columns {
+		if column == nil {
+			var err error
+			if column, err = findFactField(h.headings[index], options); err != nil {
+				return fmt.Errorf("row %d: %s: %w", h.rowNumber, h.describeColumn(index), err)
+			}
+			h.columns[index] = column
+		}
+		if column != nil && strings.ContainsFunc(h.headings[index], isUnitSymbol) {
+			return fmt.Errorf("row %d: %s: heading %.64q has a currency or percent sign, so the unit is ambiguous; write amounts in cents and remove the sign",
+				h.rowNumber, h.describeColumn(index), h.headings[index])
+		}
 		if column == nil && strings.TrimSpace(h.headings[index]) != "" && !options.IgnoreUnknownColumns {
 			return fmt.Errorf("row %d: column %s: %.64q is not a claim field; remove the column or pass --ignore-unknown-columns",
 				h.rowNumber, formatColumnLetters(index), h.headings[index])
@@ -144,6 +175,10 @@ func (h *header) validateColumns(options *ReadOptions) error {
 		}
 	}
 	return nil
+}
+
+func isUnitSymbol(character rune) bool {
+	return character == '%' || character != '¢' && unicode.Is(unicode.Sc, character)
 }
 
 func formatFieldNames(list []*field) string {

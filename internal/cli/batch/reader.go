@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 )
 
@@ -33,6 +34,8 @@ type ReadOptions struct {
 	ThousandsSeparator string
 	// IgnoreUnknownColumns skips CSV columns that are not claim fields.
 	IgnoreUnknownColumns bool
+	// LoadPolicy returns the policy that declares the facts. Only a CSV column of a fact calls it.
+	LoadPolicy func() (*checker.Policy, error)
 }
 
 // Row is one claim of the input, or the reason why it is invalid.

@@ -1,0 +1,74 @@
+package batch
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/checker"
+)
+
+const factPrefix = "facts."
+
+// findFactField returns the field of a heading such as "facts.currency", or nil for a heading
+// without that prefix. The policy gives the type: the cell 007 may be a number or a string.
+func findFactField(heading string, options *ReadOptions) (*field, error) {
+	normalized := normalizeHeading(heading)
+	if !strings.HasPrefix(strings.ToLower(strings.TrimSpace(heading)), factPrefix) {
+		return nil, nil
+	}
+	if options.LoadPolicy == nil {
+		return nil, errors.New("a fact needs the policy that declares its type")
+	}
+	policy, err := options.LoadPolicy()
+	if err != nil {
+		return nil, fmt.Errorf("read the policy that declares the type of this fact: %w", err)
+	}
+	for _, fact := range policy.GetFacts() {
+		if normalizeHeading(factPrefix+fact.Name) != normalized {
+			continue
+		}
+		parse := func(target *parsedRow, cell string, options *ReadOptions) (err error) {
+			if cell != "" {
+				target.facts[fact.Name], err = parseFact(fact, cell, options)
+			}
+			return err
+		}
+		return &field{name: factPrefix + fact.Name, isOptional: !fact.Required, parse: parse}, nil
+	}
+	return nil, fmt.Errorf("%.64q is not a fact that the policy declares", heading)
+}
+
+func parseFact(fact checker.Fact, cell string, options *ReadOptions) (any, error) {
+	switch {
+	case fact.List || fact.Type == checker.FactObject:
+		if value := jsontext.Value(cell); value.IsValid() {
+			return value, nil
+		}
+		return nil, fmt.Errorf(`%.32q is not JSON; write a list or an object as JSON, such as ["a", "b"]`, cell)
+	case fact.Type == checker.FactDate:
+		return parseDate(cell, options)
+	case fact.Type == checker.FactInt:
+		digits, isNegative := strings.CutPrefix(cell, "-")
+		number, err := parseCents(digits, options)
+		if isNegative {
+			number = -number
+		}
+		return number, err
+	case fact.Type == checker.FactBool:
+		return parseBool(cell)
+	}
+	return cell, nil
+}
+
+func parseBool(cell string) (bool, error) {
+	switch strings.ToLower(cell) {
+	case "true", "yes", "1":
+		return true, nil
+	case "false", "no", "0":
+		return false, nil
+	}
+	return false, fmt.Errorf("%.32q is not true or false", cell)
+}

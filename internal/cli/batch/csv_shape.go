@@ -1,0 +1,40 @@
+package batch
+
+import (
+	"regexp"
+	"strings"
+)
+
+// minValueCells is the number of dates and amounts from which a line is taken to be a claim. A
+// claim has six, and one of them may be empty or invalid.
+const minValueCells = 5
+
+// valueCellPattern matches a date or an amount in any accepted or refused notation.
+var valueCellPattern = regexp.MustCompile(`(?i)^\PL*(?:(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)\pL*\PL*)?[0-9](?:\PL|[TZE]|[AP]M)*$`)
+
+// hasClaimShape reports whether line has the cells of a claim, in any order of columns. It ignores
+// quoting, because it serves to find the claims that a title or a quoted cell would hide.
+func hasClaimShape(line string, delimiter rune) bool {
+	if strings.Count(line, string(delimiter)) < requiredFieldCount-1 {
+		return false
+	}
+	cells, dateCount := strings.Split(line, string(delimiter)), 0
+	for _, cell := range cells {
+		if yearOrDatePattern.MatchString(cell) {
+			dateCount++
+		}
+	}
+	return dateCount >= 2 && countValueCells(cells) >= minValueCells
+}
+
+// yearOrDatePattern distinguishes a claim from a list of numbers in a narrative.
+var yearOrDatePattern = regexp.MustCompile(`\b(?:19|20)[0-9]{2}|[0-9][-/. ]\w+[-/. ][0-9]{2}|\pL{3} [0-9]+ [0-9]{2}`)
+
+func countValueCells(cells []string) (count int) {
+	for _, cell := range cells {
+		if valueCellPattern.MatchString(cell) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,86 @@
+package batch
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+)
+
+func formatCSVLine(id, narrativeCell string) string {
+	return id + ",2027-01-03,482500,home,2500000,50000,2026-06-01,2027-05-31," + narrativeCell + "\n"
+}
+
+func TestHeadingWithAUnitIsRefused(t *testing.T) {
+	for _, heading := range []string{"Claimed cents ($)", "claimed_cents €", "£ claimed cents", "claimed_cents (%)"} {
+		input := strings.Replace(csvHeader, "claimed_cents", heading, 1) + formatCSVRow("A")
+		requirePrefixes(t, describeRows(input, ReadOptions{IgnoreUnknownColumns: true}), "fatal: row 1: column C (claimed_cents): heading")
+	}
+}
+
+func TestClaimIDThatWasConvertedToANumberIsRefused(t *testing.T) {
+	input := csvHeader
+	for _, id := range []string{"9000123", "9000123.0", "9000123.00", "9.000123E6", "9000123.0~1", "2027.15", "12E45"} {
+		input += formatCSVRow(id)
+	}
+	requirePrefixes(t, describeRows(input, ReadOptions{}), "row 2 9000123: <nil>", "row 3 9000123.0: column A", "row 4 9000123.00: column A",
+		"row 5 9.000123E6: column A", "row 6 9000123.0~1: column A", "row 7 2027.15: <nil>", "row 8 12E45: <nil>")
+}
+
+func TestEachHeaderOfJoinedExportsAppliesToItsRows(t *testing.T) {
+	swap := strings.NewReplacer("limit", "deductible", "deductible", "limit", "2500000,50000", "50000,2500000").Replace
+	for _, header := range []string{swap(csvHeader), "\ufeff" + swap(csvHeader), strings.ToUpper(swap(csvHeader))} {
+		var claims []*claim.Claim
+		for row, err := range ReadRows(strings.NewReader(csvHeader+formatCSVRow("A")+header+swap(formatCSVRow("B"))), ReadOptions{}) {
+			require.NoError(t, errors.Join(err, row.Err))
+			claims = append(claims, row.Claim)
+		}
+		require.Equal(t, []*claim.Claim{newClaim("A"), newClaim("B")}, claims)
+	}
+	for _, header := range []string{
+		strings.Replace(csvHeader, "claimed_cents", "claimed_dollars", 1),
+		"id,date,amount,type,deductible,limit,from,to,text\n",
+		"\ufeff" + strings.Replace(swap(csvHeader), "claim_id", `"claim_id"`, 1),
+	} {
+		requirePrefixes(t, describeRows(csvHeader+formatCSVRow("A")+header+formatCSVRow("B"), ReadOptions{}), "row 2 A: <nil>", "fatal: row 3")
+	}
+}
+
+func TestClaimsAboveTheHeaderAreNotSkipped(t *testing.T) {
+	for _, row := range []string{formatCSVLine("A", "Hit"), formatCSVRow("A"), strings.ReplaceAll(formatCSVRow("A"), ",", ";")} {
+		requirePrefixes(t, describeRows("Title\n"+row+csvHeader+formatCSVRow("B"), ReadOptions{}), "fatal: row 2 has the cells of a claim")
+	}
+	requirePrefixes(t, describeRows("Claims,from,2027-01-01,to,2027-01-31,page,1,of,2\n"+csvHeader+formatCSVRow("B"), ReadOptions{}), "row 3 B: <nil>")
+}
+
+func TestStrayQuotesDoNotMergeRows(t *testing.T) {
+	for _, between := range []string{"", formatCSVLine("C", "Hit")} {
+		input := csvHeader + formatCSVRow("A") + formatCSVLine("B", `"Big dent`) + between + formatCSVLine("D", `TV 55"`) + formatCSVRow("E")
+		requirePrefixes(t, describeRows(input, ReadOptions{}), "row 2 A: <nil>", "fatal: row 3: column I (narrative): line 2 of the cell")
+	}
+	prose := formatCSVLine("A", "\"Lost:\nTV, radio, sofa, lamp, desk, rug, bed, 2 chairs, 1,200 books, on 2027-01-03\"")
+	requirePrefixes(t, describeRows(csvHeader+prose, ReadOptions{}), "row 2 A: <nil>")
+}
+
+func TestFactColumnsAreTypedByThePolicy(t *testing.T) {
+	options := ReadOptions{LoadPolicy: func() (*checker.Policy, error) {
+		return checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte("{"), []byte(`{"facts": [
+			{"name": "policy_number", "type": "string", "required": true}, {"name": "age", "type": "int"}, {"name": "filed", "type": "date"},
+			{"name": "is_urgent", "type": "bool"}, {"name": "tags", "type": "string", "list": true}],`), 1))
+	}}
+	header := "Facts.Policy Number,facts.age,facts.filed,facts.is_urgent,facts.tags," + csvHeader
+	var declared []claim.DeclaredFacts
+	for row, err := range ReadRows(strings.NewReader(header+`007,-7,3 Jan 2027,TRUE,"[""a""]",`+formatCSVRow("A")+"8,,,,,"+formatCSVRow("B")), options) {
+		require.NoError(t, errors.Join(err, row.Err))
+		declared = append(declared, row.Claim.DeclaredFacts)
+	}
+	require.Equal(t, []claim.DeclaredFacts{`{"age":-7,"filed":"2027-01-03","is_urgent":true,"policy_number":"007","tags":["a"]}`, `{"policy_number":"8"}`}, declared)
+	requirePrefixes(t, describeRows(header+",,,,,"+formatCSVRow("A")+"8,,,,a;b,"+formatCSVRow("B")+"8,,,,[1.5],"+formatCSVRow("C"), options),
+		"row 2 A: column A (facts.policy_number): is empty", `row 3 B: column E (facts.tags): "a;b" is not JSON`, "row 4 C: facts.tags.0: must be an integer")
+	requirePrefixes(t, describeRows("facts.color,"+csvHeader, options), `fatal: row 1: column A: "facts.color" is not a fact`)
+}
