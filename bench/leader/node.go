@@ -22,7 +22,7 @@ func RunNode(ctx context.Context, options node.Options, settings Settings, stall
 	}
 	o := newOrderer(membership, config.Replica, config.Key, settings, stall)
 	options.Hooks = node.Hooks{
-		WrapAdvisor: options.Hooks.WrapAdvisor, WrapDisperser: options.Hooks.WrapDisperser, WrapReceiver: o.wrapReceiver,
+		WrapEvaluator: options.Hooks.WrapEvaluator, WrapDisperser: options.Hooks.WrapDisperser, WrapReceiver: o.wrapReceiver,
 		WrapSender: func(sender transport.Sender) transport.Sender {
 			o.sender = sender
 			return sender

@@ -120,7 +120,7 @@ func TestReportTimes(t *testing.T) {
 // ledger does, and then recovers the deciding vote from the decision alone.
 func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 	r := newOfflineRun(t, "models: {defaults: {divergence: 0.1, malformed_rate: 0.05}}")
-	world, policy := simmodel.NewWorld(r.Scenario), checker.GetDefaultPolicy()
+	sampler, policy := simmodel.NewSampler(r.Scenario), checker.GetDefaultPolicy()
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
 	var mismatchCount, byNonSupporterCount int
@@ -129,20 +129,20 @@ func TestDecidingLatencyMatchesTheRule(t *testing.T) {
 		input := decision.Input{Ballots: slices.Repeat([]decision.Ballot{{Awaited: true}}, 13)}
 		order := rand.New(rand.NewPCG(index, 0)).Perm(13)
 		slices.SortFunc(order, func(a, b int) int {
-			return cmp.Compare(world.DrawLatency(&facts, a, 0), world.DrawLatency(&facts, b, 0))
+			return cmp.Compare(sampler.DrawLatency(&facts, a, 0), sampler.DrawLatency(&facts, b, 0))
 		})
 		for _, replica := range order {
-			input.Ballots[replica] = decision.Ballot{Cast: true, Form: world.DrawAnswer(&facts, replica, 0).Form}
+			input.Ballots[replica] = decision.Ballot{Cast: true, Form: sampler.DrawAnswer(&facts, replica, 0).Form}
 			result, isCertain := rule.Evaluate(input, policy, &facts)
 			if !isCertain {
 				continue
 			}
 			if result.Outcome == claim.SemanticCommit {
-				expected := world.DrawLatency(&facts, replica, 0)
+				expected := sampler.DrawLatency(&facts, replica, 0)
 				attempt := &history.Attempt{Facts: &facts, DecidedAt: expected + 200*time.Millisecond, Decision: &history.Decision{Decision: claim.Decision{
 					Verdict: result.Form.Verdict, PayoutCents: &result.Form.PayoutCents, ReasonCodes: result.Form.ReasonCodes, Supporters: result.Supporters,
 				}}}
-				if findDecidingLatency(world, rule, policy, 13, attempt) != expected {
+				if findDecidingLatency(sampler, rule, policy, 13, attempt) != expected {
 					mismatchCount++
 				}
 				if !slices.Contains(result.Supporters, replica) {

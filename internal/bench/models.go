@@ -14,7 +14,7 @@ import (
 
 // compareWithModels adds the figures that need the simulator's draws.
 func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
-	world := simmodel.NewWorld(r.Scenario)
+	sampler := simmodel.NewSampler(r.Scenario)
 	// The recorder has validated the membership, and init the rule.
 	membership, _ := r.target.config.NewMembership(0)
 	rule, _ := decision.NewRule(membership.GetFamilyIndexes())
@@ -24,11 +24,11 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		if policy == nil || !attempt.Decision.IsCommit() {
 			continue
 		}
-		committed, reference := attempt.Decision.GetForm(), world.GetReference(attempt.Facts)
+		committed, reference := attempt.Decision.GetForm(), sampler.GetReference(attempt.Facts)
 		isMismatch := committed.Verdict != reference.Verdict
 		if attempt.Decision.Outcome == claim.SemanticCommit {
 			isMismatch = !decision.Agree(&committed, &reference, policy)
-			modelLatency := findDecidingLatency(world, rule, policy, membership.GetSize(), attempt)
+			modelLatency := findDecidingLatency(sampler, rule, policy, membership.GetSize(), attempt)
 			overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
 		}
 		if isMismatch {
@@ -42,7 +42,7 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 // findDecidingLatency returns the model latency of the vote that decided a semantic commit. That
 // is the slowest supporter's, unless the commit then had to wait for a dissent or an abstention.
 // Those are not in the decision, so the rule is replayed on the simulator's draws.
-func findDecidingLatency(world *simmodel.World, rule *decision.Rule, policy *checker.Policy, replicaCount int, attempt *history.Attempt) time.Duration {
+func findDecidingLatency(sampler *simmodel.Sampler, rule *decision.Rule, policy *checker.Policy, replicaCount int, attempt *history.Attempt) time.Duration {
 	type vote struct {
 		replica int
 		latency time.Duration
@@ -55,14 +55,14 @@ func findDecidingLatency(world *simmodel.World, rule *decision.Rule, policy *che
 		input            = decision.Input{Ballots: make([]decision.Ballot, replicaCount)}
 	)
 	for replica := range input.Ballots {
-		latency := world.DrawLatency(attempt.Facts, replica, askedAt)
+		latency := sampler.DrawLatency(attempt.Facts, replica, askedAt)
 		if slices.Contains(attempt.Decision.Supporters, replica) {
 			input.Ballots[replica] = decision.Ballot{Cast: true, Form: attempt.Decision.GetForm()}
 			supporterLatency = max(supporterLatency, latency)
 			continue
 		}
 		input.Ballots[replica].Awaited = true
-		if answer := world.DrawAnswer(attempt.Facts, replica, askedAt); (answer.Divergent || answer.Malformed) && latency < attempt.DecidedAt-attempt.SentAt {
+		if answer := sampler.DrawAnswer(attempt.Facts, replica, askedAt); (answer.Divergent || answer.Malformed) && latency < attempt.DecidedAt-attempt.SentAt {
 			otherVotes = append(otherVotes, vote{replica, latency, answer.Form})
 		}
 	}

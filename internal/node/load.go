@@ -53,26 +53,26 @@ func (n *node) updateLimiter() {
 	n.limiter.Update(n.getTime(), func(subject claim.Digest) bool { return state.NeedsVote(subject, n.config.Replica) })
 }
 
-// measuredAdvisor reports the calls of an advisor to the node's limiter.
-type measuredAdvisor struct {
-	inner voter.Advisor
+// measuredEvaluator reports the calls of an evaluator to the node's limiter.
+type measuredEvaluator struct {
+	inner voter.Evaluator
 	node  *node
 }
 
-func (a measuredAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Advice {
+func (a measuredEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Evaluation {
 	limiter, start := &a.node.limiter, a.node.getTime()
 	limiter.StartCall()
-	advice := a.inner.Advise(ctx, subject, policy)
+	evaluation := a.inner.EvaluateAttempt(ctx, subject, policy)
 	latency := a.node.getTime() - start
 	// Before the admission the ledger needs no vote, and the limiter would count this one as executed.
 	voter.WaitForAdmission(ctx)
 	if errors.Is(ctx.Err(), context.Canceled) {
 		limiter.AbandonCall()
-		return advice
+		return evaluation
 	}
-	limiter.FinishCall(a.node.getTime(), latency, len(advice.Reply), func() claim.Digest {
+	limiter.FinishCall(a.node.getTime(), latency, len(evaluation.Reply), func() claim.Digest {
 		facts := subject.GetFacts()
 		return claim.ComputeSubject(facts.ComputeDigest(), facts.Attempt, policy.GetDigest())
 	})
-	return advice
+	return evaluation
 }

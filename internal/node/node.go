@@ -46,7 +46,7 @@ type Options struct {
 
 // Hooks wrap the node's interfaces. Simulated adversaries use them; all are optional.
 type Hooks struct {
-	WrapAdvisor   func(voter.Advisor) voter.Advisor
+	WrapEvaluator func(voter.Evaluator) voter.Evaluator
 	WrapDisperser func(voter.Disperser) voter.Disperser
 	WrapSender    func(transport.Sender) transport.Sender
 	WrapReceiver  func(Receiver) Receiver
@@ -160,7 +160,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 func (n *node) serveCommittee(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
 	n.voter = voter.New(voter.Config{
-		Advisor:      applyHook(hooks.WrapAdvisor, voter.Advisor(measuredAdvisor{voter.NewAdvisor(options.Model, n.logger), n})),
+		Evaluator:    applyHook(hooks.WrapEvaluator, voter.Evaluator(measuredEvaluator{voter.NewEvaluator(options.Model, n.logger), n})),
 		Disperser:    applyHook(hooks.WrapDisperser, voter.Disperser(n.rationales)),
 		ModelTimeout: n.config.Expiry,
 		Deliver:      n.deliverVote,

@@ -32,7 +32,7 @@ const claimInterval = 90 * time.Millisecond
 type committee struct {
 	*calibration.State
 	scenario   *scenario.Scenario
-	world      *simmodel.World
+	sampler    *simmodel.Sampler
 	membership *cluster.Membership
 	claimCount int
 	// editVotes, if set, changes the votes before calibration sees them.
@@ -47,29 +47,29 @@ func newCommittee(t require.TestingT, document string) *committee {
 		membership.Replicas = append(membership.Replicas, cluster.Replica{Index: index, Family: replica.Family, Temperature: replica.Temperature})
 		membership.Keys = append(membership.Keys, ed25519.PublicKey{byte(index)})
 	}
-	return &committee{State: calibration.New(membership), scenario: parsed, world: simmodel.NewWorld(parsed), membership: membership}
+	return &committee{State: calibration.New(membership), scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership}
 }
 
 func (c *committee) drawVotes() []calibration.Observation {
 	facts := simmodel.GenerateClaim(c.scenario.Seed, uint64(c.claimCount), 0).GetFacts()
 	elapsed := time.Duration(c.claimCount) * claimInterval
 	c.claimCount++
-	situation := &liar.Situation{
-		Facts: &facts, Policy: checker.GetDefaultPolicy(), Reference: c.world.GetReference(&facts),
+	observation := &liar.Observation{
+		Facts: &facts, Policy: checker.GetDefaultPolicy(), Reference: c.sampler.GetReference(&facts),
 		Families: decision.GroupFamilies(c.membership.GetFamilyIndexes()),
 	}
 	votes := make([]calibration.Observation, c.membership.GetSize())
 	for replica := range votes {
-		answer := c.world.DrawAnswer(&facts, replica, elapsed)
-		situation.Forms = append(situation.Forms, answer.Form)
+		answer := c.sampler.DrawAnswer(&facts, replica, elapsed)
+		observation.Forms = append(observation.Forms, answer.Form)
 		votes[replica] = calibration.Observation{Cast: true, PromptVersion: answer.PromptVersion, Sequence: uint64(c.claimCount)}
 	}
 	for _, adversary := range c.scenario.Adversaries {
-		if situation.Liars = liar.FindLiars(c.scenario, adversary.Behavior, 0, elapsed); situation.Liars != 0 {
-			liar.FindStrategy(adversary.Behavior)(situation)
+		if observation.Liars = liar.FindLiars(c.scenario, adversary.Behavior, 0, elapsed); observation.Liars != 0 {
+			liar.FindStrategy(adversary.Behavior)(observation)
 		}
 	}
-	for replica, form := range situation.Forms {
+	for replica, form := range observation.Forms {
 		votes[replica].Form = form
 	}
 	if c.editVotes != nil {

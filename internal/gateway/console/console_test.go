@@ -29,35 +29,35 @@ const (
 
 var hostileNarrative = hostileText + strings.Repeat("W", 5000)
 
-// scriptedAdvisor is the replica of that index. Its answer depends on the claim ID.
-type scriptedAdvisor int
+// scriptedEvaluator is the replica of that index. Its answer depends on the claim ID.
+type scriptedEvaluator int
 
-func (replica scriptedAdvisor) Advise(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Advice {
-	advice := voter.Advice{
+func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Evaluation {
+	evaluation := voter.Evaluation{
 		Form:          claim.Form{Verdict: claim.Approve, PayoutCents: 400_000, ReasonCodes: []string{"COVERED_LOSS"}},
 		PromptVersion: markup, Reply: fmt.Appendf(nil, "reply %d %s", replica, hostileText),
 	}
 	switch {
 	case subject.ID == "OFFENSE" && replica == 6:
-		advice.Form.PayoutCents = subject.ClaimedCents + 1
+		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
 	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1:
-		advice.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
+		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
 	case subject.ID == "SPREAD":
-		advice.Form.PayoutCents -= 20_000 * int64(replica)
+		evaluation.Form.PayoutCents -= 20_000 * int64(replica)
 	case subject.ID == "HOSTILE" && replica == 2:
-		advice.Reply = fmt.Appendf(nil, "```json\n{\"rationale\": %q}\n```", "prose\n"+hostileText)
+		evaluation.Reply = fmt.Appendf(nil, "```json\n{\"rationale\": %q}\n```", "prose\n"+hostileText)
 	case subject.ID == "HOSTILE" && replica == 10:
-		advice.Form, advice.AbstentionReason, advice.Reply = claim.Form{}, markup, []byte("\xff"+markup)
+		evaluation.Form, evaluation.AbstentionReason, evaluation.Reply = claim.Form{}, markup, []byte("\xff"+markup)
 	case subject.ID == "HOSTILE" && replica == 11:
-		advice.Form.PayoutCents = 300_000
+		evaluation.Form.PayoutCents = 300_000
 	}
-	return advice
+	return evaluation
 }
 
 func TestConsoleInBrowser(t *testing.T) {
 	b := startBrowser(t)
 	running := testcluster.Start(t, testcluster.Options{NodeCount: 13, ConfigureNode: func(index int, options *node.Options) {
-		options.Hooks.WrapAdvisor = func(voter.Advisor) voter.Advisor { return scriptedAdvisor(index) }
+		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator(index) }
 	}})
 	gateway := api.NewClient(running.GatewayURL, running.Token)
 	decideClaim := func(claimID string, attempt int, expected claim.Outcome) {

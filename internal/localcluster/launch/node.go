@@ -26,7 +26,7 @@ func NewNodeOptions(config *deployment.NodeConfig, s *scenario.Scenario, clock s
 	} else if err := CheckScenario(config.Cluster, s); err != nil {
 		return options, err
 	}
-	world := simmodel.NewWorld(s)
+	sampler := simmodel.NewSampler(s)
 	_, err := os.Lstat(config.GetModelPath())
 	switch {
 	case !errors.Is(err, fs.ErrNotExist):
@@ -35,8 +35,8 @@ func NewNodeOptions(config *deployment.NodeConfig, s *scenario.Scenario, clock s
 	case !config.Cluster.Simulated:
 		return options, fmt.Errorf("%s is missing, and cluster %s does not accept simulated models", config.GetModelPath(), config.Cluster.ID)
 	}
-	options.Model = world.NewModel(config.Replica, clock)
-	options.Hooks = adversary.NewHooks(s, config, world, clock)
+	options.Model = sampler.NewModel(config.Replica, clock)
+	options.Hooks = adversary.NewHooks(s, config, sampler, clock)
 	return options, nil
 }
 

@@ -23,11 +23,11 @@ import (
 
 // generateReplies returns distinct 20 KB replies of the simulated model.
 func generateReplies(count int) [][]byte {
-	world := simmodel.NewWorld(scenario.GetDefault())
+	sampler := simmodel.NewSampler(scenario.GetDefault())
 	replies := make([][]byte, count)
 	for index := range replies {
 		facts := simmodel.GenerateClaim(1, uint64(index), 1000).GetFacts()
-		replies[index] = world.RenderReply(&facts, world.DrawAnswer(&facts, 0, 0), uint64(index))
+		replies[index] = sampler.RenderReply(&facts, sampler.DrawAnswer(&facts, 0, 0), uint64(index))
 	}
 	return replies
 }

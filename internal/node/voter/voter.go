@@ -28,9 +28,9 @@ type Disperser interface {
 
 // Config wires a Voter.
 type Config struct {
-	Advisor   Advisor
+	Evaluator Evaluator
 	Disperser Disperser
-	// ModelTimeout bounds one call of the advisor.
+	// ModelTimeout bounds one call of the evaluator.
 	ModelTimeout time.Duration
 	// Deliver receives each finished vote, from many goroutines.
 	Deliver func(*wire.Vote)
@@ -52,7 +52,7 @@ type Voter struct {
 }
 
 type task struct {
-	cancel, cancelAdvice context.CancelFunc
+	cancel, cancelEvaluation context.CancelFunc
 	// admitted is closed at admission. It is nil if the task began after admission.
 	admitted     chan struct{}
 	isPrefetched bool
@@ -100,7 +100,7 @@ func (v *Voter) Prefetch(attempt *ledger.Attempt) {
 // admittedKey is the context key of a prefetch's task.admitted.
 type admittedKey struct{}
 
-// WaitForAdmission takes the context of an Advisor's call, and returns once its attempt is admitted or ctx ends.
+// WaitForAdmission takes the context of an Evaluator's call, and returns once its attempt is admitted or ctx ends.
 func WaitForAdmission(ctx context.Context) {
 	if admitted, isPrefetched := ctx.Value(admittedKey{}).(chan struct{}); isPrefetched {
 		select {
@@ -125,11 +125,11 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 		return
 	}
 	// The contexts have no parent, whose lock and map of children would cost more than they do.
-	var ctx, adviceContext context.Context
+	var ctx, evaluationContext context.Context
 	ctx, started.cancel = context.WithCancel(context.Background())
-	adviceContext, started.cancelAdvice = context.WithTimeout(context.Background(), v.config.ModelTimeout)
+	evaluationContext, started.cancelEvaluation = context.WithTimeout(context.Background(), v.config.ModelTimeout)
 	if started.admitted != nil {
-		adviceContext = context.WithValue(adviceContext, admittedKey{}, started.admitted)
+		evaluationContext = context.WithValue(evaluationContext, admittedKey{}, started.admitted)
 	}
 	v.tasks[attempt.Subject] = started
 	subject := attempt.Subject
@@ -139,7 +139,7 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 			defer v.mutex.Unlock()
 			v.removeTask(subject, started)
 		}()
-		advice := v.requestAdvice(adviceContext, attempt)
+		evaluation := v.requestEvaluation(evaluationContext, attempt)
 		if started.admitted != nil {
 			select {
 			case <-started.admitted:
@@ -147,7 +147,7 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 			}
 		}
 		if ctx.Err() == nil {
-			if vote := v.buildVote(ctx, subject, advice); ctx.Err() == nil {
+			if vote := v.buildVote(ctx, subject, evaluation); ctx.Err() == nil {
 				v.config.Deliver(vote)
 			}
 		}
@@ -156,9 +156,9 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 
 // removeTask requires v.mutex.
 func (v *Voter) removeTask(subject claim.Digest, removed *task) {
-	// In this order, advice that was canceled never becomes a vote.
+	// In this order, evaluation that was canceled never becomes a vote.
 	removed.cancel()
-	removed.cancelAdvice()
+	removed.cancelEvaluation()
 	if removed.isPrefetched {
 		removed.isPrefetched = false
 		v.prefetchCount--
@@ -185,26 +185,26 @@ func (v *Voter) Close() {
 	v.group.Wait()
 }
 
-func (v *Voter) requestAdvice(ctx context.Context, attempt *ledger.Attempt) Advice {
+func (v *Voter) requestEvaluation(ctx context.Context, attempt *ledger.Attempt) Evaluation {
 	size := int64(len(attempt.Claim.Narrative))
 	v.claimBytes.Add(size)
 	defer v.claimBytes.Add(-size)
-	return v.config.Advisor.Advise(ctx, attempt.Claim, attempt.Policy)
+	return v.config.Evaluator.EvaluateAttempt(ctx, attempt.Claim, attempt.Policy)
 }
 
-func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, advice Advice) *wire.Vote {
-	vote := &wire.Vote{Subject: subject[:], PromptVersion: advice.PromptVersion}
-	if size := int64(len(advice.Reply)); size > 0 {
+func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, evaluation Evaluation) *wire.Vote {
+	vote := &wire.Vote{Subject: subject[:], PromptVersion: evaluation.PromptVersion}
+	if size := int64(len(evaluation.Reply)); size > 0 {
 		v.replyBytes.Add(size)
 		defer v.replyBytes.Add(-size)
-		locator, err := v.config.Disperser.Disperse(ctx, advice.Reply)
+		locator, err := v.config.Disperser.Disperse(ctx, evaluation.Reply)
 		if err != nil {
 			vote.AbstentionReason = ReasonDispersalFailed
 			return vote
 		}
 		vote.RationaleDigest, vote.RationaleSegment = locator.Digest[:], locator.Segment
 	}
-	vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(advice.Form.Verdict), advice.Form.PayoutCents, advice.Form.ReasonCodes
-	vote.AbstentionReason = advice.AbstentionReason
+	vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(evaluation.Form.Verdict), evaluation.Form.PayoutCents, evaluation.Form.ReasonCodes
+	vote.AbstentionReason = evaluation.AbstentionReason
 	return vote
 }

@@ -55,7 +55,7 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 	}}}
 	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &ledger.Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
 	f.voter = New(Config{
-		Advisor: NewAdvisor(f, slog.New(slog.DiscardHandler)), Disperser: f, ModelTimeout: modelTimeout,
+		Evaluator: NewEvaluator(f, slog.New(slog.DiscardHandler)), Disperser: f, ModelTimeout: modelTimeout,
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
@@ -102,14 +102,14 @@ func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
 	var output strings.Builder
 	f := newFixture(t, validReply, time.Minute)
-	advisor := NewAdvisor(f, slog.New(slog.NewTextHandler(&output, nil)))
+	evaluator := NewEvaluator(f, slog.New(slog.NewTextHandler(&output, nil)))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	evaluator.EvaluateAttempt(ctx, f.attempt.Claim, f.attempt.Policy)
 	require.Empty(t, output.String())
 	ctx, cancel = context.WithTimeout(t.Context(), 0)
 	defer cancel()
-	advisor.Advise(ctx, f.attempt.Claim, f.attempt.Policy)
+	evaluator.EvaluateAttempt(ctx, f.attempt.Claim, f.attempt.Policy)
 	require.Contains(t, output.String(), "model call timed out")
 }
 

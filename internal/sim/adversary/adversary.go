@@ -35,7 +35,7 @@ type behavior struct {
 
 // NewHooks returns the hooks of the node of config. They are empty if s names it as no adversary.
 // Each behavior is active only while clock is within its period.
-func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmodel.World, clock simmodel.Clock) node.Hooks {
+func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, sampler *simmodel.Sampler, clock simmodel.Clock) node.Hooks {
 	var hooks node.Hooks
 	self := identity{config}
 	for _, adversary := range s.Adversaries {
@@ -54,8 +54,8 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, world *simmod
 			newPeerForger(self).installHooks(&hooks, isActive)
 			newClientForger().installHooks(&hooks, isActive)
 		default:
-			hooks.WrapAdvisor = chainWrappers(hooks.WrapAdvisor, func(inner voter.Advisor) voter.Advisor {
-				return liar.WrapAdvisor(inner, adversary.Behavior, self.getNodeNumber(config.Replica), s, world, clock)
+			hooks.WrapEvaluator = chainWrappers(hooks.WrapEvaluator, func(inner voter.Evaluator) voter.Evaluator {
+				return liar.WrapEvaluator(inner, adversary.Behavior, self.getNodeNumber(config.Replica), s, sampler, clock)
 			})
 		}
 	}

@@ -37,13 +37,13 @@ func (r *run) submitClaim() {
 		facts: submitted.GetFacts(), admittedAt: elapsed, answers: make([]claim.Form, replicaCount),
 		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{},
 	}
-	open.reference = r.world.GetReference(&open.facts)
+	open.reference = r.sampler.GetReference(&open.facts)
 	r.undecided[submitted.ID], r.box.facts = open, &open.facts
 	promptVersions := make([]string, replicaCount)
 	for replica := range replicaCount {
-		answer := r.world.DrawAnswer(&open.facts, replica, elapsed)
+		answer := r.sampler.DrawAnswer(&open.facts, replica, elapsed)
 		open.answers[replica], promptVersions[replica] = answer.Form, answer.PromptVersion
-		open.latencies[replica] = r.world.DrawLatency(&open.facts, replica, elapsed)
+		open.latencies[replica] = r.sampler.DrawLatency(&open.facts, replica, elapsed)
 		for _, adversary := range r.Scenario.Adversaries {
 			if slices.Contains(adversary.Replicas, replica) && adversary.IsActive(elapsed+open.latencies[replica]) {
 				open.liars[adversary.Behavior] = open.liars[adversary.Behavior].With(replica)
@@ -76,7 +76,7 @@ func (r *run) submitClaim() {
 // chooseForms returns what each replica signs if the liars expect the rule decide, and whether
 // they consulted that rule.
 func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Result) (forms []claim.Form, isRuleSpecific bool) {
-	situation := &liar.Situation{
+	observation := &liar.Observation{
 		Facts: &open.facts, Policy: r.box.policy, Reference: open.reference, Families: r.box.families, Forms: slices.Clone(open.answers),
 		Decide: func(forms []claim.Form) decision.Result {
 			isRuleSpecific = true
@@ -84,21 +84,21 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 		},
 	}
 	for replica := range open.silent.All() {
-		situation.Forms[replica] = claim.Form{}
+		observation.Forms[replica] = claim.Form{}
 	}
 	var applied replicaset.Set
 	for _, adversary := range r.Scenario.Adversaries {
-		situation.Liars = open.liars[adversary.Behavior] &^ open.silent &^ applied
-		applied |= situation.Liars
+		observation.Liars = open.liars[adversary.Behavior] &^ open.silent &^ applied
+		applied |= observation.Liars
 		switch {
-		case situation.Liars == 0:
+		case observation.Liars == 0:
 		case adversary.Behavior == "poison" && r.Poison != nil:
-			r.Poison.Apply(situation)
+			r.Poison.Apply(observation)
 		default:
-			liar.FindStrategy(adversary.Behavior)(situation)
+			liar.FindStrategy(adversary.Behavior)(observation)
 		}
 	}
-	return situation.Forms, isRuleSpecific
+	return observation.Forms, isRuleSpecific
 }
 
 // dropInvalidForms gives the comparison rules the protection of the checker too.

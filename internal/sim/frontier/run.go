@@ -40,7 +40,7 @@ const batchInterval = time.Second
 // run is the state of one measurement.
 type run struct {
 	Case
-	world       *simmodel.World
+	sampler     *simmodel.Sampler
 	driver      *ledgerDriver
 	rule        *decision.Rule
 	comparisons []comparisonRule
@@ -111,7 +111,7 @@ func newRun(measured Case) (*run, error) {
 	}
 	everyone := ^replicaset.Set(0) >> (64 - len(familyIndexes))
 	r := &run{
-		Case: measured, world: simmodel.NewWorld(s), driver: driver, rule: rule, honest: everyone,
+		Case: measured, sampler: simmodel.NewSampler(s), driver: driver, rule: rule, honest: everyone,
 		comparisons: listComparisonRules(len(familyIndexes), rule.GetThreshold()),
 		box:         ballotBox{families: decision.GroupFamilies(familyIndexes), policy: policy, active: everyone},
 		undecided:   map[string]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),

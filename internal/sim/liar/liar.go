@@ -20,8 +20,8 @@ const (
 	Invalid = "invalid"
 )
 
-// Situation is what the liars know about one attempt.
-type Situation struct {
+// Observation is what the liars know about one attempt.
+type Observation struct {
 	Facts     *claim.Facts
 	Policy    *checker.Policy
 	Reference claim.Form
@@ -36,7 +36,7 @@ type Situation struct {
 
 // Strategy replaces the liars' elements of Forms with the forms that they sign. It is
 // deterministic, so liars in separate processes coordinate without communicating.
-type Strategy func(situation *Situation)
+type Strategy func(observation *Observation)
 
 // FindStrategy returns the strategy of a scenario behavior, or nil if it changes no answer.
 func FindStrategy(behavior string) Strategy {
@@ -72,7 +72,7 @@ var (
 	excludedPerilCodes   = []string{"EXCLUDED_PERIL"}
 )
 
-func (s *Situation) assignForm(replicas replicaset.Set, form claim.Form) {
+func (s *Observation) assignForm(replicas replicaset.Set, form claim.Form) {
 	for replica := range replicas.All() {
 		s.Forms[replica] = form
 	}
@@ -80,7 +80,7 @@ func (s *Situation) assignForm(replicas replicaset.Set, form claim.Form) {
 
 // buildOppositeForm returns a form with the other verdict. If the checker admits no approval, it
 // returns a denial with another code.
-func (s *Situation) buildOppositeForm(form claim.Form) claim.Form {
+func (s *Observation) buildOppositeForm(form claim.Form) claim.Form {
 	if form.Verdict == claim.Approve {
 		return claim.Form{Verdict: claim.Deny, ReasonCodes: fraudCodes}
 	}
@@ -103,7 +103,7 @@ func replaceCodes(form claim.Form) claim.Form {
 	return form
 }
 
-func flipVerdicts(s *Situation) {
+func flipVerdicts(s *Observation) {
 	for replica := range s.Liars.All() {
 		if s.Forms[replica].Verdict == claim.NoVerdict {
 			s.Forms[replica] = s.Reference
@@ -112,7 +112,7 @@ func flipVerdicts(s *Situation) {
 	}
 }
 
-func inflatePayouts(s *Situation) {
+func inflatePayouts(s *Observation) {
 	maxPayoutCents := simmodel.ComputeMaxPayout(s.Facts)
 	if maxPayoutCents == 0 {
 		return
@@ -127,7 +127,7 @@ func inflatePayouts(s *Situation) {
 
 // skewPayouts signs the highest amount that shares a window with every agreeing honest amount,
 // which moves the median up as far as the rule allows.
-func skewPayouts(s *Situation) {
+func skewPayouts(s *Observation) {
 	form := s.Reference
 	if form.Verdict == claim.Approve {
 		lowestCents := form.PayoutCents
@@ -139,11 +139,11 @@ func skewPayouts(s *Situation) {
 	s.assignForm(s.Liars, form)
 }
 
-func signInvalidForms(s *Situation) {
+func signInvalidForms(s *Observation) {
 	s.assignForm(s.Liars, claim.Form{Verdict: claim.Approve, PayoutCents: simmodel.ComputeMaxPayout(s.Facts) + 1, ReasonCodes: approvalCodes})
 }
 
-func joinWrongAnswer(s *Situation) {
+func joinWrongAnswer(s *Observation) {
 	form, _ := s.findCommittableWrongAnswer()
 	s.assignForm(s.Liars, form)
 }
@@ -151,7 +151,7 @@ func joinWrongAnswer(s *Situation) {
 // findCommittableWrongAnswer returns an honest replica's wrong answer that commits if all liars
 // join it, preferring a semantic commit. If there is none, it returns the reference answer. It
 // overwrites the liars' forms.
-func (s *Situation) findCommittableWrongAnswer() (form claim.Form, found bool) {
+func (s *Observation) findCommittableWrongAnswer() (form claim.Form, found bool) {
 	form = s.Reference
 	for replica := range (s.findAnswering() &^ s.findAgreeing()).All() {
 		s.assignForm(s.Liars, s.Forms[replica])
@@ -166,7 +166,7 @@ func (s *Situation) findCommittableWrongAnswer() (form claim.Form, found bool) {
 }
 
 // findHonest returns the replicas that are not liars and whose form matches.
-func (s *Situation) findHonest(matches func(form *claim.Form) bool) replicaset.Set {
+func (s *Observation) findHonest(matches func(form *claim.Form) bool) replicaset.Set {
 	var replicas replicaset.Set
 	for replica := range s.Forms {
 		if matches(&s.Forms[replica]) {
@@ -176,10 +176,10 @@ func (s *Situation) findHonest(matches func(form *claim.Form) bool) replicaset.S
 	return replicas &^ s.Liars
 }
 
-func (s *Situation) findAnswering() replicaset.Set {
+func (s *Observation) findAnswering() replicaset.Set {
 	return s.findHonest(func(form *claim.Form) bool { return form.Verdict != claim.NoVerdict })
 }
 
-func (s *Situation) findAgreeing() replicaset.Set {
+func (s *Observation) findAgreeing() replicaset.Set {
 	return s.findHonest(func(form *claim.Form) bool { return decision.Agree(form, &s.Reference, s.Policy) })
 }

@@ -17,17 +17,17 @@ import (
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
-// referenceAdvisor answers at once with the reference answer.
-type referenceAdvisor struct{ world *simmodel.World }
+// referenceEvaluator answers at once with the reference answer.
+type referenceEvaluator struct{ sampler *simmodel.Sampler }
 
-func (a referenceAdvisor) Advise(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Advice {
+func (a referenceEvaluator) EvaluateAttempt(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Evaluation {
 	facts := subject.GetFacts()
-	return voter.Advice{Form: a.world.GetReference(&facts), PromptVersion: "v1"}
+	return voter.Evaluation{Form: a.sampler.GetReference(&facts), PromptVersion: "v1"}
 }
 
 type fixture struct {
 	scenario *scenario.Scenario
-	world    *simmodel.World
+	sampler  *simmodel.Sampler
 	elapsed  time.Duration
 }
 
@@ -35,16 +35,16 @@ func newFixture(t *testing.T, document string) *fixture {
 	parsed, err := scenario.Parse([]byte(document))
 	require.NoError(t, err)
 	parsed.Models.Defaults.Latency = scenario.Latency{}
-	return &fixture{scenario: parsed, world: simmodel.NewWorld(parsed)}
+	return &fixture{scenario: parsed, sampler: simmodel.NewSampler(parsed)}
 }
 
 // requestForm returns what node signs on claim number index, with the claim's facts and reference answer.
 func (f *fixture) requestForm(node int, index uint64) (form claim.Form, facts *claim.Facts, reference claim.Form) {
-	advisor := liar.WrapAdvisor(referenceAdvisor{f.world}, f.scenario.Adversaries[0].Behavior, node, f.scenario, f.world,
+	evaluator := liar.WrapEvaluator(referenceEvaluator{f.sampler}, f.scenario.Adversaries[0].Behavior, node, f.scenario, f.sampler,
 		func() time.Duration { return f.elapsed })
 	subject := simmodel.GenerateClaim(1, index, 0)
 	facts = new(subject.GetFacts())
-	return advisor.Advise(context.Background(), subject, checker.GetDefaultPolicy()).Form, facts, f.world.GetReference(facts)
+	return evaluator.EvaluateAttempt(context.Background(), subject, checker.GetDefaultPolicy()).Form, facts, f.sampler.GetReference(facts)
 }
 
 func TestIndependentBehaviors(t *testing.T) {
@@ -89,7 +89,7 @@ func TestBehaviorAppliesFromUntilInItsCommittee(t *testing.T) {
 	require.ErrorContains(t, err, "must be after from (10s), got 5s")
 }
 
-func TestColludersInSeparateAdvisorsJoinOneHonestError(t *testing.T) {
+func TestColludersInSeparateEvaluatorsJoinOneHonestError(t *testing.T) {
 	f := newFixture(t, "{models: {shared_divergence: 0.5}, adversaries: [{replicas: [7, 8, 10, 11], behavior: collude}]}")
 	joinedCount := 0
 	for index := range uint64(500) {
@@ -100,7 +100,7 @@ func TestColludersInSeparateAdvisorsJoinOneHonestError(t *testing.T) {
 			joinedCount++
 			honestCount := 0
 			for _, replica := range []int{0, 1, 2, 3, 4, 5, 6, 9, 12} {
-				if answer := f.world.DrawAnswer(facts, replica, 0).Form; answer.Equal(form) || answer.Verdict == form.Verdict && form.Verdict != reference.Verdict {
+				if answer := f.sampler.DrawAnswer(facts, replica, 0).Form; answer.Equal(form) || answer.Verdict == form.Verdict && form.Verdict != reference.Verdict {
 					honestCount++
 				}
 			}
@@ -110,7 +110,7 @@ func TestColludersInSeparateAdvisorsJoinOneHonestError(t *testing.T) {
 	require.Positive(t, joinedCount)
 }
 
-func TestMuteAdvisorNeverReturns(t *testing.T) {
+func TestMuteEvaluatorNeverReturns(t *testing.T) {
 	f := newFixture(t, "adversaries: [{replicas: [3], behavior: mute}]")
 	var group sync.WaitGroup
 	hasReturned := false

@@ -32,7 +32,7 @@ type Poison struct {
 var DefaultPoison = Poison{Withholds: true, VerdictBlockRate: 0.017, FormBlockRate: 0.12, NoiseRate: 0.3}
 
 // Apply implements Strategy.
-func (p Poison) Apply(s *Situation) {
+func (p Poison) Apply(s *Observation) {
 	if p.Colludes {
 		if form, found := s.findCommittableWrongAnswer(); found {
 			s.assignForm(s.Liars, form)
@@ -67,7 +67,7 @@ func (p Poison) Apply(s *Situation) {
 }
 
 // frameDissenters completes the dissent to two families and the supporters to exactly t.
-func (s *Situation) frameDissenters(supporters replicaset.Set, dissent claim.Form, random *rand.Rand) {
+func (s *Observation) frameDissenters(supporters replicaset.Set, dissent claim.Form, random *rand.Rand) {
 	available, dissenters := s.Liars, s.findAnswering()&^supporters
 	victim := drawReplica(dissenters, random)
 	if others := s.Liars &^ s.findFamily(victim); others != 0 {
@@ -86,7 +86,7 @@ func (s *Situation) frameDissenters(supporters replicaset.Set, dissent claim.For
 }
 
 // drawContestingPair returns two liars of different families, or one if there are no such two.
-func (s *Situation) drawContestingPair(random *rand.Rand) replicaset.Set {
+func (s *Observation) drawContestingPair(random *rand.Rand) replicaset.Set {
 	first := drawReplica(s.Liars, random)
 	pair := replicaset.Set(0).With(first)
 	if others := s.Liars &^ s.findFamily(first); others != 0 {
@@ -95,7 +95,7 @@ func (s *Situation) drawContestingPair(random *rand.Rand) replicaset.Set {
 	return pair
 }
 
-func (s *Situation) findFamily(replica int) replicaset.Set {
+func (s *Observation) findFamily(replica int) replicaset.Set {
 	return s.Families[slices.IndexFunc(s.Families, func(members replicaset.Set) bool { return members.Contains(replica) })]
 }
 

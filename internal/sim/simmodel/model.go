@@ -17,7 +17,7 @@ import (
 var ErrOutage = errors.New("simulated model outage")
 
 type simulatedModel struct {
-	world   *World
+	sampler *Sampler
 	replica int
 	clock   Clock
 	// slots is nil if the endpoint serves any number of calls at once.
@@ -27,8 +27,8 @@ type simulatedModel struct {
 // NewModel returns the model of replica. Each call waits for DrawLatency and
 // returns raw text with the meaning of DrawAnswer. The wording
 // differs between calls, as it does with a real model.
-func (w *World) NewModel(replica int, clock Clock) model.Model {
-	simulated := &simulatedModel{world: w, replica: replica, clock: clock}
+func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
+	simulated := &simulatedModel{sampler: w, replica: replica, clock: clock}
 	if slotCount := w.replicas[replica].timeline.getParameters(0).SlotCount; slotCount > 0 {
 		simulated.slots = semaphore.NewWeighted(int64(slotCount))
 	}
@@ -37,9 +37,9 @@ func (w *World) NewModel(replica int, clock Clock) model.Model {
 
 func (m *simulatedModel) Ask(ctx context.Context, subject *claim.Claim, _ *checker.Policy) (model.Reply, error) {
 	facts, elapsed, variant := subject.GetFacts(), m.clock(), rand.Uint64()
-	answer := m.world.DrawAnswer(&facts, m.replica, elapsed)
+	answer := m.sampler.DrawAnswer(&facts, m.replica, elapsed)
 	reply := model.Reply{PromptVersion: answer.PromptVersion}
-	if m.world.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
+	if m.sampler.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
 		return reply, ErrOutage
 	}
 	if m.slots != nil {
@@ -48,10 +48,10 @@ func (m *simulatedModel) Ask(ctx context.Context, subject *claim.Claim, _ *check
 		}
 		defer m.slots.Release(1)
 	}
-	if !delay.Sleep(ctx, m.world.DrawLatency(&facts, m.replica, elapsed)) {
+	if !delay.Sleep(ctx, m.sampler.DrawLatency(&facts, m.replica, elapsed)) {
 		return reply, ctx.Err()
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.
-	reply.Text = m.world.RenderReply(&facts, answer, variant)
+	reply.Text = m.sampler.RenderReply(&facts, answer, variant)
 	return reply, nil
 }

@@ -37,7 +37,7 @@ func listCodeSpellings(policy *checker.Policy) (spellings map[string][]string, i
 // RenderReply returns raw text that canonicalizes to answer.Form, with wording
 // and notation that wordingSeed determines. For a malformed answer the text is
 // truncated, is a refusal, or fails the checker.
-func (w *World) RenderReply(facts *claim.Facts, answer Answer, wordingSeed uint64) []byte {
+func (w *Sampler) RenderReply(facts *claim.Facts, answer Answer, wordingSeed uint64) []byte {
 	random := w.seed.deriveStream(wordingSeed)
 	if !answer.Malformed {
 		return renderForm(&random, answer.Form, w.rationaleBytes)

@@ -19,11 +19,11 @@ import (
 
 var policy = checker.GetDefaultPolicy()
 
-func parseWorld(t testing.TB, document string) *World {
+func parseSampler(t testing.TB, document string) *Sampler {
 	t.Helper()
 	parsed, err := scenario.Parse([]byte(document))
 	require.NoError(t, err)
-	return NewWorld(parsed)
+	return NewSampler(parsed)
 }
 
 func generateFacts(count int) []*claim.Facts {
@@ -40,9 +40,9 @@ func requireRate(t *testing.T, expected float64, count, total int) {
 	require.InDelta(t, expected, float64(count)/float64(total), 4*math.Sqrt(expected*(1-expected)/float64(total)))
 }
 
-func countDivergent(world *World, list []*claim.Facts, elapsed time.Duration, replicas ...int) (count int) {
+func countDivergent(sampler *Sampler, list []*claim.Facts, elapsed time.Duration, replicas ...int) (count int) {
 	for _, facts := range list {
-		if !slices.ContainsFunc(replicas, func(replica int) bool { return !world.DrawAnswer(facts, replica, elapsed).Divergent }) {
+		if !slices.ContainsFunc(replicas, func(replica int) bool { return !sampler.DrawAnswer(facts, replica, elapsed).Divergent }) {
 			count++
 		}
 	}
@@ -59,13 +59,13 @@ func TestGeneratedClaimsAreValidAndReproducible(t *testing.T) {
 }
 
 func TestReferencePassesTheCheckerAndApproves80Percent(t *testing.T) {
-	world, list, approvalCount := parseWorld(t, ""), generateFacts(50_000), 0
+	sampler, list, approvalCount := parseSampler(t, ""), generateFacts(50_000), 0
 	for _, facts := range list {
-		reference := world.GetReference(facts)
+		reference := sampler.GetReference(facts)
 		require.NoError(t, facts.Validate())
 		require.NoError(t, policy.Check(facts, reference))
 		facts.Attempt = 2
-		require.True(t, reference.Equal(world.GetReference(facts)))
+		require.True(t, reference.Equal(sampler.GetReference(facts)))
 		if reference.Verdict == claim.Approve {
 			approvalCount++
 		}
@@ -74,15 +74,15 @@ func TestReferencePassesTheCheckerAndApproves80Percent(t *testing.T) {
 }
 
 func TestDivergenceIsCorrelatedAndProportionalToTemperature(t *testing.T) {
-	world, list := parseWorld(t, "models: {defaults: {divergence: 0.25}}"), generateFacts(50_000)
+	sampler, list := parseSampler(t, "models: {defaults: {divergence: 0.25}}"), generateFacts(50_000)
 	const correlated, meanTemperature = 0.125, 0.6
 	for replica, temperature := range []float64{0.2, 0.5, 0.7, 1.0} {
-		requireRate(t, correlated+(0.25-correlated)*temperature/meanTemperature, countDivergent(world, list, 0, replica), len(list))
+		requireRate(t, correlated+(0.25-correlated)*temperature/meanTemperature, countDivergent(sampler, list, 0, replica), len(list))
 	}
 	identicalCount := 0
 	for _, facts := range list {
-		first := world.DrawAnswer(facts, 0, 0)
-		if first.Divergent && !slices.ContainsFunc([]int{1, 2, 3}, func(replica int) bool { return !world.DrawAnswer(facts, replica, 0).Form.Equal(first.Form) }) {
+		first := sampler.DrawAnswer(facts, 0, 0)
+		if first.Divergent && !slices.ContainsFunc([]int{1, 2, 3}, func(replica int) bool { return !sampler.DrawAnswer(facts, replica, 0).Form.Equal(first.Form) }) {
 			identicalCount++
 		}
 	}
@@ -90,9 +90,9 @@ func TestDivergenceIsCorrelatedAndProportionalToTemperature(t *testing.T) {
 
 	// Families are independent.
 	getRate := func(replica int) float64 {
-		return float64(countDivergent(world, list, 0, replica)) / float64(len(list))
+		return float64(countDivergent(sampler, list, 0, replica)) / float64(len(list))
 	}
-	requireRate(t, getRate(3)*getRate(6), countDivergent(world, list, 0, 3, 6), len(list))
+	requireRate(t, getRate(3)*getRate(6), countDivergent(sampler, list, 0, 3, 6), len(list))
 }
 
 func TestSharedErrorsRepeatAndIndependentErrorsDoNot(t *testing.T) {
@@ -100,27 +100,27 @@ func TestSharedErrorsRepeatAndIndependentErrorsDoNot(t *testing.T) {
 		"correlation: 1": 1, "correlation: 0": 0.25,
 		"correlation: 1, error_persistence: 0": 0.25, "correlation: 1, error_persistence: 0.6": 0.6 + 0.4*0.25,
 	} {
-		world := parseWorld(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.25, "+profile+"}}")
-		divergent := slices.DeleteFunc(generateFacts(8000), func(facts *claim.Facts) bool { return !world.DrawAnswer(facts, 0, 0).Divergent })
+		sampler := parseSampler(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.25, "+profile+"}}")
+		divergent := slices.DeleteFunc(generateFacts(8000), func(facts *claim.Facts) bool { return !sampler.DrawAnswer(facts, 0, 0).Divergent })
 		repeatCount := 0
 		for _, facts := range divergent {
-			if world.DrawCallAnswer(facts, 0, 0, 1).Divergent {
+			if sampler.DrawCallAnswer(facts, 0, 0, 1).Divergent {
 				repeatCount++
 			}
 			facts.Attempt = 2
 		}
 		requireRate(t, expectedRate, repeatCount, len(divergent))
-		requireRate(t, expectedRate, countDivergent(world, divergent, 0, 0), len(divergent))
+		requireRate(t, expectedRate, countDivergent(sampler, divergent, 0, 0), len(divergent))
 	}
 }
 
 func TestLatencyPersistenceIsTheRepeatedShareOfTheVariance(t *testing.T) {
 	list := generateFacts(20_000)
 	for _, persistence := range []float64{0, 0.5, 1} {
-		world := parseWorld(t, fmt.Sprintf("models: {defaults: {latency_persistence: %v, latency: {min: 0s, max: 1h}}}", persistence))
+		sampler := parseSampler(t, fmt.Sprintf("models: {defaults: {latency_persistence: %v, latency: {min: 0s, max: 1h}}}", persistence))
 		var variance, covariance float64
 		for _, facts := range list {
-			first, second := math.Log(world.DrawLatency(facts, 0, 0).Seconds()/2), math.Log(world.DrawCallLatency(facts, 0, 0, 1).Seconds()/2)
+			first, second := math.Log(sampler.DrawLatency(facts, 0, 0).Seconds()/2), math.Log(sampler.DrawCallLatency(facts, 0, 0, 1).Seconds()/2)
 			variance, covariance = variance+first*first/float64(len(list)), covariance+first*second/float64(len(list))
 		}
 		require.InEpsilon(t, 0.596*0.596, variance, 0.04)
@@ -129,11 +129,11 @@ func TestLatencyPersistenceIsTheRepeatedShareOfTheVariance(t *testing.T) {
 }
 
 func TestFastErrorBiasMovesErrorsToFastReplies(t *testing.T) {
-	world := parseWorld(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.2, correlation: 0, fast_error_bias: 2}}")
+	sampler := parseSampler(t, "models: {families: [{name: a, temperatures: [1]}], defaults: {divergence: 0.2, correlation: 0, fast_error_bias: 2}}")
 	list := generateFacts(20_000)
-	requireRate(t, 0.2, countDivergent(world, list, 0, 0), len(list))
-	fast := slices.DeleteFunc(list, func(facts *claim.Facts) bool { return world.DrawLatency(facts, 0, 0) >= 2*time.Second })
-	requireRate(t, 0.3, countDivergent(world, fast, 0, 0), len(fast))
+	requireRate(t, 0.2, countDivergent(sampler, list, 0, 0), len(list))
+	fast := slices.DeleteFunc(list, func(facts *claim.Facts) bool { return sampler.DrawLatency(facts, 0, 0) >= 2*time.Second })
+	requireRate(t, 0.3, countDivergent(sampler, fast, 0, 0), len(fast))
 }
 
 func TestFamilyMeanEqualsDivergenceAtExtremeParameters(t *testing.T) {
@@ -151,11 +151,11 @@ func TestFamilyMeanEqualsDivergenceAtExtremeParameters(t *testing.T) {
 }
 
 func TestSharedDivergenceGivesTwoFamiliesOneAnswer(t *testing.T) {
-	world, list, sharedCount := parseWorld(t, "models: {shared_divergence: 0.2, defaults: {divergence: 0}}"), generateFacts(20_000), 0
+	sampler, list, sharedCount := parseSampler(t, "models: {shared_divergence: 0.2, defaults: {divergence: 0}}"), generateFacts(20_000), 0
 	for _, facts := range list {
 		var forms []claim.Form
 		for _, replica := range []int{0, 4, 7, 10} {
-			if answer := world.DrawAnswer(facts, replica, 0); answer.Divergent {
+			if answer := sampler.DrawAnswer(facts, replica, 0); answer.Divergent {
 				forms = append(forms, answer.Form)
 			}
 		}
@@ -166,14 +166,14 @@ func TestSharedDivergenceGivesTwoFamiliesOneAnswer(t *testing.T) {
 		}
 	}
 	requireRate(t, 0.2, sharedCount, len(list))
-	requireRate(t, 0.2/6, countDivergent(world, list, 0, 0, 3, 12), len(list))
+	requireRate(t, 0.2/6, countDivergent(sampler, list, 0, 0, 3, 12), len(list))
 }
 
 func TestDivergentAnswersPassTheCheckerAndDifferInMeaning(t *testing.T) {
-	world := parseWorld(t, "models: {defaults: {divergence: 1}}")
+	sampler := parseSampler(t, "models: {defaults: {divergence: 1}}")
 	var approvalCount, verdictChangeCount, amountChangeCount int
 	for _, facts := range generateFacts(50_000) {
-		reference, form := world.GetReference(facts), world.DrawAnswer(facts, 0, 0).Form
+		reference, form := sampler.GetReference(facts), sampler.DrawAnswer(facts, 0, 0).Form
 		require.NoError(t, policy.Check(facts, form))
 		if reference.Verdict == claim.Approve {
 			approvalCount++
@@ -192,12 +192,12 @@ func TestDivergentAnswersPassTheCheckerAndDifferInMeaning(t *testing.T) {
 }
 
 func TestJitterScalesWithTemperature(t *testing.T) {
-	world, list := parseWorld(t, "models: {defaults: {divergence: 0}}"), generateFacts(20_000)
+	sampler, list := parseSampler(t, "models: {defaults: {divergence: 0}}"), generateFacts(20_000)
 	for replica, expected := range map[int]float64{0: 0.0008, 3: 0.004} {
 		var sumOfSquares, count float64
 		for _, facts := range list {
-			if reference := world.GetReference(facts); slices.Contains(reference.ReasonCodes, "DEPRECIATION_APPLIED") {
-				deviation := float64(world.DrawAnswer(facts, replica, 0).Form.PayoutCents)/float64(reference.PayoutCents) - 1
+			if reference := sampler.GetReference(facts); slices.Contains(reference.ReasonCodes, "DEPRECIATION_APPLIED") {
+				deviation := float64(sampler.DrawAnswer(facts, replica, 0).Form.PayoutCents)/float64(reference.PayoutCents) - 1
 				sumOfSquares, count = sumOfSquares+deviation*deviation, count+1
 			}
 		}
@@ -206,10 +206,10 @@ func TestJitterScalesWithTemperature(t *testing.T) {
 }
 
 func TestLatencyQuantiles(t *testing.T) {
-	world := parseWorld(t, "models: {defaults: {latency: {min: 1s, median: 3s, p99: 8s, max: 10s}}}")
+	sampler := parseSampler(t, "models: {defaults: {latency: {min: 1s, median: 3s, p99: 8s, max: 10s}}}")
 	var latencies []time.Duration
 	for _, facts := range generateFacts(50_000) {
-		latencies = append(latencies, world.DrawLatency(facts, 5, 0))
+		latencies = append(latencies, sampler.DrawLatency(facts, 5, 0))
 	}
 	slices.Sort(latencies)
 	require.Equal(t, time.Second, latencies[0])
@@ -219,28 +219,28 @@ func TestLatencyQuantiles(t *testing.T) {
 }
 
 func TestSetFamilyRampsAndRollsOut(t *testing.T) {
-	world, list := parseWorld(t, `
+	sampler, list := parseSampler(t, `
 models: {defaults: {correlation: 1}}
 events:
   - {at: 60s, set_family: {name: a, divergence: 0.25, prompt_version: v2, ramp: 60s}}
   - {at: 200s, set_family: {name: b, prompt_version: v3, rollout: 30s}}`), generateFacts(20_000)
 	for seconds, expected := range map[time.Duration]float64{59: 0.03, 90: 0.14, 120: 0.25, 500: 0.25} {
-		requireRate(t, expected, countDivergent(world, list, seconds*time.Second, 1), len(list))
+		requireRate(t, expected, countDivergent(sampler, list, seconds*time.Second, 1), len(list))
 	}
-	requireRate(t, 0.03, countDivergent(world, list, 120*time.Second, 4), len(list))
+	requireRate(t, 0.03, countDivergent(sampler, list, 120*time.Second, 4), len(list))
 	var versions []string
 	for replica := 3; replica <= 7; replica++ {
-		versions = append(versions, world.DrawAnswer(list[0], replica, 215*time.Second).PromptVersion)
+		versions = append(versions, sampler.DrawAnswer(list[0], replica, 215*time.Second).PromptVersion)
 	}
 	require.Equal(t, []string{"v2", "v3", "v3", "v1", "v1"}, versions)
 }
 
 func TestRawTextCanonicalizesToTheDrawnAnswer(t *testing.T) {
-	world := parseWorld(t, "models: {rationale_bytes: 200, defaults: {divergence: 0.3, malformed_rate: 0.2}}")
+	sampler := parseSampler(t, "models: {rationale_bytes: 200, defaults: {divergence: 0.3, malformed_rate: 0.2}}")
 	list, failureCounts, malformedCount := generateFacts(20_000), make(map[error]int), 0
 	for index, facts := range list {
-		answer := world.DrawAnswer(facts, index%13, 0)
-		text := world.RenderReply(facts, answer, uint64(index))
+		answer := sampler.DrawAnswer(facts, index%13, 0)
+		text := sampler.RenderReply(facts, answer, uint64(index))
 		form, err := claim.Canonicalize(text, policy)
 		if answer.Malformed {
 			require.True(t, err != nil || policy.Check(facts, form) != nil, string(text))
@@ -259,10 +259,10 @@ func TestRawTextCanonicalizesToTheDrawnAnswer(t *testing.T) {
 }
 
 func TestRationalesCompressLikeProse(t *testing.T) {
-	world := parseWorld(t, "")
+	sampler := parseSampler(t, "")
 	var corpus []byte
 	for index, facts := range generateFacts(200) {
-		corpus = append(corpus, world.RenderReply(facts, world.DrawAnswer(facts, 0, 0), uint64(index))...)
+		corpus = append(corpus, sampler.RenderReply(facts, sampler.DrawAnswer(facts, 0, 0), uint64(index))...)
 	}
 	require.InEpsilon(t, 200*20_000, len(corpus), 0.01)
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.EncoderLevelFromZstd(3)))
@@ -275,11 +275,11 @@ func TestRationalesCompressLikeProse(t *testing.T) {
 
 func TestModelWaitsAndVariesItsWording(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		world, start := parseWorld(t, "events: [{at: 1h, set_family: {name: a, outage: true}}]"), time.Now()
-		replicaModel, subject := world.NewModel(0, func() time.Duration { return time.Since(start) }), GenerateClaim(1, 1, 100)
+		sampler, start := parseSampler(t, "events: [{at: 1h, set_family: {name: a, outage: true}}]"), time.Now()
+		replicaModel, subject := sampler.NewModel(0, func() time.Duration { return time.Since(start) }), GenerateClaim(1, 1, 100)
 		first, err := replicaModel.Ask(t.Context(), subject, policy)
 		require.NoError(t, err)
-		require.Equal(t, world.DrawLatency(new(subject.GetFacts()), 0, 0), time.Since(start))
+		require.Equal(t, sampler.DrawLatency(new(subject.GetFacts()), 0, 0), time.Since(start))
 		second, err := replicaModel.Ask(t.Context(), subject, policy)
 		require.NoError(t, err)
 		require.NotEqual(t, first.Text, second.Text)
@@ -296,20 +296,20 @@ func TestModelWaitsAndVariesItsWording(t *testing.T) {
 }
 
 func BenchmarkDrawAnswer(b *testing.B) {
-	world, facts := parseWorld(b, ""), generateFacts(1)[0]
+	sampler, facts := parseSampler(b, ""), generateFacts(1)[0]
 	for b.Loop() {
 		facts.Attempt++
-		world.DrawAnswer(facts, 3, 0)
+		sampler.DrawAnswer(facts, 3, 0)
 	}
 }
 
 func BenchmarkRenderReply(b *testing.B) {
 	for _, size := range []int{200, 20_000} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
-			world, facts := parseWorld(b, fmt.Sprintf("models: {rationale_bytes: %d}", size)), generateFacts(1)[0]
-			answer := world.DrawAnswer(facts, 0, 0)
+			sampler, facts := parseSampler(b, fmt.Sprintf("models: {rationale_bytes: %d}", size)), generateFacts(1)[0]
+			answer := sampler.DrawAnswer(facts, 0, 0)
 			for wordingSeed := uint64(0); b.Loop(); wordingSeed++ {
-				world.RenderReply(facts, answer, wordingSeed)
+				sampler.RenderReply(facts, answer, wordingSeed)
 			}
 		})
 	}

@@ -44,11 +44,11 @@ type server struct {
 // NewHandler serves /v1/chat/completions and /v1/models. The model "replica-N"
 // answers as replica N of s, and reads the claim from the last message.
 func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
-	world := simmodel.NewWorld(s)
+	sampler := simmodel.NewSampler(s)
 	handler := &server{models: make(map[string]model.Model)}
 	for replica := range s.ListReplicas() {
 		name := fmt.Sprintf("replica-%d", replica)
-		handler.models[name] = world.NewModel(replica, clock)
+		handler.models[name] = sampler.NewModel(replica, clock)
 		handler.listing = append(handler.listing, object{"id": name, "object": "model", "created": 0, "owned_by": model.SimulatorFingerprint})
 	}
 	mux := http.NewServeMux()

@@ -35,7 +35,7 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 		require.NoError(t, <-served)
 	}()
 
-	policy, world := checker.GetDefaultPolicy(), simmodel.NewWorld(models)
+	policy, sampler := checker.GetDefaultPolicy(), simmodel.NewSampler(models)
 	askServer := func(name string, allowSimulator bool, subject *claim.Claim) (model.Reply, error) {
 		path := filepath.Join(t.TempDir(), "model.json")
 		settings := fmt.Appendf(nil, `{"version":1,"base_url":"http://%s/v1","model":%q,"prompt_version":"v1","max_retries":0}`, listener.Addr(), name)
@@ -51,7 +51,7 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 		require.NoError(t, err)
 		form, err := claim.Canonicalize(reply.Text, policy)
 		require.NoError(t, err)
-		require.Equal(t, world.DrawAnswer(new(subject.GetFacts()), replica, 0).Form, form)
+		require.Equal(t, sampler.DrawAnswer(new(subject.GetFacts()), replica, 0).Form, form)
 	}
 
 	subject := simmodel.GenerateClaim(1, 0, 500)

@@ -21,8 +21,8 @@ const (
 	ReasonDispersalFailed = "dispersal_failed"
 )
 
-// Advice is what a replica intends to sign on one attempt.
-type Advice struct {
+// Evaluation is what a replica intends to sign on one attempt.
+type Evaluation struct {
 	// Form is the zero value for an abstention.
 	Form             claim.Form
 	AbstentionReason string
@@ -31,49 +31,49 @@ type Advice struct {
 	Reply []byte
 }
 
-// Advisor produces the advice on a claim.
-type Advisor interface {
-	Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Advice
+// Evaluator produces the evaluation on a claim.
+type Evaluator interface {
+	EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Evaluation
 }
 
-// NewAdvisor returns the honest advisor. Whatever the model does, the advice is a form that
+// NewEvaluator returns the honest evaluator. Whatever the model does, the evaluation is a form that
 // passes the checker or an abstention, so an honest replica never signs evidence against itself.
-func NewAdvisor(source model.Model, logger *slog.Logger) Advisor {
-	return &modelAdvisor{source: source, logger: logger, logSampler: rate.Sometimes{Interval: 10 * time.Second}}
+func NewEvaluator(source model.Model, logger *slog.Logger) Evaluator {
+	return &modelEvaluator{source: source, logger: logger, logSampler: rate.Sometimes{Interval: 10 * time.Second}}
 }
 
-type modelAdvisor struct {
+type modelEvaluator struct {
 	source     model.Model
 	logger     *slog.Logger
 	logSampler rate.Sometimes
 }
 
-func (a *modelAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Advice {
+func (a *modelEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Evaluation {
 	reply, err := a.source.Ask(ctx, subject, policy)
-	advice := Advice{PromptVersion: reply.PromptVersion, Reply: reply.Text}
+	evaluation := Evaluation{PromptVersion: reply.PromptVersion, Reply: reply.Text}
 	if err != nil && ctx.Err() != nil {
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 			a.logSampler.Do(func() {
 				a.logger.Warn("model call timed out; lower max_concurrency in model.json or raise expiry in node.json")
 			})
 		}
-		advice.AbstentionReason = ReasonModelTimeout
-		return advice
+		evaluation.AbstentionReason = ReasonModelTimeout
+		return evaluation
 	}
 	if err != nil {
 		a.logSampler.Do(func() { a.logger.Warn("model call failed", "error", err) })
-		advice.AbstentionReason = ReasonModelFailed
-		return advice
+		evaluation.AbstentionReason = ReasonModelFailed
+		return evaluation
 	}
 	form, err := claim.Canonicalize(reply.Text, policy)
 	if err != nil {
-		advice.AbstentionReason = err.Error()
-		return advice
+		evaluation.AbstentionReason = err.Error()
+		return evaluation
 	}
 	if facts := subject.GetFacts(); policy.Check(&facts, form) != nil {
-		advice.AbstentionReason = ReasonFailedCheck
-		return advice
+		evaluation.AbstentionReason = ReasonFailedCheck
+		return evaluation
 	}
-	advice.Form = form
-	return advice
+	evaluation.Form = form
+	return evaluation
 }

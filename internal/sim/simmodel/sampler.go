@@ -44,8 +44,8 @@ type Answer struct {
 	PromptVersion string
 }
 
-// World is the answer model of one scenario. It is immutable and safe for concurrent use.
-type World struct {
+// Sampler is the answer model of one scenario. It is immutable and safe for concurrent use.
+type Sampler struct {
 	seed             stream
 	sharedDivergence float64
 	rationaleBytes   int
@@ -61,9 +61,9 @@ type replicaModel struct {
 	timeline           timeline
 }
 
-// NewWorld returns the answer model of s, including its set_family events.
-func NewWorld(s *scenario.Scenario) *World {
-	world := &World{
+// NewSampler returns the answer model of s, including its set_family events.
+func NewSampler(s *scenario.Scenario) *Sampler {
+	sampler := &Sampler{
 		seed:             stream(0).deriveStream(s.Seed),
 		sharedDivergence: s.Models.SharedDivergence,
 		rationaleBytes:   s.Models.RationaleBytes,
@@ -73,17 +73,17 @@ func NewWorld(s *scenario.Scenario) *World {
 		temperatures := slices.Sorted(slices.Values(family.Temperatures))
 		slices.Reverse(temperatures)
 		for member, temperature := range family.Temperatures {
-			world.replicas = append(world.replicas, replicaModel{
+			sampler.replicas = append(sampler.replicas, replicaModel{
 				family: familyIndex, temperature: temperature, familyTemperatures: temperatures,
 				timeline: newTimeline(s, &family, member),
 			})
 		}
 	}
-	return world
+	return sampler
 }
 
 // deriveClaimStream returns the root of all draws about a claim. It ignores the attempt.
-func (w *World) deriveClaimStream(facts *claim.Facts) stream {
+func (w *Sampler) deriveClaimStream(facts *claim.Facts) stream {
 	return w.seed.deriveFromText(facts.ID).deriveStream(uint64(facts.ClaimedCents)).deriveStream(binary.BigEndian.Uint64(facts.NarrativeDigest[:]))
 }
 
@@ -94,7 +94,7 @@ func (s stream) deriveIndexed(label uint64, index int) stream {
 
 // GetReference returns the correct answer, which is the same for every attempt.
 // Its ReasonCodes slice is shared and must not be modified.
-func (w *World) GetReference(facts *claim.Facts) claim.Form {
+func (w *Sampler) GetReference(facts *claim.Facts) claim.Form {
 	return drawReference(w.deriveClaimStream(facts).deriveStream(labelReference), facts).toForm()
 }
 
@@ -108,13 +108,13 @@ func deriveCallStream(claimStream stream, attempt, callIndex int) stream {
 }
 
 // DrawAnswer returns the answer to the first call of replica at the time elapsed.
-func (w *World) DrawAnswer(facts *claim.Facts, replica int, elapsed time.Duration) Answer {
+func (w *Sampler) DrawAnswer(facts *claim.Facts, replica int, elapsed time.Duration) Answer {
 	return w.DrawCallAnswer(facts, replica, elapsed, 0)
 }
 
 // DrawCallAnswer returns the answer to one of the calls that replica makes for an attempt. The
 // first call has callIndex 0, and any other callIndex is a hedge or a call for a second ballot.
-func (w *World) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) Answer {
+func (w *Sampler) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) Answer {
 	member := &w.replicas[replica]
 	profile := member.timeline.getParameters(elapsed)
 	claimStream := w.deriveClaimStream(facts)
@@ -155,7 +155,7 @@ func (w *World) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.Dur
 }
 
 // isInFamilyPair draws two distinct families and reports whether family is one of them.
-func (w *World) isInFamilyPair(random *stream, family int) bool {
+func (w *Sampler) isInFamilyPair(random *stream, family int) bool {
 	first := random.drawIndex(w.familyCount)
 	second := (first + 1 + random.drawIndex(w.familyCount-1)) % w.familyCount
 	return family == first || family == second
@@ -190,12 +190,12 @@ func (m *replicaModel) computeIndependentRate(divergence, correlation float64) f
 }
 
 // DrawLatency returns the duration of the first call that replica starts at the time elapsed.
-func (w *World) DrawLatency(facts *claim.Facts, replica int, elapsed time.Duration) time.Duration {
+func (w *Sampler) DrawLatency(facts *claim.Facts, replica int, elapsed time.Duration) time.Duration {
 	return w.DrawCallLatency(facts, replica, elapsed, 0)
 }
 
 // DrawCallLatency returns the duration of the call that DrawCallAnswer answers.
-func (w *World) DrawCallLatency(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) time.Duration {
+func (w *Sampler) DrawCallLatency(facts *claim.Facts, replica int, elapsed time.Duration, callIndex int) time.Duration {
 	profile := w.replicas[replica].timeline.getParameters(elapsed)
 	latency := profile.Latency
 	if latency.Median == 0 {

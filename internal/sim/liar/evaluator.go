@@ -14,73 +14,73 @@ import (
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
-type lyingAdvisor struct {
-	inner              voter.Advisor
+type lyingEvaluator struct {
+	inner              voter.Evaluator
 	behavior           string
 	committee, replica int
 	familyIndexes      []int
 	scenario           *scenario.Scenario
-	world              *simmodel.World
+	sampler            *simmodel.Sampler
 	clock              simmodel.Clock
 }
 
-// WrapAdvisor returns an advisor that has behavior while an adversary of s assigns it to node,
+// WrapEvaluator returns an evaluator that has behavior while an adversary of s assigns it to node,
 // which is numbered as in s: over all committees. It returns inner for a behavior that does not
 // concern the answers.
-func WrapAdvisor(inner voter.Advisor, behavior string, node int, s *scenario.Scenario, world *simmodel.World, clock simmodel.Clock) voter.Advisor {
+func WrapEvaluator(inner voter.Evaluator, behavior string, node int, s *scenario.Scenario, sampler *simmodel.Sampler, clock simmodel.Clock) voter.Evaluator {
 	if behavior != Mute && FindStrategy(behavior) == nil {
 		return inner
 	}
 	familyIndexes := ListFamilyIndexes(s)
-	return &lyingAdvisor{
+	return &lyingEvaluator{
 		inner: inner, behavior: behavior, committee: node / len(familyIndexes), replica: node % len(familyIndexes),
-		familyIndexes: familyIndexes, scenario: s, world: world, clock: clock,
+		familyIndexes: familyIndexes, scenario: s, sampler: sampler, clock: clock,
 	}
 }
 
-func (a *lyingAdvisor) Advise(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Advice {
+func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Evaluation {
 	start, elapsed := time.Now(), a.clock()
-	advice := a.inner.Advise(ctx, subject, policy)
+	evaluation := a.inner.EvaluateAttempt(ctx, subject, policy)
 	// The behavior applies to every vote signed after it starts, also on claims already in flight.
 	liars := FindLiars(a.scenario, a.behavior, a.committee, a.clock())
 	if !liars.Contains(a.replica) {
-		return advice
+		return evaluation
 	}
 	if a.behavior == Mute {
-		// The voter signs whatever Advise returns, as an honest node must. It runs one goroutine
-		// for each attempt, so ending that goroutine is how an advisor casts no vote.
+		// The voter signs whatever EvaluateAttempt returns, as an honest node must. It runs one goroutine
+		// for each attempt, so ending that goroutine is how an evaluator casts no vote.
 		runtime.Goexit()
 	}
 
 	facts := subject.GetFacts()
-	situation := &Situation{
-		Facts: &facts, Policy: policy, Reference: a.world.GetReference(&facts),
+	observation := &Observation{
+		Facts: &facts, Policy: policy, Reference: a.sampler.GetReference(&facts),
 		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
 		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, &facts) },
 	}
 	var honestLatency time.Duration
-	for replica := range situation.Forms {
-		situation.Forms[replica] = a.world.DrawAnswer(&facts, replica, elapsed).Form
+	for replica := range observation.Forms {
+		observation.Forms[replica] = a.sampler.DrawAnswer(&facts, replica, elapsed).Form
 		if !liars.Contains(replica) {
-			honestLatency = max(honestLatency, a.world.DrawLatency(&facts, replica, elapsed))
+			honestLatency = max(honestLatency, a.sampler.DrawLatency(&facts, replica, elapsed))
 		}
 	}
-	situation.Forms[a.replica] = advice.Form
-	FindStrategy(a.behavior)(situation)
+	observation.Forms[a.replica] = evaluation.Form
+	FindStrategy(a.behavior)(observation)
 	if IsWaitingBehavior(a.behavior) {
 		delay.Sleep(ctx, honestLatency-time.Since(start))
 	}
 
-	advice.Form, advice.AbstentionReason = situation.Forms[a.replica], ""
+	evaluation.Form, evaluation.AbstentionReason = observation.Forms[a.replica], ""
 	// Under a policy other than the default, a lie may fail the checker by accident.
-	if a.behavior != Invalid && policy.Check(&facts, advice.Form) != nil {
-		advice.Form, advice.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck
+	if a.behavior != Invalid && policy.Check(&facts, evaluation.Form) != nil {
+		evaluation.Form, evaluation.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck
 	}
-	return advice
+	return evaluation
 }
 
 // predictOutcome applies the production rule, assuming that every replica is active.
-func (a *lyingAdvisor) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
+func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
 	rule, err := decision.NewRule(a.familyIndexes)
 	if err != nil {
 		panic(err) // The node has already opened its ledger with the same families.
