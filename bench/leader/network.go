@@ -72,7 +72,7 @@ func (o *orderer) sendToPeers(frame *wire.PeerMessage) {
 // submitRequest ignores errors: a duplicate needs no action, and the author repeats its broadcast.
 func (o *orderer) submitRequest(request []byte) { _ = o.engine.SubmitRequest(request) }
 
-// wrapReceiver handles frames without the node's lock, and passes announcements and checkpoint
+// wrapReceiver handles frames without the node's lock, and passes checkpoint
 // signatures to next.
 func (o *orderer) wrapReceiver(next node.Receiver) node.Receiver {
 	// next waits for the node's lock, which must not hold up the peer's consensus messages.

@@ -64,8 +64,6 @@ func (a measuredEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.C
 	limiter.StartCall()
 	evaluation := a.inner.EvaluateAttempt(ctx, subject, policy)
 	latency := a.node.getTime() - start
-	// Before the admission the ledger needs no vote, and the limiter would count this one as executed.
-	voter.WaitForAdmission(ctx)
 	if errors.Is(ctx.Err(), context.Canceled) {
 		limiter.AbandonCall()
 		return evaluation

@@ -80,9 +80,7 @@ func (n *node) wakeLoop() { wakeup.Send(n.wakeup) }
 // a peer that sends too much slows only its own stream.
 func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
 	for _, message := range messages {
-		if batch := message.GetAnnouncedBatch(); batch != nil {
-			n.prefetcher.observeBatch(batch)
-		} else if inbound, valid := n.replica.Decode(message); valid {
+		if inbound, valid := n.replica.Decode(message); valid {
 			n.deliverMessage(peer, inbound)
 		}
 	}

@@ -82,7 +82,6 @@ type node struct {
 	sender     transport.Sender
 	rationales *rationale.Service
 	voter      *voter.Voter
-	prefetcher *prefetcher
 	sessions   sessions
 	limiter    backpressure.Limiter
 }
@@ -166,8 +165,6 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 		Deliver:      n.deliverVote,
 	})
 	defer n.voter.Close()
-	n.prefetcher = startPrefetcher(n)
-	defer n.prefetcher.stopPrefetching()
 	stopMonitoring, err := n.serveMonitoring(fail)
 	if err != nil {
 		return err

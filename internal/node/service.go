@@ -119,7 +119,6 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 	return &wire.SubmitResponse{}, s.queryLedger(ctx, func(*ledger.Ledger) error {
 		switch err := s.node.replica.Submit(item); {
 		case err == nil:
-			s.node.prefetcher.announceBatch(item.GetSubmissions())
 			return nil
 		case errors.Is(err, replica.ErrUnavailable):
 			return status.Error(codes.Unavailable, err.Error())

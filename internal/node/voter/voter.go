@@ -14,13 +14,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// maxPrefetchCount bounds the model calls that may turn out to be wasted.
-	maxPrefetchCount = 128
-	// admissionTimeout is how long a prefetched answer waits for its attempt to be admitted.
-	admissionTimeout = 5 * time.Second
-)
-
 // Disperser stores a rationale durably at a quorum of the committee.
 type Disperser interface {
 	Disperse(ctx context.Context, text []byte) (rationale.Locator, error)
@@ -44,8 +37,6 @@ type Voter struct {
 	mutex sync.Mutex
 	// tasks is nil after Close.
 	tasks map[claim.Digest]*task
-	// prefetchCount is the number of tasks whose attempt is not yet admitted.
-	prefetchCount int
 
 	claimBytes atomic.Int64
 	replyBytes atomic.Int64
@@ -53,61 +44,11 @@ type Voter struct {
 
 type task struct {
 	cancel, cancelEvaluation context.CancelFunc
-	// admitted is closed at admission. It is nil if the task began after admission.
-	admitted     chan struct{}
-	isPrefetched bool
 }
 
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
 	return &Voter{config: config, tasks: map[claim.Digest]*task{}}
-}
-
-// Start begins the vote on an admitted attempt, or lets a prefetch of it continue.
-func (v *Voter) Start(attempt *ledger.Attempt) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if running := v.tasks[attempt.Subject]; running == nil {
-		v.startTask(attempt, &task{})
-	} else if running.isPrefetched {
-		running.isPrefetched = false
-		v.prefetchCount--
-		close(running.admitted)
-	}
-}
-
-// Prefetch asks the model about an attempt that is expected to be admitted, which hides the time
-// that ordering takes. Nothing is stored or signed unless Start follows with the same subject.
-func (v *Voter) Prefetch(attempt *ledger.Attempt) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.tasks == nil || v.tasks[attempt.Subject] != nil || v.prefetchCount >= maxPrefetchCount {
-		return
-	}
-	prefetched := &task{admitted: make(chan struct{}), isPrefetched: true}
-	subject := attempt.Subject
-	v.prefetchCount++
-	v.startTask(attempt, prefetched)
-	time.AfterFunc(admissionTimeout, func() {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		if prefetched.isPrefetched {
-			v.removeTask(subject, prefetched)
-		}
-	})
-}
-
-// admittedKey is the context key of a prefetch's task.admitted.
-type admittedKey struct{}
-
-// WaitForAdmission takes the context of an Evaluator's call, and returns once its attempt is admitted or ctx ends.
-func WaitForAdmission(ctx context.Context) {
-	if admitted, isPrefetched := ctx.Value(admittedKey{}).(chan struct{}); isPrefetched {
-		select {
-		case <-admitted:
-		case <-ctx.Done():
-		}
-	}
 }
 
 // Cancel abandons the vote on subject, if one is under way.
@@ -119,18 +60,18 @@ func (v *Voter) Cancel(subject claim.Digest) {
 	}
 }
 
-// startTask requires v.mutex.
-func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
-	if v.tasks == nil {
+// Start begins the vote on an admitted attempt.
+func (v *Voter) Start(attempt *ledger.Attempt) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if v.tasks == nil || v.tasks[attempt.Subject] != nil {
 		return
 	}
+	started := &task{}
 	// The contexts have no parent, whose lock and map of children would cost more than they do.
 	var ctx, evaluationContext context.Context
 	ctx, started.cancel = context.WithCancel(context.Background())
 	evaluationContext, started.cancelEvaluation = context.WithTimeout(context.Background(), v.config.ModelTimeout)
-	if started.admitted != nil {
-		evaluationContext = context.WithValue(evaluationContext, admittedKey{}, started.admitted)
-	}
 	v.tasks[attempt.Subject] = started
 	subject := attempt.Subject
 	v.group.Go(func() {
@@ -140,12 +81,6 @@ func (v *Voter) startTask(attempt *ledger.Attempt, started *task) {
 			v.removeTask(subject, started)
 		}()
 		evaluation := v.requestEvaluation(evaluationContext, attempt)
-		if started.admitted != nil {
-			select {
-			case <-started.admitted:
-			case <-ctx.Done():
-			}
-		}
 		if ctx.Err() == nil {
 			if vote := v.buildVote(ctx, subject, evaluation); ctx.Err() == nil {
 				v.config.Deliver(vote)
@@ -159,10 +94,6 @@ func (v *Voter) removeTask(subject claim.Digest, removed *task) {
 	// In this order, evaluation that was canceled never becomes a vote.
 	removed.cancel()
 	removed.cancelEvaluation()
-	if removed.isPrefetched {
-		removed.isPrefetched = false
-		v.prefetchCount--
-	}
 	if v.tasks[subject] == removed {
 		delete(v.tasks, subject)
 	}

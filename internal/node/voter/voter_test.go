@@ -113,28 +113,10 @@ func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
 	require.Contains(t, output.String(), "model call timed out")
 }
 
-func TestPrefetchedAnswerIsUsedOnlyAfterAdmission(t *testing.T) {
-	for admissionDelay, expectedCallCount := range map[time.Duration]int{
-		time.Millisecond: 1, admissionTimeout - time.Second: 1, admissionTimeout + time.Second: 2,
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			f := newFixture(t, validReply, time.Minute)
-			f.voter.Prefetch(f.attempt)
-			time.Sleep(admissionDelay)
-			require.Nil(t, f.dispersedText.Load())
-			f.voter.Start(f.attempt)
-			time.Sleep(time.Minute)
-			require.Len(t, f.votes, 1)
-			require.EqualValues(t, expectedCallCount, f.callCount.Load())
-			require.Zero(t, f.voter.prefetchCount)
-		})
-	}
-}
-
 func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
 	for _, abandon := range []func(*fixture){
 		func(f *fixture) { f.voter.Cancel(f.attempt.Subject); f.voter.group.Wait() },
-		func(f *fixture) { f.voter.Close(); f.voter.Start(f.attempt); f.voter.Prefetch(f.attempt) },
+		func(f *fixture) { f.voter.Close(); f.voter.Start(f.attempt) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, start := newFixture(t, validReply, time.Minute), time.Now()

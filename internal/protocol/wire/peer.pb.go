@@ -125,7 +125,6 @@ type PeerMessage struct {
 	//	*PeerMessage_CertifiedCheckpoint
 	//	*PeerMessage_ElidedBlock
 	//	*PeerMessage_FullBlocksRequest
-	//	*PeerMessage_AnnouncedBatch
 	//	*PeerMessage_HistoryReport
 	//	*PeerMessage_Acknowledgement
 	//	*PeerMessage_RoundCertificate
@@ -345,15 +344,6 @@ func (x *PeerMessage) GetFullBlocksRequest() *FullBlocksRequest {
 	return nil
 }
 
-func (x *PeerMessage) GetAnnouncedBatch() *SubmissionBatch {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_AnnouncedBatch); ok {
-			return x.AnnouncedBatch
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetHistoryReport() *HistoryReport {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_HistoryReport); ok {
@@ -490,11 +480,6 @@ type PeerMessage_FullBlocksRequest struct {
 	FullBlocksRequest *FullBlocksRequest `protobuf:"bytes,19,opt,name=full_blocks_request,json=fullBlocksRequest,proto3,oneof"`
 }
 
-type PeerMessage_AnnouncedBatch struct {
-	// A client's batch that the sender has queued, so that the receiver can ask its model early.
-	AnnouncedBatch *SubmissionBatch `protobuf:"bytes,20,opt,name=announced_batch,json=announcedBatch,proto3,oneof"`
-}
-
 type PeerMessage_HistoryReport struct {
 	HistoryReport *HistoryReport `protobuf:"bytes,26,opt,name=history_report,json=historyReport,proto3,oneof"`
 }
@@ -557,8 +542,6 @@ func (*PeerMessage_CertifiedCheckpoint) isPeerMessage_Kind() {}
 func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
 
 func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
-
-func (*PeerMessage_AnnouncedBatch) isPeerMessage_Kind() {}
 
 func (*PeerMessage_HistoryReport) isPeerMessage_Kind() {}
 
@@ -1398,7 +1381,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\x81\x0e\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xbf\r\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
@@ -1420,15 +1403,14 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x123\n" +
 	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
 	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
-	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12F\n" +
-	"\x0fannounced_batch\x18\x14 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\x0eannouncedBatch\x12B\n" +
+	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12B\n" +
 	"\x0ehistory_report\x18\x1a \x01(\v2\x19.quorate.v1.HistoryReportH\x00R\rhistoryReport\x12G\n" +
 	"\x0facknowledgement\x18\x15 \x01(\v2\x1b.quorate.v1.AcknowledgementH\x00R\x0facknowledgement\x12K\n" +
 	"\x11round_certificate\x18\x16 \x01(\v2\x1c.quorate.v1.RoundCertificateH\x00R\x10roundCertificate\x12<\n" +
 	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
 	"\rsync_response\x18\x18 \x01(\v2\x18.quorate.v1.SyncResponseH\x00R\fsyncResponse\x12H\n" +
 	"\x12conflicting_header\x18\x19 \x01(\v2\x17.quorate.v1.BlockHeaderH\x00R\x11conflictingHeaderB\x06\n" +
-	"\x04kind\"v\n" +
+	"\x04kindJ\x04\b\x14\x10\x15\"v\n" +
 	"\vElidedBlock\x12\x14\n" +
 	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
@@ -1521,15 +1503,14 @@ var file_quorate_v1_peer_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),        // 17: quorate.v1.SnapshotChunk
 	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
 	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
-	(*SubmissionBatch)(nil),      // 20: quorate.v1.SubmissionBatch
-	(*HistoryReport)(nil),        // 21: quorate.v1.HistoryReport
-	(*Acknowledgement)(nil),      // 22: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 23: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 24: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 25: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 26: quorate.v1.BlockHeader
-	(*BlockReference)(nil),       // 27: quorate.v1.BlockReference
-	(*LogRange)(nil),             // 28: quorate.v1.LogRange
+	(*HistoryReport)(nil),        // 20: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 21: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 22: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 23: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 24: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 25: quorate.v1.BlockHeader
+	(*BlockReference)(nil),       // 26: quorate.v1.BlockReference
+	(*LogRange)(nil),             // 27: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
@@ -1550,21 +1531,20 @@ var file_quorate_v1_peer_proto_depIdxs = []int32{
 	19, // 15: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
 	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
 	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
-	20, // 18: quorate.v1.PeerMessage.announced_batch:type_name -> quorate.v1.SubmissionBatch
-	21, // 19: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
-	22, // 20: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	23, // 21: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	24, // 22: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	25, // 23: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	26, // 24: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	27, // 25: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	26, // 26: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	28, // 27: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	20, // 18: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	21, // 19: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	22, // 20: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	23, // 21: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	24, // 22: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	25, // 23: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	26, // 24: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
+	25, // 25: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	27, // 26: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1597,7 +1577,6 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_CertifiedCheckpoint)(nil),
 		(*PeerMessage_ElidedBlock)(nil),
 		(*PeerMessage_FullBlocksRequest)(nil),
-		(*PeerMessage_AnnouncedBatch)(nil),
 		(*PeerMessage_HistoryReport)(nil),
 		(*PeerMessage_Acknowledgement)(nil),
 		(*PeerMessage_RoundCertificate)(nil),

@@ -554,31 +554,6 @@ func (this *PeerMessage_FullBlocksRequest) EqualVT(thatIface isPeerMessage_Kind)
 	return true
 }
 
-func (this *PeerMessage_AnnouncedBatch) EqualVT(thatIface isPeerMessage_Kind) bool {
-	that, ok := thatIface.(*PeerMessage_AnnouncedBatch)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.AnnouncedBatch, that.AnnouncedBatch; p != q {
-		if p == nil {
-			p = &SubmissionBatch{}
-		}
-		if q == nil {
-			q = &SubmissionBatch{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *PeerMessage_Acknowledgement) EqualVT(thatIface isPeerMessage_Kind) bool {
 	that, ok := thatIface.(*PeerMessage_Acknowledgement)
 	if !ok {
@@ -1638,33 +1613,6 @@ func (m *PeerMessage_FullBlocksRequest) MarshalToSizedBufferVT(dAtA []byte) (int
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0x9a
-	}
-	return len(dAtA) - i, nil
-}
-func (m *PeerMessage_AnnouncedBatch) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *PeerMessage_AnnouncedBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.AnnouncedBatch != nil {
-		size, err := m.AnnouncedBatch.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2812,20 +2760,6 @@ func (m *PeerMessage_FullBlocksRequest) SizeVT() (n int) {
 	_ = l
 	if m.FullBlocksRequest != nil {
 		l = m.FullBlocksRequest.SizeVT()
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
-func (m *PeerMessage_AnnouncedBatch) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.AnnouncedBatch != nil {
-		l = m.AnnouncedBatch.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	} else {
 		n += 3
@@ -4103,47 +4037,6 @@ func (m *PeerMessage) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &PeerMessage_FullBlocksRequest{FullBlocksRequest: v}
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedBatch", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*PeerMessage_AnnouncedBatch); ok {
-				if err := oneof.AnnouncedBatch.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SubmissionBatch{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &PeerMessage_AnnouncedBatch{AnnouncedBatch: v}
 			}
 			iNdEx = postIndex
 		case 21:
@@ -6834,47 +6727,6 @@ func (m *PeerMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &PeerMessage_FullBlocksRequest{FullBlocksRequest: v}
-			}
-			iNdEx = postIndex
-		case 20:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AnnouncedBatch", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*PeerMessage_AnnouncedBatch); ok {
-				if err := oneof.AnnouncedBatch.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &SubmissionBatch{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &PeerMessage_AnnouncedBatch{AnnouncedBatch: v}
 			}
 			iNdEx = postIndex
 		case 21:
