@@ -41,7 +41,7 @@ simulated cluster that has no model.json uses the simulator.`,
 				return err
 			}
 			options.DataDirectory = cmp.Or(dataDirectory, options.DataDirectory)
-			launch.ConfigureRuntime(command.Context())
+			node.ConfigureRuntime()
 			return node.Run(command.Context(), options)
 		},
 	}

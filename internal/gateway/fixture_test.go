@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
@@ -38,8 +37,8 @@ type scriptedModel struct {
 	released <-chan struct{}
 }
 
-func (m scriptedModel) Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (model.Reply, error) {
-	switch subject.Narrative {
+func (m scriptedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	switch call.Claim.Narrative {
 	case abortNarrative:
 		return model.Reply{Text: []byte("I cannot decide this claim."), PromptVersion: "v1"}, nil
 	case delayNarrative:
@@ -48,7 +47,7 @@ func (m scriptedModel) Ask(ctx context.Context, subject *claim.Claim, policy *ch
 		case <-ctx.Done():
 		}
 	}
-	return m.Model.Ask(ctx, subject, policy)
+	return m.Model.Ask(ctx, call)
 }
 
 // fixture is a running cluster, and an HTTP client that validates every response against the

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/voter"
@@ -59,10 +58,11 @@ type measuredEvaluator struct {
 	node  *node
 }
 
-func (a measuredEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Evaluation {
+func (a measuredEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
+	subject, policy := attempt.Claim, attempt.Policy
 	limiter, start := &a.node.limiter, a.node.getTime()
 	limiter.StartCall()
-	evaluation := a.inner.EvaluateAttempt(ctx, subject, policy)
+	evaluation := a.inner.EvaluateAttempt(ctx, attempt)
 	latency := a.node.getTime() - start
 	if errors.Is(ctx.Err(), context.Canceled) {
 		limiter.AbandonCall()

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/node"
@@ -102,7 +101,7 @@ func TestCongestedClusterRefusesEarlyAndDecidesWhatItAccepted(t *testing.T) {
 // constantModel shares one reply among all calls, so that a large backlog takes no memory.
 type constantModel []byte
 
-func (m constantModel) Ask(context.Context, *claim.Claim, *checker.Policy) (model.Reply, error) {
+func (m constantModel) Ask(context.Context, model.Call) (model.Reply, error) {
 	return model.Reply{Text: m}, nil
 }
 

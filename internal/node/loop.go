@@ -28,7 +28,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		}
 		n.publishView(current)
 		for _, attempt := range output.Attempts {
-			n.voter.Start(attempt)
+			n.voter.startBallot(attempt)
 		}
 		for _, subject := range output.Closed {
 			n.voter.Cancel(subject)

@@ -81,7 +81,7 @@ type node struct {
 	relay      *transport.Relay
 	sender     transport.Sender
 	rationales *rationale.Service
-	voter      *voter.Voter
+	voter      *modelVoter
 	sessions   sessions
 	limiter    backpressure.Limiter
 }
@@ -158,12 +158,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 // serveCommittee connects the node and runs its event loop. All handlers have returned when it returns.
 func (n *node) serveCommittee(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
-	n.voter = voter.New(voter.Config{
-		Evaluator:    applyHook(hooks.WrapEvaluator, voter.Evaluator(measuredEvaluator{voter.NewEvaluator(options.Model, n.logger), n})),
-		Disperser:    applyHook(hooks.WrapDisperser, voter.Disperser(n.rationales)),
-		ModelTimeout: n.config.Expiry,
-		Deliver:      n.deliverVote,
-	})
+	n.voter = newModelVoter(n, options)
 	defer n.voter.Close()
 	stopMonitoring, err := n.serveMonitoring(fail)
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/bench/leader"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
@@ -36,7 +37,7 @@ func newNodeCommand() *cobra.Command {
 				return err
 			}
 			s.Seed = seed
-			launch.ConfigureRuntime(command.Context())
+			node.ConfigureRuntime()
 			clock := launch.NewClock(command.Context(), loadStartPath)
 			options, err := launch.NewNodeOptions(config, s, clock)
 			if err != nil {

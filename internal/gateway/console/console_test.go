@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
@@ -32,7 +31,8 @@ var hostileNarrative = hostileText + strings.Repeat("W", 5000)
 // scriptedEvaluator is the replica of that index. Its answer depends on the claim ID.
 type scriptedEvaluator int
 
-func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Evaluation {
+func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *voter.Attempt) voter.Evaluation {
+	subject := attempt.Claim
 	evaluation := voter.Evaluation{
 		Form:          claim.Form{Verdict: claim.Approve, PayoutCents: 400_000, ReasonCodes: []string{"COVERED_LOSS"}},
 		PromptVersion: markup, Reply: fmt.Appendf(nil, "reply %d %s", replica, hostileText),

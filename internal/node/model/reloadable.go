@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 )
 
@@ -54,7 +53,8 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 	return model, nil
 }
 
-func (r *reloadable) Ask(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (Reply, error) {
+func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
+	subject, policy := call.Claim, call.Policy
 	r.callCount.Add(1)
 	defer r.callCount.Add(-1)
 	current := r.getEndpoint()

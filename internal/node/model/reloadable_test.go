@@ -72,7 +72,7 @@ func (f *fixture) openModel(overrides string) *reloadable {
 }
 
 func askModel(ctx context.Context, source Model) (Reply, error) {
-	return source.Ask(ctx, subject, checker.GetDefaultPolicy())
+	return source.Ask(ctx, Call{Claim: subject, Policy: checker.GetDefaultPolicy()})
 }
 
 func TestRequestFormat(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 )
@@ -33,7 +32,7 @@ type Evaluation struct {
 
 // Evaluator produces the evaluation on a claim.
 type Evaluator interface {
-	EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Evaluation
+	EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation
 }
 
 // NewEvaluator returns the honest evaluator. Whatever the model does, the evaluation is a form that
@@ -48,8 +47,9 @@ type modelEvaluator struct {
 	logSampler rate.Sometimes
 }
 
-func (a *modelEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) Evaluation {
-	reply, err := a.source.Ask(ctx, subject, policy)
+func (a *modelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
+	subject, policy := attempt.Claim, attempt.Policy
+	reply, err := a.source.Ask(ctx, model.Call{Claim: subject, Policy: policy})
 	evaluation := Evaluation{PromptVersion: reply.PromptVersion, Reply: reply.Text}
 	if err != nil && ctx.Err() != nil {
 		if errors.Is(ctx.Err(), context.DeadlineExceeded) {

@@ -8,11 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// Attempt asks for one ballot of this replica on an admitted attempt.
+type Attempt struct {
+	Subject claim.Digest
+	// Ordinal is 1 for the first ballot and 2 for the second.
+	Ordinal int
+	Claim   *claim.Claim
+	Policy  *checker.Policy
+}
 
 // Disperser stores a rationale durably at a quorum of the committee.
 type Disperser interface {
@@ -61,7 +70,7 @@ func (v *Voter) Cancel(subject claim.Digest) {
 }
 
 // Start begins the vote on an admitted attempt.
-func (v *Voter) Start(attempt *ledger.Attempt) {
+func (v *Voter) Start(attempt *Attempt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	if v.tasks == nil || v.tasks[attempt.Subject] != nil {
@@ -116,11 +125,11 @@ func (v *Voter) Close() {
 	v.group.Wait()
 }
 
-func (v *Voter) requestEvaluation(ctx context.Context, attempt *ledger.Attempt) Evaluation {
+func (v *Voter) requestEvaluation(ctx context.Context, attempt *Attempt) Evaluation {
 	size := int64(len(attempt.Claim.Narrative))
 	v.claimBytes.Add(size)
 	defer v.claimBytes.Add(-size)
-	return v.config.Evaluator.EvaluateAttempt(ctx, attempt.Claim, attempt.Policy)
+	return v.config.Evaluator.EvaluateAttempt(ctx, attempt)
 }
 
 func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, evaluation Evaluation) *wire.Vote {

@@ -14,7 +14,6 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -25,7 +24,7 @@ const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["
 // fixture is a voter whose model and dispersal take one second each.
 type fixture struct {
 	voter         *Voter
-	attempt       *ledger.Attempt
+	attempt       *Attempt
 	reply         string
 	modelError    error
 	callCount     atomic.Int32
@@ -33,7 +32,7 @@ type fixture struct {
 	votes         chan *wire.Vote
 }
 
-func (f *fixture) Ask(ctx context.Context, _ *claim.Claim, _ *checker.Policy) (model.Reply, error) {
+func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 	f.callCount.Add(1)
 	select {
 	case <-time.After(time.Second):
@@ -53,7 +52,7 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 	subject := &claim.Claim{Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482500, Coverage: claim.Coverage{
 		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
 	}}}
-	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &ledger.Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
+	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
 	f.voter = New(Config{
 		Evaluator: NewEvaluator(f, slog.New(slog.DiscardHandler)), Disperser: f, ModelTimeout: modelTimeout,
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
@@ -105,11 +104,11 @@ func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
 	evaluator := NewEvaluator(f, slog.New(slog.NewTextHandler(&output, nil)))
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	evaluator.EvaluateAttempt(ctx, f.attempt.Claim, f.attempt.Policy)
+	evaluator.EvaluateAttempt(ctx, f.attempt)
 	require.Empty(t, output.String())
 	ctx, cancel = context.WithTimeout(t.Context(), 0)
 	defer cancel()
-	evaluator.EvaluateAttempt(ctx, f.attempt.Claim, f.attempt.Policy)
+	evaluator.EvaluateAttempt(ctx, f.attempt)
 	require.Contains(t, output.String(), "model call timed out")
 }
 

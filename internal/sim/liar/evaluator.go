@@ -38,9 +38,10 @@ func WrapEvaluator(inner voter.Evaluator, behavior string, node int, s *scenario
 	}
 }
 
-func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, subject *claim.Claim, policy *checker.Policy) voter.Evaluation {
+func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
+	subject, policy := attempt.Claim, attempt.Policy
 	start, elapsed := time.Now(), a.clock()
-	evaluation := a.inner.EvaluateAttempt(ctx, subject, policy)
+	evaluation := a.inner.EvaluateAttempt(ctx, attempt)
 	// The behavior applies to every vote signed after it starts, also on claims already in flight.
 	liars := FindLiars(a.scenario, a.behavior, a.committee, a.clock())
 	if !liars.Contains(a.replica) {

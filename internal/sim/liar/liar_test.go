@@ -20,7 +20,8 @@ import (
 // referenceEvaluator answers at once with the reference answer.
 type referenceEvaluator struct{ sampler *simmodel.Sampler }
 
-func (a referenceEvaluator) EvaluateAttempt(_ context.Context, subject *claim.Claim, _ *checker.Policy) voter.Evaluation {
+func (a referenceEvaluator) EvaluateAttempt(_ context.Context, attempt *voter.Attempt) voter.Evaluation {
+	subject := attempt.Claim
 	facts := subject.GetFacts()
 	return voter.Evaluation{Form: a.sampler.GetReference(&facts), PromptVersion: "v1"}
 }
@@ -44,7 +45,7 @@ func (f *fixture) requestForm(node int, index uint64) (form claim.Form, facts *c
 		func() time.Duration { return f.elapsed })
 	subject := simmodel.GenerateClaim(1, index, 0)
 	facts = new(subject.GetFacts())
-	return evaluator.EvaluateAttempt(context.Background(), subject, checker.GetDefaultPolicy()).Form, facts, f.sampler.GetReference(facts)
+	return evaluator.EvaluateAttempt(context.Background(), &voter.Attempt{Ordinal: 1, Claim: subject, Policy: checker.GetDefaultPolicy()}).Form, facts, f.sampler.GetReference(facts)
 }
 
 func TestIndependentBehaviors(t *testing.T) {

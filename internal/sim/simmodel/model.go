@@ -7,8 +7,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 )
@@ -35,7 +33,8 @@ func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 	return simulated
 }
 
-func (m *simulatedModel) Ask(ctx context.Context, subject *claim.Claim, _ *checker.Policy) (model.Reply, error) {
+func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	subject := call.Claim
 	facts, elapsed, variant := subject.GetFacts(), m.clock(), rand.Uint64()
 	answer := m.sampler.DrawAnswer(&facts, m.replica, elapsed)
 	reply := model.Reply{PromptVersion: answer.PromptVersion}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
@@ -277,20 +278,20 @@ func TestModelWaitsAndVariesItsWording(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		sampler, start := parseSampler(t, "events: [{at: 1h, set_family: {name: a, outage: true}}]"), time.Now()
 		replicaModel, subject := sampler.NewModel(0, func() time.Duration { return time.Since(start) }), GenerateClaim(1, 1, 100)
-		first, err := replicaModel.Ask(t.Context(), subject, policy)
+		first, err := replicaModel.Ask(t.Context(), model.Call{Claim: subject, Policy: policy})
 		require.NoError(t, err)
 		require.Equal(t, sampler.DrawLatency(new(subject.GetFacts()), 0, 0), time.Since(start))
-		second, err := replicaModel.Ask(t.Context(), subject, policy)
+		second, err := replicaModel.Ask(t.Context(), model.Call{Claim: subject, Policy: policy})
 		require.NoError(t, err)
 		require.NotEqual(t, first.Text, second.Text)
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		_, err = replicaModel.Ask(ctx, subject, policy)
+		_, err = replicaModel.Ask(ctx, model.Call{Claim: subject, Policy: policy})
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		time.Sleep(time.Hour)
-		_, err = replicaModel.Ask(t.Context(), subject, policy)
+		_, err = replicaModel.Ask(t.Context(), model.Call{Claim: subject, Policy: policy})
 		require.ErrorIs(t, err, ErrOutage)
 	})
 }

@@ -97,7 +97,7 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusBadRequest, "invalid_claim", "the content of the last message must be a claim as JSON: "+err.Error())
 		return
 	}
-	reply, err := replicaModel.Ask(httpRequest.Context(), subject, checker.GetDefaultPolicy())
+	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy()})
 	if err != nil {
 		writeError(writer, http.StatusServiceUnavailable, "outage", err.Error())
 		return

@@ -42,7 +42,7 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 		require.NoError(t, os.WriteFile(path, settings, 0o600))
 		adapter, err := model.OpenReloadable(path, allowSimulator)
 		require.NoError(t, err)
-		return adapter.Ask(ctx, subject, policy)
+		return adapter.Ask(ctx, model.Call{Claim: subject, Policy: policy})
 	}
 	for index := range 30 {
 		subject, replica := simmodel.GenerateClaim(1, uint64(index), 500), index%10

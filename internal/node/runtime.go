@@ -1,7 +1,6 @@
-package launch
+package node
 
 import (
-	"context"
 	"os"
 	"runtime/debug"
 )
@@ -16,7 +15,7 @@ const (
 
 // ConfigureRuntime sets the garbage collector's defaults for a node process. The environment
 // variables GOGC and GOMEMLIMIT override them.
-func ConfigureRuntime(context.Context) {
+func ConfigureRuntime() {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes)
 	}
