@@ -28,8 +28,7 @@ const (
 	Expired AbortReason = "expired"
 )
 
-// IsDisagreement reports whether the models disagreed, as opposed to too few of them answering.
-// Only such an abort counts toward the policy's max_attempts.
+// IsDisagreement reports whether the reason implies conflicting answers. See Decision.IsDisagreement.
 func (r AbortReason) IsDisagreement() bool { return r == SplitVerdict || r == Contested }
 
 // DecisionKind is the value of Decision.Kind.
@@ -70,3 +69,12 @@ type Decision struct {
 
 // IsCommit reports whether d is a semantic commit or a verdict commit.
 func (d Decision) IsCommit() bool { return d.Outcome == SemanticCommit || d.Outcome == VerdictCommit }
+
+// IsDisagreement reports whether d is an abort because the models disagreed, and not because too few
+// of them answered. Only such an abort counts toward the policy's max_attempts.
+func (d Decision) IsDisagreement() bool {
+	if d.Explanation != nil {
+		return d.Explanation.Disagreement
+	}
+	return d.AbortReason.IsDisagreement()
+}

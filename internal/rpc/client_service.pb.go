@@ -26,7 +26,7 @@ var File_quorate_v1_client_service_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"\x1fquorate/v1/client_service.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto2\xf8\x05\n" +
+	"quorate.v1\x1a\x17quorate/v1/client.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto2\xbc\x06\n" +
 	"\rClientService\x126\n" +
 	"\x06Submit\x12\x10.quorate.v1.Item\x1a\x1a.quorate.v1.SubmitResponse\x12=\n" +
 	"\x05Watch\x12\x18.quorate.v1.WatchRequest\x1a\x18.quorate.v1.Notification0\x01\x12?\n" +
@@ -37,7 +37,8 @@ const file_quorate_v1_client_service_proto_rawDesc = "" +
 	"\n" +
 	"GetRecords\x12\x1a.quorate.v1.RecordsRequest\x1a\x1c.quorate.v1.CertifiedRecords\x12F\n" +
 	"\x0fExchangeHistory\x12\x19.quorate.v1.HistoryReport\x1a\x18.quorate.v1.HistoryState\x12B\n" +
-	"\tGetStatus\x12\x19.quorate.v1.StatusRequest\x1a\x1a.quorate.v1.StatusResponse\x12?\n" +
+	"\tGetStatus\x12\x19.quorate.v1.StatusRequest\x1a\x1a.quorate.v1.StatusResponse\x12B\n" +
+	"\tGetPolicy\x12\x19.quorate.v1.PolicyRequest\x1a\x1a.quorate.v1.PolicyResponse\x12?\n" +
 	"\bGetAudit\x12\x18.quorate.v1.AuditRequest\x1a\x19.quorate.v1.AuditResponse\x12K\n" +
 	"\fGetRationale\x12\x1c.quorate.v1.RationaleRequest\x1a\x1d.quorate.v1.RationaleResponseB)Z'github.com/lorvane/quorate/internal/rpcb\x06proto3"
 
@@ -51,18 +52,20 @@ var file_quorate_v1_client_service_proto_goTypes = []any{
 	(*wire.RecordsRequest)(nil),    // 6: quorate.v1.RecordsRequest
 	(*wire.HistoryReport)(nil),     // 7: quorate.v1.HistoryReport
 	(*wire.StatusRequest)(nil),     // 8: quorate.v1.StatusRequest
-	(*wire.AuditRequest)(nil),      // 9: quorate.v1.AuditRequest
-	(*wire.RationaleRequest)(nil),  // 10: quorate.v1.RationaleRequest
-	(*wire.SubmitResponse)(nil),    // 11: quorate.v1.SubmitResponse
-	(*wire.Notification)(nil),      // 12: quorate.v1.Notification
-	(*wire.LookupResponse)(nil),    // 13: quorate.v1.LookupResponse
-	(*wire.HistoryResponse)(nil),   // 14: quorate.v1.HistoryResponse
-	(*wire.QueueResponse)(nil),     // 15: quorate.v1.QueueResponse
-	(*wire.CertifiedRecords)(nil),  // 16: quorate.v1.CertifiedRecords
-	(*wire.HistoryState)(nil),      // 17: quorate.v1.HistoryState
-	(*wire.StatusResponse)(nil),    // 18: quorate.v1.StatusResponse
-	(*wire.AuditResponse)(nil),     // 19: quorate.v1.AuditResponse
-	(*wire.RationaleResponse)(nil), // 20: quorate.v1.RationaleResponse
+	(*wire.PolicyRequest)(nil),     // 9: quorate.v1.PolicyRequest
+	(*wire.AuditRequest)(nil),      // 10: quorate.v1.AuditRequest
+	(*wire.RationaleRequest)(nil),  // 11: quorate.v1.RationaleRequest
+	(*wire.SubmitResponse)(nil),    // 12: quorate.v1.SubmitResponse
+	(*wire.Notification)(nil),      // 13: quorate.v1.Notification
+	(*wire.LookupResponse)(nil),    // 14: quorate.v1.LookupResponse
+	(*wire.HistoryResponse)(nil),   // 15: quorate.v1.HistoryResponse
+	(*wire.QueueResponse)(nil),     // 16: quorate.v1.QueueResponse
+	(*wire.CertifiedRecords)(nil),  // 17: quorate.v1.CertifiedRecords
+	(*wire.HistoryState)(nil),      // 18: quorate.v1.HistoryState
+	(*wire.StatusResponse)(nil),    // 19: quorate.v1.StatusResponse
+	(*wire.PolicyResponse)(nil),    // 20: quorate.v1.PolicyResponse
+	(*wire.AuditResponse)(nil),     // 21: quorate.v1.AuditResponse
+	(*wire.RationaleResponse)(nil), // 22: quorate.v1.RationaleResponse
 }
 var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	0,  // 0: quorate.v1.ClientService.Submit:input_type -> quorate.v1.Item
@@ -74,21 +77,23 @@ var file_quorate_v1_client_service_proto_depIdxs = []int32{
 	6,  // 6: quorate.v1.ClientService.GetRecords:input_type -> quorate.v1.RecordsRequest
 	7,  // 7: quorate.v1.ClientService.ExchangeHistory:input_type -> quorate.v1.HistoryReport
 	8,  // 8: quorate.v1.ClientService.GetStatus:input_type -> quorate.v1.StatusRequest
-	9,  // 9: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
-	10, // 10: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
-	11, // 11: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
-	12, // 12: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
-	13, // 13: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
-	14, // 14: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
-	15, // 15: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
-	16, // 16: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
-	16, // 17: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
-	17, // 18: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
-	18, // 19: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
-	19, // 20: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
-	20, // 21: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
-	11, // [11:22] is the sub-list for method output_type
-	0,  // [0:11] is the sub-list for method input_type
+	9,  // 9: quorate.v1.ClientService.GetPolicy:input_type -> quorate.v1.PolicyRequest
+	10, // 10: quorate.v1.ClientService.GetAudit:input_type -> quorate.v1.AuditRequest
+	11, // 11: quorate.v1.ClientService.GetRationale:input_type -> quorate.v1.RationaleRequest
+	12, // 12: quorate.v1.ClientService.Submit:output_type -> quorate.v1.SubmitResponse
+	13, // 13: quorate.v1.ClientService.Watch:output_type -> quorate.v1.Notification
+	14, // 14: quorate.v1.ClientService.Lookup:output_type -> quorate.v1.LookupResponse
+	15, // 15: quorate.v1.ClientService.ListHistory:output_type -> quorate.v1.HistoryResponse
+	16, // 16: quorate.v1.ClientService.ListQueue:output_type -> quorate.v1.QueueResponse
+	17, // 17: quorate.v1.ClientService.ReadLog:output_type -> quorate.v1.CertifiedRecords
+	17, // 18: quorate.v1.ClientService.GetRecords:output_type -> quorate.v1.CertifiedRecords
+	18, // 19: quorate.v1.ClientService.ExchangeHistory:output_type -> quorate.v1.HistoryState
+	19, // 20: quorate.v1.ClientService.GetStatus:output_type -> quorate.v1.StatusResponse
+	20, // 21: quorate.v1.ClientService.GetPolicy:output_type -> quorate.v1.PolicyResponse
+	21, // 22: quorate.v1.ClientService.GetAudit:output_type -> quorate.v1.AuditResponse
+	22, // 23: quorate.v1.ClientService.GetRationale:output_type -> quorate.v1.RationaleResponse
+	12, // [12:24] is the sub-list for method output_type
+	0,  // [0:12] is the sub-list for method input_type
 	0,  // [0:0] is the sub-list for extension type_name
 	0,  // [0:0] is the sub-list for extension extendee
 	0,  // [0:0] is the sub-list for field type_name

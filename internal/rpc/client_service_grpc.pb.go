@@ -29,6 +29,7 @@ const (
 	ClientService_GetRecords_FullMethodName      = "/quorate.v1.ClientService/GetRecords"
 	ClientService_ExchangeHistory_FullMethodName = "/quorate.v1.ClientService/ExchangeHistory"
 	ClientService_GetStatus_FullMethodName       = "/quorate.v1.ClientService/GetStatus"
+	ClientService_GetPolicy_FullMethodName       = "/quorate.v1.ClientService/GetPolicy"
 	ClientService_GetAudit_FullMethodName        = "/quorate.v1.ClientService/GetAudit"
 	ClientService_GetRationale_FullMethodName    = "/quorate.v1.ClientService/GetRationale"
 )
@@ -61,7 +62,9 @@ type ClientServiceClient interface {
 	// it is not ready.
 	ExchangeHistory(ctx context.Context, in *wire.HistoryReport, opts ...grpc.CallOption) (*wire.HistoryState, error)
 	GetStatus(ctx context.Context, in *wire.StatusRequest, opts ...grpc.CallOption) (*wire.StatusResponse, error)
+	GetPolicy(ctx context.Context, in *wire.PolicyRequest, opts ...grpc.CallOption) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
+	// For a resolution that overturns, the bundle holds only the claim.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
@@ -175,6 +178,16 @@ func (c *clientServiceClient) GetStatus(ctx context.Context, in *wire.StatusRequ
 	return out, nil
 }
 
+func (c *clientServiceClient) GetPolicy(ctx context.Context, in *wire.PolicyRequest, opts ...grpc.CallOption) (*wire.PolicyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.PolicyResponse)
+	err := c.cc.Invoke(ctx, ClientService_GetPolicy_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *clientServiceClient) GetAudit(ctx context.Context, in *wire.AuditRequest, opts ...grpc.CallOption) (*wire.AuditResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.AuditResponse)
@@ -223,7 +236,9 @@ type ClientServiceServer interface {
 	// it is not ready.
 	ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error)
 	GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error)
+	GetPolicy(context.Context, *wire.PolicyRequest) (*wire.PolicyResponse, error)
 	// GetAudit returns the audit bundle of one decision without certificate and rationales.
+	// For a resolution that overturns, the bundle holds only the claim.
 	// It answers OUT_OF_RANGE if the claim was submitted before the retention horizon.
 	GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error)
 	// GetRationale rebuilds one model reply from the committee's shards.
@@ -264,6 +279,9 @@ func (UnimplementedClientServiceServer) ExchangeHistory(context.Context, *wire.H
 }
 func (UnimplementedClientServiceServer) GetStatus(context.Context, *wire.StatusRequest) (*wire.StatusResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedClientServiceServer) GetPolicy(context.Context, *wire.PolicyRequest) (*wire.PolicyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetPolicy not implemented")
 }
 func (UnimplementedClientServiceServer) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAudit not implemented")
@@ -447,6 +465,24 @@ func _ClientService_GetStatus_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ClientService_GetPolicy_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.PolicyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).GetPolicy(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_GetPolicy_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).GetPolicy(ctx, req.(*wire.PolicyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _ClientService_GetAudit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(wire.AuditRequest)
 	if err := dec(in); err != nil {
@@ -521,6 +557,10 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _ClientService_GetStatus_Handler,
+		},
+		{
+			MethodName: "GetPolicy",
+			Handler:    _ClientService_GetPolicy_Handler,
 		},
 		{
 			MethodName: "GetAudit",

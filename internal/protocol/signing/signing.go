@@ -16,10 +16,11 @@ type Domain string
 
 // The domains of all signatures other than checkpoint notes and TLS.
 const (
-	DomainBlock      Domain = "quorate block v1"
-	DomainSubmission Domain = "quorate submission v2"
-	DomainAdmin      Domain = "quorate admin v1"
-	DomainLoss       Domain = "quorate loss v1"
+	DomainBlock           Domain = "quorate block v1"
+	DomainSubmission      Domain = "quorate submission v2"
+	DomainAdmin           Domain = "quorate admin v1"
+	DomainLoss            Domain = "quorate loss v1"
+	DomainAcknowledgement Domain = "quorate acknowledgement v1"
 )
 
 // signMessage and verifySignature are variables only so that ReplaceScheme can replace them.

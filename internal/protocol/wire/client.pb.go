@@ -215,8 +215,10 @@ type Notification struct {
 	Headroom *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
 	// From 0 to 1 while the node rebuilds its rationale shards; absent otherwise.
 	ShardRebuildProgress *float32 `protobuf:"fixed32,5,opt,name=shard_rebuild_progress,json=shardRebuildProgress,proto3,oneof" json:"shard_rebuild_progress,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The node's model endpoint keeps failing.
+	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -282,6 +284,13 @@ func (x *Notification) GetShardRebuildProgress() float32 {
 		return *x.ShardRebuildProgress
 	}
 	return 0
+}
+
+func (x *Notification) GetModelUnavailable() bool {
+	if x != nil {
+		return x.ModelUnavailable
+	}
+	return false
 }
 
 // BatchReceipt is the ledger's response to one execution of a batch.
@@ -1173,6 +1182,87 @@ func (x *StatusResponse) GetStatus() []byte {
 	return nil
 }
 
+type PolicyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyRequest) Reset() {
+	*x = PolicyRequest{}
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyRequest) ProtoMessage() {}
+
+func (x *PolicyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyRequest.ProtoReflect.Descriptor instead.
+func (*PolicyRequest) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
+}
+
+type PolicyResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical JSON of the policy that the next admission pins.
+	Document      []byte `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PolicyResponse) Reset() {
+	*x = PolicyResponse{}
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PolicyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PolicyResponse) ProtoMessage() {}
+
+func (x *PolicyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PolicyResponse.ProtoReflect.Descriptor instead.
+func (*PolicyResponse) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PolicyResponse) GetDocument() []byte {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
 type AuditRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RecordIndex   uint64                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
@@ -1182,7 +1272,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1284,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[18]
+	mi := &file_quorate_v1_client_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1297,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{18}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *AuditRequest) GetRecordIndex() uint64 {
@@ -1227,7 +1317,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1329,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[19]
+	mi := &file_quorate_v1_client_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1342,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{19}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *AuditResponse) GetBundle() []byte {
@@ -1273,7 +1363,7 @@ type RationaleRequest struct {
 
 func (x *RationaleRequest) Reset() {
 	*x = RationaleRequest{}
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1375,7 @@ func (x *RationaleRequest) String() string {
 func (*RationaleRequest) ProtoMessage() {}
 
 func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[20]
+	mi := &file_quorate_v1_client_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1388,7 @@ func (x *RationaleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleRequest.ProtoReflect.Descriptor instead.
 func (*RationaleRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{20}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RationaleRequest) GetAuthor() uint32 {
@@ -1331,7 +1421,7 @@ type RationaleResponse struct {
 
 func (x *RationaleResponse) Reset() {
 	*x = RationaleResponse{}
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1433,7 @@ func (x *RationaleResponse) String() string {
 func (*RationaleResponse) ProtoMessage() {}
 
 func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_client_proto_msgTypes[21]
+	mi := &file_quorate_v1_client_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1446,7 @@ func (x *RationaleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RationaleResponse.ProtoReflect.Descriptor instead.
 func (*RationaleResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_client_proto_rawDescGZIP(), []int{21}
+	return file_quorate_v1_client_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RationaleResponse) GetText() []byte {
@@ -1374,13 +1464,14 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\x8c\x02\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\xb9\x02\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
-	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01B\v\n" +
+	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12+\n" +
+	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailableB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progress\"\x9f\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
@@ -1454,7 +1545,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x12epoch_certificates\x18\x03 \x03(\fR\x11epochCertificates\"\x0f\n" +
 	"\rStatusRequest\"(\n" +
 	"\x0eStatusResponse\x12\x16\n" +
-	"\x06status\x18\x01 \x01(\fR\x06status\"1\n" +
+	"\x06status\x18\x01 \x01(\fR\x06status\"\x0f\n" +
+	"\rPolicyRequest\",\n" +
+	"\x0ePolicyResponse\x12\x1a\n" +
+	"\bdocument\x18\x01 \x01(\fR\bdocument\"1\n" +
 	"\fAuditRequest\x12!\n" +
 	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"'\n" +
 	"\rAuditResponse\x12\x16\n" +
@@ -1500,7 +1594,7 @@ func file_quorate_v1_client_proto_rawDescGZIP() []byte {
 }
 
 var file_quorate_v1_client_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_quorate_v1_client_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_quorate_v1_client_proto_goTypes = []any{
 	(AdmissionStatus)(0),      // 0: quorate.v1.AdmissionStatus
 	(*SubmitResponse)(nil),    // 1: quorate.v1.SubmitResponse
@@ -1521,11 +1615,13 @@ var file_quorate_v1_client_proto_goTypes = []any{
 	(*CertifiedRecords)(nil),  // 16: quorate.v1.CertifiedRecords
 	(*StatusRequest)(nil),     // 17: quorate.v1.StatusRequest
 	(*StatusResponse)(nil),    // 18: quorate.v1.StatusResponse
-	(*AuditRequest)(nil),      // 19: quorate.v1.AuditRequest
-	(*AuditResponse)(nil),     // 20: quorate.v1.AuditResponse
-	(*RationaleRequest)(nil),  // 21: quorate.v1.RationaleRequest
-	(*RationaleResponse)(nil), // 22: quorate.v1.RationaleResponse
-	(*LogRange)(nil),          // 23: quorate.v1.LogRange
+	(*PolicyRequest)(nil),     // 19: quorate.v1.PolicyRequest
+	(*PolicyResponse)(nil),    // 20: quorate.v1.PolicyResponse
+	(*AuditRequest)(nil),      // 21: quorate.v1.AuditRequest
+	(*AuditResponse)(nil),     // 22: quorate.v1.AuditResponse
+	(*RationaleRequest)(nil),  // 23: quorate.v1.RationaleRequest
+	(*RationaleResponse)(nil), // 24: quorate.v1.RationaleResponse
+	(*LogRange)(nil),          // 25: quorate.v1.LogRange
 }
 var file_quorate_v1_client_proto_depIdxs = []int32{
 	4,  // 0: quorate.v1.Notification.receipts:type_name -> quorate.v1.BatchReceipt
@@ -1533,7 +1629,7 @@ var file_quorate_v1_client_proto_depIdxs = []int32{
 	0,  // 2: quorate.v1.Receipt.status:type_name -> quorate.v1.AdmissionStatus
 	8,  // 3: quorate.v1.LookupResponse.states:type_name -> quorate.v1.ClaimState
 	9,  // 4: quorate.v1.ClaimState.attempts:type_name -> quorate.v1.AttemptState
-	23, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
+	25, // 5: quorate.v1.CertifiedRecords.ranges:type_name -> quorate.v1.LogRange
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -1557,7 +1653,7 @@ func file_quorate_v1_client_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_client_proto_rawDesc), len(file_quorate_v1_client_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -186,6 +186,9 @@ func (this *LedgerState) EqualVT(that *LedgerState) bool {
 	if this.RetentionHorizonMs != that.RetentionHorizonMs {
 		return false
 	}
+	if this.RetentionCommitIndex != that.RetentionCommitIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -521,6 +524,13 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionCommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionCommitIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.RetentionHorizonMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionHorizonMs))
@@ -1160,6 +1170,9 @@ func (m *LedgerState) SizeVT() (n int) {
 	}
 	if m.RetentionHorizonMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionHorizonMs))
+	}
+	if m.RetentionCommitIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionCommitIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2176,6 +2189,25 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionCommitIndex", wireType)
+			}
+			m.RetentionCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionCommitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4046,6 +4078,25 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionHorizonMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionCommitIndex", wireType)
+			}
+			m.RetentionCommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionCommitIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
