@@ -53,6 +53,11 @@ func (n *node) advanceReplica() (replica.Output, *view, error) {
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
 	}
+	if n.takeItems != nil {
+		for _, item := range n.takeItems() {
+			_ = n.replica.Submit(item)
+		}
+	}
 	output, err := n.replica.Advance(n.getTime())
 	n.updateLimiter()
 	return output, n.captureView(n.view.Load()), err

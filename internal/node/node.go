@@ -51,6 +51,8 @@ type Hooks struct {
 	WrapSender    func(transport.Sender) transport.Sender
 	WrapReceiver  func(Receiver) Receiver
 	ServerOptions []grpc.ServerOption
+	// TakeItems returns items that the node submits to its own replica before each Advance.
+	TakeItems func() []*wire.Item
 }
 
 // Receiver processes messages of the authenticated replica peer, on that peer's own goroutine.
@@ -63,6 +65,7 @@ type node struct {
 	store     kv.Store
 	model     model.Model
 	metrics   *metrics
+	takeItems func() []*wire.Item
 
 	// mutex serializes all calls of replica and its ledger, except Decode, GetMembership,
 	// GetLedger and those that the ledger documents as concurrent.
@@ -158,6 +161,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 // serveCommittee connects the node and runs its event loop. All handlers have returned when it returns.
 func (n *node) serveCommittee(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
+	n.takeItems = hooks.TakeItems
 	n.voter = newModelVoter(n, options)
 	defer n.voter.Close()
 	stopMonitoring, err := n.serveMonitoring(fail)
