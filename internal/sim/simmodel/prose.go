@@ -12,7 +12,7 @@ const (
 	cellBytes = 16
 	// One random byte selects a word of a class.
 	maxClassSize     = 256
-	maxSentenceWords = 24
+	maxSentenceWords = 32
 	// proseSlackBytes is the capacity that appendProse needs beyond its output.
 	proseSlackBytes = maxSentenceWords * cellBytes
 )
@@ -21,14 +21,14 @@ type wordClass [][cellBytes]byte
 
 // sentencePatterns lists the word classes of each sentence; see newWordClasses.
 var sentencePatterns = []string{
-	"O a n v d n p d a n m # 9 .",
-	"O n # 9 v d a n p $ c d n v $ .",
-	"O a n p d n v d n # 9 m @ .",
-	"O n # 9 v d n c d a n v d n p $ .",
-	"O n # 9 m v $ p d a n # 9 @ .",
-	"O a n v $ p d n c d n v $ p d n @ .",
-	"O n p d n v d n @ c d n # 9 m v $ .",
-	"O n v d n p d n # 9 p d a n @ .",
+	"O a n v d n p N e N e m # 9 x x x .",
+	"O n # 9 x x x v d a n p $ 0 c N e N e v $ 0 .",
+	"O a n p N e N e v d n # 9 x x x m @ .",
+	"O n # 9 x x x v d n c N e N e v d n p $ 0 .",
+	"O n # 9 x x x m v $ 0 p N e N e # 9 @ .",
+	"O a n v $ 0 p N e N e c d n v $ 0 p d n @ .",
+	"O n p N e N e v d n @ c d n # 9 x x x m v $ 0 .",
+	"O n v N e p d n # 9 x x x p d a n p N e N e @ .",
 }
 
 var getGrammar = sync.OnceValue(func() [][]wordClass {
@@ -53,7 +53,7 @@ func newWordClass(prefix string, words []string) wordClass {
 	return class
 }
 
-// appendProse appends exactly size bytes of sentences that need no JSON escaping.
+// appendProse appends exactly size bytes of sentences that need no JSON e N escaping.
 func appendProse(text []byte, random stream, size int) []byte {
 	start, end := len(text), len(text)+size
 	buffer := slices.Grow(text, size+proseSlackBytes)[:end+proseSlackBytes]

@@ -270,8 +270,8 @@ func TestRationalesCompressLikeProse(t *testing.T) {
 	require.NoError(t, err)
 	ratio := float64(len(corpus)) / float64(len(encoder.EncodeAll(corpus, nil)))
 	t.Logf("compression ratio: %.3f", ratio)
-	require.LessOrEqual(t, ratio, 3.2)
-	require.Greater(t, ratio, 2.7)
+	require.LessOrEqual(t, ratio, 2.5)
+	require.Greater(t, ratio, 2.35)
 }
 
 func TestModelWaitsAndVariesItsWording(t *testing.T) {

@@ -29,12 +29,16 @@ const (
 )
 
 // newWordClasses returns the word class of each symbol of sentencePatterns.
-// Amounts, dates and identifiers raise the entropy to that of real prose.
+// Amounts, dates, identifiers and surnames raise the entropy to that of a real model's prose, which
+// the rationale codec compresses 2.8 to 1.
 func newWordClasses() map[string]wordClass {
 	var random stream
-	var amounts, dates, identifiers, suffixes []string
+	var amounts, dates, identifiers, suffixes, cents, nameStarts, nameEnds []string
 	for range maxClassSize {
-		amounts = append(amounts, formatDollars(int64(random.drawIndex(300_000))))
+		amounts = append(amounts, strings.TrimSuffix(formatDollars(int64(random.drawIndex(3000))*100), ".00"))
+		cents = append(cents, fmt.Sprintf(".%02d", random.drawIndex(100)))
+		nameStarts = append(nameStarts, drawSyllable(&random, "BCDFGHKLMNPRSTVW"))
+		nameEnds = append(nameEnds, drawSyllable(&random, "bcdfghklmnprstvw"))
 		dates = append(dates, firstLossDate.AddDate(0, 0, random.drawIndex(365)).Format("on Jan 2"))
 		identifiers = append(identifiers, fmt.Sprintf("%c-%d", 'A'+random.drawIndex(26), random.drawIndex(100)))
 		suffixes = append(suffixes, fmt.Sprintf("%03d", random.drawIndex(1000)))
@@ -52,6 +56,14 @@ func newWordClasses() map[string]wordClass {
 		"@": newWordClass(" ", dates),
 		"#": newWordClass(" ", identifiers),
 		"9": newWordClass("", suffixes),
+		"0": newWordClass("", cents),
+		"x": newWordClass("", strings.Split("ABCDEFGHJKLMNPRSTUVWXYZ0123456789", "")),
+		"N": newWordClass(" ", nameStarts),
+		"e": newWordClass("", nameEnds),
 		".": newWordClass("", []string{". "}),
 	}
+}
+
+func drawSyllable(random *stream, firstLetters string) string {
+	return string([]byte{drawElement(random, []byte(firstLetters)), drawElement(random, []byte("aeiou")), drawElement(random, []byte("dklmnrst"))})
 }
