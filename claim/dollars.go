@@ -1,37 +1,32 @@
 package claim
 
 import (
-	"strconv"
+	"math/big"
+	"regexp"
 	"strings"
 )
 
-// maxDollarsLength exceeds the length of MaxCents in every accepted notation.
-const maxDollarsLength = 32
+// dollarsPattern matches a non-negative amount in US notation. Commas are allowed only between
+// groups of three digits, and there are at most two decimals. Thus "2,34" and "1.234", whose
+// values depend on the locale, do not match.
+var dollarsPattern = regexp.MustCompile(`^(?:\$ ?)?((?:0|[1-9][0-9]{0,17}|[1-9][0-9]{0,2}(?:,[0-9]{3}){1,5})(?:\.[0-9]{1,2})?)$`)
 
-// parseDollars converts a non-negative dollar amount in US notation to cents,
-// with integer arithmetic. Commas are allowed only between groups of three
-// digits, and there are at most two decimals. Thus "2,34" and "1.234", whose
-// values depend on the locale, are refused.
+// parseDollars converts text that matches dollarsPattern to cents.
 func parseDollars(text string) (cents int64, ok bool) {
-	if len(text) > maxDollarsLength {
+	match := dollarsPattern.FindStringSubmatch(strings.TrimSpace(text))
+	if match == nil {
 		return 0, false
 	}
-	text, hasSymbol := strings.CutPrefix(strings.TrimSpace(text), "$")
-	if hasSymbol {
-		text = strings.TrimPrefix(text, " ")
-	}
-	dollars, decimals, hasPoint := strings.Cut(text, ".")
-	if dollars == "" || dollars[0] == ',' || dollars[0] == '0' && len(dollars) > 1 || hasPoint && (decimals == "" || len(decimals) > 2) {
+	return convertToCents(strings.ReplaceAll(match[1], ",", ""))
+}
+
+// convertToCents converts a decimal number of dollars exactly. It fails unless the result is a
+// whole number of cents between 0 and MaxCents.
+func convertToCents(decimal string) (cents int64, ok bool) {
+	value, ok := new(big.Rat).SetString(decimal)
+	if !ok || !value.Mul(value, big.NewRat(100, 1)).IsInt() || !value.Num().IsInt64() {
 		return 0, false
 	}
-	if strings.Contains(dollars, ",") {
-		for index := range len(dollars) {
-			if (dollars[index] == ',') != ((len(dollars)-index)%len(",000") == 0) {
-				return 0, false
-			}
-		}
-	}
-	// ParseUint accepts only digits.
-	value, err := strconv.ParseUint(strings.ReplaceAll(dollars, ",", "")+(decimals + "00")[:2], 10, 63)
-	return int64(value), err == nil && value <= MaxCents
+	cents = value.Num().Int64()
+	return cents, cents >= 0 && cents <= MaxCents
 }
