@@ -42,13 +42,13 @@ func BenchmarkEncodeTexts(b *testing.B) {
 	replies := generateReplies(1000)
 	for _, textCount := range []int{1, 100} {
 		b.Run(fmt.Sprintf("texts=%d", textCount), func(b *testing.B) {
-			coder, err := newCoder(13)
-			require.NoError(b, err)
+			coder := newCoder(13, false)
 			vocabulary, _ := buildVocabulary(bytes.Join(generateReplies(1050)[1000:], nil))
 			replyCount, byteCount := 0, 0
 			for b.Loop() {
-				shards := coder.encodeTexts(segmentID{}, vocabulary, replies[replyCount%len(replies):][:textCount])
-				replyCount, byteCount = replyCount+textCount, byteCount+13*shards[0].SizeVT()
+				packSegment(replies[replyCount%len(replies):][:textCount], vocabulary, func(segment []byte) {
+					replyCount, byteCount = replyCount+textCount, byteCount+13*coder.encodeSegment(segmentID{}, true, segment)[0].SizeVT()
+				})
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(replyCount), "µs/reply")
 			b.ReportMetric(float64(byteCount)/float64(replyCount), "shard-B/reply")
@@ -63,14 +63,10 @@ func BenchmarkDisperse(b *testing.B) {
 	replies := generateReplies(400)
 	for _, load := range []struct{ claimRate, authorCount int }{{11, 13}, {500, 13}, {4000, 1}} {
 		b.Run(fmt.Sprintf("rate=%d/authors=%d", load.claimRate, load.authorCount), func(b *testing.B) {
-			committee, root := newTestCommittee(b, 13), b.TempDir()
-			for index, replica := range committee.replicas {
-				replica.directory, replica.settings = filepath.Join(root, fmt.Sprint(index)), newDefaultSettings()
-				replica.settings.environment.FileSystem = vfs.Default
-			}
+			committee, root := newDiskCommittee(b)
 			committee.startReplicas(listRange(0, 13)...)
 			for _, replica := range committee.replicas {
-				replica.SetAdmissionCount(uint64(b.N))
+				replica.SetLedgerState(LedgerState{AdmissionCount: uint64(b.N)})
 			}
 			committee.disperseTexts(1, listRange(0, 13)...)
 			latencies := make([]time.Duration, load.authorCount*b.N)
@@ -102,6 +98,41 @@ func BenchmarkDisperse(b *testing.B) {
 			b.ReportMetric(float64(measureDirectory(b, root))/float64(len(latencies)), "disk-B/reply")
 			b.ReportMetric(latencies[len(latencies)/2].Seconds()*1000, "p50-ms")
 			b.ReportMetric(latencies[len(latencies)*99/100].Seconds()*1000, "p99-ms")
+		})
+	}
+}
+
+// newDiskCommittee returns 13 stopped replicas with the default settings, on the real disk under root.
+func newDiskCommittee(b *testing.B) (committee *testCommittee, root string) {
+	committee, root = newTestCommittee(b, 13), b.TempDir()
+	for index, replica := range committee.replicas {
+		replica.directory, replica.settings = filepath.Join(root, fmt.Sprint(index)), newDefaultSettings()
+		replica.settings.environment.FileSystem = vfs.Default
+	}
+	return committee, root
+}
+
+// BenchmarkRebuild starts one of 13 replicas on an empty disk. One iteration is 1 MiB of its shards:
+// use -benchtime with a count. A segment holds one compressed reply at 11 claims/s, and 100 at 2,000.
+func BenchmarkRebuild(b *testing.B) {
+	for _, segmentBytes := range []int{7_000, 700_000} {
+		b.Run(fmt.Sprintf("segment=%d", segmentBytes), func(b *testing.B) {
+			committee, _ := newDiskCommittee(b)
+			committee.startReplicas(listRange(1, 13)...)
+			for _, replica := range committee.replicas[1:] {
+				// This keeps the holders from repairing the shards that storeSegments is about to add.
+				require.NoError(b, replica.rebuildTurn.Acquire(b.Context(), 1))
+			}
+			committee.storeSegments(b.N*8<<20/segmentBytes, segmentBytes, true)
+			expectedBytes := committee.replicas[1].store.index.sumStoredBytes()
+			b.ResetTimer()
+			startCPUTime := readCPUTime(b)
+			committee.startReplicas(0)
+			committee.replicas[0].SetLedgerState(LedgerState{AdmissionCount: 1 << 30})
+			waitUntil(b, "the shards are rebuilt", func() bool { return committee.replicas[0].store.index.sumStoredBytes() >= expectedBytes })
+			b.StopTimer()
+			b.ReportMetric(float64(expectedBytes)/(1<<20)/b.Elapsed().Seconds(), "MiB/s")
+			b.ReportMetric((readCPUTime(b)-startCPUTime).Seconds()/b.Elapsed().Seconds(), "cores")
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,8 +74,7 @@ func (c *testCommittee) sendShards(client rpc.ShardServiceClient, shards ...*wir
 
 func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 	t.Parallel()
-	coder, err := newCoder(7)
-	require.NoError(t, err)
+	coder := newCoder(7, false)
 	editShards := func(edit func(*wire.Shard)) func(any) {
 		return func(response any) {
 			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
@@ -88,9 +88,12 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 		"corrupt data": func(int) func(any) { return editShards(func(shard *wire.Shard) { shard.Data = append(shard.Data, 0) }) },
 		"valid shards of another segment": func(holder int) func(any) {
 			return editShards(func(shard *wire.Shard) {
-				other := coder.encodeSegment(getSegmentID(shard), []byte("another segment"))[holder]
+				other := coder.encodeSegment(getSegmentID(shard), false, []byte("another segment"))[holder]
 				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
 			})
+		},
+		"the other code": func(int) func(any) {
+			return editShards(func(shard *wire.Shard) { shard.DataShardCount ^= uint32(coder.highRate.dataShardCount) })
 		},
 		"no answer": func(int) func(any) { return func(any) { <-t.Context().Done() } },
 		// Holder 2 also lists an author that does not exist.
@@ -111,13 +114,19 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 			for _, liar := range []int{1, 2} {
 				committee.replicas[liar].serverOptions = editResponses(newLie(liar))
 			}
-			committee.startReplicas(listRange(0, 7)...)
-			saved := committee.disperseTexts(2, 0, 3)
-			committee.waitForShards(saved, 0, 3, 4, 5, 6)
+			committee.startReplicas(0, 3, 4, 5, 6)
+			base := committee.disperseTexts(2, 0, 3)
+			committee.startReplicas(1, 2)
+			highRate := committee.disperseHighRateTexts(0, 3)
+			committee.waitForShards(append(highRate, base...), 0, 3, 4, 5, 6)
+			// Each step leaves exactly as many honest shards as the code has data shards.
+			committee.wipeReplicas(3)
+			committee.requireRetrievable(3, highRate)
+			committee.waitForShards(highRate, 3)
 			committee.stopReplicas(0)
 			committee.wipeReplicas(3)
-			committee.requireRetrievable(3, saved)
-			committee.waitForShards(saved, 3)
+			committee.requireRetrievable(3, base)
+			committee.waitForShards(base, 3)
 		})
 	}
 }
@@ -128,7 +137,7 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 	committee.startReplicas(0, 1, 2)
 	saved := committee.disperseTexts(1, 0)
 	coder := committee.replicas[holder].coder
-	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
+	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, false, segment)[holder] }
 	own, segment := segmentID{1, sender}, []byte("segment")
 	// One connection serves all cases, because a key may hold only a few.
 	client := committee.dialHolder(sender, holder)
@@ -137,9 +146,11 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 
 	for expectedMessage, shards := range map[string][]*wire.Shard{
 		"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
-		"is not shard 1":                      {coder.encodeSegment(own, segment)[2]},
+		"is not shard 1":                      {coder.encodeSegment(own, false, segment)[2]},
 		"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
 		"of which 4 are data":                 {padded},
+		"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
+		"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, deliveryBatchBytes))}, 3),
 		"not 257":                             make([]*wire.Shard, maxBatchShards+1),
 	} {
 		_, err := committee.sendShards(client, shards...)
@@ -167,8 +178,9 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 	reader, text := committee.replicas[0], []byte("text")
 	digest := sha256.Sum256(text)
 	clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
-	encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) []*wire.Shard {
-		return reader.coder.encodeTexts(segmentID{number, author}, vocabulary, texts)
+	encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) (shards []*wire.Shard) {
+		packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, false, segment) })
+		return shards
 	}
 	prose := generateProse(1, 1000)
 	selfReferring, _ := buildVocabulary(prose)
@@ -177,8 +189,8 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 		"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
 		"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
 		"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
-		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
-		"decode the segment":           buildShards(segmentID{5, author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
+		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, false, generateText(1, 100)),
+		"decode the segment":           buildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 	} {
 		for holder, client := range clients {
 			_, err := committee.sendShards(client, shards[holder])
@@ -202,23 +214,30 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 	})
 	committee.startReplicas(0)
 	holder := committee.replicas[0]
-	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*batchBytes))[:1])
+	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*batchBytes))[:1])
 	require.NoError(t, err)
 	client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
-	for range 50 {
-		_, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+	const readLimit = maxConcurrentFetches + 1
+	for callIndex := range 50 {
+		stream, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
 		require.NoError(t, err)
-		time.Sleep(5 * time.Millisecond)
+		switch {
+		case callIndex < readLimit:
+			waitUntil(t, "the call is answered", func() bool { return int(responseCount.Load()) > callIndex })
+		case callIndex < transport.MaxReplicaStreams:
+			// A semaphore refuses a weight of 0 only while it has a waiter.
+			waitUntil(t, "a call waits for its turn", func() bool { return !holder.peers[3].servedReads.TryAcquire(0) })
+		default:
+			_, err := stream.Recv()
+			require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		}
 	}
-	require.Eventually(t, func() bool { return responseCount.Load() > 0 }, testTimeout, 5*time.Millisecond)
-	require.LessOrEqual(t, int(responseCount.Load()), maxConcurrentFetches+1)
+	require.Equal(t, readLimit, int(responseCount.Load()))
 }
 
 func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
-	coder, err := newCoder(4)
-	require.NoError(t, err)
-	shards := buildShards(segmentID{}, [][]byte{{1}, {2}, {3}, {4}})
-	_, err = coder.rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
+	shards := buildShards(&wire.Shard{}, [][]byte{{1}, {2}, {3}, {4}})
+	_, err := newCoder(4, false).rebuildShard([]*wire.Shard{shards[0], shards[1], nil, nil}, 2)
 	require.ErrorContains(t, err, "do not match the root")
 }
 
@@ -226,11 +245,12 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 	const author, baseQuotaBytes = 3, 100_000
 	committee := newTestCommittee(t, 4)
 	committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
+	warnings := committee.replicas[0].watchLog("has used its quota")
 	committee.startReplicas(0, 1, 2)
 	limited := committee.replicas[0]
 	var saved []savedText
 	sendSegment := func(number uint64, holders ...int) {
-		shards := limited.coder.encodeSegment(segmentID{number, author}, make([]byte, 2*baseQuotaBytes))
+		shards := limited.coder.encodeSegment(segmentID{number, author}, false, make([]byte, 2*baseQuotaBytes))
 		for _, holder := range holders {
 			_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
 			assert.NoError(t, err)
@@ -248,12 +268,66 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 	sendSegment(1, 1, 2)
 	var delayed sync.WaitGroup
 	delayed.Go(func() { sendSegment(2, 0) })
+	waitUntil(t, "repair postpones segment 1", func() bool { return limited.countQueuedRepairs(1) > 0 && limited.countQueuedRepairs(2) > 0 })
+	<-warnings
 	committee.waitForShards(committee.disperseTexts(2, 1), 0)
-	time.Sleep(500 * time.Millisecond)
 	require.False(t, committee.hasShards(0, saved[1:2]))
 	require.False(t, committee.hasShards(0, saved[2:]))
 
-	limited.SetAdmissionCount(10)
+	limited.SetLedgerState(LedgerState{AdmissionCount: 10})
 	delayed.Wait()
 	committee.waitForShards(saved, 0)
+}
+
+// The author's disk quota is large, as after years of short replies, and its shards are all refused.
+func TestAuthorCannotExceedTransferRate(t *testing.T) {
+	const author, burstBytes = 3, 100_000
+	committee := newTestCommittee(t, 4)
+	limited := committee.replicas[0]
+	limited.settings.burstBytes = burstBytes
+	limited.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+	warnings := limited.watchLog("has used its quota")
+	committee.startReplicas(0, 1, 2)
+	limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_000})
+	client := committee.dialHolder(author, 0)
+	var answerCount atomic.Int32
+	var sender sync.WaitGroup
+	sender.Go(func() {
+		for seed := range 3 {
+			_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, false, generateText(seed, burstBytes))[0])
+			assert.NoError(t, err)
+			answerCount.Add(1)
+		}
+	})
+	<-warnings
+	committee.waitForShards(committee.disperseTexts(2, 1), 0)
+	require.EqualValues(t, 2, answerCount.Load())
+	limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_001})
+	sender.Wait()
+}
+
+func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
+	const excluded = 3
+	committee := startTestCommittee(t, 4)
+	earlier := committee.disperseTexts(1, excluded)
+	committee.waitForShards(earlier, 0, 1, 2)
+	committee.stopReplicas(excluded)
+	committee.wipeReplicas(0)
+	holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
+	holder.SetLedgerState(LedgerState{Excluded: 1 << excluded})
+	shard := holder.coder.encodeSegment(segmentID{1, excluded}, false, []byte("segment"))[0]
+	_, err := committee.sendShards(client, shard)
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
+	require.Equal(t, codes.PermissionDenied, status.Code(err))
+	committee.disperseTexts(1, 0)
+	queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes)
+	require.Empty(t, queued)
+	// Audits still need the rationales of the votes that it made before its exclusion.
+	committee.waitForShards(earlier, 0)
+
+	holder.SetLedgerState(LedgerState{})
+	stored, err := committee.sendShards(client, shard)
+	require.NoError(t, err)
+	require.Equal(t, []bool{true}, stored)
 }

@@ -16,63 +16,95 @@ import (
 )
 
 // coder converts between segments and shards. A shard set is a slice indexed by holder, with nil
-// for a missing shard.
+// for a missing shard, whose shards have the same root and code.
 type coder struct {
-	code reedsolomon.Encoder
-	// Any dataShardCount of the shardCount shards rebuild a segment.
-	shardCount, dataShardCount int
+	shardCount int
+	// The base code has f+1 data shards, and the high-rate code n-f-1. A committee with f = 1
+	// uses only the base code.
+	base, highRate erasureCode
 }
 
-func newCoder(replicaCount int) (*coder, error) {
-	dataShardCount := cluster.ComputeFaultLimit(replicaCount) + 1
-	// The inversion cache would grow with the number of distinct shard sets.
-	code, err := reedsolomon.New(dataShardCount, replicaCount-dataShardCount,
-		reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(false))
-	return &coder{code, replicaCount, dataShardCount}, err
+// erasureCode is a Reed-Solomon code in which any dataShardCount shards rebuild a segment.
+type erasureCode struct {
+	reedsolomon.Encoder
+	dataShardCount int
 }
 
-// encodeTexts returns the shards of a segment that holds texts. vocabulary may be nil.
-func (c *coder) encodeTexts(id segmentID, vocabulary *vocabulary, texts [][]byte) (shards []*wire.Shard) {
-	packSegment(texts, vocabulary, func(segment []byte) { shards = c.encodeSegment(id, segment) })
-	return shards
+// newCoder returns the coder of a committee. With cachesInversions, the coder decodes many segments
+// from the same holders faster, but grows with every new set of holders and must be short-lived.
+func newCoder(replicaCount int, cachesInversions bool) *coder {
+	newCode := func(dataShardCount int) erasureCode {
+		encoder, err := reedsolomon.New(dataShardCount, replicaCount-dataShardCount,
+			reedsolomon.WithMaxGoroutines(1), reedsolomon.WithInversionCache(cachesInversions))
+		if err != nil {
+			panic(err) // A membership has 1 to cluster.MaxReplicaCount replicas.
+		}
+		return erasureCode{encoder, dataShardCount}
+	}
+	faultLimit := cluster.ComputeFaultLimit(replicaCount)
+	return &coder{replicaCount, newCode(faultLimit + 1), newCode(max(faultLimit+1, replicaCount-faultLimit-1))}
 }
 
-func (c *coder) encodeSegment(id segmentID, segment []byte) []*wire.Shard {
-	// Separate allocations, so that the backlog of a slow peer retains only that peer's shards.
+// getCode returns the code of a shard that has passed checkShard.
+func (c *coder) getCode(shard *wire.Shard) erasureCode {
+	if shard.GetDataShardCount() == 0 {
+		return c.base
+	}
+	return c.highRate
+}
+
+func (c *coder) encodeSegment(id segmentID, isHighRate bool, segment []byte) []*wire.Shard {
+	header := &wire.Shard{Author: id.author, Segment: id.number}
+	if isHighRate {
+		header.DataShardCount = uint32(c.highRate.dataShardCount)
+	}
+	code := c.getCode(header)
+	// The allocations are separate, so that the backlog of a slow peer retains only that peer's shards.
 	data := make([][]byte, c.shardCount)
-	shardBytes := c.computeShardBytes(len(segment))
+	shardBytes := code.computeShardBytes(len(segment))
 	for index := range data {
 		data[index] = make([]byte, shardBytes)
 		segment = segment[copy(data[index], segment):]
 	}
-	if err := c.code.Encode(data); err != nil {
+	if err := code.Encode(data); err != nil {
 		panic(err) // The shards have the right count and equal sizes.
 	}
-	return buildShards(id, data)
+	return buildShards(header, data)
 }
 
-func (c *coder) computeShardBytes(segmentBytes int) int {
+func (c erasureCode) computeShardBytes(segmentBytes int) int {
 	return (segmentBytes + c.dataShardCount - 1) / c.dataShardCount
 }
 
-// buildShards adds the root and the inclusion proofs to the data of all shards.
-func buildShards(id segmentID, data [][]byte) []*wire.Shard {
+// buildShards returns the shards that hold data, with the segment and the code of header.
+func buildShards(header *wire.Shard, data [][]byte) []*wire.Shard {
+	hashes := hashShardData(data)
+	shards := make([]*wire.Shard, len(data))
+	for holder := range shards {
+		shards[holder] = buildShard(header, hashes, holder, data[holder])
+	}
+	return shards
+}
+
+func hashShardData(data [][]byte) [][]byte {
 	hashes := make([][]byte, len(data))
 	for index := range data {
 		hash := sha256.Sum256(data[index])
 		hashes[index] = hash[:]
 	}
-	root, err := computeRoot(0, len(data), hashes[0], block.ProveItem(hashes, 0))
+	return hashes
+}
+
+func buildShard(header *wire.Shard, hashes [][]byte, holder int, data []byte) *wire.Shard {
+	inclusionProof := block.ProveItem(hashes, holder)
+	root, err := computeRoot(holder, len(hashes), hashes[holder], inclusionProof)
 	if err != nil {
 		panic(err) // The proof was built for this index and count.
 	}
-	shards := make([]*wire.Shard, len(data))
-	for index := range shards {
-		shards[index] = &wire.Shard{
-			Author: id.author, Segment: id.number, Root: root, Proof: block.ProveItem(hashes, index), Data: data[index],
-		}
+	return &wire.Shard{
+		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(),
+		Root: root, Proof: inclusionProof, Data: data,
 	}
-	return shards
 }
 
 func computeRoot(holder, shardCount int, dataHash []byte, inclusionProof [][]byte) ([]byte, error) {
@@ -83,8 +115,11 @@ func computeRoot(holder, shardCount int, dataHash []byte, inclusionProof [][]byt
 // checkShard verifies that shard is the shard of holder under its root, and has a bounded size.
 func (c *coder) checkShard(shard *wire.Shard, holder int) error {
 	const maxMetadataBytes = 512
+	if count := int(shard.GetDataShardCount()); count != 0 && count != c.highRate.dataShardCount {
+		return fmt.Errorf("data_shard_count is %d, not 0 or %d", count, c.highRate.dataShardCount)
+	}
 	dataBytes := len(shard.GetData())
-	if dataBytes == 0 || dataBytes > c.computeShardBytes(maxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
+	if dataBytes == 0 || dataBytes > c.getCode(shard).computeShardBytes(maxSegmentBytes) || shard.SizeVT() > dataBytes+maxMetadataBytes {
 		return fmt.Errorf("the shard has an invalid size: %d bytes, of which %d are data", shard.SizeVT(), dataBytes)
 	}
 	hash := sha256.Sum256(shard.GetData())
@@ -97,37 +132,35 @@ func (c *coder) checkShard(shard *wire.Shard, holder int) error {
 
 // decodeText returns the reply with digest from a shard set.
 func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte, loadVocabulary vocabularyLoader) ([]byte, error) {
-	data := listShardData(shards)
-	if err := c.code.ReconstructData(data); err != nil {
+	header, data := splitShardSet(shards)
+	code := c.getCode(header)
+	if err := code.ReconstructData(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	return extractText(bytes.Join(data[:c.dataShardCount], nil), digest, loadVocabulary)
+	return extractText(bytes.Join(data[:code.dataShardCount], nil), digest, loadVocabulary)
 }
 
-// rebuildShard returns the shard of holder from a shard set with one root. It fails if the author
-// did not commit to a valid code word.
+// rebuildShard returns the shard of holder from a shard set. It fails if the author did not commit
+// to a valid code word.
 func (c *coder) rebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, error) {
-	data := listShardData(shards)
-	if err := c.code.Reconstruct(data); err != nil {
+	header, data := splitShardSet(shards)
+	if err := c.getCode(header).Reconstruct(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	var source *wire.Shard
-	for _, shard := range shards {
-		if shard != nil {
-			source = shard
-		}
-	}
-	rebuilt := buildShards(getSegmentID(source), data)[holder]
-	if !bytes.Equal(rebuilt.GetRoot(), source.GetRoot()) {
+	rebuilt := buildShard(header, hashShardData(data), holder, data[holder])
+	if !bytes.Equal(rebuilt.GetRoot(), header.GetRoot()) {
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
 	return rebuilt, nil
 }
 
-func listShardData(shards []*wire.Shard) [][]byte {
-	data := make([][]byte, len(shards))
+// splitShardSet returns one shard of a set, for the fields that all share, and the data of each.
+func splitShardSet(shards []*wire.Shard) (header *wire.Shard, data [][]byte) {
+	data = make([][]byte, len(shards))
 	for holder, shard := range shards {
-		data[holder] = shard.GetData()
+		if shard != nil {
+			header, data[holder] = shard, shard.GetData()
+		}
 	}
-	return data
+	return header, data
 }

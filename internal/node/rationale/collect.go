@@ -3,8 +3,6 @@ package rationale
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -14,12 +12,20 @@ import (
 const (
 	// maxConcurrentFetches leaves room for a peer's other streams in transport.MaxReplicaStreams.
 	maxConcurrentFetches = 3
-	// After hedgeDelay, every holder that has not been asked is asked.
-	hedgeDelay   = 250 * time.Millisecond
-	fetchTimeout = 10 * time.Second
+	fetchTimeout         = 10 * time.Second
 	// maxFetchBytes bounds the shards that one collection takes from one holder.
-	maxFetchBytes = 4 * batchBytes
+	maxFetchBytes = 2 * batchBytes
 )
+
+// collectRequest describes one call of collectShards.
+type collectRequest struct {
+	segments []*wire.ShardSummary
+	// holders are asked in this order, and after hedgeDelay all at once.
+	holders    []int
+	hedgeDelay time.Duration
+	// decode receives each shard set that suffices for its code, and reports whether it is usable.
+	decode func(set []*wire.Shard) bool
+}
 
 // holderAnswer holds a holder's verified shards of a prefix of the requested segments. A nil
 // element means that the holder has no valid shard.
@@ -32,22 +38,24 @@ type holderAnswer struct {
 type collection struct {
 	shards      []*wire.Shard
 	answerCount int
-	// largestSetSize is the largest number of shards with one root.
+	// largestSetSize is the size of the largest shard set.
 	largestSetSize int
-	isComplete     bool
+	// missingCount is the smallest number of further shards that could complete a set, also a new one.
+	missingCount int
+	isComplete   bool
 }
 
 // isSettled reports whether the holders that did not answer could not change the result.
-func (c *collection) isSettled(dataShardCount int) bool {
-	return c.isComplete || c.largestSetSize+len(c.shards)-c.answerCount < dataShardCount
+func (c *collection) isSettled() bool {
+	return c.isComplete || len(c.shards)-c.answerCount < c.missingCount
 }
 
-// addShard returns the shard set that has the root of shard, and its size.
+// addShard returns the shard set to which shard belongs, and its size.
 func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard, setSize int) {
 	c.shards[holder] = shard
 	set = make([]*wire.Shard, len(c.shards))
 	for index, other := range c.shards {
-		if other != nil && bytes.Equal(other.GetRoot(), shard.GetRoot()) {
+		if other != nil && other.GetDataShardCount() == shard.GetDataShardCount() && bytes.Equal(other.GetRoot(), shard.GetRoot()) {
 			set[index] = other
 			setSize++
 		}
@@ -56,25 +64,24 @@ func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 	return set, setSize
 }
 
-// collectShards asks f+1 holders for their shards of segments, and more holders as answers fail
-// or are late. It calls decode for each set of f+1 shards with one root, until every
-// segment is settled, all holders have answered or ctx ends.
-func (s *Service) collectShards(ctx context.Context, segments []*wire.ShardSummary, decode func(set []*wire.Shard) bool) []collection {
+// collectShards asks as few holders as could suffice, and more as answers fail or are late, until
+// every segment is settled, all holders have answered or ctx ends.
+func (s *Service) collectShards(ctx context.Context, request collectRequest) []collection {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	collections := make([]collection, len(segments))
+	collections := make([]collection, len(request.segments))
 	for index := range collections {
-		collections[index].shards = make([]*wire.Shard, len(s.peers))
+		collections[index] = collection{shards: make([]*wire.Shard, len(s.peers)), missingCount: s.coder.base.dataShardCount}
 	}
-	unasked := append([]int{s.config.Self}, slices.DeleteFunc(rand.Perm(len(s.peers)), func(holder int) bool { return holder == s.config.Self })...)
-	answers := make(chan holderAnswer, len(s.peers))
-	hedge := time.After(hedgeDelay)
+	unasked := request.holders
+	answers := make(chan holderAnswer, len(unasked))
+	hedge := time.After(request.hedgeDelay)
 	minPendingCount, pendingCount := 1, 0
-	for neededCount := s.coder.dataShardCount; neededCount > 0; {
+	for neededCount := s.coder.base.dataShardCount; neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
 			unasked = unasked[1:]
-			go func() { answers <- holderAnswer{holder, s.fetchShards(ctx, holder, segments)} }()
+			go func() { answers <- holderAnswer{holder, s.fetchShards(ctx, holder, request.segments)} }()
 		}
 		if pendingCount == 0 {
 			break
@@ -82,7 +89,7 @@ func (s *Service) collectShards(ctx context.Context, segments []*wire.ShardSumma
 		select {
 		case answer := <-answers:
 			pendingCount--
-			neededCount = s.applyAnswer(collections, answer, decode)
+			neededCount = s.applyAnswer(collections, answer, request.decode)
 		case <-hedge:
 			minPendingCount = len(s.peers)
 		case <-ctx.Done():
@@ -100,11 +107,13 @@ func (s *Service) applyAnswer(collections []collection, answer holderAnswer, dec
 			current.answerCount++
 			if shard := answer.shards[index]; shard != nil {
 				set, setSize := current.addShard(answer.holder, shard)
-				current.isComplete = setSize == s.coder.dataShardCount && decode(set)
+				missingCount := s.coder.getCode(shard).dataShardCount - setSize
+				current.missingCount = min(current.missingCount, missingCount)
+				current.isComplete = missingCount == 0 && decode(set)
 			}
 		}
-		if !current.isSettled(s.coder.dataShardCount) {
-			neededCount = max(neededCount, 1, s.coder.dataShardCount-current.largestSetSize)
+		if !current.isSettled() {
+			neededCount = max(neededCount, 1, current.missingCount)
 		}
 	}
 	return neededCount
@@ -112,6 +121,7 @@ func (s *Service) applyAnswer(collections []collection, answer holderAnswer, dec
 
 // fetchShards returns the shards of a holderAnswer.
 func (s *Service) fetchShards(ctx context.Context, holder int, segments []*wire.ShardSummary) (shards []*wire.Shard) {
+	defer s.peers[holder].recordFetch(time.Now())
 	for byteCount := 0; len(shards) < len(segments) && byteCount < maxFetchBytes; {
 		batch, err := s.fetchBatch(ctx, holder, segments[len(shards):])
 		if err != nil || len(batch.GetShards()) == 0 || len(batch.GetShards()) > len(segments)-len(shards) {

@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -19,7 +21,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/transport"
@@ -45,6 +49,8 @@ type testReplica struct {
 	disk          *vfs.MemFS
 	settings      settings
 	serverOptions []grpc.ServerOption
+	logger        *slog.Logger
+	addresses     map[int]string
 	server        *grpc.Server
 	listener      net.Listener
 	failures      chan error
@@ -74,6 +80,7 @@ func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	for index := range replicaCount {
 		replica := &testReplica{key: simkeys.DeriveReplicaKey(index), directory: testDirectory, settings: newDefaultSettings()}
 		replica.settings.pollInterval = 100 * time.Millisecond
+		replica.logger = slog.New(slog.DiscardHandler)
 		replica.setDisk(vfs.NewCrashableMem())
 		committee.replicas = append(committee.replicas, replica)
 		members = append(members, cluster.Replica{
@@ -109,7 +116,7 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 		failures := make(chan error, 1)
 		service, err := openWithSettings(Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
-			Logger: slog.New(slog.DiscardHandler), Fail: func(err error) { failures <- err },
+			Logger: replica.logger, Addresses: replica.addresses, Fail: func(err error) { failures <- err },
 		}, c.membership, replica.settings)
 		require.NoError(c.t, err)
 		acceptKey := func(ed25519.PublicKey) bool { return true }
@@ -214,4 +221,77 @@ func (c *testCommittee) waitForShards(saved []savedText, holders ...int) {
 	for _, holder := range holders {
 		require.Eventually(c.t, func() bool { return c.hasShards(holder, saved) }, testTimeout, 10*time.Millisecond, "holder %d", holder)
 	}
+}
+
+func waitUntil(t testing.TB, description string, isReached func() bool) {
+	t.Helper()
+	require.Eventually(t, isReached, testTimeout, 5*time.Millisecond, description)
+}
+
+// isHighRate reports whether the segment of a reply is in the high-rate code.
+func (c *testCommittee) isHighRate(saved savedText) bool {
+	c.waitForShards([]savedText{saved}, saved.author)
+	batch, err := c.replicas[saved.author].readLocalShards([]*wire.ShardSummary{{Author: uint32(saved.author), Segment: saved.locator.Segment}})
+	require.NoError(c.t, err)
+	return batch.GetShards()[0].GetDataShardCount() != 0
+}
+
+// disperseHighRateTexts disperses replies until each author has used the high-rate code, and returns
+// the last of each.
+func (c *testCommittee) disperseHighRateTexts(authors ...int) (saved []savedText) {
+	ctx := c.newContext()
+	for len(saved) < len(authors) {
+		require.NoError(c.t, ctx.Err(), "the author must select the high-rate code")
+		if next := c.disperseTexts(1, authors[len(saved)])[0]; c.isHighRate(next) {
+			saved = append(saved, next)
+		}
+	}
+	return saved
+}
+
+func (r *testReplica) countQueuedRepairs(source int) int {
+	queued, _ := r.store.index.listRepairs(source, nil, 2*maxPageEntries, func(segmentID) bool { return true })
+	return len(queued)
+}
+
+// logWatcher signals each log line that contains text.
+type logWatcher struct {
+	text    string
+	matches chan struct{}
+}
+
+func (w logWatcher) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(w.text)) {
+		wakeup.Send(w.matches)
+	}
+	return len(line), nil
+}
+
+// watchLog returns a channel that signals when the replica logs text after its next start.
+func (r *testReplica) watchLog(text string) <-chan struct{} {
+	watcher := logWatcher{text, make(chan struct{}, 1)}
+	r.logger = slog.New(slog.NewTextHandler(watcher, nil))
+	return watcher.matches
+}
+
+// storeSegments puts segments of all authors directly into the stores of the running replicas.
+func (c *testCommittee) storeSegments(segmentCount, segmentBytes int, isHighRate bool) (saved []savedText) {
+	coder, content := newCoder(len(c.replicas), false), generateText(1, segmentBytes+segmentCount)
+	for numbers := range slices.Chunk(listRange(0, segmentCount), 1+(8<<20)/segmentBytes) {
+		batches := make([][]*wire.Shard, len(c.replicas))
+		for _, number := range numbers {
+			author := number % len(c.replicas)
+			for holder, shard := range coder.encodeSegment(segmentID{uint64(number), uint32(author)}, isHighRate, content[number:][:segmentBytes]) {
+				batches[holder] = append(batches[holder], shard)
+			}
+			saved = append(saved, savedText{author: author, locator: Locator{Segment: uint64(number)}})
+		}
+		for holder, replica := range c.replicas {
+			if replica.Service != nil {
+				_, err := replica.store.appendShards(batches[holder])
+				require.NoError(c.t, err)
+			}
+		}
+	}
+	return saved
 }

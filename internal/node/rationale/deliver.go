@@ -14,32 +14,52 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-// storeFunc stores shards at one holder, and returns for each whether the holder accepted it.
-type storeFunc func(shards []*wire.Shard) ([]bool, error)
+// stallTimeout is how long a holder may acknowledge nothing and still count for CanDisperse.
+const stallTimeout = time.Second
 
-// drainOutbox delivers one batch at a time, so batches grow while a holder is slow.
-func (s *Service) drainOutbox(outbox *outbox, store storeFunc) error {
-	for batch := outbox.takeBatch(); len(batch) > 0; batch = outbox.takeBatch() {
-		shards := make([]*wire.Shard, len(batch))
-		for index := range batch {
-			shards[index] = batch[index].shard
+// CanDisperse reports whether a quorum of holders is acknowledging this node's shards. A holder that
+// has none to acknowledge counts, so an idle node can disperse. It does not block.
+func (s *Service) CanDisperse() bool {
+	holderCount := 0
+	for holder, peer := range s.peers {
+		if start := peer.outbox.waitStart.Load(); !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout) {
+			holderCount++
 		}
-		stored, err := store(shards)
+	}
+	return holderCount >= s.membership.Load().GetQuorum()
+}
+
+// storeFunc stores a batch at one holder, and returns for each shard whether the holder accepted it.
+type storeFunc func(*wire.ShardBatch) ([]bool, error)
+
+// drainOutbox delivers one batch at a time, so batches grow up to window while a holder is busy.
+func (s *Service) drainOutbox(outbox *outbox, window *congestionWindow, store storeFunc) error {
+	for {
+		batch, backlogStart := outbox.takeBatch(window.byteLimit)
+		if len(batch) == 0 {
+			return nil
+		}
+		message, byteCount, start := &wire.ShardBatch{BacklogStart: backlogStart}, 0, time.Now()
+		for _, next := range batch {
+			message.Shards, byteCount = append(message.Shards, next.shard), byteCount+next.getByteCount()
+		}
+		stored, err := store(message)
 		if err != nil {
 			outbox.returnBatch(batch)
 			return err
 		}
-		membership := s.membership.Load()
+		window.recordTransfer(byteCount, time.Since(start))
+		outbox.recordAcknowledgement()
 		for index := range batch {
-			batch[index].segment.recordAnswer(stored[index], membership.GetQuorum(), membership.GetFaultLimit())
+			s.recordAnswer(batch[index].segment, stored[index])
 		}
 	}
-	return nil
 }
 
 func (s *Service) runLocalDelivery() {
-	outbox := s.peers[s.config.Self].outbox
-	for s.drainOutbox(outbox, s.store.appendShards) == nil {
+	outbox, window := s.peers[s.config.Self].outbox, newCongestionWindow(deliveryBatchBytes)
+	store := func(batch *wire.ShardBatch) ([]bool, error) { return s.store.appendShards(batch.GetShards()) }
+	for s.drainOutbox(outbox, &window, store) == nil {
 		select {
 		case <-outbox.ready:
 		case <-s.ctx.Done():
@@ -71,10 +91,11 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 	if err != nil {
 		return err
 	}
-	store := func(shards []*wire.Shard) ([]bool, error) { return s.exchangeBatch(stream, shards) }
+	store := func(batch *wire.ShardBatch) ([]bool, error) { return s.exchangeBatch(stream, batch) }
+	window := newCongestionWindow(deliveryBatchBytes)
 	idleTimer := time.NewTimer(idleTimeout)
 	for {
-		if err := s.drainOutbox(outbox, store); err != nil {
+		if err := s.drainOutbox(outbox, &window, store); err != nil {
 			return err
 		}
 		idleTimer.Reset(idleTimeout)
@@ -88,8 +109,8 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 	}
 }
 
-func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, shards []*wire.Shard) ([]bool, error) {
-	batch := &wire.ShardBatch{Shards: shards}
+func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) ([]bool, error) {
+	shards := batch.GetShards()
 	if err := stream.Send(batch); err != nil {
 		return nil, err
 	}

@@ -3,10 +3,8 @@ package rationale
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,38 +19,6 @@ const (
 	sealInterval = 50 * time.Millisecond
 	sealBurst    = 8
 )
-
-var errSegmentConflict = errors.New("the segment number is already in use")
-
-// dispersal is one segment, from its first reply until a quorum has stored it.
-type dispersal struct {
-	// These fields belong to the batcher, and then to the sealer.
-	texts     [][]byte
-	byteCount int
-	number    uint64
-	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
-	hasVocabulary bool
-
-	waiterCount, storedCount, conflictCount atomic.Int32
-	// done is closed once err is final.
-	done chan struct{}
-	err  error
-}
-
-func (d *dispersal) isFull() bool {
-	return d.byteCount >= targetSegmentBytes || len(d.texts) >= maxSegmentTexts
-}
-
-// recordAnswer counts the answer of one holder. Each holder answers at most once.
-func (d *dispersal) recordAnswer(stored bool, quorum, faultLimit int) {
-	// The two thresholds add up to n+1, so at most one is reached.
-	if stored && int(d.storedCount.Add(1)) == quorum {
-		close(d.done)
-	} else if !stored && int(d.conflictCount.Add(1)) == faultLimit+1 {
-		d.err = errSegmentConflict
-		close(d.done)
-	}
-}
 
 // batcher holds the segments that are not sealed yet. All but the last are full.
 type batcher struct {
@@ -150,17 +116,32 @@ func (s *Service) runBatcher() {
 		for _, segment := range s.batcher.takeSegments(onlyFull) {
 			// Numbers come from the clock because a counter would repeat after a lost disk. If a
 			// clock that was set back repeats one, the holders refuse it and Disperse retries.
-			number = max(number+1, uint64(s.settings.readClock().UnixNano()))
+			// Retention reads the number as a time, so it is never below the ledger's time.
+			number = max(number+1, convertToSegmentNumber(s.settings.readClock()), convertToSegmentNumber(s.ledgerState.Load().Time))
 			segment.number = number
+			if segment.hasVocabulary {
+				segment.number += uint64(vocabularyLifetime)
+			}
 			sealers.Go(func() error { s.sealSegment(segment); return nil })
 		}
 	}
 }
 
+// convertToSegmentNumber returns the Unix nanoseconds of instant, or 0 if it precedes 1970.
+func convertToSegmentNumber(instant time.Time) uint64 {
+	return uint64(max(instant.Sub(time.Unix(0, 0)), 0))
+}
+
 func (s *Service) sealSegment(segment *dispersal) {
-	shards := s.coder.encodeTexts(segmentID{segment.number, uint32(s.config.Self)}, s.selectVocabulary(segment), segment.texts)
-	segment.texts = nil
-	for holder, shard := range shards {
-		s.peers[holder].outbox.addDelivery(delivery{segment, shard})
-	}
+	// A vocabulary must be readable wherever a segment in the base code is.
+	segment.isHighRate = !segment.hasVocabulary && s.codeSelector.isHighRateUsable()
+	packSegment(segment.texts, s.selectVocabulary(segment), func(packed []byte) {
+		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
+		segment.texts, segment.sealTime = nil, time.Now()
+		for holder, shard := range shards {
+			if !s.isExcluded(holder) {
+				s.peers[holder].outbox.addDelivery(delivery{segment, shard})
+			}
+		}
+	})
 }

@@ -46,6 +46,7 @@ func TestDisperseWaitsForQuorum(t *testing.T) {
 	committee := newTestCommittee(t, 4)
 	committee.startReplicas(0, 1)
 	author, text := committee.replicas[0].Service, generateText(1, 1000)
+	require.True(t, author.CanDisperse(), "an idle author has no evidence of a fault")
 	result := make(chan savedText)
 	go func() {
 		locator, _ := author.Disperse(committee.newContext(), text)
@@ -55,9 +56,11 @@ func TestDisperseWaitsForQuorum(t *testing.T) {
 	defer cancel()
 	_, err := author.Disperse(ctx, generateText(2, 1000))
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+	waitUntil(t, "the author reports that it cannot disperse", func() bool { return !author.CanDisperse() })
 
 	committee.startReplicas(2)
 	committee.requireRetrievable(2, []savedText{<-result})
+	waitUntil(t, "the author reports that it can disperse", author.CanDisperse)
 	committee.stopReplicas(0)
 	_, err = author.Disperse(t.Context(), text)
 	require.ErrorIs(t, err, ErrClosed)
@@ -154,7 +157,7 @@ func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
 		outbox.addDelivery(delivery{segment: abandoned})
 		outbox.addDelivery(delivery{segment: awaited})
 	}
-	batch := outbox.takeBatch()
+	batch, _ := outbox.takeBatch(batchBytes)
 	require.Len(t, batch, 10)
 	require.NotContains(t, batch, delivery{segment: abandoned})
 }
@@ -202,4 +205,59 @@ func TestRetrieveWaitsForReturningHolder(t *testing.T) {
 	require.ErrorIs(t, err, ErrUnavailable)
 	committee.startReplicas(1)
 	committee.requireRetrievable(0, saved)
+}
+
+// Only n-1 holders run, all of them lose power, and f of their disks never return.
+func TestHighRateRepliesSurviveFaultLimitOfDisks(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 7)
+	committee.startReplicas(listRange(0, 6)...)
+	saved := committee.disperseHighRateTexts(0)
+	for _, replica := range committee.replicas[2:6] {
+		replica.setDisk(replica.disk.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	committee.stopReplicas(listRange(0, 6)...)
+	committee.startReplicas(listRange(2, 6)...)
+	committee.requireRetrievable(2, saved)
+}
+
+func TestAuthorFallsBackToBaseCodeWhenHoldersFail(t *testing.T) {
+	t.Parallel()
+	committee := newTestCommittee(t, 7)
+	committee.replicas[0].settings.baseCodeDuration = 0
+	committee.startReplicas(listRange(0, 7)...)
+	committee.disperseHighRateTexts(0)
+	committee.stopReplicas(5, 6)
+	saved := committee.disperseTexts(1, 0)
+	committee.stopReplicas(3, 4)
+	committee.requireRetrievable(1, saved)
+	committee.startReplicas(3, 4, 5, 6)
+	committee.disperseHighRateTexts(0)
+}
+
+func TestOutboxSendsAwaitedShardsBeforeBacklog(t *testing.T) {
+	outbox := newOutbox(batchBytes)
+	awaited := &dispersal{number: 9}
+	awaited.waiterCount.Store(1)
+	oldest := &dispersal{number: 3}
+	for _, segment := range []*dispersal{oldest, {number: 4}, {number: 5}, awaited} {
+		outbox.addDelivery(delivery{segment: segment})
+	}
+	batch, backlogStart := outbox.takeBatch(2 * deliveryOverheadBytes)
+	require.Equal(t, []delivery{{segment: awaited}, {segment: oldest}}, batch)
+	require.EqualValues(t, 4, backlogStart)
+}
+
+func TestCongestionWindowFollowsBandwidth(t *testing.T) {
+	window := newCongestionWindow(deliveryBatchBytes)
+	transferRepeatedly := func(bytesPerSecond int) (lastDuration time.Duration) {
+		for range 12 {
+			lastDuration = 80*time.Millisecond + time.Duration(window.byteLimit)*time.Second/time.Duration(bytesPerSecond)
+			window.recordTransfer(window.byteLimit, lastDuration)
+		}
+		return lastDuration
+	}
+	transferRepeatedly(100 << 20)
+	require.Equal(t, deliveryBatchBytes, window.byteLimit)
+	require.Less(t, transferRepeatedly(100<<10), 2*transferTimeTarget)
 }

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"math/bits"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -110,6 +110,38 @@ func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
 	return parseEntry(id, value), true, nil
 }
 
+// findEntries returns the entry of each segment, or nil. It reads each ascending run of nearby segments
+// with one scan, because a new scan costs as much as about maxSkippedRows steps.
+func (x *index) findEntries(segments []*wire.ShardSummary) ([]*entry, error) {
+	const maxSkippedRows = 32
+	entries := make([]*entry, len(segments))
+	for next := 0; next < len(segments); {
+		runEnd := next + 1
+		for runEnd < len(segments) && getSegmentID(segments[runEnd-1]).compareTo(getSegmentID(segments[runEnd])) <= 0 {
+			runEnd++
+		}
+		for next < runEnd {
+			skippedCount := 0
+			err := x.scanRows(newShardKey(getSegmentID(segments[next])), newKey(prefixShard+1), func(key, value []byte) bool {
+				id := parseSegmentID(key[1:])
+				for skippedCount++; next < runEnd && getSegmentID(segments[next]).compareTo(id) <= 0; next++ {
+					if skippedCount = 0; getSegmentID(segments[next]) == id {
+						entries[next] = new(parseEntry(id, value))
+					}
+				}
+				return next < runEnd && skippedCount < maxSkippedRows
+			})
+			if err != nil {
+				return nil, err
+			}
+			if skippedCount < maxSkippedRows {
+				next = runEnd // The run or the index has ended.
+			}
+		}
+	}
+	return entries, nil
+}
+
 func (x *index) getReplayPosition() (position, error) {
 	value, err := x.getValue(newKey(prefixReplayPosition))
 	if value == nil {
@@ -127,19 +159,33 @@ func (x *index) loadStoredBytes() error {
 
 func (x *index) getStoredBytes(author uint32) uint64 { return x.storedBytes[author].Load() }
 
-// addEntries indexes durable records, and notes that a replay may start at end. Calls must not overlap.
+func (x *index) sumStoredBytes() (byteCount uint64) {
+	for author := range x.storedBytes {
+		byteCount += x.storedBytes[author].Load()
+	}
+	return byteCount
+}
+
+// updateStoredBytes adds the lengths of entries, times sign, to their authors' totals.
+func (x *index) updateStoredBytes(batch kv.Batch, entries []entry, sign int64) {
+	var authors replicaset.Set
+	for _, changed := range entries {
+		authors.Add(int(changed.id.author))
+		x.storedBytes[changed.id.author].Add(uint64(sign * int64(changed.length)))
+	}
+	for author := range authors.All() {
+		batch.Put(binary.BigEndian.AppendUint32(newKey(prefixStoredBytes), uint32(author)), binary.BigEndian.AppendUint64(nil, x.storedBytes[author].Load()))
+	}
+}
+
+// addEntries indexes durable records, and notes that a replay may start at end. It must not overlap
+// with itself or with removeEntries.
 func (x *index) addEntries(entries []entry, end position) error {
 	return x.writeRows(func(batch kv.Batch) {
-		var authors uint64
+		x.updateStoredBytes(batch, entries, 1)
 		for _, added := range entries {
-			authors |= 1 << added.id.author
-			x.storedBytes[added.id.author].Add(uint64(added.length))
 			batch.Put(newShardKey(added.id), added.encodeValue())
 			batch.Put(added.appendTo(newKey(prefixArrival)), binary.BigEndian.AppendUint32(added.id.appendTo(nil), added.length))
-		}
-		for ; authors != 0; authors &= authors - 1 {
-			author := uint32(bits.TrailingZeros64(authors))
-			batch.Put(binary.BigEndian.AppendUint32(newKey(prefixStoredBytes), author), binary.BigEndian.AppendUint64(nil, x.getStoredBytes(author)))
 		}
 		batch.Put(newKey(prefixReplayPosition), end.appendTo(nil))
 	})
@@ -171,7 +217,7 @@ func (x *index) listArrivals(cursor []byte) (*wire.ListShardsResponse, error) {
 	}
 	page := &wire.ListShardsResponse{}
 	return page, x.scanRows(lower, newKey(prefixArrival+1), func(key, value []byte) bool {
-		page.Segments = append(page.Segments, parseSegmentID(value).newSummary(value[segmentIDBytes:]))
+		page.Segments = append(page.Segments, parseArrival(key, value).newSummary())
 		page.Cursor = append(page.Cursor[:0], key[1:]...)
 		return len(page.Segments) < maxPageEntries
 	})

@@ -1,12 +1,9 @@
 package rationale
 
 import (
-	"cmp"
 	"encoding/binary"
-	"slices"
 
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -32,43 +29,18 @@ func (x *index) setScrubCursor(cursor *segmentID) error {
 	})
 }
 
-// partitionSegments sorts segments, and splits them by whether the index has an entry for them.
-func (x *index) partitionSegments(segments []*wire.ShardSummary) (indexed []segmentID, missing []*wire.ShardSummary, err error) {
-	slices.SortFunc(segments, func(a, b *wire.ShardSummary) int { return cmp.Compare(a.GetSegment(), b.GetSegment()) })
-	keys := make([][]byte, len(segments))
-	for position, segment := range segments {
-		keys[position] = newShardKey(getSegmentID(segment))
-	}
-	var isIndexed []bool
-	err = x.useStore(func(store *storage.Database) error {
-		isIndexed, err = store.ContainsKeys(keys)
-		return err
+// savePage queues the postponed segments of a page of source, together with the page's cursor.
+func (x *index) savePage(source int, cursor []byte, postponed []*wire.ShardSummary) error {
+	return x.writeRows(func(batch kv.Batch) {
+		putRepairs(batch, source, postponed)
+		batch.Put(newKey(prefixPeerCursor, byte(source)), cursor)
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	for position, segment := range segments {
-		if isIndexed[position] {
-			indexed = append(indexed, getSegmentID(segment))
-		} else {
-			missing = append(missing, segment)
-		}
-	}
-	return indexed, missing, nil
 }
 
-// queueMissing queues the segments of page that have no entry, and saves the cursor of page.
-func (x *index) queueMissing(source int, page *wire.ListShardsResponse) error {
-	_, missing, err := x.partitionSegments(page.GetSegments())
-	if err != nil {
-		return err
+func putRepairs(batch kv.Batch, source int, segments []*wire.ShardSummary) {
+	for _, segment := range segments {
+		batch.Put(newRepairKey(source, getSegmentID(segment)), binary.BigEndian.AppendUint32(nil, segment.GetByteCount()))
 	}
-	return x.writeRows(func(batch kv.Batch) {
-		for _, segment := range missing {
-			batch.Put(newRepairKey(source, getSegmentID(segment)), binary.BigEndian.AppendUint32(nil, segment.GetByteCount()))
-		}
-		batch.Put(newKey(prefixPeerCursor, byte(source)), page.GetCursor())
-	})
 }
 
 // queueCorrupt queues a shard in the node's own queue. The entry stays, so the shard's root does.
@@ -78,25 +50,23 @@ func (x *index) queueCorrupt(self int, corrupt entry) error {
 	})
 }
 
-// listRepairs returns one batch of source's queue that follows after, and the position of the
-// next batch, which is nil at the end of the queue.
-func (x *index) listRepairs(source int, after *segmentID) (queued []*wire.ShardSummary, next *segmentID, err error) {
-	byteCount := 0
+// listRepairs returns up to count selected segments of source's queue that follow after, which may be nil.
+func (x *index) listRepairs(source int, after *segmentID, count int, isSelected func(segmentID) bool) (queued []*wire.ShardSummary, err error) {
 	err = x.scanRows(newLowerBound(after, prefixRepair, byte(source)), newKey(prefixRepair, byte(source)+1), func(key, value []byte) bool {
-		id := parseSegmentID(key[2:])
-		queued = append(queued, id.newSummary(value))
-		if byteCount += int(queued[len(queued)-1].GetByteCount()); byteCount >= batchBytes/2 || len(queued) == maxBatchShards {
-			next = &id
+		if id := parseSegmentID(key[2:]); isSelected(id) {
+			queued = append(queued, entry{id: id, length: binary.BigEndian.Uint32(value)}.newSummary())
 		}
-		return next == nil
+		return len(queued) < count
 	})
-	return queued, next, err
+	return queued, err
 }
 
-func (x *index) dequeueRepairs(source int, segments []segmentID) error {
+// replaceRepairs removes attempted from source's queue, except for postponed.
+func (x *index) replaceRepairs(source int, attempted, postponed []*wire.ShardSummary) error {
 	return x.writeRows(func(batch kv.Batch) {
-		for _, id := range segments {
-			batch.Delete(newRepairKey(source, id))
+		for _, segment := range attempted {
+			batch.Delete(newRepairKey(source, getSegmentID(segment)))
 		}
+		putRepairs(batch, source, postponed)
 	})
 }

@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -47,12 +48,13 @@ func (id segmentID) appendTo(buffer []byte) []byte {
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, id.number), id.author)
 }
 
-func parseSegmentID(encoded []byte) segmentID {
-	return segmentID{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
+// compareTo orders segments as their keys are ordered.
+func (id segmentID) compareTo(other segmentID) int {
+	return cmp.Or(cmp.Compare(id.number, other.number), cmp.Compare(id.author, other.author))
 }
 
-func (id segmentID) newSummary(encodedLength []byte) *wire.ShardSummary {
-	return &wire.ShardSummary{Author: id.author, Segment: id.number, ByteCount: binary.BigEndian.Uint32(encodedLength)}
+func parseSegmentID(encoded []byte) segmentID {
+	return segmentID{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
 }
 
 func (p position) appendTo(buffer []byte) []byte {
@@ -87,6 +89,15 @@ func (e entry) encodeValue() []byte {
 
 func parseEntry(id segmentID, value []byte) entry {
 	return entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:])}
+}
+
+// parseArrival returns the entry of a prefixArrival row, which has no root prefix.
+func parseArrival(key, value []byte) entry {
+	return entry{id: parseSegmentID(value), position: parsePosition(key[1:]), length: binary.BigEndian.Uint32(value[segmentIDBytes:])}
+}
+
+func (e entry) newSummary() *wire.ShardSummary {
+	return &wire.ShardSummary{Author: e.id.author, Segment: e.id.number, ByteCount: e.length}
 }
 
 func newKey(prefix ...byte) []byte { return append(make([]byte, 0, 16), prefix...) }

@@ -3,6 +3,8 @@ package rationale
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -42,6 +44,9 @@ type outbox struct {
 	byteLimit int
 	// ready has an element whenever the outbox may be non-empty.
 	ready chan struct{}
+	// waitStart is the time since which the holder has had shards to acknowledge and has acknowledged
+	// none. It is nil if no shard is queued or in flight.
+	waitStart atomic.Pointer[time.Time]
 
 	mutex      sync.Mutex
 	deliveries []delivery
@@ -55,6 +60,7 @@ func newOutbox(byteLimit int) *outbox {
 func (o *outbox) addDelivery(next delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.waitStart.CompareAndSwap(nil, new(time.Now()))
 	o.deliveries = append(o.deliveries, next)
 	o.byteCount += next.getByteCount()
 	if o.byteCount > o.byteLimit {
@@ -70,18 +76,39 @@ func (o *outbox) addDelivery(next delivery) {
 	wakeup.Send(o.ready)
 }
 
-// takeBatch removes the oldest deliveries.
-func (o *outbox) takeBatch() []delivery {
+// takeBatch removes deliveries until they reach byteLimit: the awaited ones first, and of each kind
+// the oldest. backlogStart is the lowest segment number that stays queued, or 0.
+func (o *outbox) takeBatch(byteLimit int) (batch []delivery, backlogStart uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	count, byteCount := 0, 0
-	for ; count < min(len(o.deliveries), maxBatchShards) && byteCount < deliveryBatchBytes; count++ {
-		byteCount += o.deliveries[count].getByteCount()
+	byteCount := 0
+	for _, takesAll := range []bool{false, true} {
+		o.deliveries = slices.DeleteFunc(o.deliveries, func(queued delivery) bool {
+			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll || queued.isAwaited())
+			if isTaken {
+				batch, byteCount = append(batch, queued), byteCount+queued.getByteCount()
+			}
+			return isTaken
+		})
 	}
-	batch := slices.Clone(o.deliveries[:count])
-	o.deliveries = slices.Delete(o.deliveries, 0, count)
 	o.byteCount -= byteCount
-	return batch
+	for _, queued := range o.deliveries {
+		if backlogStart == 0 || queued.segment.number < backlogStart {
+			backlogStart = queued.segment.number
+		}
+	}
+	return batch, backlogStart
+}
+
+// recordAcknowledgement notes that the holder has answered the batch in flight.
+func (o *outbox) recordAcknowledgement() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if len(o.deliveries) == 0 {
+		o.waitStart.Store(nil)
+	} else {
+		o.waitStart.Store(new(time.Now()))
+	}
 }
 
 // returnBatch undoes takeBatch.

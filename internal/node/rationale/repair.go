@@ -7,117 +7,133 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 )
 
-// repairBytesPerSecond bounds the rebuilt shards. Rebuilding one downloads f+1 times its size.
-const repairBytesPerSecond = 8 << 20
+// idlePageBackoffFactor relates the time spent on a page that led to no rebuilt shard to the pause
+// after it. It bounds the cost of a source that never runs out of segments.
+const idlePageBackoffFactor = 4
 
-// runRepair rebuilds the missing shards that were reported by source: a peer, whose new shards it
-// lists through client, or the node itself, with a nil client. Each source has its own queue, so
-// one that lists false segments delays the others by at most its turn.
+// repairer finds the shards that the node lacks according to one source: a peer, whose shards it
+// lists, or the node itself, which queues the corrupt ones. Each source has its own cursor, queue and
+// pauses, so one that lists false segments delays the others by at most its turn in rebuildSegments.
+type repairer struct {
+	*Service
+	source int
+	// client is nil for the node itself.
+	client rpc.ShardServiceClient
+	// retryStarts holds, for each author, the segment number at which retryQueue continues.
+	retryStarts [cluster.MaxReplicaCount]uint64
+}
+
 func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardServiceClient) {
-	var position *segmentID
-	for ctx.Err() == nil {
-		// Listing waits for the end of a pass, so that a source cannot outpace its queue.
-		isListed := client == nil || position == nil && s.listMissingShards(ctx, source, client)
-		// The pause lets a shard that its author is still delivering arrive, and bounds the cost
-		// of a source that never runs out of segments.
-		delay.Sleep(ctx, s.settings.pollInterval/100)
-		var isProgressing bool
-		for position, isProgressing = s.repairBatch(ctx, source, position); isProgressing; {
-			position, isProgressing = s.repairBatch(ctx, source, position)
+	r := &repairer{Service: s, source: source, client: client}
+	for {
+		isListed := client == nil || r.followListing(ctx)
+		// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing.
+		if r.retryQueue(ctx).Count() <= s.membership.Load().GetFaultLimit() && isListed {
+			s.peers[source].hasMissingShards.Store(false)
 		}
-		if isListed && position == nil {
-			delay.Sleep(ctx, s.settings.pollInterval)
+		if !delay.Sleep(ctx, s.settings.pollInterval) {
+			return
 		}
 	}
 }
 
-// listMissingShards queues the segments of source's next page that the node lacks, and reports
-// whether that page is the last.
-func (s *Service) listMissingShards(ctx context.Context, source int, client rpc.ShardServiceClient) bool {
-	cursor, err := s.store.index.getPeerCursor(source)
-	if err != nil {
-		return false
+// followListing rebuilds the missing shards of the source's new segments. It returns false if it
+// stopped early because too few holders answer, in which case further downloads would be wasted.
+func (r *repairer) followListing(ctx context.Context) bool {
+	for {
+		page := r.listPage(ctx)
+		if len(page.GetSegments()) == 0 {
+			return true
+		}
+		isLast := len(page.GetSegments()) < maxPageEntries
+		if isLast {
+			// The pause lets the shards that their authors are still delivering arrive.
+			delay.Sleep(ctx, r.settings.pollInterval/100)
+		}
+		start := time.Now()
+		result, err := r.rebuildSegments(ctx, r.source, page.GetSegments())
+		if err != nil || r.store.index.savePage(r.source, page.GetCursor(), result.postponed) != nil ||
+			result.failedAuthors.Count() > r.membership.Load().GetFaultLimit() {
+			return false
+		}
+		if isLast {
+			return true
+		}
+		if result.rebuiltCount == 0 {
+			delay.Sleep(ctx, min(idlePageBackoffFactor*time.Since(start), r.settings.pollInterval))
+		}
+	}
+}
+
+// listPage returns the source's next page, or nil if the source gives no valid one.
+func (r *repairer) listPage(ctx context.Context) *wire.ListShardsResponse {
+	cursor, err := r.store.index.getPeerCursor(r.source)
+	if err != nil || r.isExcluded(r.source) {
+		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	page, err := client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
-	if err != nil || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes {
-		return false
+	page, err := r.client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
+	if err != nil || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes ||
+		slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= uint32(len(r.peers)) }) {
+		return nil
 	}
-	if len(page.GetSegments()) == 0 {
-		return true
-	}
-	if slices.ContainsFunc(page.GetSegments(), func(segment *wire.ShardSummary) bool { return segment.GetAuthor() >= uint32(len(s.peers)) }) {
-		return false
-	}
-	return s.store.index.queueMissing(source, page) == nil && len(page.GetSegments()) < maxPageEntries
+	r.peers[r.source].storedBytes.Store(page.GetStoredBytes())
+	return page
 }
 
-// repairBatch attempts the next batch of source's queue after position. It returns the position
-// of the following batch, or nil at the end of the queue, and whether that batch should follow
-// without a pause.
-func (s *Service) repairBatch(ctx context.Context, source int, position *segmentID) (next *segmentID, isProgressing bool) {
-	if s.repairs.Acquire(ctx, 1) != nil {
-		return nil, false
-	}
-	defer s.repairs.Release(1)
-	missing, next, err := s.selectRepairs(source, position)
-	if err != nil || len(missing) == 0 {
-		return next, next != nil
-	}
-	// The segments of an author without quota stay queued. A corrupt shard was counted before.
-	missing = slices.DeleteFunc(missing, func(segment *wire.ShardSummary) bool {
-		return source != s.config.Self && !s.hasRepairQuota(segment.GetAuthor())
-	})
-	if len(missing) == 0 {
-		return next, false
-	}
-	var rebuilt []*wire.Shard
-	byteCount := 0
-	collections := s.collectShards(ctx, missing, func(set []*wire.Shard) bool {
-		// Other shards under the same root cannot succeed where these fail.
-		if shard, err := s.coder.rebuildShard(set, s.config.Self); err == nil {
-			rebuilt = append(rebuilt, shard)
-			byteCount += len(shard.GetData())
+// retryQueue attempts the source's queued segments, and returns the authors for which one failed.
+// It skips an author's segments after the first failure, and continues there in the next call. Batches
+// start at one segment and double, so the downloads that it wastes do not grow with the queue.
+func (r *repairer) retryQueue(ctx context.Context) (failedAuthors replicaset.Set) {
+	var position *segmentID
+	for count := 1; ; {
+		queued, err := r.store.index.listRepairs(r.source, position, count, func(id segmentID) bool {
+			return !failedAuthors.Contains(int(id.author)) && id.number >= r.retryStarts[id.author]
+		})
+		if err != nil || len(queued) == 0 {
+			break
 		}
-		return true
-	})
-	if len(rebuilt) > 0 {
-		if _, err := s.store.appendShards(rebuilt); err != nil {
-			return nil, false
+		position = new(getSegmentID(queued[len(queued)-1]))
+		result, err := r.rebuildSegments(ctx, r.source, queued)
+		if err != nil || r.store.index.replaceRepairs(r.source, queued, result.postponed) != nil {
+			break
 		}
-		s.config.Logger.Info("rebuilt rationale shards", "count", len(rebuilt), "bytes", byteCount)
-	}
-	// A segment leaves the queue unless the holders that did not answer could complete it. If it
-	// reaches more holders later, they list it again.
-	var settled []segmentID
-	for index, result := range collections {
-		if result.isSettled(s.coder.dataShardCount) {
-			settled = append(settled, getSegmentID(missing[index]))
+		count = min(2*count, maxPageEntries)
+		for author := range result.failedAuthors.All() {
+			r.retryStarts[author], count = position.number+1, 1
 		}
+		failedAuthors |= result.failedAuthors
 	}
-	if s.store.index.dequeueRepairs(source, settled) != nil {
-		return nil, false
+	for author := range (^failedAuthors).All() {
+		r.retryStarts[author] = 0
 	}
-	delay.Sleep(ctx, s.repairLimiter.ReserveN(time.Now(), min(byteCount, repairBytesPerSecond)).Delay())
-	return next, next != nil && len(rebuilt) > 0
+	return failedAuthors
 }
 
-// selectRepairs is listRepairs without the shards that have arrived since a peer listed them.
-func (s *Service) selectRepairs(source int, after *segmentID) (missing []*wire.ShardSummary, next *segmentID, err error) {
-	index := s.store.index
-	queued, next, err := index.listRepairs(source, after)
-	if err != nil || len(queued) == 0 || source == s.config.Self {
-		return queued, next, err
+// GetRebuildProgress reports whether the node lacks shards, which reduces the redundancy of their
+// segments, and if so estimates the share of its shards that it holds. It does not block.
+func (s *Service) GetRebuildProgress() (progress float32, isRebuilding bool) {
+	sourceCount, faultLimit := 0, s.membership.Load().GetFaultLimit()
+	peerBytes := make([]uint64, 0, cluster.MaxReplicaCount)
+	for _, peer := range s.peers {
+		peerBytes = append(peerBytes, peer.storedBytes.Load())
+		if peer.hasMissingShards.Load() {
+			sourceCount++
+		}
 	}
-	arrived, missing, err := index.partitionSegments(queued)
-	if err != nil {
-		return nil, nil, err
+	// Up to f peers may list false segments and report false sizes.
+	if sourceCount <= faultLimit && !s.peers[s.config.Self].hasMissingShards.Load() {
+		return 1, false
 	}
-	return missing, next, index.dequeueRepairs(source, arrived)
+	slices.Sort(peerBytes)
+	expectedBytes := max(1, peerBytes[len(peerBytes)-1-faultLimit])
+	return min(0.99, float32(s.store.index.sumStoredBytes())/float32(expectedBytes)), true
 }

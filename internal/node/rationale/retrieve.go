@@ -13,7 +13,10 @@ import (
 )
 
 const (
-	maxConcurrentRetrievals = 16
+	// maxAuthorRetrievals bounds the memory of the segments that are being decoded. It applies to each
+	// author, so that one whose segments are unavailable delays only the readers of its own replies.
+	maxAuthorRetrievals = 2
+	retrievalHedgeDelay = 250 * time.Millisecond
 	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
 	// the faulty holders never answer.
 	retrievalTimeout = 3 * time.Second
@@ -25,10 +28,14 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	if author < 0 || author >= len(s.peers) {
 		return nil, fmt.Errorf("author %d does not exist; the committee has %d replicas", author, len(s.peers))
 	}
-	if err := s.retrievals.Acquire(ctx, 1); err != nil {
+	if locator.Segment < s.getRetentionCutoff() {
+		return nil, fmt.Errorf("segment %d of replica %d: %w", locator.Segment, author, ErrDropped)
+	}
+	retrievals := s.peers[author].retrievals
+	if err := retrievals.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.retrievals.Release(1)
+	defer retrievals.Release(1)
 	deadline := time.Now().Add(retrievalTimeout)
 	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
 		return s.rebuildText(ctx, deadline, author, vocabulary, func(Locator) ([]byte, error) {
@@ -47,11 +54,11 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 	collectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for {
-		result = s.collectShards(collectContext, segments, func(set []*wire.Shard) bool {
+		result = s.collectShards(collectContext, collectRequest{segments, s.rankHolders(), retrievalHedgeDelay, func(set []*wire.Shard) bool {
 			text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
 			return err == nil
-		})[0]
-		if err != nil || result.isSettled(s.coder.dataShardCount) || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
+		}})[0]
+		if err != nil || result.isSettled() || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
 			break
 		}
 	}
@@ -60,11 +67,11 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 		return text, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case err == nil && !result.isSettled(s.coder.dataShardCount) && result.answerCount < cluster.ComputeQuorum(len(s.peers)):
+	case err == nil && !result.isSettled() && result.answerCount < cluster.ComputeQuorum(len(s.peers)):
 		err = ErrNoQuorum
 	case err == nil:
-		err = fmt.Errorf("%d replicas answered with %d matching shards, and %d are needed",
-			result.answerCount, result.largestSetSize, s.coder.dataShardCount)
+		err = fmt.Errorf("%d replicas answered with %d matching shards, and at least %d more are needed",
+			result.answerCount, result.largestSetSize, result.missingCount)
 	}
 	return nil, fmt.Errorf("%w: segment %d of replica %d: %w", ErrUnavailable, locator.Segment, author, err)
 }

@@ -142,7 +142,7 @@ func TestVocabularyIsSelectedOnlyWhereItIsSmaller(t *testing.T) {
 		"no words":                  {generateText(1, sampleBytes), false, false},
 	} {
 		var service Service
-		service.vocabulary.Store(&vocabulary{segmentByteLimit: measureSegmentByteLimit(test.sample)})
+		service.vocabulary.Store(&vocabulary{locator: Locator{Segment: 1}, segmentByteLimit: measureSegmentByteLimit(test.sample)})
 		require.Equal(t, test.isSmallUsed, service.selectVocabulary(&dispersal{byteCount: 20_000}) != nil, name)
 		require.Equal(t, test.isLargeUsed, service.selectVocabulary(&dispersal{byteCount: 1 << 20}) != nil, name)
 	}

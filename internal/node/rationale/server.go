@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
 )
 
 type shardServer struct {
@@ -17,8 +18,18 @@ type shardServer struct {
 	service *Service
 }
 
+var errCallerExcluded = status.Error(codes.PermissionDenied, "the caller is an excluded replica")
+
+func (s shardServer) findCaller(ctx context.Context) (*transport.Link, error) {
+	link, err := s.service.links.FindCaller(ctx)
+	if err == nil && s.service.isExcluded(link.Peer) {
+		return nil, errCallerExcluded
+	}
+	return link, err
+}
+
 func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) error {
-	link, err := s.service.links.FindCaller(stream.Context())
+	link, err := s.findCaller(stream.Context())
 	if err != nil {
 		return err
 	}
@@ -28,35 +39,46 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 		defer sendMutex.Unlock()
 		return stream.Send(&wire.ShardAcknowledgement{Stored: stored})
 	}
+	author := s.service.peers[link.Peer]
 	receive := func() error {
+		defer author.backlogStart.Store(0)
 		for {
 			batch, err := stream.Recv()
 			if err != nil {
 				return err
 			}
+			if s.service.isExcluded(link.Peer) {
+				return errCallerExcluded
+			}
+			if err := s.service.waitForQuota(stream.Context(), link.Peer, batch); err != nil {
+				return err
+			}
 			if err := s.checkBatch(batch.GetShards(), link.Peer); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
-			}
-			if err := s.service.waitForQuota(stream.Context(), link.Peer); err != nil {
-				return err
 			}
 			stored, err := s.service.store.appendShards(batch.GetShards())
 			if err != nil {
 				return status.Error(codes.Unavailable, ErrClosed.Error())
 			}
+			author.backlogStart.Store(batch.GetBacklogStart())
 			if err := acknowledge(stored); err != nil {
 				return err
 			}
 		}
 	}
-	return s.service.peers[link.Peer].inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(nil) })
+	return author.inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(nil) })
 }
 
 func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
 	if len(shards) == 0 || len(shards) > maxBatchShards {
 		return fmt.Errorf("a batch has 1 to %d shards, not %d", maxBatchShards, len(shards))
 	}
+	byteCount := 0
 	for _, shard := range shards {
+		if byteCount >= deliveryBatchBytes {
+			return fmt.Errorf("a batch must end with the shard that reaches %d bytes", deliveryBatchBytes)
+		}
+		byteCount += len(shard.GetData())
 		if shard.GetAuthor() != uint32(author) {
 			return fmt.Errorf("replica %d sent a shard of replica %d", author, shard.GetAuthor())
 		}
@@ -69,7 +91,7 @@ func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
 
 // admitRead bounds the reads of the caller, including those whose call it has already canceled.
 func (s shardServer) admitRead(ctx context.Context) (release func(), err error) {
-	link, err := s.service.links.FindCaller(ctx)
+	link, err := s.findCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -109,25 +131,32 @@ func (s shardServer) ListShards(ctx context.Context, request *wire.ListShardsReq
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, ErrClosed.Error())
 	}
+	response.StoredBytes = s.service.store.index.sumStoredBytes()
 	return response, nil
 }
 
 // readLocalShards returns one batch that answers a prefix of segments. It schedules the repair of
 // the corrupt shards that it finds.
 func (s *Service) readLocalShards(segments []*wire.ShardSummary) (*wire.ShardBatch, error) {
+	entries, err := s.store.index.findEntries(segments[:min(len(segments), maxBatchShards)])
+	if err != nil {
+		return nil, err
+	}
 	reader := s.store.files.newReader()
 	defer reader.closeFile()
-	batch, byteCount := &wire.ShardBatch{}, 0
-	for _, segment := range segments {
-		shard, err := s.store.readShard(reader, getSegmentID(segment))
-		if err != nil {
-			return nil, err
+	batch, byteCount, cutoff := &wire.ShardBatch{}, 0, s.getRetentionCutoff()
+	for _, stored := range entries {
+		var shard *wire.Shard
+		if stored != nil && stored.id.number >= cutoff {
+			if shard, err = s.store.readEntry(reader, *stored); err != nil {
+				return nil, err
+			}
 		}
 		if shard == nil {
 			shard = &wire.Shard{}
 		}
 		batch.Shards = append(batch.Shards, shard)
-		if byteCount += len(shard.GetData()); byteCount >= batchBytes || len(batch.Shards) == maxBatchShards {
+		if byteCount += len(shard.GetData()); byteCount >= batchBytes {
 			break
 		}
 	}

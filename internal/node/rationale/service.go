@@ -1,12 +1,3 @@
-// Package rationale keeps the models' raw replies, which never enter a block.
-//
-// An author batches its replies into segments, compresses each, and Reed-Solomon codes it into n
-// shards, of which f+1 suffice. Replica i holds shard i. A reply counts as saved once n-f
-// replicas have fsynced their shards, so it survives any f faulty or lost disks.
-//
-// A holder accepts a shard only from its author, and never replaces it with one of another root.
-// A reader trusts a root once f+1 holders have proved their shards against it, because one of
-// them is honest. That rule needs no key of the author, so it outlives key replacements.
 package rationale
 
 import (
@@ -24,7 +15,9 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -38,6 +31,8 @@ var (
 	ErrClosed = errors.New("the rationale service has stopped")
 	// ErrUnavailable means that the reachable replicas cannot rebuild a reply.
 	ErrUnavailable = errors.New("the rationale is unavailable")
+	// ErrDropped means that the reply is older than the retention horizon.
+	ErrDropped = errors.New("the rationale was dropped by retention")
 	// ErrNoQuorum accompanies ErrUnavailable when too few replicas answered to tell whether the
 	// reply exists.
 	ErrNoQuorum = errors.New("fewer than a quorum of replicas answered")
@@ -49,7 +44,10 @@ type Config struct {
 	Self      int
 	Key       ed25519.PrivateKey
 	// Addresses overrides the addresses of the membership.
-	Addresses map[int]string
+	Addresses   map[int]string
+	DialOptions []grpc.DialOption
+	// Relay connects to the peers to which the direct path fails. It may be nil.
+	Relay *transport.Relay
 	// SentBytes counts the shards sent to peers. It may be nil.
 	SentBytes prometheus.Counter
 	Logger    *slog.Logger
@@ -68,6 +66,14 @@ type settings struct {
 	// baseQuotaBytes is each author's disk quota before any admission. It covers vocabularies,
 	// repeated deliveries and the attempts that this node has yet to execute.
 	baseQuotaBytes uint64
+	// burstBytes is the capacity of each author's bucket of transfer tokens.
+	burstBytes uint64
+	// minStragglerTimeout is the least time that a segment in the high-rate code waits for the holders
+	// beyond a quorum. Faulty holders can add it, and one more dispersal, to the delay of a vote.
+	minStragglerTimeout time.Duration
+	// baseCodeDuration is how long an author keeps the base code after that timeout. It bounds the share
+	// of replies that faulty holders can have stored twice.
+	baseCodeDuration time.Duration
 	// sampleBytes is the total size of the replies from which a vocabulary is built.
 	sampleBytes int
 	// pollInterval separates the requests for a peer's new shards.
@@ -80,6 +86,7 @@ type settings struct {
 func newDefaultSettings() settings {
 	return settings{
 		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 1 << 20,
+		burstBytes: 256 << 20, minStragglerTimeout: 150 * time.Millisecond, baseCodeDuration: 2 * time.Second,
 		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
 	}
 }
@@ -91,26 +98,43 @@ type Locator struct {
 	Digest [32]byte
 }
 
+// LedgerState is what the service needs to know of the node's ledger.
+type LedgerState struct {
+	// AdmissionCount is the number of attempts that were admitted in all. It sets each author's quota.
+	AdmissionCount uint64
+	// Time is the ledger's current time.
+	Time time.Time
+	// RetentionHorizon is not after the admission of any attempt whose rationales are kept. The segments
+	// that were sealed before it are deleted. The zero value keeps all.
+	RetentionHorizon time.Time
+	Excluded         replicaset.Set
+}
+
 // Service is one replica's part of the rationale store. It is safe for concurrent use.
 type Service struct {
-	config         Config
-	settings       settings
-	membership     atomic.Pointer[cluster.Membership]
-	admissionCount atomic.Uint64
-	coder          *coder
-	store          *shardStore
-	links          *transport.Links
-	peers          []*peer
+	config      Config
+	settings    settings
+	membership  atomic.Pointer[cluster.Membership]
+	ledgerState atomic.Pointer[LedgerState]
+	startTime   time.Time
+	coder       *coder
+	store       *shardStore
+	links       *transport.Links
+	peers       []*peer
 
-	batcher batcher
+	batcher      batcher
+	codeSelector codeSelector
 	// vocabulary is nil until the first one has been built from samples.
 	vocabulary atomic.Pointer[vocabulary]
 	samples    chan [][]byte
 	// skippedSampleCount is the number of segments that precede the next sample.
 	skippedSampleCount atomic.Int64
-	// retrievals and repairs bound the memory of the segments that are being rebuilt.
-	retrievals, repairs *semaphore.Weighted
-	repairLimiter       *rate.Limiter
+
+	// rebuildTurn admits one source of missing shards at a time, and guards rebuildCongestion.
+	rebuildTurn       *semaphore.Weighted
+	rebuildCongestion congestionWindow
+	rebuildReports    rate.Sometimes
+	cutoffChanged     chan struct{}
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -124,6 +148,18 @@ type peer struct {
 	quotaWarnings rate.Sometimes
 	// fetches bounds the calls to the peer, and servedReads the calls from it.
 	fetches, servedReads *semaphore.Weighted
+	// retrievals bounds the calls of Retrieve for the peer's replies.
+	retrievals *semaphore.Weighted
+	lastFetch  atomic.Pointer[fetchRecord]
+
+	// spentTransferTokens belongs to the stream that inbound has admitted.
+	spentTransferTokens uint64
+	// backlogStart is the value in the last batch of that stream, and 0 while there is no stream.
+	backlogStart atomic.Uint64
+	// storedBytes is the value in the peer's last page of segments.
+	storedBytes atomic.Uint64
+	// hasMissingShards is set while the node lacks shards that the peer has listed.
+	hasMissingShards atomic.Bool
 }
 
 // Open recovers the shards in config.Directory, and starts dispersal and repair.
@@ -137,15 +173,16 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	config.Logger = settings.environment.Logger
 	s := &Service{
 		config: config, settings: settings, batcher: newBatcher(),
-		samples:       make(chan [][]byte, sealerCount),
-		retrievals:    semaphore.NewWeighted(maxConcurrentRetrievals),
-		repairs:       semaphore.NewWeighted(1),
-		repairLimiter: rate.NewLimiter(repairBytesPerSecond, repairBytesPerSecond),
+		startTime:         settings.readClock(),
+		coder:             newCoder(membership.GetSize(), false),
+		samples:           make(chan [][]byte, sealerCount),
+		rebuildTurn:       semaphore.NewWeighted(1),
+		rebuildCongestion: newCongestionWindow(maxRebuildWindowBytes),
+		rebuildReports:    rate.Sometimes{Interval: 5 * time.Second},
+		cutoffChanged:     make(chan struct{}, 1),
 	}
+	s.ledgerState.Store(&LedgerState{})
 	var err error
-	if s.coder, err = newCoder(membership.GetSize()); err != nil {
-		return nil, err
-	}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	fail := func(err error) {
 		s.cancel()
@@ -154,23 +191,26 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	if s.store, err = openShardStore(config.Directory, config.Self, settings, fail); err != nil {
 		return nil, err
 	}
-	for range membership.GetSize() {
+	for index := range membership.GetSize() {
 		s.peers = append(s.peers, &peer{
 			quotaWarnings: rate.Sometimes{Interval: time.Minute},
 			outbox:        newOutbox(settings.backlogBytes),
 			fetches:       semaphore.NewWeighted(maxConcurrentFetches),
 			servedReads:   semaphore.NewWeighted(maxConcurrentFetches + 1),
+			retrievals:    semaphore.NewWeighted(maxAuthorRetrievals),
 		})
+		s.peers[index].lastFetch.Store(&fetchRecord{})
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{
-		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Run: s.runLink,
-		DialOptions: []grpc.DialOption{grpc.WithIdleTimeout(idleTimeout)},
+		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Relay: config.Relay, Run: s.runLink,
+		DialOptions: append([]grpc.DialOption{grpc.WithIdleTimeout(idleTimeout)}, config.DialOptions...),
 	})
 	s.SetMembership(membership)
 	s.workers.Go(s.runBatcher)
 	s.workers.Go(s.runLocalDelivery)
 	s.workers.Go(s.runVocabularyBuilder)
 	s.workers.Go(s.runScrubber)
+	s.workers.Go(s.runRetention)
 	s.workers.Go(func() { s.runRepair(s.ctx, config.Self, nil) })
 	return s, nil
 }
@@ -179,6 +219,22 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 func (s *Service) SetMembership(membership *cluster.Membership) {
 	s.membership.Store(membership)
 	s.links.SetMembership(membership)
+}
+
+// SetLedgerState follows the ledger. It does not block.
+func (s *Service) SetLedgerState(state LedgerState) {
+	if previous := s.ledgerState.Swap(&state); !previous.RetentionHorizon.Equal(state.RetentionHorizon) {
+		wakeup.Send(s.cutoffChanged)
+	}
+}
+
+// SetAdmissionCount is SetLedgerState for a ledger without exclusions or retention.
+func (s *Service) SetAdmissionCount(count uint64) {
+	s.SetLedgerState(LedgerState{AdmissionCount: count})
+}
+
+func (s *Service) isExcluded(replica int) bool {
+	return s.ledgerState.Load().Excluded.Contains(replica)
 }
 
 // Register makes server answer the peers' calls.

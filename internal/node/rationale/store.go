@@ -32,7 +32,9 @@ type shardStore struct {
 	index     *index
 	fileBytes int64
 	requests  chan appendRequest
-	warnings  rate.Sometimes
+	// tasks are run by runWriter, between two groups of requests.
+	tasks    chan func() error
+	warnings rate.Sometimes
 
 	// ctx ends at close or at the first storage failure, and stopped is closed after that.
 	ctx     context.Context
@@ -48,7 +50,8 @@ type shardStore struct {
 func openShardStore(directory string, self int, settings settings, fail func(error)) (*shardStore, error) {
 	store := &shardStore{
 		self: self, files: shardFiles{settings.environment, directory}, fileBytes: settings.fileBytes,
-		requests: make(chan appendRequest), stopped: make(chan struct{}), warnings: rate.Sometimes{Interval: 10 * time.Second},
+		requests: make(chan appendRequest), tasks: make(chan func() error), stopped: make(chan struct{}),
+		warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	err := storage.CreateDirectory(store.files.FileSystem, directory)
 	if err == nil {
@@ -123,6 +126,17 @@ func (s *shardStore) appendShards(shards []*wire.Shard) ([]bool, error) {
 	}
 }
 
+// runOnWriter runs task on the writer's goroutine. An error of task stops the store.
+func (s *shardStore) runOnWriter(task func() error) error {
+	result := make(chan error, 1)
+	select {
+	case s.tasks <- func() error { err := task(); result <- err; return err }:
+		return <-result
+	case <-s.stopped:
+		return ErrClosed
+	}
+}
+
 func (s *shardStore) runWriter() {
 	defer close(s.stopped)
 	limiter := rate.NewLimiter(rate.Every(syncInterval), syncBurst)
@@ -131,6 +145,12 @@ func (s *shardStore) runWriter() {
 		select {
 		case request := <-s.requests:
 			group = append(group, request)
+		case task := <-s.tasks:
+			if err := task(); err != nil {
+				s.index.fail(err)
+				return
+			}
+			continue
 		case <-s.ctx.Done():
 			return
 		}
@@ -138,7 +158,7 @@ func (s *shardStore) runWriter() {
 			return
 		}
 		// Every caller waits for its result, so the group has one request per author at most,
-		// and one of the repair.
+		// and a few of repair and retention.
 		for isDrained := false; !isDrained; {
 			select {
 			case request := <-s.requests:
@@ -204,15 +224,6 @@ func (s *shardStore) finishFile() error {
 		}
 	}
 	return s.index.syncRows()
-}
-
-// readShard returns the shard of a segment, or nil if it is absent or corrupt.
-func (s *shardStore) readShard(reader *fileReader, id segmentID) (*wire.Shard, error) {
-	stored, exists, err := s.index.findEntry(id)
-	if !exists {
-		return nil, err
-	}
-	return s.readEntry(reader, stored)
 }
 
 // readEntry returns nil for an unreadable record, and queues its shard for repair.

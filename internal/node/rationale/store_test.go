@@ -95,7 +95,6 @@ func TestStoreCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
-// The in-memory file system accepts writes of any alignment, and direct I/O does not.
 func TestStoreWritesUnalignedRecordsToRealDisk(t *testing.T) {
 	t.Parallel()
 	directory, settings := t.TempDir(), newDefaultSettings()
@@ -104,7 +103,6 @@ func TestStoreWritesUnalignedRecordsToRealDisk(t *testing.T) {
 	require.NoError(t, err)
 	for number := range 12 {
 		appendTestShards(t, store, number, number+1)
-		// Each read caches the partial last block, which the next write must invalidate.
 		require.Equal(t, listRange(0, number+1), listStoredNumbers(t, store, 12))
 	}
 	require.NoError(t, store.Close())

@@ -3,18 +3,31 @@ package rationale
 import (
 	"math"
 	"slices"
+	"time"
 )
 
 // Each author builds a vocabulary from a sample of its replies and disperses it as if it were a
 // reply. The vocabulary therefore follows the model, the prompt and the language.
 
-// vocabularySegmentCount is the number of segments after which the vocabulary is renewed.
-const vocabularySegmentCount = 4096
+const (
+	// vocabularySegmentCount is the number of segments after which the vocabulary is renewed.
+	vocabularySegmentCount = 4096
+	// vocabularyLifetime is added to the number of a vocabulary's segment, and only segments with lower
+	// numbers use the vocabulary. Retention drops segments by number, so it drops a vocabulary last.
+	vocabularyLifetime = 6 * time.Hour
+)
 
 // selectVocabulary returns the vocabulary for segment or nil, and offers segment as a sample.
 func (s *Service) selectVocabulary(segment *dispersal) *vocabulary {
 	if segment.hasVocabulary {
 		return nil
+	}
+	current := s.vocabulary.Load()
+	if current != nil && segment.number >= current.locator.Segment {
+		if s.vocabulary.CompareAndSwap(current, nil) {
+			s.skippedSampleCount.Store(0)
+		}
+		current = nil
 	}
 	if s.skippedSampleCount.Add(-1) < 0 {
 		select {
@@ -22,7 +35,7 @@ func (s *Service) selectVocabulary(segment *dispersal) *vocabulary {
 		default:
 		}
 	}
-	if current := s.vocabulary.Load(); current != nil && segment.byteCount < current.segmentByteLimit {
+	if current != nil && segment.byteCount < current.segmentByteLimit {
 		return current
 	}
 	return nil

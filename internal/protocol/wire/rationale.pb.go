@@ -31,9 +31,11 @@ type Shard struct {
 	// Inclusion proof of the hash of data.
 	Proof [][]byte `protobuf:"bytes,4,rep,name=proof,proto3" json:"proof,omitempty"`
 	// Empty in a reply of FetchShards if the node has no intact shard.
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	// The number of shards that rebuild the segment: n-f-1, or unset for f+1.
+	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -101,9 +103,19 @@ func (x *Shard) GetData() []byte {
 	return nil
 }
 
+func (x *Shard) GetDataShardCount() uint32 {
+	if x != nil {
+		return x.DataShardCount
+	}
+	return 0
+}
+
 type ShardBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []*Shard               `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// In StoreShards: the lowest segment number that the author still has queued for this holder.
+	// Unset if the queue is empty.
+	BacklogStart  uint64 `protobuf:"fixed64,2,opt,name=backlog_start,json=backlogStart,proto3" json:"backlog_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -143,6 +155,13 @@ func (x *ShardBatch) GetShards() []*Shard {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *ShardBatch) GetBacklogStart() uint64 {
+	if x != nil {
+		return x.BacklogStart
+	}
+	return 0
 }
 
 type ShardAcknowledgement struct {
@@ -342,9 +361,11 @@ func (x *ListShardsRequest) GetCursor() []byte {
 }
 
 type ListShardsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segments      []*ShardSummary        `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	Cursor        []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Segments []*ShardSummary        `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
+	Cursor   []byte                 `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The size of all the node's shards, from which the caller estimates the progress of a rebuild.
+	StoredBytes   uint64 `protobuf:"varint,3,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -393,21 +414,30 @@ func (x *ListShardsResponse) GetCursor() []byte {
 	return nil
 }
 
+func (x *ListShardsResponse) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
 var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\"w\n" +
+	"quorate.v1\"\xa1\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x12\n" +
 	"\x04root\x18\x03 \x01(\fR\x04root\x12\x14\n" +
 	"\x05proof\x18\x04 \x03(\fR\x05proof\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"7\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
+	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\"\\\n" +
 	"\n" +
 	"ShardBatch\x12)\n" +
-	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardR\x06shards\".\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardR\x06shards\x12#\n" +
+	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\".\n" +
 	"\x14ShardAcknowledgement\x12\x16\n" +
 	"\x06stored\x18\x01 \x03(\bR\x06stored\"_\n" +
 	"\fShardSummary\x12\x16\n" +
@@ -418,10 +448,11 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\x12FetchShardsRequest\x124\n" +
 	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryR\bsegments\"+\n" +
 	"\x11ListShardsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"b\n" +
+	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\x85\x01\n" +
 	"\x12ListShardsResponse\x124\n" +
 	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryR\bsegments\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursorB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
+	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_rationale_proto_rawDescOnce sync.Once

@@ -1,0 +1,101 @@
+package rationale
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Disperse puts a reply into a new segment after each of these errors.
+var (
+	errSegmentConflict = errors.New("the segment number is already in use")
+	errTooFewHolders   = errors.New("too few holders acknowledged the high-rate code in time")
+)
+
+// dispersal is one segment, from its first reply until enough holders have stored it.
+type dispersal struct {
+	// These fields belong to the batcher, and then to the sealer.
+	texts     [][]byte
+	byteCount int
+	number    uint64
+	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
+	hasVocabulary bool
+	isHighRate    bool
+	sealTime      time.Time
+
+	waiterCount, storedCount, conflictCount atomic.Int32
+	// done is closed once err is final.
+	done       chan struct{}
+	completion sync.Once
+	err        error
+}
+
+func (d *dispersal) isFull() bool {
+	return d.byteCount >= targetSegmentBytes || len(d.texts) >= maxSegmentTexts
+}
+
+// setResult has no effect after the first call.
+func (d *dispersal) setResult(err error) {
+	d.completion.Do(func() {
+		d.err = err
+		close(d.done)
+	})
+}
+
+// recordAnswer counts the answer of one holder, which answers at most once. A segment is saved once
+// f more holders have stored it than its code has data shards.
+func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
+	membership := s.membership.Load()
+	quorum, faultLimit := membership.GetQuorum(), membership.GetFaultLimit()
+	if !isStored {
+		if int(segment.conflictCount.Add(1)) > faultLimit {
+			segment.setResult(errSegmentConflict)
+		}
+		return
+	}
+	storedCount, highRateHolderCount := int(segment.storedCount.Add(1)), s.coder.highRate.dataShardCount+faultLimit
+	switch storedCount {
+	case quorum:
+		if !segment.isHighRate {
+			segment.setResult(nil)
+		}
+		// The other holders may be faulty, so they get only as long again as the quorum took.
+		time.AfterFunc(max(s.settings.minStragglerTimeout, time.Since(segment.sealTime)), func() {
+			if int(segment.storedCount.Load()) < highRateHolderCount {
+				s.codeSelector.recordTimeout()
+				segment.setResult(errTooFewHolders)
+			}
+		})
+	case highRateHolderCount:
+		s.codeSelector.recordSuccess(segment.sealTime.Add(-s.settings.baseCodeDuration))
+		segment.setResult(nil)
+	}
+}
+
+// codeSelector chooses the code of new segments from the acknowledgements of earlier ones, of either
+// code. The zero value chooses the base code.
+type codeSelector struct {
+	mutex       sync.Mutex
+	isHighRate  bool
+	lastTimeout time.Time
+}
+
+func (c *codeSelector) isHighRateUsable() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isHighRate
+}
+
+func (c *codeSelector) recordTimeout() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isHighRate, c.lastTimeout = false, time.Now()
+}
+
+// recordSuccess selects the high-rate code, unless a segment has timed out after since.
+func (c *codeSelector) recordSuccess(since time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isHighRate = c.isHighRate || c.lastTimeout.Before(since)
+}

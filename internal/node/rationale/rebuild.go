@@ -1,0 +1,155 @@
+package rationale
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// maxRebuildWindowBytes bounds the shards that one turn rebuilds. Each takes a download of as many
+	// shards as its code has data shards.
+	maxRebuildWindowBytes = 32 << 20
+	maxConcurrentRebuilds = 8
+	repairHedgeDelay      = 2 * time.Second
+)
+
+// rebuildResult is the outcome of rebuildSegments.
+type rebuildResult struct {
+	rebuiltCount int
+	// postponed are the segments that need another attempt.
+	postponed []*wire.ShardSummary
+	// failedAuthors have a segment that only the holders that did not answer could complete.
+	failedAuthors replicaset.Set
+}
+
+// rebuildSegments rebuilds the node's missing shards of segments, which it sorts. A failure for more
+// than f authors shows that too few holders answer, and postpones the remaining segments.
+func (s *Service) rebuildSegments(ctx context.Context, source int, segments []*wire.ShardSummary) (result rebuildResult, err error) {
+	segments, err = s.selectRebuilds(source, segments, &result)
+	for err == nil && len(segments) > 0 && result.failedAuthors.Count() <= s.membership.Load().GetFaultLimit() {
+		s.peers[source].hasMissingShards.Store(true)
+		segments, err = s.rebuildWindow(ctx, source, segments, &result)
+	}
+	result.postponed = append(result.postponed, segments...)
+	return result, err
+}
+
+// selectRebuilds returns the segments whose shards to rebuild now. It postpones those that their author
+// still has queued for this node, since a delivery costs a fraction of a rebuild, and those of an author
+// without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
+func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, result *rebuildResult) (selected []*wire.ShardSummary, err error) {
+	slices.SortFunc(segments, func(a, b *wire.ShardSummary) int { return getSegmentID(a).compareTo(getSegmentID(b)) })
+	entries, err := s.store.index.findEntries(segments)
+	if err != nil {
+		return nil, err
+	}
+	cutoff := s.getRetentionCutoff()
+	for index, segment := range segments {
+		backlogStart := s.peers[segment.GetAuthor()].backlogStart.Load()
+		switch {
+		case segment.GetSegment() < cutoff:
+		case source == s.config.Self:
+			selected = append(selected, segment)
+		case entries[index] != nil:
+		case backlogStart != 0 && segment.GetSegment() >= backlogStart || !s.hasRepairQuota(segment.GetAuthor()):
+			result.postponed = append(result.postponed, segment)
+		default:
+			selected = append(selected, segment)
+		}
+	}
+	return selected, nil
+}
+
+// rebuildWindow is one turn of source. It rebuilds the first segments and returns the others.
+func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wire.ShardSummary, result *rebuildResult) ([]*wire.ShardSummary, error) {
+	if err := s.rebuildTurn.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.rebuildTurn.Release(1)
+	// Another source may have rebuilt the same shards during the wait.
+	segments, err := s.selectRebuilds(source, segments, result)
+	if err != nil || len(segments) == 0 {
+		return nil, err
+	}
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRebuilds)
+	var resultMutex sync.Mutex
+	start, rebuiltBytes := time.Now(), 0
+	window, remaining := splitSegments(segments, s.rebuildCongestion.byteLimit, maxPageEntries)
+	for len(window) > 0 {
+		var batch []*wire.ShardSummary
+		batch, window = splitSegments(window, batchBytes/2, maxBatchShards)
+		group.Go(func() error {
+			rebuilt, failed, err := s.rebuildBatch(ctx, batch)
+			resultMutex.Lock()
+			defer resultMutex.Unlock()
+			result.rebuiltCount += len(rebuilt)
+			for _, shard := range rebuilt {
+				rebuiltBytes += shard.SizeVT()
+			}
+			result.postponed = append(result.postponed, failed...)
+			for _, segment := range failed {
+				result.failedAuthors.Add(int(segment.GetAuthor()))
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	if rebuiltBytes > 0 {
+		s.rebuildReports.Do(func() {
+			progress, _ := s.GetRebuildProgress()
+			s.config.Logger.Info("rebuilt rationale shards", "progress", progress)
+		})
+	}
+	duration := time.Since(start)
+	s.rebuildCongestion.recordTransfer(rebuiltBytes, duration)
+	if result.failedAuthors.Count() > s.membership.Load().GetFaultLimit() {
+		s.rebuildCongestion = newCongestionWindow(maxRebuildWindowBytes)
+	}
+	if duration > transferTimeTarget {
+		// The link, the disk or the processors are saturated, and new claims need them too.
+		delay.Sleep(ctx, duration)
+	}
+	return remaining, ctx.Err()
+}
+
+// splitSegments cuts segments after the one that reaches byteLimit or countLimit.
+func splitSegments(segments []*wire.ShardSummary, byteLimit, countLimit int) (first, remaining []*wire.ShardSummary) {
+	count := 0
+	for byteCount := 0; count < min(len(segments), countLimit) && byteCount < byteLimit; count++ {
+		byteCount += int(segments[count].GetByteCount())
+	}
+	return segments[:count], segments[count:]
+}
+
+// rebuildBatch downloads, rebuilds and stores shards. A segment that too few holders have is in neither
+// result: if it reaches more holders later, they list it again.
+func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary, err error) {
+	coder := newCoder(len(s.peers), true)
+	collections := s.collectShards(ctx, collectRequest{segments, s.rankRepairHolders(), repairHedgeDelay, func(set []*wire.Shard) bool {
+		// Other shards under the same root cannot succeed where these fail.
+		if shard, err := coder.rebuildShard(set, s.config.Self); err == nil {
+			rebuilt = append(rebuilt, shard)
+		}
+		return true
+	}})
+	for index := range collections {
+		if !collections[index].isSettled() {
+			failed = append(failed, segments[index])
+		}
+	}
+	if len(rebuilt) > 0 {
+		_, err = s.store.appendShards(rebuilt)
+	}
+	return rebuilt, failed, err
+}

@@ -1,0 +1,26 @@
+package rationale
+
+import "time"
+
+const (
+	minWindowBytes = 16 << 10
+	// transferTimeTarget exceeds a round trip and an fsync between distant sites, and is far below the
+	// silence after which the transport closes a connection.
+	transferTimeTarget = 500 * time.Millisecond
+)
+
+// congestionWindow limits the size of a transfer to what recently took transferTimeTarget. On a slow
+// link, larger transfers would delay the blocks that share it, and restart after every timeout.
+type congestionWindow struct{ byteLimit, maxBytes int }
+
+func newCongestionWindow(maxBytes int) congestionWindow {
+	return congestionWindow{minWindowBytes, maxBytes}
+}
+
+func (w *congestionWindow) recordTransfer(byteCount int, duration time.Duration) {
+	if duration > transferTimeTarget {
+		w.byteLimit = max(minWindowBytes, min(w.byteLimit, byteCount)/2)
+	} else {
+		w.byteLimit = min(w.maxBytes, max(w.byteLimit, 2*byteCount))
+	}
+}
