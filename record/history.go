@@ -64,3 +64,8 @@ func (e Entry) GetQueueCause() string {
 
 // NeedsResolution reports whether a history that ends with this record is in the queue.
 func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
+
+// HasOwnClaim reports whether a claim was submitted for the record: it is a decision, or a resolution that overturns.
+func (e Entry) HasOwnClaim() bool {
+	return e.Decision != nil || e.Resolution != nil && e.Resolution.Overturns
+}

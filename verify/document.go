@@ -3,7 +3,6 @@ package verify
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,10 +11,20 @@ import (
 )
 
 // VerifyDocument checks one JSON document and describes what it proves, one line for each item.
-// The document is a result, a certificate, an audit bundle, an event, a piece of evidence, or the
-// gateway's response with a list of them. It is invalid if any member is changed, added or
+// The document is a result, a certificate, an audit bundle, an event, a piece of evidence, or a
+// response of the gateway that holds them. It is invalid if any member is changed, added or
 // removed, apart from those that the description calls not certified.
 func (v *Verifier) VerifyDocument(data []byte) (description string, err error) {
+	return documentVerifier{v, forkDetector{}}.verifyDocument(data)
+}
+
+// documentVerifier checks the documents of one input, each by itself and against the earlier ones.
+type documentVerifier struct {
+	*Verifier
+	forks forkDetector
+}
+
+func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 	var members map[string]jsontext.Value
 	if err := json.Unmarshal(data, &members); err != nil {
 		return "", fmt.Errorf("the document is not a JSON object: %w", err)
@@ -23,6 +32,12 @@ func (v *Verifier) VerifyDocument(data []byte) (description string, err error) {
 	switch {
 	case members["result"] != nil:
 		return verifyAs(data, "audit bundle", v.verifyAuditDocument)
+	case members["decision"] != nil && members["owed_cents"] != nil:
+		return verifyAs(data, "result", v.verifyLatestResponse)
+	case members["certificate"] != nil && members["owed_cents"] != nil:
+		return verifyAs(data, "payment", v.verifyPayment)
+	case members["certificate"] != nil && members["cause"] != nil:
+		return verifyAs(data, "queue item", v.verifyQueueItem)
 	case members["decision"] != nil:
 		return verifyAs(data, "result", v.verifyResultDocument)
 	case members["certificate"] != nil:
@@ -31,7 +46,7 @@ func (v *Verifier) VerifyDocument(data []byte) (description string, err error) {
 		return verifyAs(data, "certificate", v.verifyCertificateDocument)
 	case members["kind"] != nil && members["replica"] != nil:
 		return verifyAs(data, "evidence", v.verifyEvidenceDocument)
-	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil:
+	case members["results"] != nil || members["events"] != nil || members["evidence"] != nil || members["payments"] != nil || members["items"] != nil:
 		return v.verifyList(data)
 	}
 	return "", errors.New("the document is not a result, certificate, audit bundle, event, evidence or a list of them")
@@ -43,44 +58,46 @@ func verifyAs[T any](data []byte, typeName string, verifyValue func(*T) (string,
 		return "", fmt.Errorf("malformed %s: %w", typeName, err)
 	}
 	description, err := verifyValue(value)
-	if err != nil {
+	if errors.Is(err, ErrFork) {
+		return "", err
+	} else if err != nil {
 		return "", fmt.Errorf("invalid %s: %w", typeName, err)
 	}
 	return fmt.Sprintf("valid %s: %s", typeName, description), nil
 }
 
-func (v *Verifier) verifyResultDocument(result *Result) (string, error) {
+func (v documentVerifier) verifyResultDocument(result *Result) (string, error) {
 	if err := v.VerifyResult(result); err != nil {
 		return "", err
 	}
-	return describeResult(result), nil
+	return describeResult(result), v.forks.addCertificate(&result.Certificate, record.Entry{Decision: &result.Decision})
 }
 
-func (v *Verifier) verifyAuditDocument(bundle *AuditBundle) (string, error) {
+func (v documentVerifier) verifyAuditDocument(bundle *AuditBundle) (string, error) {
 	if err := v.VerifyAudit(bundle); err != nil {
 		return "", err
 	}
-	return describeAudit(bundle), nil
+	return describeAudit(bundle), v.forks.addCertificate(&bundle.Result.Certificate, record.Entry{Decision: &bundle.Result.Decision})
 }
 
-func (v *Verifier) verifyEventDocument(event *Event) (string, error) {
+func (v documentVerifier) verifyEventDocument(event *Event) (string, error) {
 	if err := v.VerifyEvent(event); err != nil {
 		return "", err
 	}
-	return DescribeEntry(event.Record), nil
+	return DescribeEntry(event.Record), v.forks.addCertificate(&event.Certificate, event.Record)
 }
 
-func (v *Verifier) verifyCertificateDocument(certificate *Certificate) (string, error) {
+func (v documentVerifier) verifyCertificateDocument(certificate *Certificate) (string, error) {
 	entry, err := v.VerifyCertificate(certificate)
 	if err != nil {
 		return "", err
 	}
-	return DescribeEntry(entry), nil
+	return DescribeEntry(entry), v.forks.addCertificate(certificate, entry)
 }
 
 // verifyEvidenceDocument checks evidence that comes without a certificate. Signatures cover the
 // origin, so at most one committee accepts it.
-func (v *Verifier) verifyEvidenceDocument(evidence *record.Evidence) (string, error) {
+func (v documentVerifier) verifyEvidenceDocument(evidence *record.Evidence) (string, error) {
 	if epoch := evidence.GetEpoch(); epoch > 0 {
 		return "", fmt.Errorf("cluster.json lacks the keys of epoch %d; verify the exclusion record with its certificate instead", epoch)
 	}
@@ -94,37 +111,4 @@ func (v *Verifier) verifyEvidenceDocument(evidence *record.Evidence) (string, er
 		failures = append(failures, fmt.Errorf("committee %d: %w", committee, err))
 	}
 	return "", errors.Join(failures...)
-}
-
-// verifyList checks the response of the history, feed or evidence endpoint.
-func (v *Verifier) verifyList(data []byte) (string, error) {
-	var list struct {
-		Results  []jsontext.Value `json:"results"`
-		Events   []jsontext.Value `json:"events"`
-		Evidence []jsontext.Value `json:"evidence"`
-		Cursor   string           `json:"cursor"`
-	}
-	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
-		return "", fmt.Errorf("malformed list: %w", err)
-	}
-	results, resultsErr := verifyElements(list.Results, "results", "result", v.verifyResultDocument)
-	events, eventsErr := verifyElements(list.Events, "events", "event", v.verifyEventDocument)
-	evidence, evidenceErr := verifyElements(list.Evidence, "evidence", "evidence", v.verifyEventDocument)
-	if err := errors.Join(resultsErr, eventsErr, evidenceErr); err != nil {
-		return "", err
-	}
-	itemCount := len(list.Results) + len(list.Events) + len(list.Evidence)
-	return fmt.Sprintf("%s%s%svalid list of length %d; its order, completeness and cursor are not certified", results, events, evidence, itemCount), nil
-}
-
-func verifyElements[T any](elements []jsontext.Value, member, typeName string, verifyValue func(*T) (string, error)) (string, error) {
-	var lines strings.Builder
-	for index, element := range elements {
-		description, err := verifyAs(element, typeName, verifyValue)
-		if err != nil {
-			return "", fmt.Errorf("%s[%d]: %w", member, index, err)
-		}
-		lines.WriteString(description + "\n")
-	}
-	return lines.String(), nil
 }

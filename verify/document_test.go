@@ -11,6 +11,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/record"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 )
@@ -114,8 +116,11 @@ func TestEveryMutationIsRejectedOrReported(t *testing.T) {
 
 func TestStreamAcceptsListsLinesAndByteOrderMarks(t *testing.T) {
 	f := newFixture(t, 1)
-	documents := f.buildDocuments()
-	lines := fmt.Sprintf("%[1]s\r\n\r\n{\"results\":[%[1]s],\"events\":[%[2]s],\"cursor\":\"7\"}\n{\"evidence\":[%[2]s]}", documents["abort"], documents["exclusion"])
+	log := f.newExampleLog(0)
+	exclusion := f.newExclusion(f.newBlockEquivocation(block.Draft{Author: 6, Round: 1}, block.Draft{Author: 6, Round: 1, Watermark: 1}))
+	log.entries = append(log.entries, record.Entry{Decision: &exampleAbort}, exclusion.Record)
+	abort := Result{Decision: exampleAbort, Certificate: log.certifyRecord(0, 2).Certificate}
+	lines := fmt.Sprintf("%[1]s\r\n\r\n{\"results\":[%[1]s],\"events\":[%[2]s],\"cursor\":\"7\"}\n{\"evidence\":[%[2]s]}", encodeJSON(t, abort), encodeJSON(t, log.certifyRecord(1, 2)))
 	utf16Lines, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(lines)
 	require.NoError(t, err)
 	for _, input := range []string{lines, "\ufeff" + lines, utf16Lines} {

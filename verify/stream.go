@@ -1,20 +1,36 @@
 package verify
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
+// maxNoteFileBytes exceeds the size of any signed note.
+const maxNoteFileBytes = 1 << 20
+
+// decodeText lets a byte-order mark select UTF-8 or UTF-16, in which some shells save redirected output.
+func decodeText(input io.Reader) io.Reader {
+	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+}
+
+func newDecoder(input io.Reader) *jsontext.Decoder { return jsontext.NewDecoder(decodeText(input)) }
+
 // VerifyStream applies VerifyDocument to each JSON document in input, such as the lines of a JSON
-// Lines file, and writes the descriptions to output. It stops at the first invalid document. A
-// byte-order mark selects UTF-8 or UTF-16, in which some shells save redirected output.
+// Lines file, and writes the descriptions to output. It stops at the first document that is invalid,
+// or that contradicts an earlier one, which is ErrFork. If input is an export, it applies VerifyExport.
 func (v *Verifier) VerifyStream(input io.Reader, output io.Writer) error {
-	decoder := jsontext.NewDecoder(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	decoder, documents := newDecoder(input), documentVerifier{v, forkDetector{}}
 	for number := 1; ; number++ {
 		document, err := decoder.ReadValue()
 		switch {
@@ -25,12 +41,44 @@ func (v *Verifier) VerifyStream(input io.Reader, output io.Writer) error {
 		case err != nil:
 			return fmt.Errorf("document %d is not valid JSON: %w", number, err)
 		}
-		description, err := v.VerifyDocument(document)
-		if err != nil {
+		var description string
+		if line := (ExportLine{}); number == 1 && json.Unmarshal(document, &line) == nil && line.Export != nil {
+			if description, err = v.verifyExport(decoder, document, nil); err != nil {
+				return err
+			}
+		} else if description, err = documents.verifyDocument(document); err != nil {
 			return fmt.Errorf("document %d: %w", number, err)
 		}
 		if _, err := fmt.Fprintln(output, description); err != nil {
 			return err
+		}
+	}
+}
+
+// ReadCheckpoints returns the largest checkpoint of each committee in input, without checking its
+// signatures. The input is a signed note, or any JSON with certificates, such as a result or an export.
+func ReadCheckpoints(input io.Reader) (signedNotes []string, err error) {
+	text := bufio.NewReader(decodeText(input))
+	if start, _ := text.Peek(len("quorate/")); string(start) == "quorate/" {
+		signedNote, err := io.ReadAll(io.LimitReader(text, maxNoteFileBytes))
+		if err == nil {
+			_, err = checkpoint.ParseUnverified(signedNote)
+		}
+		return []string{string(signedNote)}, err
+	}
+	notes, sizes := map[string]string{}, map[string]uint64{}
+	for decoder := jsontext.NewDecoder(text); ; {
+		token, err := decoder.ReadToken()
+		if errors.Is(err, io.EOF) && len(notes) > 0 {
+			return slices.Sorted(maps.Values(notes)), nil
+		} else if err != nil {
+			return nil, errors.New("the input is neither a checkpoint nor valid JSON with a certificate")
+		}
+		if token.Kind() != '"' || decoder.StackPointer().LastToken() != "checkpoint" {
+			continue
+		}
+		if parsed, err := checkpoint.ParseUnverified([]byte(token.String())); err == nil && parsed.Size > sizes[parsed.Origin] {
+			notes[parsed.Origin], sizes[parsed.Origin] = token.String(), parsed.Size
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,15 +11,16 @@ import (
 )
 
 func newVerifyCommand() *cobra.Command {
-	var clusterPath string
+	var clusterPath, checkpointPath string
+	var requiresExport bool
 	command := &cobra.Command{
-		Use:   "verify FILE --cluster cluster.json",
-		Short: "Check a result, certificate, audit bundle or evidence offline",
+		Use:   "verify FILE --cluster cluster.json [--complete [--extends CHECKPOINT]]",
+		Short: "Check a result, certificate, audit bundle, evidence or export offline",
 		Long: `Check the JSON documents in FILE ("-" is standard input) against cluster.json, with no network.
 
-FILE holds one or more results, certificates, audit bundles, pieces of evidence, or responses of
-the history, feed and evidence endpoints. The exit status is 0 if all of them are valid, and 1,
-with the reason, at the first one that is not.`,
+FILE is an export, or holds results, certificates, audit bundles, pieces of evidence or responses of
+the gateway. The exit status is 0 if all of them are valid and can belong to one log. It is 1, with
+the reason, at the first one that is invalid or that shows a fork.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			config, err := cluster.Load(clusterPath)
@@ -38,10 +40,40 @@ with the reason, at the first one that is not.`,
 				defer file.Close()
 				input = file
 			}
-			return verifier.VerifyStream(input, command.OutOrStdout())
+			if !requiresExport && checkpointPath == "" {
+				return verifier.VerifyStream(input, command.OutOrStdout())
+			}
+			checkpoints, err := readCheckpointFile(checkpointPath)
+			if err != nil {
+				return err
+			}
+			description, err := verifier.VerifyExport(input, checkpoints...)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), description)
+			}
+			return err
 		},
 	}
 	command.Flags().StringVar(&clusterPath, "cluster", "", "path of the cluster's cluster.json (required)")
+	command.Flags().BoolVar(&requiresExport, "complete", false, "require FILE to be an export that holds every record of its period")
+	command.Flags().StringVar(&checkpointPath, "extends", "", "require the export's log to extend the newest checkpoint in this `file`: a checkpoint, a result or an earlier export")
 	cobra.CheckErr(command.MarkFlagRequired("cluster"))
 	return command
+}
+
+// readCheckpointFile returns the checkpoints of the --extends flag, or none if path is empty.
+func readCheckpointFile(path string) ([]string, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("--extends: %w", err)
+	}
+	defer file.Close()
+	checkpoints, err := verify.ReadCheckpoints(file)
+	if err != nil {
+		return nil, fmt.Errorf("--extends %s: %w", path, err)
+	}
+	return checkpoints, nil
 }

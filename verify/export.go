@@ -1,0 +1,121 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
+)
+
+// ExportVersion is the version of the export format.
+const ExportVersion = 1
+
+// ExportLine is one line of an export, which is in JSON Lines. The first line has Export. Each
+// committee then has a line with Start, one line with Index and Record for each record, and a line with End.
+type ExportLine struct {
+	Export *ExportHeader `json:"export,omitzero"`
+	Start  *ExportStart  `json:"start,omitzero"`
+	End    *ExportEnd    `json:"end,omitzero"`
+
+	Index *uint64 `json:"index,omitzero"`
+	// Record holds the exact bytes of the record.
+	Record jsontext.Value `json:"record,omitzero"`
+	// If the header has Claims, a decision has Audit, without rationales, and an overturning resolution
+	// has Claim. Dropped replaces either if the claim is older than the retention horizon.
+	Audit   *AuditBundle `json:"audit,omitzero"`
+	Claim   *claim.Claim `json:"claim,omitzero"`
+	Dropped bool         `json:"dropped,omitzero"`
+}
+
+// ExportHeader describes a whole export.
+type ExportHeader struct {
+	Version int `json:"version"`
+	// Since is the start of the period. If it is zero, the export starts at the first record.
+	Since  time.Time `json:"since,omitzero"`
+	Claims bool      `json:"claims,omitzero"`
+}
+
+// ExportStart begins the records of one committee.
+type ExportStart struct {
+	Committee int `json:"committee"`
+	// Previous certifies the last record before the period, if there is one.
+	Previous *Certificate `json:"previous,omitzero"`
+}
+
+// ExportEnd proves the records of one committee.
+type ExportEnd struct {
+	// Until is the end of the period. It is zero if the log had no record at or after the requested end.
+	Until time.Time `json:"until,omitzero"`
+	// Certificate belongs to the first record after the period, or without Until to the last record
+	// before this line. Its inclusion proof covers all earlier records. It is nil if the log is empty.
+	Certificate *Certificate `json:"certificate,omitzero"`
+	// Extends, if it was requested, certifies the last record of another checkpoint under the
+	// checkpoint of Certificate. That proves that both checkpoints belong to one log.
+	Extends *Certificate `json:"extends,omitzero"`
+}
+
+// ExportRecord is one record of an export.
+type ExportRecord struct {
+	Entry record.Entry
+	// Audit is nil unless the record is a decision and the export has its claim and votes.
+	Audit *AuditBundle
+}
+
+// ReadExport yields the records of an export, each committee's in log order. It checks no proof;
+// Verifier.VerifyExport does. An error ends the sequence.
+func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
+	return func(yield func(ExportRecord, error) bool) {
+		errStopped := errors.New("the caller has stopped")
+		err := visitExportLines(newDecoder(input), nil, func(line *ExportLine) error {
+			if line.Record == nil {
+				return nil
+			}
+			entry, err := record.Decode(line.Record)
+			if err == nil && !yield(ExportRecord{Entry: entry, Audit: line.Audit}, nil) {
+				return errStopped
+			}
+			return err
+		})
+		if err != nil && !errors.Is(err, errStopped) {
+			yield(ExportRecord{}, err)
+		}
+	}
+}
+
+// visitExportLines decodes each line. firstLine is nil unless the caller has already read it.
+func visitExportLines(decoder *jsontext.Decoder, firstLine jsontext.Value, visit func(*ExportLine) error) error {
+	isAfterEnd := false
+	for number, encoded := 1, firstLine; ; number, encoded = number+1, nil {
+		var line ExportLine
+		var err error
+		if encoded == nil {
+			encoded, err = decoder.ReadValue()
+		}
+		if err == nil {
+			err = json.Unmarshal(encoded, &line, json.RejectUnknownMembers(true))
+		}
+		switch {
+		case number == 1 && line.Export == nil:
+			return errors.New(`the input is not an export; "quorate export" writes one`)
+		case errors.Is(err, io.EOF) && isAfterEnd:
+			return nil
+		case errors.Is(err, io.EOF):
+			return fmt.Errorf("the export is truncated after line %d", number-1)
+		case number == 1 && line.Export.Version != ExportVersion:
+			return fmt.Errorf("export version is %d; this release reads version %d", line.Export.Version, ExportVersion)
+		case err == nil:
+			err = visit(&line)
+		}
+		if err != nil {
+			return fmt.Errorf("line %d: %w", number, err)
+		}
+		isAfterEnd = line.End != nil
+	}
+}

@@ -1,0 +1,75 @@
+package verify
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/record"
+)
+
+// ErrFork means that two certificates are each valid but cannot belong to one log.
+var ErrFork = errors.New("the log has a fork")
+
+// forkKey names something of which one log has only one value.
+type forkKey struct {
+	// format describes the conflict, given name and number.
+	format, name string
+	number       uint64
+}
+
+type forkValue struct {
+	digest     [32]byte
+	generation uint32
+}
+
+// forkDetector remembers what the valid certificates of one input have stated.
+type forkDetector map[forkKey]forkValue
+
+// addCertificate returns ErrFork if certificate, which is valid and holds entry, contradicts an earlier one.
+func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entry) (err error) {
+	signed, prefix := extractPrefix(certificate)
+	addValue := func(format, name string, number uint64, digest [32]byte) {
+		key := forkKey{format, name, number}
+		switch earlier, found := d[key]; {
+		case !found:
+			d[key] = forkValue{digest, signed.Generation}
+		case earlier.digest != digest && err == nil:
+			err = newForkError(fmt.Sprintf(format, name, number), earlier.generation, signed.Generation)
+		}
+	}
+	digest := sha256.Sum256(certificate.Record)
+	if decided := entry.Decision; decided != nil {
+		addValue("claim %s has two different decisions for attempt %d", decided.ClaimID, uint64(decided.Attempt), digest)
+		if decided.IsCommit() {
+			addValue("claim %[1]s has two commits", decided.ClaimID, 0, digest)
+		}
+	}
+	if claimID, sequence, ok := entry.GetHistoryPosition(); ok {
+		addValue("the history of claim %s has two different records with sequence %d", claim.GetOriginalID(claimID), sequence, digest)
+	}
+	addValue("%s has two different records at index %d", signed.Origin, certificate.Index, digest)
+	const rootConflict = "%s has two different roots for its first %d records"
+	addValue(rootConflict, signed.Origin, signed.Size, signed.Root)
+	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
+	prefix.Append(certificate.Record)
+	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
+	return err
+}
+
+func newForkError(conflict string, firstGeneration, secondGeneration uint32) error {
+	if firstGeneration == secondGeneration {
+		return fmt.Errorf("%w: %s", ErrFork, conflict)
+	}
+	return fmt.Errorf("%w: %s; the admin accepted a loss after generation %d, and generation %d is in force",
+		ErrFork, conflict, min(firstGeneration, secondGeneration), max(firstGeneration, secondGeneration))
+}
+
+// extractPrefix returns the checkpoint of a valid certificate, and the records before its own.
+func extractPrefix(certificate *Certificate) (checkpoint.Checkpoint, merklelog.Prefix) {
+	signed, _ := checkpoint.ParseUnverified([]byte(certificate.Checkpoint)) // The caller has verified it.
+	return signed, merklelog.ExtractPrefix(certificate.Index, certificate.InclusionProof, signed.Size)
+}

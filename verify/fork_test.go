@@ -1,0 +1,83 @@
+package verify
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+func (f *fixture) verifyTogether(documents ...any) error {
+	var input bytes.Buffer
+	for _, document := range documents {
+		input.Write(encodeJSON(f.t, document))
+	}
+	return f.verifier.VerifyStream(&input, io.Discard)
+}
+
+func TestCertificatesOfOneLogShowNoFork(t *testing.T) {
+	log := newFixture(t, 1).newExampleLog(11)
+	var documents []any
+	for size := 1; size <= len(log.entries); size++ {
+		log.generation = uint32(size / 6)
+		for index := range size {
+			documents = append(documents, log.certifyRecord(index, size))
+		}
+	}
+	require.NoError(t, log.verifyTogether(documents...))
+}
+
+func TestForksAreReported(t *testing.T) {
+	f := newFixture(t, 1)
+	first := f.newExampleLog(6).certifyRecord(2, 6)
+	for _, test := range []struct {
+		edit        func(*claim.Decision)
+		index, size int
+		generation  uint32
+		expected    string
+	}{
+		{func(d *claim.Decision) { d.Verdict = claim.Deny }, 2, 5, 0, "claim CLM-2 has two different decisions for attempt 1"},
+		{func(d *claim.Decision) { d.Attempt, d.Sequence = 2, 2 }, 2, 5, 0, "claim CLM-2 has two commits"},
+		{func(d *claim.Decision) { d.ClaimID = "CLM-2~1" }, 2, 5, 0, "the history of claim CLM-2 has two different records with sequence 1"},
+		{func(d *claim.Decision) { d.ClaimID = "OTHER" }, 2, 5, 0, "quorate/test/0 has two different records at index 2"},
+		{func(d *claim.Decision) { d.ClaimID = "OTHER" }, 0, 6, 0, "quorate/test/0 has two different roots for its first 6 records"},
+		{func(d *claim.Decision) { d.ClaimID = "OTHER" }, 3, 5, 0, "quorate/test/0 has two different roots for its first 3 records"},
+		{func(d *claim.Decision) { d.ClaimID = "OTHER" }, 2, 5, 1,
+			"quorate/test/0 has two different records at index 2; the admin accepted a loss after generation 0, and generation 1 is in force"},
+	} {
+		other := f.newExampleLog(6)
+		other.generation = test.generation
+		test.edit(other.entries[2].Decision)
+		second := other.certifyRecord(test.index, test.size)
+		require.NoError(t, f.verifyTogether(second))
+		for _, document := range []any{second, second.Certificate, Result{Decision: *second.Record.Decision, Certificate: second.Certificate}} {
+			require.EqualError(t, f.verifyTogether(first, document), "document 2: the log has a fork: "+test.expected)
+		}
+		require.ErrorIs(t, f.verifyTogether(map[string]any{"events": []*Event{first, second}}), ErrFork)
+	}
+}
+
+func TestResponsesMustFollowFromTheirRecords(t *testing.T) {
+	log := newFixture(t, 1).newExampleLog(2)
+	log.entries[1].Decision.Outcome, log.entries[1].Decision.PayoutCents = claim.VerdictCommit, nil
+	paid, queued := *log.certifyRecord(0, 2), *log.certifyRecord(1, 2)
+	result := Result{Decision: *paid.Record.Decision, Certificate: paid.Certificate}
+	require.NoError(t, log.verifyTogether(
+		map[string]any{"payments": []paymentItem{{ClaimID: "CLM-0", Sequence: 1, OwedCents: 1000, Event: paid}}, "cursor": "c"},
+		map[string]any{"items": []queueItem{{ClaimID: "CLM-1", Sequence: 1, Cause: "verdict_commit", Event: queued}}, "total": 1},
+		latestResponse{Result: result, OwedCents: 1000, Sequence: 1},
+	))
+	for _, document := range []any{
+		paymentItem{ClaimID: "CLM-0", Sequence: 1, OwedCents: 1001, Event: paid},
+		paymentItem{ClaimID: "CLM-1", Sequence: 1, OwedCents: 1000, Event: paid},
+		paymentItem{ClaimID: "CLM-1", Sequence: 1, Event: queued},
+		queueItem{ClaimID: "CLM-0", Sequence: 1, Event: paid},
+		queueItem{ClaimID: "CLM-1", Sequence: 1, Cause: "verdict_commit", PredatesMigration: true, Event: queued},
+	} {
+		require.ErrorContains(t, log.verifyTogether(document), "does not follow from the certified record")
+	}
+	require.ErrorContains(t, log.verifyTogether(latestResponse{Result: result, Resolution: &queued}), "is not a resolution")
+}

@@ -1,0 +1,130 @@
+package verify
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+// This file checks the gateway's responses, which wrap results and events.
+
+type latestResponse struct {
+	Result
+	Resolution *Event `json:"resolution,omitzero"`
+	OwedCents  int64  `json:"owed_cents"`
+	Sequence   uint64 `json:"sequence"`
+}
+
+type paymentItem struct {
+	ClaimID           string `json:"claim_id"`
+	Sequence          uint64 `json:"sequence"`
+	OwedCents         int64  `json:"owed_cents"`
+	PreviousOwedCents int64  `json:"previous_owed_cents"`
+	Event
+}
+
+type queueItem struct {
+	ClaimID           string `json:"claim_id"`
+	Sequence          uint64 `json:"sequence"`
+	Cause             string `json:"cause"`
+	PredatesMigration bool   `json:"predates_migration,omitzero"`
+	Event
+}
+
+func (v documentVerifier) verifyLatestResponse(latest *latestResponse) (string, error) {
+	description, err := v.verifyResultDocument(&latest.Result)
+	if err != nil {
+		return "", err
+	}
+	if event := latest.Resolution; event != nil {
+		text, err := v.verifyEventDocument(event)
+		if err != nil {
+			return "", fmt.Errorf("resolution: %w", err)
+		}
+		if resolution := event.Record.Resolution; resolution == nil || claim.GetOriginalID(resolution.ClaimID) != claim.GetOriginalID(latest.Decision.ClaimID) {
+			return "", errors.New("resolution is not a resolution in the history of the decision")
+		}
+		description += "; " + text
+	}
+	return description + "; owed_cents and sequence are not certified", nil
+}
+
+func (v documentVerifier) verifyPayment(payment *paymentItem) (string, error) {
+	description, err := v.verifyEventDocument(&payment.Event)
+	if err != nil {
+		return "", err
+	}
+	claimID, sequence, _ := payment.Record.GetHistoryPosition()
+	if cents, isSet := payment.Record.GetOwedCents(); !isSet || cents != payment.OwedCents {
+		return "", fmt.Errorf("owed_cents %d does not follow from the certified record", payment.OwedCents)
+	}
+	if payment.ClaimID != claim.GetOriginalID(claimID) || payment.Sequence != sequence {
+		return "", errors.New("claim_id or sequence does not follow from the certified record")
+	}
+	return description + "; previous_owed_cents is not certified", nil
+}
+
+func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
+	description, err := v.verifyEventDocument(&item.Event)
+	if err != nil {
+		return "", err
+	}
+	if decided := item.Record.Decision; !item.Record.NeedsResolution() || item.Cause != item.Record.GetQueueCause() ||
+		item.ClaimID != decided.ClaimID || item.Sequence != decided.Sequence || item.PredatesMigration != (decided.RulesVersion == 0) {
+		return "", errors.New("claim_id, sequence, cause or predates_migration does not follow from the certified record")
+	}
+	return description, nil
+}
+
+// verifyList checks the response of the history, feed, evidence, payments or queue endpoint.
+func (v documentVerifier) verifyList(data []byte) (string, error) {
+	var list struct {
+		Results     []jsontext.Value `json:"results"`
+		Events      []jsontext.Value `json:"events"`
+		Evidence    []jsontext.Value `json:"evidence"`
+		Resolutions []jsontext.Value `json:"resolutions"`
+		Payments    []jsontext.Value `json:"payments"`
+		Items       []jsontext.Value `json:"items"`
+		Cursor      string           `json:"cursor"`
+		Complete    bool             `json:"complete"`
+		Total       *uint64          `json:"total"`
+		OwedCents   *int64           `json:"owed_cents"`
+		Sequence    *uint64          `json:"sequence"`
+	}
+	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
+		return "", fmt.Errorf("malformed list: %w", err)
+	}
+	var lines []string
+	err := errors.Join(
+		verifyElements(&lines, list.Results, "results", "result", v.verifyResultDocument),
+		verifyElements(&lines, list.Events, "events", "event", v.verifyEventDocument),
+		verifyElements(&lines, list.Evidence, "evidence", "evidence", v.verifyEventDocument),
+		verifyElements(&lines, list.Resolutions, "resolutions", "event", v.verifyEventDocument),
+		verifyElements(&lines, list.Payments, "payments", "payment", v.verifyPayment),
+		verifyElements(&lines, list.Items, "items", "queue item", v.verifyQueueItem),
+	)
+	if err != nil {
+		return "", err
+	}
+	summary := fmt.Sprintf("valid list of length %d; its order, completeness and cursor are not certified", len(lines))
+	if list.Total != nil || list.OwedCents != nil || list.Sequence != nil {
+		summary += ", and neither are its totals"
+	}
+	return strings.Join(append(lines, summary), "\n"), nil
+}
+
+func verifyElements[T any](lines *[]string, elements []jsontext.Value, member, typeName string, verifyValue func(*T) (string, error)) error {
+	for index, element := range elements {
+		description, err := verifyAs(element, typeName, verifyValue)
+		if err != nil {
+			return fmt.Errorf("%s[%d]: %w", member, index, err)
+		}
+		*lines = append(*lines, description)
+	}
+	return nil
+}
