@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -35,6 +37,11 @@ const (
 // A tunnel exists only while the direct path fails, so on a working network no traffic depends on
 // a third node, which may be Byzantine. It is safe for concurrent use.
 type Relay struct {
+	// SentBytes counts the bytes that the node forwards for others, and ReportTunnel is called once for
+	// each failure of a direct path that leads to a tunnel. Both are optional; set them before use.
+	SentBytes    prometheus.Counter
+	ReportTunnel func(peer, firstHop int)
+
 	self        int
 	key         ed25519.PrivateKey
 	links       *Links
@@ -137,7 +144,11 @@ func (r *Relay) selectFirstHop(target int) (int, context.Context) {
 	}
 	// The indexes spread the tunnels evenly, and the count replaces a candidate whose tunnel failed.
 	current.tunnelCount++
-	return candidates[(r.self+target+current.tunnelCount)%len(candidates)], current.ctx
+	firstHop := candidates[(r.self+target+current.tunnelCount)%len(candidates)]
+	if current.tunnelCount == 1 && r.ReportTunnel != nil {
+		r.ReportTunnel(target, firstHop)
+	}
+	return firstHop, current.ctx
 }
 
 // dialPeer is the gRPC dialer of the link to target. gRPC cancels ctx after its handshake.

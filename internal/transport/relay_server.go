@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -85,7 +86,7 @@ func (r *Relay) acceptConnection(connection net.Conn, callerKey ed25519.PublicKe
 		if targetLink == nil {
 			r.serveProbe(caller.Context, connection)
 		} else {
-			serveTunnel(caller.Context, connection, targetLink.address)
+			r.serveTunnel(caller.Context, connection, targetLink.address)
 		}
 	}()
 	return nil
@@ -99,7 +100,7 @@ func (r *Relay) serveProbe(ctx context.Context, connection net.Conn) {
 	}
 }
 
-func serveTunnel(ctx context.Context, caller net.Conn, targetAddress string) {
+func (r *Relay) serveTunnel(ctx context.Context, caller net.Conn, targetAddress string) {
 	target, err := dialWithSilenceTimeout(ctx, targetAddress)
 	if err != nil {
 		return
@@ -107,7 +108,22 @@ func serveTunnel(ctx context.Context, caller net.Conn, targetAddress string) {
 	defer target.Close()
 	go func() {
 		defer target.Close()
-		_, _ = io.Copy(target, caller) // Both ends see the failure as a closed connection.
+		r.forwardBytes(target, caller)
 	}()
-	_, _ = io.Copy(caller, target)
+	r.forwardBytes(caller, target)
+}
+
+// forwardBytes returns at the first error, which both ends of the tunnel see as a closed connection.
+func (r *Relay) forwardBytes(destination io.Writer, source io.Reader) {
+	if r.SentBytes != nil {
+		source = io.TeeReader(source, byteCounter{r.SentBytes})
+	}
+	_, _ = io.Copy(destination, source)
+}
+
+type byteCounter struct{ counter prometheus.Counter }
+
+func (c byteCounter) Write(data []byte) (int, error) {
+	c.counter.Add(float64(len(data)))
+	return len(data), nil
 }

@@ -104,7 +104,8 @@ func BenchmarkDisperse(b *testing.B) {
 
 // newDiskCommittee returns 13 stopped replicas with the default settings, on the real disk under root.
 func newDiskCommittee(b *testing.B) (committee *testCommittee, root string) {
-	committee, root = newTestCommittee(b, 13), b.TempDir()
+	root = b.TempDir() // Its cleanup must follow that of the committee.
+	committee = newTestCommittee(b, 13)
 	for index, replica := range committee.replicas {
 		replica.directory, replica.settings = filepath.Join(root, fmt.Sprint(index)), newDefaultSettings()
 		replica.settings.environment.FileSystem = vfs.Default

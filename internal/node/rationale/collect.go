@@ -12,7 +12,6 @@ import (
 const (
 	// maxConcurrentFetches leaves room for a peer's other streams in transport.MaxReplicaStreams.
 	maxConcurrentFetches = 3
-	fetchTimeout         = 10 * time.Second
 	// maxFetchBytes bounds the shards that one collection takes from one holder.
 	maxFetchBytes = 2 * batchBytes
 )
@@ -67,7 +66,7 @@ func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 // collectShards asks as few holders as could suffice, and more as answers fail or are late, until
 // every segment is settled, all holders have answered or ctx ends.
 func (s *Service) collectShards(ctx context.Context, request collectRequest) []collection {
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	collections := make([]collection, len(request.segments))
 	for index := range collections {

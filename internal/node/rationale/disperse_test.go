@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 )
 
@@ -102,24 +103,26 @@ func TestVocabulariesSurviveTheirAuthor(t *testing.T) {
 	committee.startReplicas(0, 1, 2, 3)
 	author := committee.replicas[0]
 	var saved []savedText
-	disperseText := func() (recordBytes uint32) {
+	disperseText := func() (firstShard []byte) {
 		text := generateProse(len(saved), 20_000)
 		locator, err := author.Disperse(committee.newContext(), text)
 		require.NoError(t, err)
 		saved = append(saved, savedText{0, locator, text})
 		committee.waitForShards(saved[len(saved)-1:], 0)
-		stored, _, err := author.store.index.findEntry(segmentID{locator.Segment, 0})
+		batch, err := author.readLocalShards([]*wire.ShardSummary{{Segment: locator.Segment}})
 		require.NoError(t, err)
-		return stored.length
+		return batch.GetShards()[0].GetData()
 	}
-	plainBytes := disperseText()
+	plainBytes := len(disperseText())
 	// The second vocabulary is dispersed while the first is in use.
 	for range 2 {
 		author.skippedSampleCount.Store(0)
 		for previous := author.vocabulary.Load(); author.vocabulary.Load() == previous; {
 			disperseText()
 		}
-		require.Less(t, disperseText(), plainBytes*3/4)
+		firstShard := disperseText()
+		require.Equal(t, author.vocabulary.Load().locator.Digest[:], firstShard[13:segmentHeaderBytes])
+		require.Less(t, len(firstShard), plainBytes)
 	}
 	committee.stopReplicas(0)
 	committee.requireRetrievable(1, saved)

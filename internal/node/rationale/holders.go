@@ -40,7 +40,7 @@ func (s *Service) rankHolders() []int {
 }
 
 // rankRepairHolders omits up to f holders whose latest fetch exceeded repairHedgeDelay. Without that,
-// every batch with a segment that the other holders cannot complete would wait for fetchTimeout.
+// every batch with a segment that the other holders cannot complete would wait for its timeout.
 func (s *Service) rankRepairHolders() []int {
 	omittedCount, faultLimit := 0, s.membership.Load().GetFaultLimit()
 	holders := s.rankHolders()

@@ -19,7 +19,7 @@ const (
 	// indexName carries the format version. A new format uses a new name, and is rebuilt.
 	indexName = "index-v1"
 	// maxPageEntries is the size of a full page of ListShards.
-	maxPageEntries = 4096
+	maxPageEntries = 16384
 	maxCursorBytes = 64
 )
 
@@ -101,14 +101,6 @@ func (x *index) writeRows(write func(kv.Batch)) error {
 }
 
 func (x *index) syncRows() error { return x.useStore((*storage.Database).Sync) }
-
-func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
-	value, err := x.getValue(newShardKey(id))
-	if value == nil {
-		return entry{}, false, err
-	}
-	return parseEntry(id, value), true, nil
-}
 
 // findEntries returns the entry of each segment, or nil. It reads each ascending run of nearby segments
 // with one scan, because a new scan costs as much as about maxSkippedRows steps.

@@ -17,7 +17,7 @@ const (
 	// maxRebuildWindowBytes bounds the shards that one turn rebuilds. Each takes a download of as many
 	// shards as its code has data shards.
 	maxRebuildWindowBytes = 32 << 20
-	maxConcurrentRebuilds = 8
+	maxConcurrentRebuilds = 12
 	repairHedgeDelay      = 2 * time.Second
 )
 
@@ -118,7 +118,7 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 	}
 	if duration > transferTimeTarget {
 		// The link, the disk or the processors are saturated, and new claims need them too.
-		delay.Sleep(ctx, duration)
+		delay.Sleep(ctx, min(duration, 2*transferTimeTarget))
 	}
 	return remaining, ctx.Err()
 }
@@ -135,6 +135,8 @@ func splitSegments(segments []*wire.ShardSummary, byteLimit, countLimit int) (fi
 // rebuildBatch downloads, rebuilds and stores shards. A segment that too few holders have is in neither
 // result: if it reaches more holders later, they list it again.
 func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
+	defer cancel()
 	coder := newCoder(len(s.peers), true)
 	collections := s.collectShards(ctx, collectRequest{segments, s.rankRepairHolders(), repairHedgeDelay, func(set []*wire.Shard) bool {
 		// Other shards under the same root cannot succeed where these fail.

@@ -14,6 +14,8 @@ import (
 	"github.com/lorvane/quorate/internal/rpc"
 )
 
+const listTimeout = 10 * time.Second
+
 // idlePageBackoffFactor relates the time spent on a page that led to no rebuilt shard to the pause
 // after it. It bounds the cost of a source that never runs out of segments.
 const idlePageBackoffFactor = 4
@@ -78,7 +80,7 @@ func (r *repairer) listPage(ctx context.Context) *wire.ListShardsResponse {
 	if err != nil || r.isExcluded(r.source) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	page, err := r.client.ListShards(ctx, &wire.ListShardsRequest{Cursor: cursor}, grpc.WaitForReady(true))
 	if err != nil || len(page.GetSegments()) > maxPageEntries || len(page.GetCursor()) > maxCursorBytes ||

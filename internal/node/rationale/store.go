@@ -185,12 +185,18 @@ func (s *shardStore) commitGroup(group []appendRequest) (err error) {
 	results := make([][]bool, len(group))
 	groupEntries := map[segmentID]entry{}
 	for index, request := range group {
-		for _, shard := range request.shards {
+		segments := make([]*wire.ShardSummary, len(request.shards))
+		for shardIndex, shard := range request.shards {
+			segments[shardIndex] = &wire.ShardSummary{Author: shard.GetAuthor(), Segment: shard.GetSegment()}
+		}
+		indexed, err := s.index.findEntries(segments)
+		if err != nil {
+			return err
+		}
+		for shardIndex, shard := range request.shards {
 			previous, exists := groupEntries[getSegmentID(shard)]
-			if !exists {
-				if previous, exists, err = s.index.findEntry(getSegmentID(shard)); err != nil {
-					return err
-				}
+			if !exists && indexed[shardIndex] != nil {
+				previous, exists = *indexed[shardIndex], true
 			}
 			isAccepted := !exists || previous.rootPrefix == getRootPrefix(shard)
 			results[index] = append(results[index], isAccepted)

@@ -194,3 +194,12 @@ func TestReaderChecksEveryByteOfFile(t *testing.T) {
 		}
 	}
 }
+
+// findEntry is the point lookup against which the tests check the index.
+func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
+	value, err := x.getValue(newShardKey(id))
+	if value == nil {
+		return entry{}, false, err
+	}
+	return parseEntry(id, value), true, nil
+}
