@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -24,19 +26,34 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 	if err != nil {
 		return nil, err
 	}
-	committee := c.findCommittee(claimID)
-	bundle, err := hedgedCall[*verify.AuditBundle]{
-		ranking: committee.readRanking,
-		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
-			return n.readAuditBundle(ctx, *result)
-		},
-	}.callNodes(ctx, committee)
+	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
+}
+
+// GetAttemptAudit is GetAudit for one attempt of claimID, whether or not a later one exists.
+func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (*verify.AuditBundle, error) {
+	if attempt < 1 || attempt > claim.MaxAttempt {
+		return nil, &claim.FieldError{Field: "attempt", Problem: fmt.Sprintf("must be between 1 and %d, got %d", claim.MaxAttempt, attempt)}
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	newest, err := c.readNewest(ctx, claimID, selectAttempt(claimID, attempt), selectSuperseding(claimID))
+	if err != nil {
+		return nil, err
+	}
+	result := newest[0].buildResult()
+	markSuperseded(result, newest[1])
+	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
+}
+
+// fetchFullAudit returns the verified bundle of result with its rationales.
+func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
+	bundle, err := c.fetchAuditBundle(ctx, result)
 	if err != nil {
 		return nil, err
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
 	for position := range bundle.Votes {
-		fetches.Go(func() error { return committee.fetchRationale(ctx, &bundle.Votes[position]) })
+		fetches.Go(func() error { return c.fetchRationale(ctx, &bundle.Votes[position]) })
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
@@ -44,7 +61,20 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 	return bundle, nil
 }
 
-// readAuditBundle returns the verified bundle of result, without rationales.
+// fetchAuditBundle returns the verified bundle of result, without rationales.
+func (c *committee) fetchAuditBundle(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
+	bundle, err := hedgedCall[*verify.AuditBundle]{
+		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.witnessCount,
+		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
+			return n.readAuditBundle(ctx, *result)
+		},
+	}.callNodes(ctx, c)
+	if status.Code(err) == codes.OutOfRange {
+		return nil, ErrDropped
+	}
+	return bundle, err
+}
+
 func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*verify.AuditBundle, error) {
 	index := result.Certificate.Index
 	response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: index})
@@ -76,7 +106,7 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	}
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		ranking: c.rationaleRanking, mayBeAbsent: true,
+		ranking: c.rationaleRanking, finalCode: codes.NotFound, finalCount: c.quorum,
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)

@@ -11,27 +11,29 @@ import (
 )
 
 func TestWithheldRationaleIsRequestedOnceFromEachNode(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	c := f.newClient(clientKey, Options{})
-	f.decideClaim(c, newClaim("A"))
-	var callCount atomic.Int32
-	f.setScript(0, replicaCount, interceptMethod("GetRationale", func(scriptedCall) (any, error) {
-		callCount.Add(1)
-		return nil, status.Error(codes.NotFound, "no shards")
-	}))
-	bundle, err := c.GetAudit(f.ctx, "A")
-	require.NoError(t, err)
-	require.Len(t, bundle.ListMissingRationales(), len(bundle.Votes))
-	require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		var callCount atomic.Int32
+		f.setScript(0, replicaCount, interceptMethod("GetRationale", func(scriptedCall) (any, error) {
+			callCount.Add(1)
+			return nil, status.Error(codes.NotFound, "no shards")
+		}))
+		bundle, err := c.GetAudit(f.ctx, "A")
+		require.NoError(t, err)
+		require.Len(t, bundle.ListMissingRationales(), len(bundle.Votes))
+		require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
+	})
 }
 
 func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t)
-	f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
-	f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stallCall))
-	_, err := f.newClient(clientKey, Options{ReadTimeout: 2 * time.Second}).GetAudit(f.ctx, "A")
-	require.ErrorIs(t, err, ErrUnavailable)
-	require.NoError(t, f.ctx.Err(), "ReadTimeout must end the call before the caller's context does")
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
+		f.setScript(0, replicaCount, interceptMethod("GetRationale", scriptedCall.stallCall))
+		_, err := f.newClient(clientKey, Options{ReadTimeout: 2 * time.Second}).GetAudit(f.ctx, "A")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NoError(t, f.ctx.Err(), "ReadTimeout must end the call before the caller's context does")
+	})
 }

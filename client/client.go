@@ -16,6 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/verify"
@@ -42,11 +44,12 @@ type Options struct {
 // Client is a connection to every node of a cluster. It is safe for concurrent use, and batches
 // concurrent calls.
 type Client struct {
-	config     *cluster.Config
-	key        ed25519.PrivateKey
-	options    Options
-	verifier   *verify.Verifier
-	committees []*committee
+	config      *cluster.Config
+	key         ed25519.PrivateKey
+	options     Options
+	dialOptions []grpc.DialOption
+	verifier    *verify.Verifier
+	committees  []*committee
 
 	// lifetime ends with Close.
 	lifetime context.Context
@@ -57,6 +60,11 @@ type Client struct {
 // New returns a client that authenticates and signs with key, which is a client key or the admin
 // key of the cluster. It connects in the background.
 func New(config *cluster.Config, key ed25519.PrivateKey, options Options) (*Client, error) {
+	return connectClient(config, key, options)
+}
+
+// connectClient is New with further options for each connection, such as an in-memory dialer.
+func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Options, dialOptions ...grpc.DialOption) (*Client, error) {
 	if len(key) != ed25519.PrivateKeySize {
 		return nil, errors.New("key is not an Ed25519 private key")
 	}
@@ -70,7 +78,7 @@ func New(config *cluster.Config, key ed25519.PrivateKey, options Options) (*Clie
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, 8*time.Second)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
-	c := &Client{config: config, key: key, options: options, verifier: verifier}
+	c := &Client{config: config, key: key, options: options, dialOptions: dialOptions, verifier: verifier}
 	c.lifetime, c.stop = context.WithCancelCause(context.Background())
 	for index := range config.Committees {
 		connected, err := connectCommittee(c, index)

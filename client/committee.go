@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -121,23 +120,14 @@ func (c *committee) isOverloaded(unadmittedCount int) bool {
 
 func (c *committee) waitForQuorum(ctx context.Context) error {
 	for !c.hasResponsiveQuorum() {
+		if err := c.checkAccess(); err != nil {
+			return err
+		}
 		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
 			return c.explainFailure(err)
 		}
 	}
-	return nil
-}
-
-// explainFailure returns ErrUnavailable with cause and the state of the connections.
-func (c *committee) explainFailure(cause error) error {
-	err := fmt.Errorf("%w; %d of the %d nodes of committee %d respond, and %d are required",
-		newUnavailableError(cause), c.countNodes((*node).isResponsive), len(c.nodes), c.index, c.quorum)
-	for _, node := range c.nodes {
-		if message := node.watchError.Load(); message != nil && !node.isResponsive() {
-			return fmt.Errorf("%w; replica %d: %s", err, node.index, *message)
-		}
-	}
-	return err
+	return c.checkAccess()
 }
 
 // getCertifiedSize returns a log size that is certainly certified: the size that f+1 nodes have

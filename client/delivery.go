@@ -51,7 +51,7 @@ type batch struct {
 }
 
 func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
-	size := len(l.submission.encoded) + submissionOverheadBytes
+	size := l.submission.getByteCount() + submissionOverheadBytes
 	if len(d.batches) == 0 || d.batches[len(d.batches)-1].byteCount+size > maxBatchBytes {
 		b.lastBatchNumber++
 		started := &batch{number: b.lastBatchNumber, delivery: d}
@@ -71,10 +71,12 @@ func (b *submitter) signBatch(unsigned *batch) {
 		ClientKey:   signing.GetPublicKey(key),
 		Session:     b.committee.session,
 		BatchNumber: unsigned.number,
+		LogSize:     b.committee.getCertifiedSize(),
 		Submissions: make([]*wire.Submission, len(unsigned.links)),
 	}
 	for position, l := range unsigned.links {
-		message.Submissions[position] = &wire.Submission{Claim: l.submission.encoded, Predecessor: l.predecessor}
+		s := l.submission
+		message.Submissions[position] = &wire.Submission{Claim: s.encoded, Predecessor: l.predecessor, TokenName: s.tokenName, Resolution: s.resolution}
 	}
 	message.Signature = signing.Sign(key, signing.DomainSubmission, b.committee.origin, signing.HashSubmissionBatch(message))
 	unsigned.item = &wire.Item{Kind: &wire.Item_Submissions{Submissions: message}}

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -18,15 +20,43 @@ var (
 	// ErrUnavailable means that no proof arrived in time. The outcome of a submission is then
 	// unknown, and a retry is safe.
 	ErrUnavailable = errors.New("no quorum answered in time")
-	// ErrInvalidCursor means that a cursor did not come from this cluster's feed.
-	ErrInvalidCursor = errors.New("the cursor is not from the feed of this cluster")
+	// ErrModelsUnavailable means that a new claim was refused before it was signed, because fewer
+	// than a quorum of replicas have a model that answers. It also matches ErrUnavailable.
+	ErrModelsUnavailable error = modelsUnavailableError{}
+	// ErrKeyRevoked means that the committee does not accept the client's key. A retry cannot succeed.
+	ErrKeyRevoked = errors.New("the nodes refuse the client key, which was revoked or never added; get a new one with quorate admin add-client-key")
+	// ErrInvalidCursor means that a cursor is malformed, or names records that this cluster's log lacks.
+	ErrInvalidCursor = errors.New("the cursor is not from this list in the log of this cluster")
+	// ErrFailedCheck means that the checker rejects a resolution. The error's text names the rule.
+	ErrFailedCheck = errors.New("the resolution does not pass the policy")
+	// ErrDropped means that the claim and the votes of a decision are older than the retention horizon.
+	ErrDropped = errors.New("the claim and its votes were dropped at the retention horizon; only the certified record remains")
 )
+
+type modelsUnavailableError struct{}
+
+func (modelsUnavailableError) Unwrap() error { return ErrUnavailable }
+func (modelsUnavailableError) Error() string {
+	return "too few models are available, so new claims are refused"
+}
+
+// unavailableError matches both ErrUnavailable and its cause.
+type unavailableError struct{ cause error }
+
+func (e unavailableError) Unwrap() []error { return []error{ErrUnavailable, e.cause} }
+
+func (e unavailableError) Error() string {
+	if errors.Is(e.cause, context.DeadlineExceeded) {
+		return ErrUnavailable.Error()
+	}
+	return fmt.Sprintf("%v: %v", ErrUnavailable, e.cause)
+}
 
 func newUnavailableError(cause error) error {
 	if errors.Is(cause, ErrUnavailable) {
 		return cause
 	}
-	return fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	return unavailableError{cause}
 }
 
 // The values of ConflictError.Code.
@@ -55,10 +85,12 @@ var conflictDescriptions = map[string]string{
 // ConflictError is a proven refusal of a submission.
 type ConflictError struct {
 	Code string
+	// Detail, if the committee gave one, is more specific than the description of Code.
+	Detail string
 	// Standing is the decision that the submission conflicts with, if there is one.
 	Standing *verify.Result
 }
 
 func (e *ConflictError) Error() string {
-	return e.Code + ": " + conflictDescriptions[e.Code]
+	return e.Code + ": " + cmp.Or(e.Detail, conflictDescriptions[e.Code])
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -66,6 +67,7 @@ type fakeNode struct {
 	index     int
 	address   string
 	server    *grpc.Server
+	listener  atomic.Pointer[bufconn.Listener]
 	script    atomic.Pointer[script]
 	// The committee's mutex guards sessions.
 	sessions map[uint64]chan *wire.BatchReceipt

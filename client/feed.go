@@ -2,12 +2,10 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
-	"strconv"
-	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"math/bits"
+	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/verify"
 )
@@ -19,58 +17,150 @@ type Page struct {
 	Events []verify.Event `json:"events"`
 	// Cursor resumes the feed after this page, on any client of the cluster.
 	Cursor string `json:"cursor"`
+	// Complete means that the requested period has ended in the log, and that no page follows.
+	Complete bool `json:"complete,omitzero"`
+}
+
+// Period selects the records whose certified time is at or after Since, and before Until. A zero
+// field sets no bound. Records that have no time, because they predate format 2, precede every time.
+type Period struct{ Since, Until time.Time }
+
+// logPage holds consecutive records of each committee.
+type logPage struct {
+	records    []*provenRecord
+	cursor     string
+	isComplete bool
+}
+
+// logSpan is the part of a committee's certified log that a reader has not read yet.
+type logSpan struct {
+	start, end uint64
+	// isFinal means that a record past the period is certified, so that end cannot grow.
+	isFinal bool
 }
 
 // ReadFeed returns the records after cursor, or from the start of the log if cursor is empty.
 // The page is empty at the end of the log. It holds at most limit records, and may hold fewer
 // before the end.
 func (c *Client) ReadFeed(ctx context.Context, cursor string, limit int) (Page, error) {
-	positions, err := c.parseCursor(cursor)
+	return c.ReadPeriod(ctx, Period{}, cursor, limit)
+}
+
+// ReadPeriod is ReadFeed for the records of period.
+func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, limit int) (Page, error) {
+	read, err := c.readLogPage(ctx, period, cursor, limit)
 	if err != nil {
 		return Page{}, err
 	}
-	if limit < 1 {
-		return Page{}, fmt.Errorf("limit is %d; it must be positive", limit)
-	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
-	defer cancel()
-	if err := c.WaitReady(ctx); err != nil {
-		return Page{}, err
-	}
-	records := make([][]*provenRecord, len(c.committees))
-	var group errgroup.Group
-	for index, count := range c.divideLimit(positions, limit) {
-		if count > 0 {
-			group.Go(func() (err error) {
-				records[index], err = c.committees[index].readCertifiedLog(ctx, positions[index], count)
-				return err
-			})
+	page := Page{Cursor: read.cursor, Complete: read.isComplete}
+	for _, proven := range read.records {
+		if proven.entry.Decision != nil {
+			page.Results = append(page.Results, *proven.buildResult())
+		} else {
+			page.Events = append(page.Events, proven.buildEvent())
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return Page{}, err
-	}
-	var page Page
-	for index, committeeRecords := range records {
-		positions[index] += uint64(len(committeeRecords))
-		for _, proven := range committeeRecords {
-			if proven.entry.Decision != nil {
-				page.Results = append(page.Results, *proven.buildResult())
-			} else {
-				page.Events = append(page.Events, proven.buildEvent())
-			}
-		}
-	}
-	page.Cursor = c.formatCursor(positions)
 	return page, nil
 }
 
-// WaitFeed blocks until the feed has a record after cursor.
+func checkLimit(limit int) error {
+	if limit < 1 {
+		return fmt.Errorf("limit is %d; it must be positive", limit)
+	}
+	return nil
+}
+
+func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, limit int) (logPage, error) {
+	if err := checkLimit(limit); err != nil {
+		return logPage{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	positions, err := c.verifyCursor(ctx, feedCursorFormat, cursor)
+	if err != nil {
+		return logPage{}, err
+	}
+	spans, err := mapCommittees(c, func(committee *committee) (logSpan, error) {
+		return committee.findSpan(ctx, period, positions[committee.index].size)
+	})
+	if err != nil {
+		return logPage{}, err
+	}
+	counts := divideLimit(spans, limit)
+	records, err := mapCommittees(c, func(committee *committee) (records []*provenRecord, err error) {
+		index, start := committee.index, spans[committee.index].start
+		if counts[index] > 0 {
+			if records, err = committee.readCertifiedLog(ctx, start, counts[index]); err != nil {
+				return nil, err
+			}
+		}
+		positions[index], err = committee.fetchPosition(ctx, start+uint64(len(records)))
+		return records, err
+	})
+	if err != nil {
+		return logPage{}, err
+	}
+	isComplete := true
+	for index, span := range spans {
+		isComplete = isComplete && span.isFinal && positions[index].size >= span.end
+	}
+	return logPage{slices.Concat(records...), c.formatCursor(feedCursorFormat, positions), isComplete}, nil
+}
+
+// findSpan returns the certified records of period from firstIndex on.
+func (c *committee) findSpan(ctx context.Context, period Period, firstIndex uint64) (span logSpan, err error) {
+	size := c.getCertifiedSize()
+	span.end = size
+	if !period.Since.IsZero() {
+		span.start, err = c.searchTime(ctx, period.Since, size)
+	}
+	if err == nil && !period.Until.IsZero() {
+		span.end, err = c.searchTime(ctx, period.Until, size)
+	}
+	span.start, span.isFinal = max(span.start, firstIndex), span.end < size
+	return span, err
+}
+
+// FindTimeIndex returns the index of committee's first record whose certified time is at or after
+// instant, or the certified size of the log if there is none.
+func (c *Client) FindTimeIndex(ctx context.Context, committee int, instant time.Time) (uint64, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return 0, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	searched := c.committees[committee]
+	if err := searched.waitForQuorum(ctx); err != nil {
+		return 0, err
+	}
+	return searched.searchTime(ctx, instant, searched.getCertifiedSize())
+}
+
+// searchTime returns how many of the first size records precede instant. Times never decrease along
+// the log, so a binary search over certified records proves the answer. The steps are powers of two,
+// which do not depend on size, so a repeated search finds its records in the cache.
+func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint64) (count uint64, err error) {
+	for step := uint64(1) << bits.Len64(size); step > 0; step /= 2 {
+		if count+step > size {
+			continue
+		}
+		proven, err := c.fetchRecord(ctx, count+step-1)
+		if err != nil {
+			return 0, err
+		}
+		if proven.entry.GetTime().Before(instant) {
+			count += step
+		}
+	}
+	return count, nil
+}
+
+// WaitFeed blocks until the log has a record after cursor, which is a cursor of the feed or of the payments.
 func (c *Client) WaitFeed(ctx context.Context, cursor string) error {
-	positions, err := c.parseCursor(cursor)
+	positions, err := c.parseCursor(feedCursorFormat, cursor)
 	for err == nil {
 		for index, committee := range c.committees {
-			if committee.getCertifiedSize() > positions[index] {
+			if committee.getCertifiedSize() > positions[index].size {
 				return nil
 			}
 		}
@@ -87,31 +177,35 @@ func (c *Client) GetTailCursor(ctx context.Context, recordCount uint64) (string,
 	if err := c.WaitReady(ctx); err != nil {
 		return "", err
 	}
-	positions := make([]uint64, len(c.committees))
-	for index, committee := range c.committees {
+	positions, err := mapCommittees(c, func(committee *committee) (logPosition, error) {
 		size := committee.getCertifiedSize()
-		positions[index] = size - min(size, recordCount)
+		return committee.fetchPosition(ctx, size-min(size, recordCount))
+	})
+	if err != nil {
+		return "", err
 	}
-	return c.formatCursor(positions), nil
+	return c.formatCursor(feedCursorFormat, positions), nil
 }
 
 // divideLimit shares limit among the committees that have unread records. The first share
 // rotates with the cursor, so that a small limit starves no committee.
-func (c *Client) divideLimit(positions []uint64, limit int) []int {
+func divideLimit(spans []logSpan, limit int) []int {
 	var (
-		unread      []int
-		positionSum uint64
+		unread   []int
+		startSum uint64
 	)
-	for index, committee := range c.committees {
-		positionSum += positions[index]
-		if committee.getCertifiedSize() > positions[index] {
+	for index, span := range spans {
+		startSum += span.start
+		if span.end > span.start {
 			unread = append(unread, index)
 		}
 	}
-	counts := make([]int, len(c.committees))
+	limit = min(limit, len(spans)*maxLogReadCount)
+	counts := make([]int, len(spans))
 	for offset := range unread {
-		index := unread[(positionSum+uint64(offset))%uint64(len(unread))]
-		counts[index] = (limit + len(unread) - 1 - offset) / len(unread)
+		index := unread[(startSum+uint64(offset))%uint64(len(unread))]
+		share := (limit + len(unread) - 1 - offset) / len(unread)
+		counts[index] = int(min(uint64(share), spans[index].end-spans[index].start))
 	}
 	return counts
 }
@@ -131,40 +225,4 @@ func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, max
 			return records, err
 		},
 	}.callNodes(ctx, c)
-}
-
-// getCursorPrefix names the cursor format and the cluster, so that a cursor of another cluster
-// cannot skip records.
-func (c *Client) getCursorPrefix() string {
-	digest := sha256.Sum256([]byte(c.config.ID))
-	return fmt.Sprintf("v1.%x.", digest[:4])
-}
-
-func (c *Client) formatCursor(positions []uint64) string {
-	fields := make([]string, len(positions))
-	for index, position := range positions {
-		fields[index] = strconv.FormatUint(position, 10)
-	}
-	return c.getCursorPrefix() + strings.Join(fields, ".")
-}
-
-// parseCursor returns the next log index of each committee.
-func (c *Client) parseCursor(cursor string) ([]uint64, error) {
-	positions := make([]uint64, len(c.committees))
-	if cursor == "" {
-		return positions, nil
-	}
-	suffix, hasPrefix := strings.CutPrefix(cursor, c.getCursorPrefix())
-	fields := strings.Split(suffix, ".")
-	if !hasPrefix || len(fields) != len(positions) {
-		return nil, ErrInvalidCursor
-	}
-	for index, field := range fields {
-		position, err := strconv.ParseUint(field, 10, 64)
-		if err != nil {
-			return nil, ErrInvalidCursor
-		}
-		positions[index] = position
-	}
-	return positions, nil
 }

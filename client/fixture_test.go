@@ -8,20 +8,22 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
@@ -48,11 +50,9 @@ var (
 	clientKey = simkeys.DeriveKey("client")
 )
 
-// TestMain seeds the property test and limits the parallel tests, each of which runs a committee in this
-// process. With one for each of many cores, a busy machine makes honest nodes miss minResendTimeout.
+// TestMain seeds the property tests.
 func TestMain(m *testing.M) {
 	_ = flag.Set("rapid.seed", "1")
-	_ = flag.Set("test.parallel", fmt.Sprint(min(runtime.GOMAXPROCS(0), 4)))
 	m.Run()
 }
 
@@ -86,7 +86,7 @@ func newAbortingClaim(claimID string, attempt int) *claim.Claim {
 }
 
 // fakeCommittee replaces consensus with one production ledger, which scripted nodes serve over
-// the production transport.
+// the production transport on in-memory connections.
 type fakeCommittee struct {
 	mutex  sync.Mutex
 	ledger *ledger.Ledger
@@ -117,12 +117,16 @@ type fixture struct {
 	verifier   *verify.Verifier
 }
 
+// runInVirtualTime runs test in parallel with the others, on a clock that advances only when every
+// goroutine is blocked. The client's timeouts then do not depend on the load of the machine.
+func runInVirtualTime(t *testing.T, test func(*testing.T)) {
+	t.Parallel()
+	synctest.Test(t, test)
+}
+
 func newFixture(t testing.TB) *fixture { return newCustomFixture(t, 1, ledger.Options{}) }
 
 func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) *fixture {
-	lease, err := portlease.Acquire(committeeCount * replicaCount)
-	require.NoError(t, err)
-	t.Cleanup(lease.Release)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, config: &cluster.Config{
@@ -133,7 +137,7 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
 		var replicas []cluster.Replica
 		for index := range replicaCount {
-			key, address := simkeys.DeriveKey(fmt.Sprint("replica", committee, index)), lease.GetAddress(committee*replicaCount+index)
+			key, address := simkeys.DeriveKey(fmt.Sprint("replica", committee, index)), fmt.Sprint("127.0.0.1:", 1+committee*replicaCount+index)
 			replicas = append(replicas, cluster.Replica{
 				Index: index, Family: fmt.Sprint("family", index), Address: address,
 				VerifierKey: simkeys.FormatVerifierKey(index, key),
@@ -155,11 +159,22 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 	return f
 }
 
+func (f *fixture) dialNode(ctx context.Context, address string) (net.Conn, error) {
+	for _, c := range f.committees {
+		for _, n := range c.nodes {
+			if n.address == address {
+				return n.listener.Load().DialContext(ctx)
+			}
+		}
+	}
+	return nil, fmt.Errorf("no node has the address %s", address)
+}
+
 // newClient returns a client that reaches every running node. It prefers the replicas with the
 // lowest indexes in every role, which is where the tests put the faulty ones.
 func (f *fixture) newClient(key ed25519.PrivateKey, options Options) *Client {
 	options.Logger = slog.New(slog.DiscardHandler)
-	c, err := New(f.config, key, options)
+	c, err := connectClient(f.config, key, options, grpc.WithContextDialer(f.dialNode))
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
 	for index, committee := range c.committees {
@@ -253,7 +268,7 @@ func (c *fakeCommittee) castVotesLocked() {
 	for replica := range payloads {
 		rationaleDigest := sha256.Sum256(getRationale(replica))
 		for _, attempt := range c.unvoted {
-			vote := &wire.Vote{Subject: attempt.Subject[:], PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
+			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: rules.LatestVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
 			if attempt.Claim.Narrative != abortNarrative {
 				vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(claim.Approve), 400_000, []string{"COVERED_LOSS"}
 			}
@@ -317,7 +332,8 @@ func (n *fakeNode) startServer() {
 	key := n.committee.keys[n.index]
 	n.committee.mutex.Unlock()
 	n.server = n.newServer(key)
-	go n.server.Serve(mustGet(net.Listen("tcp", n.address))) //nolint:errcheck // Serve returns at stop.
+	n.listener.Store(bufconn.Listen(256 << 10))
+	go n.server.Serve(n.listener.Load()) //nolint:errcheck // Serve returns at stop.
 }
 
 func (n *fakeNode) stopServer() {

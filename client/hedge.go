@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -21,8 +20,10 @@ type hedgedCall[Reply any] struct {
 	call func(ctx context.Context, n *node) (Reply, error)
 	// isOverdue, if set, must also hold before a node that has taken hedgeDelay is demoted.
 	isOverdue func() bool
-	// mayBeAbsent ends the call once a quorum of nodes has answered NOT_FOUND.
-	mayBeAbsent bool
+	// finalCount, unless it is 0, ends the call once that many nodes have answered with finalCode. The
+	// call then returns the last of those errors.
+	finalCode  codes.Code
+	finalCount int
 }
 
 // callNodes asks the best node, and adds the next one whenever the last has failed or is overdue. It
@@ -38,10 +39,9 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 	var (
 		outcomes           = make(chan outcome, len(c.nodes))
 		tried, outstanding replicaset.Set
-		notFound           replicaset.Set
+		final              replicaset.Set
 		newest             *node
 		newestStart        time.Time
-		lastFailure        string
 		noReply            Reply
 	)
 	askNextNode := func() {
@@ -64,19 +64,24 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 		select {
 		case finished := <-outcomes:
 			if finished.err == nil {
+				for replica := range final.All() {
+					h.ranking.demoteNode(c.nodes[replica])
+				}
 				return finished.reply, nil
 			}
 			if ctx.Err() != nil {
 				continue
 			}
-			if h.mayBeAbsent && status.Code(finished.err) == codes.NotFound {
-				if notFound.Add(finished.node.index); notFound.Count() >= c.quorum {
+			// An honest node gives the final answer too, so it lowers a rank only if a reply disproves it.
+			if h.finalCount > 0 && status.Code(finished.err) == h.finalCode {
+				if final.Add(finished.node.index); final.Count() >= h.finalCount {
 					return noReply, finished.err
 				}
+			} else {
+				c.client.options.Logger.Debug("node call failed", "committee", c.index, "replica", finished.node.index, "error", finished.err)
+				h.ranking.demoteNode(finished.node)
 			}
-			lastFailure = fmt.Sprintf("; last failure, from replica %d: %v", finished.node.index, finished.err)
 			outstanding.Remove(finished.node.index)
-			h.ranking.demoteNode(finished.node)
 			if finished.node == newest {
 				askNextNode()
 			}
@@ -90,7 +95,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 				askNextNode()
 			}
 		case <-ctx.Done():
-			return noReply, fmt.Errorf("%w%s", c.explainFailure(context.Cause(ctx)), lastFailure)
+			return noReply, c.explainFailure(context.Cause(ctx))
 		case <-c.client.lifetime.Done():
 			return noReply, newUnavailableError(context.Cause(c.client.lifetime))
 		}

@@ -17,13 +17,18 @@ func (k attemptKey) isFirstOfHistory() bool {
 	return k.attempt == 1 && claim.GetOriginalID(k.claimID) == k.claimID
 }
 
-// submission is one Enqueue call. The submitter's mutex guards its mutable fields.
+// submission is one Enqueue or Resolve call. The submitter's mutex guards its mutable fields.
 type submission struct {
-	ctx     context.Context
-	key     attemptKey
-	digest  claim.Digest
-	encoded []byte
-	pending *Pending
+	ctx       context.Context
+	key       attemptKey
+	digest    claim.Digest
+	encoded   []byte
+	tokenName string
+	pending   *Pending
+	// resolution is the encoded request of a Resolve call, and nil otherwise. Such a submission has
+	// attempt 0 in its key and no digest. resolutionIndex is the index of its record once it is admitted.
+	resolution      []byte
+	resolutionIndex uint64
 	// stopWatchingContext cancels the callback that fails the submission when ctx ends.
 	stopWatchingContext func() bool
 
@@ -46,6 +51,8 @@ type submission struct {
 	// link is the submission's part in the run that is in flight, or nil.
 	link *link
 }
+
+func (s *submission) getByteCount() int { return len(s.encoded) + len(s.resolution) + len(s.tokenName) }
 
 // history orders the submissions of one original claim ID.
 //
@@ -119,7 +126,7 @@ func (h *history) startRun() {
 			break
 		}
 		isChainComplete = isChainComplete && expectsAdmission
-		byteCount += len(s.encoded)
+		byteCount += s.getByteCount()
 		s.link = &link{submission: s, predecessor: head}
 		s.wasChained = s.wasChained || len(head) > 0
 		if expectsAdmission {
@@ -134,6 +141,7 @@ func (h *history) startRun() {
 
 // expectsAdmission reports whether the ledger can admit s as a new attempt after head. Leaving
 // duplicates out of the chain keeps them from causing a mismatch of every submission after them.
+// A resolution is left out too, because only the ledger knows the head that follows it.
 func (s *submission) expectsAdmission(head []byte) bool {
 	for earlier := s.earlier; earlier != nil; earlier = earlier.earlier {
 		if earlier.isAttemptTaken || earlier.link != nil {
@@ -141,7 +149,7 @@ func (s *submission) expectsAdmission(head []byte) bool {
 			return false
 		}
 	}
-	return !s.isAttemptTaken && s.key.isFirstOfHistory() == (len(head) == 0)
+	return s.resolution == nil && !s.isAttemptTaken && s.key.isFirstOfHistory() == (len(head) == 0)
 }
 
 func (h *history) endRun() {

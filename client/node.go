@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -13,17 +15,11 @@ import (
 )
 
 const (
-	// A node sends several notifications a second, and is unresponsive after notificationTimeout
-	// without one.
-	notificationTimeout = 1500 * time.Millisecond
-	watchRetryInterval  = 100 * time.Millisecond
+	watchRetryInterval = 100 * time.Millisecond
 	// callTimeout and maxOutstandingCalls bound what the batched calls to a stalled node hold.
 	callTimeout         = 3 * time.Second
 	maxOutstandingCalls = 128
 )
-
-// clockOrigin turns monotonic times into integers that fit an atomic variable.
-var clockOrigin = time.Now()
 
 // node is the connection to one replica and what that replica last reported.
 type node struct {
@@ -31,12 +27,11 @@ type node struct {
 	index     int
 
 	connection atomic.Pointer[connection]
-	// responsiveUntil is a duration since clockOrigin; 0 while the node has no Watch stream.
-	responsiveUntil atomic.Int64
-	watchError      atomic.Pointer[string]
-	certifiedSize   atomic.Uint64
-	// headroom is nil while the node sets no limit.
-	headroom atomic.Pointer[uint32]
+	// report is nil while the node has no Watch stream. failureCode is then the codes.Code of the cause.
+	report      atomic.Pointer[nodeReport]
+	failureCode atomic.Uint32
+	// certifiedSize is that of the last report, and outlives the stream.
+	certifiedSize atomic.Uint64
 	// unprovenCount counts the claims that this node has admitted, and so has left out of its
 	// headroom, while their admission still lacks a quorum.
 	unprovenCount atomic.Int64
@@ -62,7 +57,8 @@ func newNode(committee *committee, index int) *node {
 func (n *node) dialReplica(membership *cluster.Membership) error {
 	client := n.committee.client
 	address := membership.Replicas[n.index].Address
-	channel, err := transport.Dial(address, client.key, membership.Keys[n.index])
+	dialOptions := append([]grpc.DialOption{transport.WithGenesis(membership.GenesisDigest)}, client.dialOptions...)
+	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
 	if err != nil {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
 	}
@@ -74,9 +70,9 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 	client.workers.Go(func() {
 		defer channel.Close()
 		for ctx.Err() == nil {
-			message := n.receiveNotifications(ctx, service).Error()
-			n.watchError.Store(&message)
-			n.responsiveUntil.Store(0)
+			err := n.receiveNotifications(ctx, service)
+			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
+			n.storeFailure(err)
 			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
 		}
 	})
@@ -98,26 +94,22 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}
-		n.responsiveUntil.Store(int64(time.Since(clockOrigin) + notificationTimeout))
 		if notification.Epoch > c.getEpoch() {
 			n.fetchEpochs()
 		}
 		for _, receipt := range notification.Receipts {
 			c.submitter.countReceipt(n, receipt)
 		}
-		n.headroom.Store(notification.Headroom)
+		notification.Receipts = nil
+		n.storeReport(notification)
 	}
 }
 
 func (n *node) getService() rpc.ClientServiceClient { return n.connection.Load().service }
 
-func (n *node) isResponsive() bool {
-	return int64(time.Since(clockOrigin)) < n.responsiveUntil.Load()
-}
-
 func (n *node) isOverloaded(unadmittedCount int) bool {
-	headroom := n.headroom.Load()
-	return headroom != nil && int64(*headroom) <= max(0, int64(unadmittedCount)-n.unprovenCount.Load()) && n.isResponsive()
+	report := n.getReport()
+	return report != nil && report.Headroom != nil && int64(*report.Headroom) <= max(0, int64(unadmittedCount)-n.unprovenCount.Load())
 }
 
 // startCall runs call in the background with callTimeout. It returns false, without running call,

@@ -62,6 +62,9 @@ type queryProgress struct {
 // runQuery asks all nodes about claimID, and calls isResolved whenever a quorum has replied and
 // something has changed, until it returns true.
 func (c *committee) runQuery(ctx context.Context, claimID string, isResolved func(*query, queryProgress) bool) error {
+	if err := c.checkAccess(); err != nil {
+		return err
+	}
 	q := &query{claimID: claimID, quorum: c.quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.nodes))}
 	c.lookups.addItem(q)
 	retryInterval := min(max(2*time.Duration(c.lookupLatency.Load()), minQueryRetryInterval), maxQueryRetryInterval)

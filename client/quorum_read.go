@@ -8,13 +8,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// selector describes a set of decisions, of which a read returns the newest.
+// selector describes a set of records, of which a read returns the newest.
 type selector struct {
-	// getIndex returns the log index that a node reports for the newest decision, or nil.
+	// getIndex returns the log index that a node reports for the newest record, or nil.
 	getIndex func(*wire.ClaimState) *uint64
-	// isAdmitted reports whether the node expects such a decision.
+	// isAdmitted reports whether the node expects such a record.
 	isAdmitted func(*wire.ClaimState) bool
-	matches    func(*claim.Decision) bool
+	matches    func(*provenRecord) bool
 }
 
 func selectClaim(claimID string) selector {
@@ -28,7 +28,9 @@ func selectClaim(claimID string) selector {
 			return index
 		},
 		isAdmitted: func(state *wire.ClaimState) bool { return len(state.Attempts) > 0 },
-		matches:    func(decision *claim.Decision) bool { return decision.ClaimID == claimID },
+		matches: func(proven *provenRecord) bool {
+			return proven.entry.Decision != nil && proven.entry.Decision.ClaimID == claimID
+		},
 	}
 }
 
@@ -41,31 +43,48 @@ func selectAttempt(claimID string, attempt int) selector {
 			return state.Attempts[attempt-1].RecordIndex
 		},
 		isAdmitted: func(state *wire.ClaimState) bool { return len(state.Attempts) >= attempt },
-		matches: func(decision *claim.Decision) bool {
-			return decision.ClaimID == claimID && decision.Attempt == attempt
+		matches: func(proven *provenRecord) bool {
+			decision := proven.entry.Decision
+			return decision != nil && decision.ClaimID == claimID && decision.Attempt == attempt
 		},
 	}
 }
 
+// selectHistory selects the decisions and the resolutions in the history of claimID.
 func selectHistory(claimID string) selector {
 	originalID := claim.GetOriginalID(claimID)
 	return selector{
-		getIndex:   func(state *wire.ClaimState) *uint64 { return state.LatestRecordIndex },
+		getIndex: func(state *wire.ClaimState) *uint64 {
+			return chooseNewerIndex(state.LatestRecordIndex, state.LatestResolutionRecordIndex)
+		},
 		isAdmitted: func(state *wire.ClaimState) bool { return state.AdmittedCount > 0 },
-		matches:    func(decision *claim.Decision) bool { return claim.GetOriginalID(decision.ClaimID) == originalID },
+		matches: func(proven *provenRecord) bool {
+			actualID, _ := proven.getHistoryPosition()
+			return actualID == originalID
+		},
 	}
 }
 
-func selectHistoryCommits(claimID string) selector {
+// selectSuperseding selects the commits and the resolutions in the history of claimID.
+func selectSuperseding(claimID string) selector {
 	history := selectHistory(claimID)
 	return selector{
-		getIndex:   func(state *wire.ClaimState) *uint64 { return state.LatestCommitRecordIndex },
+		getIndex: func(state *wire.ClaimState) *uint64 {
+			return chooseNewerIndex(state.LatestCommitRecordIndex, state.LatestResolutionRecordIndex)
+		},
 		isAdmitted: history.isAdmitted,
-		matches:    func(decision *claim.Decision) bool { return decision.IsCommit() && history.matches(decision) },
+		matches:    func(proven *provenRecord) bool { return proven.isSuperseding() && history.matches(proven) },
 	}
 }
 
-// quorumRead finds the newest certified decision of each selector.
+func chooseNewerIndex(first, second *uint64) *uint64 {
+	if first == nil || second != nil && *second > *first {
+		return second
+	}
+	return first
+}
+
+// quorumRead finds the newest certified record of each selector.
 //
 // It finishes once a quorum of replies report nothing newer than the records that it has
 // verified. A certified record was executed by a quorum, and any two quorums share an honest
@@ -130,11 +149,8 @@ func (r *quorumRead) applyProgress(q *query, progress queryProgress) bool {
 }
 
 func (r *quorumRead) addRecord(proven *provenRecord) {
-	if proven.entry.Decision == nil {
-		return
-	}
 	for position, selector := range r.selectors {
-		if r.isNewer(position, proven.certificate.Index) && selector.matches(proven.entry.Decision) {
+		if r.isNewer(position, proven.certificate.Index) && selector.matches(proven) {
 			r.newest[position] = proven
 		}
 	}

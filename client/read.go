@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -10,13 +12,13 @@ import (
 )
 
 // Get returns the commit of claimID, or else its latest abort. SupersededBy names the claim ID of
-// the history's newest commit if that is a later one. Like every read, Get is linearizable, and
-// returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
+// the history's newest commit or resolution if that is a later one. Like every read, Get is
+// linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
-		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectHistoryCommits(claimID))
+		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID))
 		if err != nil {
 			return nil, err
 		}
@@ -30,58 +32,156 @@ func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error
 	}
 }
 
-// GetLatest returns the newest commit in the history of claimID, or else the newest abort.
-func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
-	defer cancel()
-	var firstAbort *provenRecord
-	for {
-		newest, err := c.readNewest(ctx, claimID, selectHistory(claimID), selectHistoryCommits(claimID))
-		switch {
-		case err != nil:
-			return nil, err
-		case newest[1] != nil:
-			return newest[1].buildResult(), nil
-		case firstAbort != nil:
-			return firstAbort.buildResult(), nil
-		case newest[0].entry.Decision.Sequence == 1:
-			return newest[0].buildResult(), nil
-		}
-		// The abort may be newer than the replies, which then may omit a commit before it. A
-		// second read covers every record before the abort.
-		firstAbort = newest[0]
-	}
+// LatestState is the current state of a history.
+type LatestState struct {
+	// Result is the history's newest commit, or else its newest abort.
+	verify.Result
+	// Resolution is the history's newest resolution, unless a commit follows it.
+	Resolution *verify.Event `json:"resolution,omitzero"`
+	// OwedCents is the total that is owed on the history; see record.Entry.GetOwedCents.
+	OwedCents int64 `json:"owed_cents"`
+	// Sequence is that of the history's newest record, which a resolution names as its expected sequence.
+	Sequence uint64 `json:"sequence"`
 }
 
-// GetHistory returns every result in the history of claimID, in order.
-func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Result, error) {
+// History holds every record of a history. Decisions and resolutions share one sequence.
+type History struct {
+	Results     []verify.Result `json:"results"`
+	Resolutions []verify.Event  `json:"resolutions"`
+	// OwedCents and Sequence are as in LatestState.
+	OwedCents int64  `json:"owed_cents"`
+	Sequence  uint64 `json:"sequence"`
+}
+
+// GetLatest returns the newest commit in the history of claimID, or else the newest abort.
+func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result, error) {
+	state, err := c.GetLatestState(ctx, claimID)
+	if err != nil {
+		return nil, err
+	}
+	return &state.Result, nil
+}
+
+// GetLatestState is GetLatest with the history's resolution and the amount that is owed. All of it is
+// derived from the newest record and the records before it, so it describes a single moment.
+func (c *Client) GetLatestState(ctx context.Context, claimID string) (*LatestState, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
-	// Decisions carry their sequence numbers, so the newest one proves how many precede it, and
-	// one node can supply the rest.
-	var records []*provenRecord
-	for precedingCount := newest[0].entry.Decision.Sequence - 1; uint64(len(records)) < precedingCount; {
-		count := min(precedingCount-uint64(len(records)), maxRecordCount)
-		page, err := c.findCommittee(claimID).readHistoryPage(ctx, claim.GetOriginalID(claimID), uint64(len(records))+1, int(count))
-		if err != nil {
+	var (
+		state                LatestState
+		decision, resolution *provenRecord
+		isOwedKnown          bool
+	)
+	hasCommit := func() bool { return decision != nil && decision.entry.Decision.IsCommit() }
+	visitRecord := func(proven *provenRecord) (isDone bool) {
+		if !isOwedKnown {
+			state.OwedCents, isOwedKnown = proven.entry.GetOwedCents()
+		}
+		switch {
+		case hasCommit():
+		case proven.entry.Resolution != nil:
+			resolution = cmp.Or(resolution, proven)
+		case decision == nil || proven.entry.Decision.IsCommit():
+			decision = proven
+		}
+		return isOwedKnown && hasCommit()
+	}
+	if !visitRecord(newest[0]) {
+		if err := c.visitEarlierRecords(ctx, newest[0], visitRecord); err != nil {
 			return nil, err
 		}
-		records = append(records, page...)
 	}
-	records = append(records, newest[0])
+	// decision is set, because every history starts with one.
+	state.Result = *decision.buildResult()
+	_, state.Sequence = newest[0].getHistoryPosition()
+	if resolution != nil {
+		state.Resolution = new(resolution.buildEvent())
+		markSuperseded(&state.Result, resolution)
+	}
+	return &state, nil
+}
 
-	results := make([]verify.Result, len(records))
-	var newestCommit *provenRecord
-	for position := len(records) - 1; position >= 0; position-- {
-		results[position] = *records[position].buildResult()
-		markSuperseded(&results[position], newestCommit)
-		if newestCommit == nil && results[position].Decision.IsCommit() {
-			newestCommit = records[position]
+// GetHistory returns every result in the history of claimID, in order.
+func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Result, error) {
+	full, err := c.GetFullHistory(ctx, claimID)
+	if err != nil {
+		return nil, err
+	}
+	return full.Results, nil
+}
+
+// GetFullHistory is GetHistory with the history's resolutions and the amount that is owed.
+func (c *Client) GetFullHistory(ctx context.Context, claimID string) (*History, error) {
+	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
+	if err != nil {
+		return nil, err
+	}
+	var (
+		full        History
+		superseding *provenRecord
+		isOwedKnown bool
+	)
+	visitRecord := func(proven *provenRecord) (isDone bool) {
+		if !isOwedKnown {
+			full.OwedCents, isOwedKnown = proven.entry.GetOwedCents()
+		}
+		if proven.entry.Resolution != nil {
+			full.Resolutions = append(full.Resolutions, proven.buildEvent())
+		} else {
+			result := proven.buildResult()
+			markSuperseded(result, superseding)
+			full.Results = append(full.Results, *result)
+		}
+		if superseding == nil && proven.isSuperseding() {
+			superseding = proven
+		}
+		return false
+	}
+	visitRecord(newest[0])
+	if err := c.visitEarlierRecords(ctx, newest[0], visitRecord); err != nil {
+		return nil, err
+	}
+	slices.Reverse(full.Results)
+	slices.Reverse(full.Resolutions)
+	_, full.Sequence = newest[0].getHistoryPosition()
+	return &full, nil
+}
+
+// visitEarlierRecords visits the records of a history that precede last, newest first, until visit
+// returns true. Records carry their sequence numbers, so last proves how many precede it, and any one
+// node can supply them. The pages grow, because most callers need only the first record.
+func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, visit func(*provenRecord) (isDone bool)) error {
+	originalID, sequence := last.getHistoryPosition()
+	for pageSize := uint64(2); sequence > 1; pageSize = min(16*pageSize, maxRecordCount) {
+		count := min(pageSize, sequence-1)
+		sequence -= count
+		page, err := c.findCommittee(originalID).readHistoryPage(ctx, originalID, sequence, int(count))
+		if err != nil {
+			return err
+		}
+		for _, proven := range slices.Backward(page) {
+			if visit(proven) {
+				return nil
+			}
 		}
 	}
-	return results, nil
+	return nil
+}
+
+// getHistoryPosition returns the zero values for a record that belongs to no history.
+func (r *provenRecord) getHistoryPosition() (originalID string, sequence uint64) {
+	claimID, sequence, _ := r.entry.GetHistoryPosition()
+	return claim.GetOriginalID(claimID), sequence
+}
+
+// isSuperseding reports whether the record is a commit or a resolution, either of which supersedes
+// the earlier claim IDs of its history.
+func (r *provenRecord) isSuperseding() bool {
+	return r.entry.Resolution != nil || r.entry.Decision != nil && r.entry.Decision.IsCommit()
 }
 
 func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...selector) ([]*provenRecord, error) {
@@ -93,16 +193,16 @@ func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...se
 	return c.findCommittee(claimID).readNewest(ctx, claimID, selectors...)
 }
 
-func markSuperseded(result *verify.Result, newestCommit *provenRecord) {
-	if newestCommit == nil || newestCommit.certificate.Index <= result.Certificate.Index {
+func markSuperseded(result *verify.Result, superseding *provenRecord) {
+	if superseding == nil || superseding.certificate.Index <= result.Certificate.Index {
 		return
 	}
-	if claimID := newestCommit.entry.Decision.ClaimID; claimID != result.Decision.ClaimID {
+	if claimID, _, _ := superseding.entry.GetHistoryPosition(); claimID != result.Decision.ClaimID {
 		result.SupersededBy = claimID
 	}
 }
 
-// readHistoryPage returns the count decisions of a history from firstSequence, which must exist.
+// readHistoryPage returns the count records of a history from firstSequence, which must exist.
 func (c *committee) readHistoryPage(ctx context.Context, originalID string, firstSequence uint64, count int) ([]*provenRecord, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.client.options.ReadTimeout)
 	defer cancel()
@@ -113,16 +213,16 @@ func (c *committee) readHistoryPage(ctx context.Context, originalID string, firs
 			return nil, err
 		}
 		if len(response.RecordIndexes) != count {
-			return nil, fmt.Errorf("the reply lists %d of %d decisions", len(response.RecordIndexes), count)
+			return nil, fmt.Errorf("the reply lists %d of %d records", len(response.RecordIndexes), count)
 		}
 		records, err := n.getRecords(ctx, response.RecordIndexes)
 		if err != nil {
 			return nil, err
 		}
 		for offset, proven := range records {
-			decision, sequence := proven.entry.Decision, firstSequence+uint64(offset)
-			if decision == nil || decision.Sequence != sequence || claim.GetOriginalID(decision.ClaimID) != originalID {
-				return nil, n.reportInvalidReply(fmt.Errorf("record %d is not decision %d of the history", proven.certificate.Index, sequence))
+			sequence := firstSequence + uint64(offset)
+			if actualID, actualSequence := proven.getHistoryPosition(); actualID != originalID || actualSequence != sequence {
+				return nil, n.reportInvalidReply(fmt.Errorf("record %d does not have sequence %d in the history", proven.certificate.Index, sequence))
 			}
 		}
 		return records, nil

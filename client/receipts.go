@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -20,6 +21,8 @@ var conflictCodes = map[wire.AdmissionStatus]string{
 	wire.AdmissionStatus_ADMISSION_STATUS_ATTEMPT_LIMIT:                CodeAttemptLimit,
 	wire.AdmissionStatus_ADMISSION_STATUS_SUPERSEDED:                   CodeSuperseded,
 	wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL:             CodeUnknownOriginal,
+	wire.AdmissionStatus_ADMISSION_STATUS_RESOLVED:                     CodeResolved,
+	wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE:               CodeStaleSequence,
 }
 
 // receiptTally counts the receipts for one link, over all executions of its batch.
@@ -30,8 +33,8 @@ type receiptTally struct {
 	// admitted holds the nodes that report an admission or a duplicate. undecided holds those of
 	// them that report no decision.
 	admitted, undecided replicaset.Set
-	// refusals holds each node's last refusal, by replica.
-	refusals []*wire.Receipt
+	// answers holds, by replica, each node's last receipt of the kinds that f+1 nodes prove.
+	answers []*wire.Receipt
 }
 
 func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
@@ -45,10 +48,14 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	for position, l := range sent.links {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:
-		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, current.Status == wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
-			b.countAdmissionLocked(n, l, current)
+		case current.Status != wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && current.Status != wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
+			if b.addEqualReceiptLocked(n, l, current) {
+				b.applyRefusalLocked(l, current)
+			}
+		case l.submission.resolution != nil:
+			b.countResolutionLocked(n, l, current)
 		default:
-			b.countRefusalLocked(n, l, current)
+			b.countAdmissionLocked(n, l, current)
 		}
 	}
 }
@@ -76,24 +83,34 @@ func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt
 	}
 }
 
-func (b *submitter) countRefusalLocked(n *node, l *link, receipt *wire.Receipt) {
-	if l.tally.refusals == nil {
-		l.tally.refusals = make([]*wire.Receipt, len(b.committee.nodes))
+// countResolutionLocked finishes a resolution once f+1 nodes name the same record. Its caller then
+// waits for the record's certificate, so no quorum of receipts is needed.
+func (b *submitter) countResolutionLocked(n *node, l *link, receipt *wire.Receipt) {
+	if s := l.submission; b.addEqualReceiptLocked(n, l, &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, RecordIndex: receipt.RecordIndex}) {
+		s.resolutionIndex = receipt.GetRecordIndex()
+		b.finishLocked(s, true)
+		s.pending.resolveAdmission(nil)
 	}
-	l.tally.refusals[n.index] = receipt
+}
+
+// addEqualReceiptLocked stores the receipt of n, and reports whether f+1 nodes have sent an equal one.
+func (b *submitter) addEqualReceiptLocked(n *node, l *link, receipt *wire.Receipt) bool {
+	if l.tally.answers == nil {
+		l.tally.answers = make([]*wire.Receipt, len(b.committee.nodes))
+	}
+	l.tally.answers[n.index] = receipt
 	equalCount := 0
-	for _, other := range l.tally.refusals {
+	for _, other := range l.tally.answers {
 		if other != nil && areReceiptsEqual(receipt, other) {
 			equalCount++
 		}
 	}
-	if equalCount >= b.committee.witnessCount {
-		b.applyRefusalLocked(l, receipt)
-	}
+	return equalCount >= b.committee.witnessCount
 }
 
 func areReceiptsEqual(first, second *wire.Receipt) bool {
 	return first.Status == second.Status && bytes.Equal(first.HeadDigest, second.HeadDigest) &&
+		first.Field == second.Field && first.Detail == second.Detail &&
 		(first.RecordIndex == nil) == (second.RecordIndex == nil) && first.GetRecordIndex() == second.GetRecordIndex()
 }
 
@@ -101,6 +118,8 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	s := l.submission
 	code, isConflict := conflictCodes[receipt.Status]
 	switch {
+	case code == CodeUnknownOriginal && s.resolution != nil && !s.wasChained:
+		b.failLocked(s, ErrNotFound)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH,
 		code == CodeUnknownOriginal && len(l.predecessor) > 0:
 		// In the second case a node may have dropped the batch that holds the original.
@@ -111,11 +130,19 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.resolveLinkLocked(l)
 	case code == CodeUnknownOriginal && s.wasChained:
 		b.failLocked(s, newUnavailableError(errors.New("the original claim is not admitted, and its signed submission may still be")))
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION:
+		b.failLocked(s, &claim.FieldError{Field: receipt.Field, Problem: receipt.Detail})
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK:
+		b.failLocked(s, fmt.Errorf("%w: %s", ErrFailedCheck, receipt.Detail))
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED:
+		b.failLocked(s, claimRequiredError{receipt.GetRecordIndex()})
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED:
+		b.failLocked(s, ErrKeyRevoked)
 	case !isConflict:
 		// An earlier execution of the same claim may have admitted it.
 		b.failLocked(s, newUnavailableError(fmt.Errorf("the committee answered %s", receipt.Status)))
 	case receipt.RecordIndex == nil:
-		b.failLocked(s, &ConflictError{Code: code})
+		b.failLocked(s, &ConflictError{Code: code, Detail: receipt.Detail})
 	default:
 		b.finishLocked(s, false)
 		go func() { s.pending.resolveAdmission(b.committee.buildConflictError(s.ctx, code, *receipt.RecordIndex)) }()

@@ -3,12 +3,9 @@ package client
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
-	"time"
 
 	"github.com/go-json-experiment/json"
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -21,18 +18,7 @@ const maxStatusBytes = 1 << 20
 // quorum of reports so that each number lies between two honest reports, and each other value is
 // one that an honest node reported.
 func (c *Client) GetStatus(ctx context.Context) ([]record.Status, error) {
-	statuses := make([]record.Status, len(c.committees))
-	var group errgroup.Group
-	for index, committee := range c.committees {
-		group.Go(func() (err error) {
-			statuses[index], err = committee.readStatus(ctx)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	return statuses, nil
+	return mapCommittees(c, func(committee *committee) (record.Status, error) { return committee.readStatus(ctx) })
 }
 
 // GetCommitteeStatus is GetStatus for one committee.
@@ -70,45 +56,35 @@ func (c *Client) ListEvidence(ctx context.Context) ([]verify.Event, error) {
 func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.client.options.ReadTimeout)
 	defer cancel()
-	type reply struct {
-		replica int
-		report  any
-	}
-	replies := make(chan reply)
-	askNodes := func() {
-		for _, n := range c.nodes {
-			n.startCall(func(callContext context.Context) {
-				response, err := n.getService().GetStatus(callContext, &wire.StatusRequest{})
-				var report map[string]any
-				if err != nil || len(response.Status) > maxStatusBytes || json.Unmarshal(response.Status, &report) != nil {
-					return
-				}
-				select {
-				case replies <- reply{n.index, report}:
-				case <-ctx.Done():
-				}
-			})
+	var status record.Status
+	err := pollNodes(ctx, c, readStatusReport, func(reports []any) bool {
+		if len(reports) < c.quorum {
+			return false
 		}
+		var err error
+		status, err = mergeStatus(reports, c.witnessCount)
+		return err == nil
+	})
+	if err != nil {
+		return record.Status{}, err
 	}
-	ticker := time.NewTicker(hedgeDelay)
-	defer ticker.Stop()
-	reports := map[int]any{}
-	for askNodes(); ; {
-		select {
-		case received := <-replies:
-			reports[received.replica] = received.report
-			if len(reports) < c.quorum {
-				continue
-			}
-			if status, err := mergeStatus(slices.Collect(maps.Values(reports)), c.witnessCount); err == nil {
-				return status, nil
-			}
-		case <-ticker.C:
-			askNodes()
-		case <-ctx.Done():
-			return record.Status{}, c.explainFailure(context.Cause(ctx))
-		case <-c.client.lifetime.Done():
-			return record.Status{}, newUnavailableError(context.Cause(c.client.lifetime))
-		}
+	// A node's own notifications are newer than the ledger's view, and can only count against itself.
+	for index := range min(len(status.Replicas), len(c.nodes)) {
+		replica, health := &status.Replicas[index], c.nodes[index].getHealth()
+		replica.Stalled = health.Stalled
+		replica.ModelAvailable = replica.ModelAvailable && (health.ModelAvailable || !health.Reachable)
 	}
+	status.FaultBudget = record.NewFaultBudget(status.Replicas)
+	return status, nil
+}
+
+// readStatusReport returns the node's status as a decoded JSON object.
+func readStatusReport(ctx context.Context, n *node) (any, error) {
+	response, err := n.getService().GetStatus(ctx, &wire.StatusRequest{}, grpc.MaxCallRecvMsgSize(maxStatusBytes))
+	if err != nil {
+		return nil, err
+	}
+	var report map[string]any
+	err = json.Unmarshal(response.Status, &report)
+	return report, err
 }

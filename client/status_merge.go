@@ -22,8 +22,6 @@ func mergeStatus(reports []any, witnessCount int) (record.Status, error) {
 	if err := json.Unmarshal(encoded, &status); err != nil {
 		return status, err
 	}
-	// Derived from the merged replicas, so that the two agree.
-	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status, nil
 }
 

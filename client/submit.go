@@ -43,7 +43,7 @@ func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Resu
 // Submit returns once a quorum has admitted subject, now or earlier. It retries through
 // partitions and restarts until ctx ends, and then returns ErrUnavailable: the claim may still be
 // admitted, but never after a later submission to its history. The other errors are
-// ErrOverloaded, *ConflictError and those of claim.Claim.Validate.
+// ErrOverloaded, ErrModelsUnavailable, ErrKeyRevoked, *ConflictError and *claim.FieldError.
 func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
 	pending, err := c.Enqueue(ctx, subject)
 	if err != nil {
@@ -73,27 +73,37 @@ func (c *Client) enqueueAfter(ctx context.Context, subject *claim.Claim, depende
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
+	facts := subject.GetFacts()
+	s := &submission{key: attemptKey{subject.ID, subject.Attempt}, digest: facts.ComputeDigest(), encoded: subject.Encode()}
+	return s, c.startSubmission(ctx, s, dependency)
+}
+
+// startSubmission completes s, of which the key and the content are set, and queues it.
+func (c *Client) startSubmission(ctx context.Context, s, dependency *submission) error {
 	if ctx.Err() != nil {
-		return nil, newUnavailableError(context.Cause(ctx))
+		return newUnavailableError(context.Cause(ctx))
+	}
+	s.tokenName, _ = ctx.Value(tokenNameKey{}).(string)
+	if err := claim.ValidateTokenName(s.tokenName); s.tokenName != "" && err != nil {
+		return err
+	}
+	committee := c.findCommittee(s.key.claimID)
+	if err := committee.checkAccess(); err != nil {
+		return err
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
-	facts := subject.GetFacts()
-	s := &submission{
-		ctx:     ctx,
-		key:     attemptKey{subject.ID, subject.Attempt},
-		digest:  facts.ComputeDigest(),
-		encoded: subject.Encode(),
-		pending: &Pending{client: c, abandon: abandon, resolved: make(chan struct{})},
-	}
-	committee := c.findCommittee(subject.ID)
+	s.ctx, s.pending = ctx, &Pending{client: c, abandon: abandon, resolved: make(chan struct{})}
+	// During an outage of the models, the preparation tells a repeated submission from a new one.
+	needsPreparation := !s.key.isFirstOfHistory() || committee.checkModels() != nil
+	s.isPrepared = !needsPreparation
 	if err := committee.submitter.enqueueSubmission(s, dependency); err != nil {
 		abandon(err)
-		return nil, err
+		return err
 	}
-	if !s.key.isFirstOfHistory() {
+	if needsPreparation {
 		go committee.prepareSubmission(s)
 	}
-	return s, nil
+	return nil
 }
 
 // WaitAdmitted blocks until the admission is proven or the context of Enqueue ends, and returns
@@ -155,6 +165,9 @@ func (c *committee) prepareSubmission(s *submission) {
 	hint, err := c.readHistoryHint(s.ctx, s.key)
 	if err == nil && s.key.attempt > 1 && !hint.isAttemptTaken {
 		hint.isAttemptTaken, err = c.checkPreviousAttempt(s.ctx, s.key)
+	}
+	if err == nil && !hint.isAttemptTaken && s.resolution == nil {
+		err = c.checkModels()
 	}
 	c.submitter.finishPreparation(s, hint, err)
 }

@@ -61,8 +61,7 @@ func (b *submitter) enqueueSubmission(s, dependency *submission) error {
 	}
 	h.appendSubmission(s)
 	b.unadmittedCount++
-	b.unadmittedBytes += len(s.encoded)
-	s.isPrepared = s.key.isFirstOfHistory()
+	b.unadmittedBytes += s.getByteCount()
 	s.stopWatchingContext = context.AfterFunc(s.ctx, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
@@ -75,13 +74,13 @@ func (b *submitter) enqueueSubmission(s, dependency *submission) error {
 func (b *submitter) checkCapacityLocked(s *submission) error {
 	options := b.committee.client.options
 	waiterCount, isInFlight := b.committee.follower.inspectWaiters(s.digest)
-	isFull := b.unadmittedCount >= options.MaxUnadmittedCount || b.unadmittedBytes+len(s.encoded) > options.MaxUnadmittedBytes
+	isFull := b.unadmittedCount >= options.MaxUnadmittedCount || b.unadmittedBytes+s.getByteCount() > options.MaxUnadmittedBytes
 	switch {
 	case isInFlight && isFull:
 		// ErrOverloaded would tell the caller that the claim is not admitted.
 		return newUnavailableError(errors.New("the submission queue is full, and an earlier submission of this claim is in flight"))
-	case isInFlight:
-		// A duplicate causes no model calls, so the load of the nodes is no reason to refuse it.
+	case isInFlight, s.resolution != nil && !isFull:
+		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
 	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
 		return ErrOverloaded
@@ -121,7 +120,7 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 	}
 	s.stopWatchingContext()
 	b.unadmittedCount--
-	b.unadmittedBytes -= len(s.encoded)
+	b.unadmittedBytes -= s.getByteCount()
 	if !isAdmitted && s.pending.waiter != nil {
 		b.committee.follower.releaseWaiter(s.pending.waiter)
 	}
@@ -213,7 +212,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
 		}
 		for _, l := range h.run {
-			if pending := l.submission.pending; pending.waiter == nil {
+			if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {
 				pending.waiter = b.committee.follower.addWaiter(l.submission.digest)
 			}
 			b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)

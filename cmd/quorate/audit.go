@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/cli/display"
+	"github.com/lorvane/quorate/verify"
 )
 
 func newAuditCommand() *cobra.Command {
@@ -19,12 +20,18 @@ and rationales. "quorate verify" recomputes the decision from it offline.`,
 	}
 	flags := addGatewayFlags(command)
 	command.Flags().Bool("json", true, "the bundle is always JSON")
+	attempt := command.Flags().Int("attempt", 0, "audit this attempt instead of the commit or the latest abort")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := flags.newClient()
 		if err != nil {
 			return err
 		}
-		bundle, err := gateway.GetAudit(command.Context(), arguments[0])
+		var bundle *verify.AuditBundle
+		if command.Flags().Changed("attempt") {
+			bundle, err = gateway.GetAttemptAudit(command.Context(), arguments[0], *attempt)
+		} else {
+			bundle, err = gateway.GetAudit(command.Context(), arguments[0])
+		}
 		if err != nil {
 			return fmt.Errorf("audit %q: %w", arguments[0], err)
 		}

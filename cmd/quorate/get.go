@@ -3,12 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/cli/display"
-	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/verify"
 )
 
 func newGetCommand() *cobra.Command {
@@ -21,49 +20,38 @@ unknown or still pending, or if no quorum answers.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addGatewayFlags(command)
-	command.Flags().BoolVar(&isLatest, "latest", false, "print the newest commit among the claim and its amendments, or else the newest abort")
-	command.Flags().BoolVar(&isHistory, "history", false, "print every decision on the claim and its amendments")
+	command.Flags().BoolVar(&isLatest, "latest", false, "print the newest commit among the claim and its amendments, or else the newest abort, with any later resolution and the amount owed")
+	command.Flags().BoolVar(&isHistory, "history", false, "print every decision and resolution on the claim and its amendments")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each result with its certificate as one line of JSON")
 	command.MarkFlagsMutuallyExclusive("latest", "history")
 
-	readResults := func(ctx context.Context, gateway *api.Client, claimID string) ([]verify.Result, error) {
-		if isHistory {
-			return gateway.GetHistory(ctx, claimID)
-		}
-		read := gateway.Get
-		if isLatest {
-			read = gateway.GetLatest
-		}
-		result, err := read(ctx, claimID)
-		if err != nil {
-			return nil, err
-		}
-		return []verify.Result{*result}, nil
-	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		gateway, err := flags.newClient()
 		if err != nil {
 			return err
 		}
-		results, err := readResults(command.Context(), gateway, arguments[0])
-		if err != nil {
-			return fmt.Errorf("get %q: %w", arguments[0], err)
+		switch claimID := arguments[0]; {
+		case isHistory && isJSON:
+			return printClaimRead(command, claimID, gateway.GetFullHistory, display.WriteHistoryJSON, false)
+		case isHistory:
+			return printClaimRead(command, claimID, gateway.GetFullHistory, display.WriteHistory, false)
+		case isLatest:
+			return printClaimRead(command, claimID, gateway.GetLatestState, display.WriteLatestState, isJSON)
+		default:
+			return printClaimRead(command, claimID, gateway.Get, display.WriteResult, isJSON)
 		}
-		output := command.OutOrStdout()
-		for index := range results {
-			if isJSON {
-				err = display.WriteJSON(output, results[index])
-			} else {
-				if index > 0 {
-					fmt.Fprintln(output)
-				}
-				err = display.WriteResult(output, &results[index])
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
 	}
 	return command
+}
+
+// printClaimRead prints the result of read with write, or as one line of JSON if isOneLine is set.
+func printClaimRead[Body any](command *cobra.Command, claimID string, read func(context.Context, string) (Body, error), write func(io.Writer, Body) error, isOneLine bool) error {
+	body, err := read(command.Context(), claimID)
+	if err != nil {
+		return fmt.Errorf("get %q: %w", claimID, err)
+	}
+	if isOneLine {
+		return display.WriteJSON(command.OutOrStdout(), body)
+	}
+	return write(command.OutOrStdout(), body)
 }

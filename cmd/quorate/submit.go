@@ -1,14 +1,17 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/cli/batch"
 )
 
@@ -18,6 +21,7 @@ type submitFlags struct {
 	gateway          *gatewayFlags
 	read             batch.ReadOptions
 	submit           batch.SubmitOptions
+	policyPath       string
 	useCSV, isDryRun bool
 }
 
@@ -54,6 +58,7 @@ func newSubmitCommand() *cobra.Command {
 	set.StringVar(&flags.read.DateOrder, "date-order", "", "order of CSV dates such as 01/02/2027: dmy or mdy")
 	set.StringVar(&flags.read.ThousandsSeparator, "thousands-separator", "", `thousands separator of CSV amounts: "," or "."`)
 	set.BoolVar(&flags.read.IgnoreUnknownColumns, "ignore-unknown-columns", false, "skip CSV columns that are not claim fields")
+	set.StringVar(&flags.policyPath, "policy", "", "policy `file` that gives the types of the CSV columns facts.NAME (default: the gateway's policy)")
 	command.MarkFlagsMutuallyExclusive("json", "csv")
 	command.MarkFlagsMutuallyExclusive("dry-run", "csv")
 	return command
@@ -63,6 +68,7 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 	if f.submit.Concurrency < 1 || f.submit.Concurrency > maxSubmitConcurrency {
 		return fmt.Errorf("--concurrency must be between 1 and %d, got %d", maxSubmitConcurrency, f.submit.Concurrency)
 	}
+	f.read.LoadPolicy = sync.OnceValues(func() (*checker.Policy, error) { return f.loadPolicy(command.Context()) })
 	if f.isDryRun {
 		return batch.PrintClaims(batch.ReadRows(input, f.read), command.OutOrStdout(), command.ErrOrStderr())
 	}
@@ -84,4 +90,20 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 		return errors.Join(fmt.Errorf("stopped before the end of the input, which is safe to submit again: %w", err), rowErr)
 	}
 	return rowErr
+}
+
+func (f *submitFlags) loadPolicy(ctx context.Context) (*checker.Policy, error) {
+	if f.policyPath != "" {
+		document, err := os.ReadFile(f.policyPath)
+		if err != nil {
+			return nil, fmt.Errorf("--policy: %w", err)
+		}
+		return checker.ParsePolicy(document)
+	}
+	gateway, err := f.gateway.newClient()
+	if err != nil {
+		return nil, fmt.Errorf("the types of the facts need --policy or a gateway: %w", err)
+	}
+	defer gateway.Close()
+	return gateway.GetPolicy(ctx, 0)
 }

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
 )
 
 // minAdmissionTimeout is the time that a submission has for its admission, however short its wait.
@@ -55,9 +57,17 @@ func serveClaimRead[Body any](read func(ctx context.Context, claimID string) (Bo
 	}
 }
 
-func (h *handler) readHistory(ctx context.Context, claimID string) (api.HistoryResponse, error) {
-	results, err := h.client.GetHistory(ctx, claimID)
-	return api.HistoryResponse{Results: results}, err
+func (h *handler) readAudit(r *request) (any, error) {
+	attempt, err := r.getInteger("attempt", 0, 1, claim.MaxAttempt)
+	if err != nil {
+		return nil, err
+	}
+	return serveClaimRead(func(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+		if attempt == 0 {
+			return h.client.GetAudit(ctx, claimID)
+		}
+		return h.client.GetAttemptAudit(ctx, claimID, attempt)
+	})(r)
 }
 
 func newPendingResponse(claimID string) *api.PendingResponse {

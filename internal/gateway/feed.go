@@ -2,11 +2,12 @@ package gateway
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -15,52 +16,82 @@ const minScanDuration = time.Second
 
 var allOutcomes = []claim.Outcome{claim.SemanticCommit, claim.VerdictCommit, claim.Abort}
 
+// pageReader reads the page after cursor. It reports whether that page is worth returning at once.
+type pageReader func(cursor string, limit int) (nextCursor string, isUseful bool, err error)
+
 func (h *handler) readFeed(r *request) (any, error) {
-	query, err := r.getFeedQuery()
+	outcomes, err := getEnumList(r, "outcome", allOutcomes)
 	if err != nil {
 		return nil, err
 	}
-	if query.Cursor == api.CursorNow {
-		if query.Cursor, err = h.client.GetTailCursor(r.Context(), 0); err != nil {
-			return nil, err
+	period, err := r.getPeriod()
+	if err != nil {
+		return nil, err
+	}
+	var page client.Page
+	err = h.pollLog(r, func(cursor string, limit int) (_ string, _ bool, err error) {
+		page, err = h.client.ReadPeriod(r.Context(), period, cursor, limit)
+		if len(outcomes) > 0 {
+			page.Events = nil
+			page.Results = slices.DeleteFunc(page.Results, func(result verify.Result) bool {
+				return !slices.Contains(outcomes, result.Decision.Outcome)
+			})
+		}
+		return page.Cursor, page.Complete || len(page.Results)+len(page.Events) > 0, err
+	})
+	return page, err
+}
+
+func (h *handler) readPayments(r *request) (any, error) {
+	var page client.PaymentPage
+	err := h.pollLog(r, func(cursor string, limit int) (_ string, _ bool, err error) {
+		page, err = h.client.ReadPayments(r.Context(), cursor, limit)
+		return page.Cursor, len(page.Payments) > 0, err
+	})
+	return page, err
+}
+
+// pollLog applies the parameters after, limit and wait. It calls readPage until a page is useful, or
+// the wait is over.
+func (h *handler) pollLog(r *request, readPage pageReader) error {
+	limit, err := r.getLimit()
+	if err != nil {
+		return err
+	}
+	wait, err := r.getWait(0)
+	if err != nil {
+		return err
+	}
+	cursor := r.query.Get("after")
+	if cursor == api.CursorNow {
+		if cursor, err = h.client.GetTailCursor(r.Context(), 0); err != nil {
+			return err
 		}
 	}
 	start := time.Now()
-	waitContext, cancel := h.limitWait(r.Context(), start.Add(query.Wait))
+	waitContext, cancel := h.limitWait(r.Context(), start.Add(wait))
 	defer cancel()
 	for {
-		page, err := h.client.ReadFeed(r.Context(), query.Cursor, query.Limit)
-		if err != nil {
-			return nil, err
+		var isUseful bool
+		if cursor, isUseful, err = readPage(cursor, limit); err != nil {
+			return err
 		}
-		if len(query.Outcomes) > 0 {
-			page.Events = nil
-			page.Results = slices.DeleteFunc(page.Results, func(result verify.Result) bool {
-				return !slices.Contains(query.Outcomes, result.Decision.Outcome)
-			})
-		}
-		query.Cursor = page.Cursor
 		isScanOver := waitContext.Err() != nil && time.Since(start) >= minScanDuration
 		// WaitFeed returns at once, even after the wait, if unread records remain.
-		if len(page.Results)+len(page.Events) > 0 || isScanOver || h.client.WaitFeed(waitContext, query.Cursor) != nil {
-			return page, nil
+		if isUseful || isScanOver || h.client.WaitFeed(waitContext, cursor) != nil {
+			return nil //nolint:nilerr // The end of the wait returns the empty page.
 		}
 	}
 }
 
-func (r *request) getFeedQuery() (query api.FeedQuery, err error) {
-	query.Cursor = r.query.Get("after")
-	if query.Limit, err = r.getInteger("limit", api.DefaultFeedLimit, 1, api.MaxFeedLimit); err != nil {
-		return query, err
+func (h *handler) readQueue(r *request) (any, error) {
+	limit, err := r.getLimit()
+	if err != nil {
+		return nil, err
 	}
-	if r.query.Has("outcome") {
-		for name := range strings.SplitSeq(r.query.Get("outcome"), ",") {
-			if !slices.Contains(allOutcomes, claim.Outcome(name)) {
-				return query, newParameterProblem("outcome", "%q is not one of %q", name, allOutcomes)
-			}
-			query.Outcomes = append(query.Outcomes, claim.Outcome(name))
-		}
+	causes, err := getEnumList(r, "cause", record.ListQueueCauses())
+	if err != nil {
+		return nil, err
 	}
-	query.Wait, err = r.getWait(0)
-	return query, err
+	return h.client.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
 }

@@ -8,9 +8,11 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -69,6 +71,50 @@ func (r *request) getInteger(name string, defaultValue, minimum, maximum int) (i
 		return 0, newParameterProblem(name, "%q is not an integer from %d to %d", text, minimum, maximum)
 	}
 	return value, nil
+}
+
+func (r *request) getLimit() (int, error) {
+	return r.getInteger("limit", api.DefaultFeedLimit, 1, api.MaxFeedLimit)
+}
+
+// getEnumList returns the comma-separated values of a parameter, each of which must be in allowed.
+func getEnumList[Value ~string](r *request, name string, allowed []Value) (values []Value, err error) {
+	if !r.query.Has(name) {
+		return nil, nil
+	}
+	for text := range strings.SplitSeq(r.query.Get(name), ",") {
+		if !slices.Contains(allowed, Value(text)) {
+			return nil, newParameterProblem(name, "%q is not one of %q", text, allowed)
+		}
+		values = append(values, Value(text))
+	}
+	return values, nil
+}
+
+// getPeriod returns the parameters since and until.
+func (r *request) getPeriod() (period client.Period, err error) {
+	if period.Since, err = r.getTime("since"); err != nil {
+		return period, err
+	}
+	if period.Until, err = r.getTime("until"); err != nil {
+		return period, err
+	}
+	if r.query.Has("until") && !period.Until.After(period.Since) {
+		return period, newParameterProblem("until", "%q is not after since", r.query.Get("until"))
+	}
+	return period, nil
+}
+
+func (r *request) getTime(name string) (time.Time, error) {
+	if !r.query.Has(name) {
+		return time.Time{}, nil
+	}
+	// The plus sign of an offset arrives as a space unless the caller has escaped it.
+	instant, err := time.Parse(time.RFC3339, strings.Replace(r.query.Get(name), " ", "+", 1))
+	if err != nil {
+		return time.Time{}, newParameterProblem(name, "%q is not an RFC 3339 time, such as 2027-01-31T00:00:00Z", r.query.Get(name))
+	}
+	return instant, nil
 }
 
 func (r *request) readClaim() (*claim.Claim, error) {

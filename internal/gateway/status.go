@@ -3,6 +3,8 @@ package gateway
 import (
 	"net/http"
 
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
@@ -19,12 +21,30 @@ func (h *handler) readStatus(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return api.StatusResponse{
+	response := api.StatusResponse{
 		Status:         status,
 		ClusterID:      h.config.ID,
 		CommitteeCount: committeeCount,
 		ReachableNodes: len(h.client.ListResponsiveNodes()[committee]),
-	}, nil
+		Nodes:          h.client.ListNodeHealth()[committee],
+		Ready:          true,
+	}
+	if err := h.client.CheckReady(); err != nil {
+		response.Ready, response.NotReadyReason = false, err.Error()
+	}
+	return response, nil
+}
+
+func (h *handler) readPolicy(r *request) (any, error) {
+	committee, err := r.getInteger("committee", 0, 0, len(h.config.Committees)-1)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := h.client.GetPolicy(r.Context(), committee)
+	if err != nil {
+		return nil, err
+	}
+	return jsontext.Value(policy.GetDocument()), nil
 }
 
 func (h *handler) listEvidence(r *request) (any, error) {
@@ -35,8 +55,11 @@ func (h *handler) listEvidence(r *request) (any, error) {
 func checkHealth(*request) (any, error) { return healthResponse, nil }
 
 func (h *handler) checkReadiness(*request) (any, error) {
-	if h.serving.Err() != nil || !h.client.IsReady() {
-		return nil, api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is shutting down or does not reach a quorum of every committee")
+	if h.serving.Err() != nil {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is shutting down")
+	}
+	if err := h.client.CheckReady(); err != nil {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ConvertError(err).Code, err.Error())
 	}
 	return healthResponse, nil
 }

@@ -102,6 +102,8 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	setGauge(faultsGauge, float64(budget.Excluded), "excluded")
 	setGauge(faultsGauge, float64(budget.Unresponsive), "unresponsive")
 	setGauge(faultsGauge, float64(budget.Abstaining), "abstaining")
+	setGauge(faultsGauge, float64(budget.Stalled), "stalled")
+	setGauge(faultsGauge, float64(budget.Unavailable), "model_unavailable")
 	setGauge(faultsRemainingGauge, float64(budget.Remaining))
 	for _, family := range status.Families {
 		setGauge(baselineGauge, family.Baseline, family.Name)

@@ -28,7 +28,7 @@ func (s *submitter) retryAborted(ctx context.Context, current *task) {
 		if aborted.Decision.Attempt == claim.MaxAttempt || s.history.hasLaterAttempt(current) {
 			return
 		}
-		if reason := aborted.Decision.AbortReason; reason == claim.InsufficientVotes || reason == claim.Expired {
+		if !aborted.Decision.AbortReason.IsDisagreement() {
 			if len(delays) == 0 {
 				return
 			}

@@ -10,12 +10,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/google/renameio/v2"
+
+	"github.com/lorvane/quorate/claim"
 )
 
 // Scope names a group of gateway routes that a token may call.
@@ -41,8 +42,7 @@ const (
 )
 
 var (
-	allScopes        = []Scope{ScopeRead, ScopeSubmit, ScopeResolve, ScopeAudit}
-	tokenNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	allScopes = []Scope{ScopeRead, ScopeSubmit, ScopeResolve, ScopeAudit}
 
 	// ErrUnknownToken means that a gateway has no token with the given secret or name.
 	ErrUnknownToken = errors.New("the gateway has no such token")
@@ -172,9 +172,10 @@ func (s TokenStore) AddToken(name string, scopes []Scope, isRotation bool) (secr
 }
 
 func validateToken(name string, scopes []Scope) error {
+	if err := claim.ValidateTokenName(name); err != nil {
+		return err
+	}
 	switch {
-	case !tokenNamePattern.MatchString(name):
-		return fmt.Errorf("token name %q is not 1 to 64 characters from A-Z a-z 0-9 . _ - that start with a letter or digit", name)
 	case name == DefaultTokenName:
 		return fmt.Errorf("token name %q is reserved for the token in the file named %s", name, TokenFileName)
 	case len(scopes) == 0:

@@ -4,6 +4,7 @@ package api
 import (
 	"time"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -41,11 +42,6 @@ type AmendmentsResponse struct {
 	Problem *Problem `json:"problem,omitzero"`
 }
 
-// HistoryResponse holds every result of one history, in order.
-type HistoryResponse struct {
-	Results []verify.Result `json:"results"`
-}
-
 // EvidenceResponse holds every exclusion record.
 type EvidenceResponse struct {
 	Evidence []verify.Event `json:"evidence"`
@@ -57,5 +53,9 @@ type StatusResponse struct {
 	ClusterID      string `json:"cluster_id"`
 	CommitteeCount int    `json:"committee_count"`
 	// ReachableNodes is the number of the committee's nodes that currently serve the gateway.
-	ReachableNodes int `json:"reachable_nodes"`
+	ReachableNodes int                 `json:"reachable_nodes"`
+	Nodes          []client.NodeHealth `json:"nodes"`
+	// Ready is the answer of /readyz, and NotReadyReason its cause.
+	Ready          bool   `json:"ready"`
+	NotReadyReason string `json:"not_ready_reason,omitzero"`
 }

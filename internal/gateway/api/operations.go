@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/url"
 	"strconv"
-	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -113,9 +115,19 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 	return readClaim[verify.Result](ctx, c, claimID, "/latest")
 }
 
+// GetLatestState is GetLatest with the history's resolution and the amount that is owed.
+func (c *Client) GetLatestState(ctx context.Context, claimID string) (*client.LatestState, error) {
+	return readClaim[client.LatestState](ctx, c, claimID, "/latest")
+}
+
+// GetFullHistory is GetHistory with the history's resolutions and the amount that is owed.
+func (c *Client) GetFullHistory(ctx context.Context, claimID string) (*client.History, error) {
+	return readClaim[client.History](ctx, c, claimID, "/history")
+}
+
 // GetHistory returns every result in the history of claimID, in order.
 func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Result, error) {
-	response, err := readClaim[HistoryResponse](ctx, c, claimID, "/history")
+	response, err := c.GetFullHistory(ctx, claimID)
 	if err != nil {
 		return nil, err
 	}
@@ -127,42 +139,9 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit")
 }
 
-// FeedQuery selects a page of the feed. Its zero value reads from the start of the log.
-type FeedQuery struct {
-	Cursor string
-	Limit  int
-	// Wait is how long the gateway waits for a record when there is none.
-	Wait time.Duration
-	// Outcomes, unless empty, keeps only the results that have one of them.
-	Outcomes []claim.Outcome
-}
-
-// ReadFeed returns at most limit records after cursor, or from the start if cursor is empty.
-func (c *Client) ReadFeed(ctx context.Context, cursor string, limit int) (client.Page, error) {
-	return c.QueryFeed(ctx, FeedQuery{Cursor: cursor, Limit: limit})
-}
-
-// QueryFeed is ReadFeed with a long poll and a filter.
-func (c *Client) QueryFeed(ctx context.Context, query FeedQuery) (client.Page, error) {
-	parameters := url.Values{"wait": {query.Wait.String()}}
-	if query.Cursor != "" {
-		parameters.Set("after", query.Cursor)
-	}
-	if query.Limit != 0 {
-		parameters.Set("limit", strconv.Itoa(min(query.Limit, MaxFeedLimit)))
-	}
-	outcomes := make([]string, len(query.Outcomes))
-	for index, outcome := range query.Outcomes {
-		outcomes[index] = string(outcome)
-	}
-	if len(outcomes) > 0 {
-		parameters.Set("outcome", strings.Join(outcomes, ","))
-	}
-	page, err := sendRequest[client.Page](ctx, c, "/v1/decisions?"+parameters.Encode(), nil, query.Wait)
-	if err != nil {
-		return client.Page{}, err
-	}
-	return *page, nil
+// GetAttemptAudit returns the audit bundle of one attempt of claimID.
+func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (*verify.AuditBundle, error) {
+	return readClaim[verify.AuditBundle](ctx, c, claimID, "/audit?attempt="+strconv.Itoa(attempt))
 }
 
 // GetCommitteeStatus returns the status of one committee.
@@ -181,6 +160,15 @@ func (c *Client) GetStatus(ctx context.Context) ([]record.Status, error) {
 		statuses, committeeCount = append(statuses, response.Status), response.CommitteeCount
 	}
 	return statuses, nil
+}
+
+// GetPolicy returns the policy under which committee admits claims.
+func (c *Client) GetPolicy(ctx context.Context, committee int) (*checker.Policy, error) {
+	document, err := sendRequest[jsontext.Value](ctx, c, "/v1/policy?committee="+strconv.Itoa(committee), nil, 0)
+	if err != nil {
+		return nil, err
+	}
+	return checker.ParseAdoptedPolicy(*document)
 }
 
 // ListEvidence returns every exclusion record, with its evidence and certificate.

@@ -14,18 +14,22 @@ import (
 
 // The values of Problem.Code. A 409 response has the code of a client.ConflictError instead.
 const (
-	CodeInvalidClaim     = "invalid_claim"
-	CodeInvalidParameter = "invalid_parameter"
-	CodeInvalidCursor    = "invalid_cursor"
-	CodeUnauthorized     = "unauthorized"
-	CodeForbidden        = "forbidden"
-	CodeNotFound         = "not_found"
-	CodeUnknownRoute     = "unknown_route"
-	CodeMethodNotAllowed = "method_not_allowed"
-	CodeClaimTooLarge    = "claim_too_large"
-	CodeOverloaded       = "overloaded"
-	CodeInternal         = "internal"
-	CodeUnavailable      = "unavailable"
+	CodeInvalidClaim      = "invalid_claim"
+	CodeInvalidParameter  = "invalid_parameter"
+	CodeInvalidCursor     = "invalid_cursor"
+	CodeUnauthorized      = "unauthorized"
+	CodeForbidden         = "forbidden"
+	CodeInvalidResolution = "invalid_resolution"
+	CodeClientKeyRevoked  = "client_key_revoked"
+	CodeDropped           = "dropped"
+	CodeFailedCheck       = "failed_check"
+	CodeNotFound          = "not_found"
+	CodeUnknownRoute      = "unknown_route"
+	CodeMethodNotAllowed  = "method_not_allowed"
+	CodeClaimTooLarge     = "claim_too_large"
+	CodeOverloaded        = "overloaded"
+	CodeInternal          = "internal"
+	CodeUnavailable       = "unavailable"
 )
 
 // ProblemContentType is the media type of a Problem.
@@ -61,6 +65,9 @@ var sentinelProblems = []struct {
 	{client.ErrInvalidCursor, http.StatusBadRequest, CodeInvalidCursor},
 	{ErrUnauthorized, http.StatusUnauthorized, CodeUnauthorized},
 	{ErrForbidden, http.StatusForbidden, CodeForbidden},
+	{client.ErrKeyRevoked, http.StatusForbidden, CodeClientKeyRevoked},
+	{client.ErrDropped, http.StatusGone, CodeDropped},
+	{client.ErrFailedCheck, http.StatusUnprocessableEntity, CodeFailedCheck},
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},
 	{claim.ErrTooLarge, http.StatusRequestEntityTooLarge, CodeClaimTooLarge},
 	{client.ErrOverloaded, http.StatusTooManyRequests, CodeOverloaded},
@@ -109,7 +116,7 @@ func (p *Problem) Unwrap() error {
 		}
 	}
 	switch {
-	case p.Code == CodeInvalidClaim:
+	case p.Code == CodeInvalidClaim, p.Code == CodeInvalidResolution:
 		return &claim.FieldError{Field: p.Field, Problem: strings.TrimPrefix(p.Detail, p.Field+": ")}
 	case p.Status == http.StatusConflict:
 		return &client.ConflictError{Code: p.Code, Standing: p.Standing}

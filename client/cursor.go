@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+)
+
+// A cursor is its format, a tag of the cluster and one position for each committee, joined by dots.
+const (
+	feedCursorFormat = "v2"
+	// queueCursorFormat is distinct so that a queue cursor, which skips records, cannot resume a feed.
+	queueCursorFormat = "q2"
+	// legacyCursorFormat is the feed cursor of format 1, whose positions have no root.
+	legacyCursorFormat = "v1"
+
+	cursorRootBytes = 8
+)
+
+// logPosition is a prefix of a committee's log. The root identifies every record of the prefix, so a
+// position is valid in exactly the logs and generations that hold those records.
+type logPosition struct {
+	// size is the length of the prefix, and so the index of the next record.
+	size uint64
+	// root is the start of the prefix's Merkle root in hexadecimal. It is empty if size is 0.
+	root string
+}
+
+// getPositionAfter returns the position that ends with proven.
+func getPositionAfter(proven *provenRecord) logPosition {
+	certificate := &proven.certificate
+	certified, _ := checkpoint.ParseUnverified([]byte(certificate.Checkpoint)) // The record's verification has parsed it.
+	prefix := merklelog.ExtractPrefix(certificate.Index, certificate.InclusionProof, certified.Size)
+	prefix.Append(certificate.Record)
+	root := prefix.GetRoot()
+	return logPosition{size: prefix.GetSize(), root: hex.EncodeToString(root[:cursorRootBytes])}
+}
+
+// fetchPosition returns the position after the first size records. A certified record was executed by
+// a quorum, so a quorum that lacks the last of them proves that size is from another log.
+func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition, error) {
+	if size == 0 {
+		return logPosition{}, nil
+	}
+	if cached, found := c.records.Get(size - 1); found {
+		return getPositionAfter(cached), nil
+	}
+	records, err := hedgedCall[[]*provenRecord]{
+		ranking: c.readRanking, finalCode: codes.NotFound, finalCount: c.quorum,
+		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
+			return n.getRecords(ctx, []uint64{size - 1})
+		},
+	}.callNodes(ctx, c)
+	if status.Code(err) == codes.NotFound {
+		return logPosition{}, c.newVoidCursorError(size)
+	}
+	if err != nil {
+		return logPosition{}, err
+	}
+	return getPositionAfter(records[0]), nil
+}
+
+func (c *committee) newVoidCursorError(size uint64) error {
+	return fmt.Errorf("%w: the log of committee %d does not hold the %d records that precede the cursor, which happens after a restore that lost records; read again without a cursor",
+		ErrInvalidCursor, c.index, size)
+}
+
+func (c *Client) getCursorPrefix(format string) string {
+	digest := sha256.Sum256([]byte(c.config.ID))
+	return fmt.Sprintf("%s.%x.", format, digest[:4])
+}
+
+func (c *Client) formatCursor(format string, positions []logPosition) string {
+	fields := make([]string, len(positions))
+	for index, position := range positions {
+		fields[index] = strings.TrimSuffix(fmt.Sprintf("%d-%s", position.size, position.root), "-")
+	}
+	return c.getCursorPrefix(format) + strings.Join(fields, ".")
+}
+
+// parseCursor returns the unverified position of each committee. An empty cursor is the start of the log.
+func (c *Client) parseCursor(format, cursor string) ([]logPosition, error) {
+	positions := make([]logPosition, len(c.committees))
+	if cursor == "" {
+		return positions, nil
+	}
+	if format == feedCursorFormat && strings.HasPrefix(cursor, legacyCursorFormat) {
+		format = legacyCursorFormat
+	}
+	suffix, hasPrefix := strings.CutPrefix(cursor, c.getCursorPrefix(format))
+	fields := strings.Split(suffix, ".")
+	if !hasPrefix || len(fields) != len(positions) {
+		return nil, ErrInvalidCursor
+	}
+	for index, field := range fields {
+		sizeText, root, _ := strings.Cut(field, "-")
+		size, err := strconv.ParseUint(sizeText, 10, 63)
+		if needsRoot := size > 0 && format != legacyCursorFormat; err != nil || needsRoot != (root != "") {
+			return nil, ErrInvalidCursor
+		}
+		positions[index] = logPosition{size, root}
+	}
+	return positions, nil
+}
+
+// verifyCursor waits for a quorum, and returns the positions of cursor if each is a prefix of its
+// committee's current log.
+func (c *Client) verifyCursor(ctx context.Context, format, cursor string) ([]logPosition, error) {
+	positions, err := c.parseCursor(format, cursor)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.WaitReady(ctx); err != nil {
+		return nil, err
+	}
+	return mapCommittees(c, func(committee *committee) (logPosition, error) {
+		asserted := positions[committee.index]
+		actual, err := committee.fetchPosition(ctx, asserted.size)
+		if err != nil {
+			return logPosition{}, err
+		}
+		if asserted.root != "" && asserted != actual {
+			return logPosition{}, committee.newVoidCursorError(asserted.size)
+		}
+		return actual, nil
+	})
+}

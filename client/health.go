@@ -1,0 +1,180 @@
+package client
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+const (
+	// A node sends several notifications a second, and is unresponsive after notificationTimeout
+	// without one.
+	notificationTimeout = 1500 * time.Millisecond
+	// stallTimeout is how long a node's certified size may stay unchanged below that of its committee.
+	stallTimeout = 3 * time.Second
+)
+
+// nodeReport is the newest notification of a node, without its receipts. It is immutable.
+type nodeReport struct {
+	*wire.Notification
+	receiveTime time.Time
+	// progressTime is when the node's certified size last grew or was not behind the committee's.
+	progressTime time.Time
+}
+
+// NodeHealth is what one node last told this client about itself. Nobody else confirms it.
+type NodeHealth struct {
+	Index int `json:"index"`
+	// Reachable is false if the node does not serve this client. Problem then gives the cause, and
+	// the other fields are zero.
+	Reachable     bool   `json:"reachable"`
+	Problem       string `json:"problem,omitzero"`
+	CertifiedSize uint64 `json:"certified_size"`
+	// Stalled means that CertifiedSize does not advance although the committee's log is longer.
+	Stalled        bool `json:"stalled"`
+	ModelAvailable bool `json:"model_available"`
+	// ShardRebuildProgress runs from 0 to 1 while the node lacks rationale shards, which reduces the
+	// redundancy of the rationales. It is nil otherwise.
+	ShardRebuildProgress *float32 `json:"shard_rebuild_progress,omitzero"`
+}
+
+func (n *node) storeReport(notification *wire.Notification) {
+	previous, now := n.report.Load(), time.Now()
+	report := &nodeReport{Notification: notification, receiveTime: now, progressTime: now}
+	if size := notification.CertifiedLogSize; previous != nil && size <= previous.CertifiedLogSize && size < n.committee.getCertifiedSize() {
+		report.progressTime = previous.progressTime
+	}
+	n.report.Store(report)
+	n.failureCode.Store(uint32(codes.OK))
+}
+
+// storeFailure records the error that ended a Watch stream.
+func (n *node) storeFailure(err error) {
+	n.report.Store(nil)
+	code := status.Code(err)
+	// A node refuses an unknown key in the handshake, and gRPC passes the TLS alert on only as text.
+	if strings.Contains(err.Error(), "tls: bad certificate") {
+		code = codes.PermissionDenied
+	}
+	// A refusal stands until the node serves this client, because the alert can be lost in the reset
+	// of the connection that follows it.
+	if code != codes.Unavailable {
+		n.failureCode.Store(uint32(code))
+	}
+}
+
+// getReport returns nil if the node is unresponsive.
+func (n *node) getReport() *nodeReport {
+	if report := n.report.Load(); report != nil && time.Since(report.receiveTime) < notificationTimeout {
+		return report
+	}
+	return nil
+}
+
+func (n *node) isResponsive() bool { return n.getReport() != nil }
+
+func (n *node) getFailureCode() codes.Code { return codes.Code(n.failureCode.Load()) }
+
+// describeFailure says why the node is unresponsive. It quotes nothing that the node has sent.
+func (n *node) describeFailure() string {
+	switch n.getFailureCode() {
+	case codes.PermissionDenied:
+		return "refuses the client key"
+	case transport.GenesisMismatchCode:
+		return "has another cluster.json; restore the file that quorate init wrote"
+	case codes.ResourceExhausted:
+		return "has too many sessions of this client key"
+	default:
+		return "is unreachable or recovering"
+	}
+}
+
+func (n *node) getHealth() NodeHealth {
+	report := n.getReport()
+	if report == nil {
+		return NodeHealth{Index: n.index, Problem: n.describeFailure()}
+	}
+	health := NodeHealth{
+		Index: n.index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
+		Stalled: report.receiveTime.Sub(report.progressTime) >= stallTimeout, ModelAvailable: !report.ModelUnavailable,
+	}
+	// The comparison also drops NaN, which JSON cannot hold.
+	if progress := report.ShardRebuildProgress; progress != nil && *progress >= 0 && *progress <= 1 {
+		health.ShardRebuildProgress = progress
+	}
+	return health
+}
+
+// ListNodeHealth returns, for each committee, the health of each node. It makes no call.
+func (c *Client) ListNodeHealth() [][]NodeHealth {
+	health := make([][]NodeHealth, len(c.committees))
+	for index, committee := range c.committees {
+		for _, n := range committee.nodes {
+			health[index] = append(health[index], n.getHealth())
+		}
+	}
+	return health
+}
+
+// CheckReady returns nil if every committee can decide a new claim, and otherwise the error that
+// such a claim would get. Unlike IsReady, it also requires a quorum of available models.
+func (c *Client) CheckReady() error {
+	for _, committee := range c.committees {
+		if !committee.hasResponsiveQuorum() {
+			return committee.explainFailure(ErrUnavailable)
+		}
+		if err := cmp.Or(committee.checkAccess(), committee.checkModels()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkAccess returns the error of a condition that no retry can end. It takes a quorum of refusals
+// to prove a revocation, because an honest node that lags refuses a key that was just added.
+func (c *committee) checkAccess() error {
+	if c.countNodes(func(n *node) bool { return n.getFailureCode() == codes.PermissionDenied }) >= c.quorum {
+		return ErrKeyRevoked
+	}
+	return nil
+}
+
+// checkModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.
+func (c *committee) checkModels() error {
+	var responsiveCount, availableCount int
+	for _, n := range c.nodes {
+		if report := n.getReport(); report != nil {
+			if responsiveCount++; !report.ModelUnavailable {
+				availableCount++
+			}
+		}
+	}
+	if responsiveCount >= c.quorum && availableCount < c.quorum {
+		return fmt.Errorf("%w; %d of the %d replicas of committee %d can answer, and %d are required",
+			ErrModelsUnavailable, availableCount, len(c.nodes), c.index, c.quorum)
+	}
+	return nil
+}
+
+// explainFailure returns the error of checkAccess, or else ErrUnavailable with cause and the state
+// of the connections.
+func (c *committee) explainFailure(cause error) error {
+	if err := c.checkAccess(); err != nil {
+		return err
+	}
+	err := fmt.Errorf("%w; %d of the %d nodes of committee %d respond, and %d are required",
+		newUnavailableError(cause), c.countNodes((*node).isResponsive), len(c.nodes), c.index, c.quorum)
+	for _, n := range c.nodes {
+		if !n.isResponsive() {
+			return fmt.Errorf("%w; replica %d %s", err, n.index, n.describeFailure())
+		}
+	}
+	return err
+}

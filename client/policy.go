@@ -1,0 +1,24 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// GetPolicy returns the policy under which committee admits claims, as f+1 of its nodes report it.
+func (c *Client) GetPolicy(ctx context.Context, committee int) (*checker.Policy, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	agreed, err := readAgreedReply(ctx, c.committees[committee], func(ctx context.Context, n *node) (*wire.PolicyResponse, error) {
+		return n.getService().GetPolicy(ctx, &wire.PolicyRequest{})
+	})
+	if err != nil {
+		return nil, err
+	}
+	return checker.ParseAdoptedPolicy(agreed.Document)
+}

@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// QueueItem is a history that needs a person.
+type QueueItem struct {
+	// ClaimID and Sequence are the claim ID and the expected sequence of the item's resolution.
+	ClaimID  string `json:"claim_id"`
+	Sequence uint64 `json:"sequence"`
+	// Cause is one of record.ListQueueCauses.
+	Cause string `json:"cause"`
+	// PredatesMigration marks a decision of format 1, which a person may have settled outside the log.
+	PredatesMigration bool `json:"predates_migration,omitzero"`
+	// Event is the history's newest record: an abort or an approving verdict commit.
+	verify.Event
+}
+
+// QueuePage is one step through the queue. It has no items at the end of the queue.
+type QueuePage struct {
+	Items []QueueItem `json:"items"`
+	// Total is the number of items with the requested causes, before and after the cursor.
+	Total  uint64 `json:"total"`
+	Cursor string `json:"cursor"`
+}
+
+// queuePart is one committee's contribution to a QueuePage.
+type queuePart struct {
+	records []*provenRecord
+	total   uint64
+}
+
+// ReadQueue returns at most limit of the histories after cursor that need a person, oldest first.
+// If causes are given, it returns only the items that have one of them.
+func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (QueuePage, error) {
+	if err := checkLimit(limit); err != nil {
+		return QueuePage{}, err
+	}
+	for _, cause := range causes {
+		if !slices.Contains(record.ListQueueCauses(), cause) {
+			return QueuePage{}, fmt.Errorf("cause %q is not one of %q", cause, record.ListQueueCauses())
+		}
+	}
+	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	positions, err := c.verifyCursor(ctx, queueCursorFormat, cursor)
+	if err != nil {
+		return QueuePage{}, err
+	}
+	parts, err := mapCommittees(c, func(committee *committee) (queuePart, error) {
+		return committee.readQueue(ctx, &wire.QueueRequest{
+			LogSize: committee.getCertifiedSize(), FirstIndex: positions[committee.index].size, MaxCount: uint32(limit), Causes: causes,
+		})
+	})
+	if err != nil {
+		return QueuePage{}, err
+	}
+	var (
+		page    QueuePage
+		records []*provenRecord
+	)
+	for _, part := range parts {
+		records, page.Total = append(records, part.records...), page.Total+part.total
+	}
+	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.
+	slices.SortStableFunc(records, func(a, b *provenRecord) int { return a.entry.GetTime().Compare(b.entry.GetTime()) })
+	for _, proven := range records[:min(len(records), limit)] {
+		decision := proven.entry.Decision
+		positions[c.config.FindCommittee(decision.ClaimID)] = getPositionAfter(proven)
+		page.Items = append(page.Items, QueueItem{
+			ClaimID: decision.ClaimID, Sequence: decision.Sequence, Cause: proven.entry.GetQueueCause(),
+			PredatesMigration: decision.RulesVersion == 0, Event: proven.buildEvent(),
+		})
+	}
+	page.Cursor = c.formatCursor(queueCursorFormat, positions)
+	return page, nil
+}
+
+// readQueue returns the records of a list that f+1 nodes report. The request names a certified log
+// size, so all honest nodes report the same list under any load, and one of the f+1 is honest.
+func (c *committee) readQueue(ctx context.Context, request *wire.QueueRequest) (queuePart, error) {
+	agreed, err := readAgreedReply(ctx, c, func(ctx context.Context, n *node) (*wire.QueueResponse, error) {
+		return n.getService().ListQueue(ctx, request)
+	})
+	if err != nil {
+		return queuePart{}, err
+	}
+	part := queuePart{total: agreed.Total}
+	for indexes := range slices.Chunk(agreed.RecordIndexes, maxRecordCount) {
+		records, err := hedgedCall[[]*provenRecord]{
+			ranking: c.readRanking,
+			call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
+		}.callNodes(ctx, c)
+		if err != nil {
+			return queuePart{}, err
+		}
+		part.records = append(part.records, records...)
+	}
+	return part, nil
+}

@@ -1,0 +1,72 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// claimRequiredError means that the decision at recordIndex predates format 2 and so lacks the terms
+// that the checker needs. Its resolution must carry the claim.
+type claimRequiredError struct{ recordIndex uint64 }
+
+func (e claimRequiredError) Error() string {
+	return fmt.Sprintf("the resolution of record %d must carry its claim", e.recordIndex)
+}
+
+// Resolve records a person's answer to a claim, and returns the certified resolution. To settle the
+// history's newest abort or verdict commit, subject is nil. To overturn a commit or a resolution,
+// request.ClaimID is an unused amendment ID, and subject is the claim with that ID.
+//
+// A repeated call returns the same record. The errors are *claim.FieldError, *ConflictError,
+// ErrFailedCheck, ErrNotFound and, if ctx ends first, ErrUnavailable.
+func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, subject *claim.Claim) (*verify.Event, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	s := &submission{key: attemptKey{claimID: request.ClaimID}, resolution: request.Encode()}
+	if subject != nil {
+		subject = subject.WithDefaultAttempt()
+		if err := subject.Validate(); err != nil {
+			return nil, err
+		}
+		if subject.ID != request.ClaimID {
+			return nil, &claim.FieldError{Field: "claim.claim_id", Problem: fmt.Sprintf("must be %q, the ID of the resolution", request.ClaimID)}
+		}
+		s.encoded = subject.Encode()
+	}
+	if err := c.startSubmission(ctx, s, nil); err != nil {
+		return nil, err
+	}
+	committee, err := c.findCommittee(request.ClaimID), s.pending.WaitAdmitted()
+	if required, isRequired := errors.AsType[claimRequiredError](err); isRequired && subject == nil {
+		if subject, err = committee.fetchClaim(ctx, required.recordIndex); err == nil {
+			return c.Resolve(ctx, request, subject)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	proven, err := committee.fetchRecord(ctx, s.resolutionIndex)
+	if err != nil {
+		return nil, err
+	}
+	return new(proven.buildEvent()), nil
+}
+
+// fetchClaim returns the claim of the decision at recordIndex.
+func (c *committee) fetchClaim(ctx context.Context, recordIndex uint64) (*claim.Claim, error) {
+	proven, err := c.fetchRecord(ctx, recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	bundle, err := c.fetchAuditBundle(ctx, proven.buildResult())
+	if err != nil {
+		return nil, err
+	}
+	return bundle.Claim, nil
+}

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/cli/display"
+	"github.com/lorvane/quorate/record"
+)
+
+func newResolveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "resolve CLAIM_ID --expected-sequence N --verdict approve|deny --reason-codes CODES",
+		Short: "Record a person's answer to a claim",
+		Long: `Record a resolution of CLAIM_ID, whose abort or verdict commit is the newest record of its history.
+"quorate queue" prints the ID and the sequence. The answer must pass the policy's checker.
+To overturn a commit, give an unused amendment ID and the claim with that ID in --claim.
+Repeating the command returns the same record.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags, set := addGatewayFlags(command), command.Flags()
+	var request record.ResolutionRequest
+	set.Uint64Var(&request.ExpectedSequence, "expected-sequence", 0, "sequence of the history's newest record; the command fails if the history has moved on")
+	verdict := set.String("verdict", "", "approve or deny")
+	// An Int64 flag would read an amount with a leading zero as octal.
+	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {
+		if request.PayoutCents, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return errors.New("must be a whole number of cents")
+		}
+		return nil
+	})
+	set.StringSliceVar(&request.ReasonCodes, "reason-codes", nil, "comma-separated reason `codes` of the policy")
+	set.StringVar(&request.Note, "note", "", "text for the record")
+	claimPath := set.String("claim", "", "JSON `file` with the claim of a new amendment ID")
+	isJSON := set.Bool("json", false, "print the record with its certificate as one line of JSON")
+	for _, name := range []string{"expected-sequence", "verdict", "reason-codes"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		request.ClaimID = arguments[0]
+		if request.Verdict.UnmarshalText([]byte(*verdict)) != nil {
+			return fmt.Errorf("--verdict %q is not approve or deny", *verdict)
+		}
+		if request.Verdict == claim.Approve && !set.Changed("payout-cents") {
+			return fmt.Errorf("--payout-cents is required with --verdict %s", *verdict)
+		}
+		subject, err := readOptionalClaim(*claimPath)
+		if err != nil {
+			return fmt.Errorf("--claim: %w", err)
+		}
+		gateway, err := flags.newClient()
+		if err != nil {
+			return err
+		}
+		event, err := gateway.Resolve(command.Context(), request, subject)
+		if err != nil {
+			return fmt.Errorf("resolve %q: %w", request.ClaimID, err)
+		}
+		if *isJSON {
+			return display.WriteJSON(command.OutOrStdout(), event)
+		}
+		return display.WriteResolution(command.OutOrStdout(), event)
+	}
+	return command
+}
+
+// readOptionalClaim returns nil if path is empty.
+func readOptionalClaim(path string) (*claim.Claim, error) {
+	if path == "" {
+		return nil, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, claim.MaxBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	return claim.Parse(content)
+}

@@ -1,0 +1,56 @@
+package display
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"io"
+
+	"github.com/lorvane/quorate/client"
+)
+
+// ListWriter writes a list page by page, so that its length is not limited by memory. The columns of
+// a table are aligned within each page.
+type ListWriter[Item any] struct {
+	output io.Writer
+	isJSON bool
+	// heading is empty once it has been written.
+	heading   string
+	formatRow func(*Item) string
+}
+
+// NewQueueWriter returns a writer of a table, or of JSON Lines if isJSON is set.
+func NewQueueWriter(output io.Writer, isJSON bool) *ListWriter[client.QueueItem] {
+	return &ListWriter[client.QueueItem]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tCAUSE\tDETAIL\n", func(item *client.QueueItem) string {
+		detail := "-"
+		if item.PredatesMigration {
+			detail = "predates the migration; it may be settled already"
+		} else if explanation := item.Record.Decision.Explanation; explanation != nil {
+			detail = formatTally(explanation)
+		}
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", item.ClaimID, item.Sequence, formatTime(item.Record.GetTime()), item.Cause, detail)
+	}}
+}
+
+// NewPaymentWriter returns a writer of a table, or of JSON Lines if isJSON is set.
+func NewPaymentWriter(output io.Writer, isJSON bool) *ListWriter[client.Payment] {
+	return &ListWriter[client.Payment]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tRECORD\tOWED\tPREVIOUSLY OWED\n", func(payment *client.Payment) string {
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\n", payment.ClaimID, payment.Sequence, formatTime(payment.Record.GetTime()),
+			payment.Record.Kind, formatDollars(payment.OwedCents), formatDollars(payment.PreviousOwedCents))
+	}}
+}
+
+// WritePage writes the next items of the list.
+func (w *ListWriter[Item]) WritePage(items []Item) error {
+	buffered := bufio.NewWriter(w.output)
+	if w.isJSON {
+		return cmp.Or(WriteJSONLines(buffered, items), buffered.Flush())
+	}
+	table := newTable(buffered)
+	fmt.Fprint(table, w.heading)
+	w.heading = ""
+	for index := range items {
+		fmt.Fprint(table, w.formatRow(&items[index]))
+	}
+	return cmp.Or(table.Flush(), buffered.Flush())
+}

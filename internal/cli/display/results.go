@@ -1,0 +1,161 @@
+package display
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/verify"
+)
+
+// WriteResult writes one line for each field of result.
+func WriteResult(output io.Writer, result *verify.Result) error {
+	table := newTable(output)
+	addResultRows(table, result)
+	return table.Flush()
+}
+
+// WriteResolution writes one line for each field of a resolution record.
+func WriteResolution(output io.Writer, event *verify.Event) error {
+	table := newTable(output)
+	addResolutionRows(table, event)
+	return table.Flush()
+}
+
+// WriteLatestState writes the result and the resolution of state, and what is owed.
+func WriteLatestState(output io.Writer, state *client.LatestState) error {
+	history := &client.History{Results: []verify.Result{state.Result}, OwedCents: state.OwedCents, Sequence: state.Sequence}
+	if state.Resolution != nil {
+		history.Resolutions = []verify.Event{*state.Resolution}
+	}
+	return WriteHistory(output, history)
+}
+
+// WriteHistory writes the records of history in order, and what is owed.
+func WriteHistory(output io.Writer, history *client.History) error {
+	table := newTable(output)
+	for _, document := range mergeHistory(history) {
+		switch document := document.(type) {
+		case *verify.Result:
+			addResultRows(table, document)
+		case *verify.Event:
+			addResolutionRows(table, document)
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintf(table, "owed\t%s, as of sequence %d\n", formatDollars(history.OwedCents), history.Sequence)
+	return table.Flush()
+}
+
+// WriteHistoryJSON writes each record of history, in order, as one line.
+func WriteHistoryJSON(output io.Writer, history *client.History) error {
+	return WriteJSONLines(output, mergeHistory(history))
+}
+
+// mergeHistory returns a *verify.Result or a *verify.Event for each record, in log order.
+func mergeHistory(history *client.History) (documents []any) {
+	for results, resolutions := history.Results, history.Resolutions; len(results)+len(resolutions) > 0; {
+		if len(resolutions) == 0 || len(results) > 0 && results[0].Certificate.Index < resolutions[0].Certificate.Index {
+			documents, results = append(documents, &results[0]), results[1:]
+		} else {
+			documents, resolutions = append(documents, &resolutions[0]), resolutions[1:]
+		}
+	}
+	return documents
+}
+
+func addResultRows(table io.Writer, result *verify.Result) {
+	decision := result.Decision
+	fmt.Fprintf(table, "claim\t%s (attempt %d, decision %d of its history)\n", decision.ClaimID, decision.Attempt, decision.Sequence)
+	fmt.Fprintf(table, "outcome\t%s\n", decision.Outcome)
+	switch decision.Outcome {
+	case claim.SemanticCommit:
+		addFormRows(table, claim.Form{Verdict: decision.Verdict, PayoutCents: *decision.PayoutCents, ReasonCodes: decision.ReasonCodes})
+	case claim.VerdictCommit:
+		fmt.Fprintf(table, "verdict\t%s\npayout\tnone authorized; the replicas agreed on the verdict only\n", decision.Verdict)
+	case claim.Abort:
+		fmt.Fprintf(table, "abort reason\t%s\n", decision.AbortReason)
+	}
+	if decision.Explanation != nil {
+		addExplanationRows(table, decision.Outcome, decision.Explanation)
+	}
+	if len(decision.Supporters) > 0 {
+		fmt.Fprintf(table, "supporters\t%s\n", strings.Trim(fmt.Sprint(decision.Supporters), "[]"))
+	}
+	if result.SupersededBy != "" {
+		fmt.Fprintf(table, "superseded by\t%s\n", result.SupersededBy)
+	}
+	addOriginRows(table, decision.Submitter, decision.Time, result.Certificate.Index, decision.Simulated)
+}
+
+func addResolutionRows(table io.Writer, event *verify.Event) {
+	resolution := event.Record.Resolution
+	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", resolution.ClaimID, resolution.Sequence)
+	fmt.Fprint(table, "outcome\tresolution by a person\n")
+	addFormRows(table, resolution.GetForm())
+	if resolution.Note != "" {
+		fmt.Fprintf(table, "note\t%s\n", escapeText(resolution.Note))
+	}
+	addOriginRows(table, resolution.Submitter, event.Record.GetTime(), event.Certificate.Index, resolution.Simulated)
+}
+
+func addFormRows(table io.Writer, form claim.Form) {
+	fmt.Fprintf(table, "verdict\t%s\npayout\t%s\nreason codes\t%s\n", form.Verdict, formatDollars(form.PayoutCents), joinText(form.ReasonCodes))
+}
+
+func addOriginRows(table io.Writer, submitter claim.Submitter, instant time.Time, logIndex uint64, isSimulated bool) {
+	if submitter.TokenName != "" {
+		fmt.Fprintf(table, "token\t%s\n", escapeText(submitter.TokenName))
+	}
+	if !instant.IsZero() {
+		fmt.Fprintf(table, "time\t%s\n", formatTime(instant))
+	}
+	fmt.Fprintf(table, "log index\t%d\n", logIndex)
+	if isSimulated {
+		fmt.Fprintf(table, "warning\t%s\n", simulationWarning)
+	}
+}
+
+func addExplanationRows(table io.Writer, outcome claim.Outcome, explanation *claim.Explanation) {
+	fmt.Fprintf(table, "cause\t%s\nvotes\t%s\n", describeObstacle(outcome, explanation), formatTally(explanation))
+	addVoteCountRow(table, "denial codes", explanation.DenialCodes)
+	addVoteCountRow(table, "abstentions", explanation.AbstentionReasons)
+	for _, failure := range explanation.FailedRules {
+		fmt.Fprintf(table, "failed rule\t%s (%d): %s\n", escapeText(failure.Rule), failure.Count, escapeText(cmp.Or(failure.Error, "evaluates to false")))
+	}
+}
+
+func addVoteCountRow(table io.Writer, label string, counts []claim.VoteCount) {
+	var cells []string
+	for _, count := range counts {
+		cells = append(cells, fmt.Sprintf("%s (%d)", count.Name, count.Count))
+	}
+	if len(cells) > 0 {
+		fmt.Fprintf(table, "%s\t%s\n", label, joinText(cells))
+	}
+}
+
+func formatTally(explanation *claim.Explanation) string {
+	return fmt.Sprintf("%d approve, %d deny, %d abstain, %d missing; a commit needs %d",
+		explanation.Approvals, explanation.Denials, explanation.Abstentions, explanation.Missing, explanation.Threshold)
+}
+
+func describeObstacle(outcome claim.Outcome, explanation *claim.Explanation) string {
+	switch {
+	case explanation.Tier != nil:
+		return fmt.Sprintf("a payout above %s needs %d supporters, and %d replicas agreed",
+			formatDollars(explanation.Tier.AboveCents), explanation.Tier.Supporters, explanation.LargestAgreement)
+	case explanation.Obstacle == claim.RivalAnswer:
+		return "replicas of two families agreed on another answer, which raises the threshold"
+	case explanation.Obstacle == claim.FailedCheck:
+		return "the checker rejected the answer on which the replicas agreed"
+	case outcome == claim.Abort:
+		return fmt.Sprintf("only %d replicas agreed on a verdict", max(explanation.Approvals, explanation.Denials))
+	default:
+		return fmt.Sprintf("only %d replicas agreed on the payout and the reason codes", explanation.LargestAgreement)
+	}
+}

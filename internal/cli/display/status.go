@@ -1,0 +1,74 @@
+package display
+
+import (
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+// WriteStatus writes the summary, the replicas and the families of one committee.
+func WriteStatus(output io.Writer, status *api.StatusResponse) error {
+	table := newTable(output)
+	fmt.Fprintf(table, "committee\t%d of cluster %s, epoch %d\n", status.Committee, status.ClusterID, status.Epoch)
+	if status.Simulated {
+		fmt.Fprintf(table, "warning\t%s\n", simulationWarning)
+	}
+	if status.NotReadyReason != "" {
+		fmt.Fprintf(table, "not ready\t%s\n", escapeText(status.NotReadyReason))
+	}
+	budget := status.FaultBudget
+	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d stalled, %d without a model, %d abstaining)\n",
+		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Stalled, budget.Unavailable, budget.Abstaining)
+	if status.Cautious {
+		fmt.Fprint(table, "caution\tdrift or shared errors have raised the threshold of contested claims\n")
+	}
+	fmt.Fprintf(table, "nodes\t%d of %d reachable from the gateway\n", status.ReachableNodes, len(status.Replicas))
+	for _, node := range status.Nodes {
+		if problems := describeNodeProblems(node); problems != "" {
+			fmt.Fprintf(table, "node %d\t%s\n", node.Index, problems)
+		}
+	}
+	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
+	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)
+	names := make([]string, len(status.ClientKeys))
+	for index, key := range status.ClientKeys {
+		names[index] = key.Name
+	}
+	fmt.Fprintf(table, "client keys\t%s\n", joinText(names))
+
+	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tSTANDING\n")
+	for _, replica := range status.Replicas {
+		standing := replica.Standing.String()
+		if replica.Reason != "" {
+			standing += " (" + escapeText(replica.Reason) + ")"
+		}
+		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
+			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), standing)
+	}
+	fmt.Fprint(table, "\nFAMILY\tBASELINE\tPROMPTS\n")
+	for _, family := range status.Families {
+		fmt.Fprintf(table, "%s\t%.1f%%\t%s\n", escapeText(family.Name), 100*family.Baseline, joinText(family.PromptVersions))
+	}
+	return table.Flush()
+}
+
+// describeNodeProblems returns an empty string for a healthy node.
+func describeNodeProblems(node client.NodeHealth) string {
+	if !node.Reachable {
+		return node.Problem
+	}
+	var problems []string
+	if node.Stalled {
+		problems = append(problems, fmt.Sprintf("is stalled at %d certified records", node.CertifiedSize))
+	}
+	if !node.ModelAvailable {
+		problems = append(problems, "has a model that does not answer")
+	}
+	if progress := node.ShardRebuildProgress; progress != nil {
+		problems = append(problems, fmt.Sprintf("reduces the redundancy of the rationales until its shards are rebuilt (%d%% done)", int(100**progress)))
+	}
+	return strings.Join(problems, "; ")
+}

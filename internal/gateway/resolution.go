@@ -1,0 +1,37 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
+)
+
+// maxResolutionBytes leaves room for a claim and for a note in which every character is escaped.
+const maxResolutionBytes = 2 * claim.MaxBytes
+
+func (h *handler) resolveClaim(r *request) (any, error) {
+	event, err := h.submitResolution(r)
+	if _, isInvalid := errors.AsType[*claim.FieldError](err); isInvalid {
+		problem := api.ConvertError(err)
+		problem.Code = api.CodeInvalidResolution
+		return nil, problem
+	}
+	return event, err
+}
+
+func (h *handler) submitResolution(r *request) (*verify.Event, error) {
+	body, err := r.readBody(maxResolutionBytes, claim.ErrTooLarge)
+	if err != nil {
+		return nil, err
+	}
+	resolution, subject, err := api.ParseResolution(r.PathValue("id"), body)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), minAdmissionTimeout)
+	defer cancel()
+	return h.client.Resolve(ctx, resolution, subject)
+}
