@@ -49,14 +49,14 @@ func TestInboxIsBoundedForEachPeer(t *testing.T) {
 
 func TestInboxBoundsDecodedBytes(t *testing.T) {
 	const elementCount = 10_000
-	request := &wire.BlockRequest{References: make([]*wire.BlockReference, elementCount)}
-	for index := range request.References {
-		request.References[index] = &wire.BlockReference{}
+	request := &wire.RoundCertificate{Acknowledgements: make([]*wire.Acknowledgement, elementCount)}
+	for index := range request.Acknowledgements {
+		request.Acknowledgements[index] = &wire.Acknowledgement{}
 	}
 	emptyItems := newInbound(2 * elementCount)
 	emptyItems.Block.Items = make([][]byte, elementCount)
 	for elementBytes, message := range map[uintptr]replica.Inbound{
-		unsafe.Sizeof(wire.BlockReference{}): {Content: &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}}},
+		unsafe.Sizeof(wire.Acknowledgement{}): {Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: request}}},
 		unsafe.Sizeof([]byte{}):              emptyItems,
 	} {
 		var messages inbox

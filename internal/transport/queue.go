@@ -45,7 +45,7 @@ func newSendQueue() *sendQueue { return &sendQueue{ready: make(chan struct{}, 1)
 func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
 	target := &q.consensus
 	switch message.GetKind().(type) {
-	case *wire.PeerMessage_RoundResponse, *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotOffer,
+	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotOffer,
 		*wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_ArchiveResponse:
 		target = &q.bulk
 	}

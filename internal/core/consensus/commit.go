@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -10,85 +11,58 @@ import (
 // Commit is the output of one round with a committed slot.
 type Commit struct {
 	Round uint64
-	// Blocks is the undelivered history of the round's committed blocks, sorted by (round, author, digest).
+	// Blocks is the undelivered history of the round's committed blocks, sorted by round and author.
 	Blocks []*block.Block
-	// Collected holds the own blocks that no commit will deliver. The caller proposes their
-	// payload again.
-	Collected []*block.Block
 }
 
-// NextCommit returns the next commit, if all slots up to its round are decided, and collects
-// the rounds that no later commit can deliver.
-func (c *Core) NextCommit() (Commit, bool) {
+// HasCommit reports whether NextCommit would return a commit.
+func (c *Core) HasCommit() bool { return c.findCommitRound() != nil }
+
+func (c *Core) findCommitRound() *roundState {
 	c.decideSlots()
-	for round := c.committedRound + 1; round <= c.dag.getHighestRound() && c.dag.getRound(round).isDecided(); round++ {
-		if state := c.dag.getRound(round); slices.ContainsFunc(state.slots, func(s slot) bool { return s.committed != nil }) {
-			blocks := c.deliverHistory(state)
-			c.committedRound, c.admission.lastCommitTime = round, c.now
-			return Commit{Round: round, Blocks: blocks, Collected: c.collectGarbage()}, true
+	for round := c.committedRound + 1; c.isRoundDecided(round); round++ {
+		if state := c.dag.getRound(round); state.committed != 0 {
+			return state
 		}
 	}
-	return Commit{}, false
+	return nil
+}
+
+// NextCommit returns the next commit, if all slots up to its round are decided, and raises the
+// garbage round. The caller proposes again the payload of its undelivered blocks up to that round.
+func (c *Core) NextCommit(now time.Duration) (Commit, bool) {
+	decided := c.findCommitRound()
+	if decided == nil {
+		return Commit{}, false
+	}
+	commit := Commit{Round: decided.round}
+	for depth, authors := range slices.Backward(c.dag.listHistory(decided.round, decided.committed, c.dag.garbageRound+1)) {
+		for author := range authors.All() {
+			commit.Blocks = append(commit.Blocks, c.dag.getRound(decided.round-uint64(depth)).deliverBlock(author))
+		}
+	}
+	c.skippedSlotCount += (decided.round-c.committedRound)*uint64(c.config.ReplicaCount) - uint64(decided.committed.Count())
+	c.committedRound = decided.round
+	c.dag.removeRounds(c.config.computeGarbageRound(c.genesisRound, c.committedRound))
+	// A block that lacked only collected parents is now complete.
+	c.acceptBlocks(now, c.dag.garbageRound+1)
+	return commit, true
+}
+
+// deliverBlock returns the block of author and keeps only what evidence needs of it.
+func (r *roundState) deliverBlock(author int) *block.Block {
+	delivered := r.slots[author].block
+	r.slots[author].block = &block.Block{Reference: delivered.Reference, Header: delivered.Header}
+	r.delivered.Add(author)
+	return delivered
 }
 
 // GetPosition returns the position after the last commit that NextCommit returned. It is
-// identical on every node.
+// identical on every replica.
 func (c *Core) GetPosition() *wire.ConsensusPosition {
-	var delivered []block.Reference
-	for _, state := range c.dag.rounds {
-		for _, slot := range state.slots {
-			for _, v := range slot.vertices {
-				if v.isDelivered {
-					delivered = append(delivered, v.Reference)
-				}
-			}
-		}
-	}
-	slices.SortFunc(delivered, block.Reference.Compare)
-	position := &wire.ConsensusPosition{CommittedRound: c.committedRound}
-	for _, reference := range delivered {
-		position.Delivered = append(position.Delivered, reference.ToWire())
+	position := &wire.ConsensusPosition{GenesisRound: c.genesisRound, CommittedRound: c.committedRound}
+	for round := c.committedRound; round > c.dag.garbageRound; round-- {
+		position.DeliveredAuthors = append(position.DeliveredAuthors, uint64(c.dag.getRound(round).delivered))
 	}
 	return position
-}
-
-func (c *Core) deliverHistory(decided *roundState) []*block.Block {
-	history := make([]*vertex, 0, 2*c.config.ReplicaCount)
-	c.dag.startTraversal()
-	for _, slot := range decided.slots {
-		if slot.committed == nil {
-			c.skippedSlotCount++
-			continue
-		}
-		c.dag.visitHistory(slot.committed, func(ancestor *vertex) bool {
-			history = append(history, ancestor)
-			return true
-		})
-	}
-	slices.SortFunc(history, func(left, right *vertex) int { return left.Compare(right.Reference) })
-	blocks := make([]*block.Block, len(history))
-	c.lastCommitItemCount = 0
-	for index, delivered := range history {
-		c.lastCommitItemCount += len(delivered.block.Items)
-		blocks[index] = delivered.block
-		delivered.block, delivered.parents, delivered.isDelivered = removePayload(delivered.block), nil, true
-		c.dag.getRound(delivered.Round).undeliveredCount--
-		c.admission.releaseVertex(delivered)
-	}
-	return blocks
-}
-
-// collectGarbage returns the own blocks that it removed undelivered.
-func (c *Core) collectGarbage() []*block.Block {
-	garbageRound := c.config.computeGarbageRound(c.committedRound)
-	var undelivered []*block.Block
-	c.dag.removeRounds(garbageRound, func(removed *vertex) {
-		if !removed.isDelivered {
-			undelivered = append(undelivered, removed.block)
-			c.admission.releaseVertex(removed)
-		}
-	})
-	dropped, ready := c.buffer.removeRounds(garbageRound)
-	c.acceptCandidates(ready)
-	return slices.DeleteFunc(append(undelivered, dropped...), func(b *block.Block) bool { return b.Author != c.config.Self })
 }

@@ -3,40 +3,34 @@ package consensus
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// Config parameterizes a Core. ReplicaCount and GarbageDepth must be equal on all replicas.
+// Config parameterizes a Core. ReplicaCount and Ordering must be equal on all replicas.
 type Config struct {
+	rules.Ordering
 	ReplicaCount int
 	Self         int
-	// GarbageDepth is the number of rounds retained below the last commit.
-	GarbageDepth uint64
-	// MinRoundInterval separates own proposals while work is pending. Load at most doubles it.
+	// MinRoundInterval separates own proposals while work is pending.
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration
-	// MinQuorumTimeout is the least timeout, outside a back-off, for a quorum without equivocators,
-	// and caps the grace period. It must exceed the scheduling and fsync stalls of a healthy node.
-	MinQuorumTimeout time.Duration
-	// MaxLeaderTimeout caps both the adaptation to network delay and the back-off.
-	MaxLeaderTimeout time.Duration
-	// MaxBufferBytes bounds, for each sender, the blocks that await ancestors, and separately
-	// the blocks beyond maxBlocksPerSlot.
-	MaxBufferBytes int
+	// MinLeaderTimeout and MaxLeaderTimeout bound the wait for the leader's block after the quorum
+	// of its round.
+	MinLeaderTimeout, MaxLeaderTimeout time.Duration
 }
 
 // NewConfig returns the production configuration of replica self.
 func NewConfig(replicaCount, self int) Config {
 	return Config{
+		Ordering:          rules.GetDefinition(rules.InitialVersion).Ordering,
 		ReplicaCount:      replicaCount,
 		Self:              self,
-		GarbageDepth:      128,
-		MinRoundInterval:  20 * time.Millisecond,
+		MinRoundInterval:  40 * time.Millisecond,
 		HeartbeatInterval: time.Second,
-		MinQuorumTimeout:  time.Second,
+		MinLeaderTimeout:  60 * time.Millisecond,
 		MaxLeaderTimeout:  4 * time.Second,
-		MaxBufferBytes:    32 << 20,
 	}
 }
 
@@ -45,9 +39,9 @@ func (c Config) GetLeader(round uint64) int { return int(round % uint64(c.Replic
 
 // ComputeGarbageRound returns the highest round that no commit after position delivers.
 func ComputeGarbageRound(config Config, position *wire.ConsensusPosition) uint64 {
-	return config.computeGarbageRound(position.GetCommittedRound())
+	return config.computeGarbageRound(position.GetGenesisRound(), position.GetCommittedRound())
 }
 
-func (c Config) computeGarbageRound(committedRound uint64) uint64 {
-	return committedRound - min(committedRound, c.GarbageDepth)
+func (c Config) computeGarbageRound(genesisRound, committedRound uint64) uint64 {
+	return max(genesisRound, committedRound-min(committedRound, c.GarbageDepth))
 }

@@ -15,128 +15,111 @@ const NoDeadline = time.Duration(math.MaxInt64)
 
 // Effects is the work that the caller must perform.
 type Effects struct {
-	// Accepted is in causal order. The caller stores these blocks.
-	Accepted  []*block.Block
-	Fetches   []Fetch
-	Conflicts []Conflict
+	// Certificates and Blocks must be stored in one atomic write. The certificates of a round
+	// together certify its blocks; each holds only the acknowledgements that no earlier one had.
+	Certificates []block.RoundCertificate
+	Blocks       []*block.Block
+	Mismatches   []Mismatch
+	Conflicts    []Conflict
 }
 
-// Fetch asks Peer for the blocks of References.
-type Fetch struct {
-	Peer       int
-	References []block.Reference
+// Mismatch asks the caller to send Header to Peer, which has acknowledged another block of the slot.
+type Mismatch struct {
+	Peer   int
+	Header *wire.BlockHeader
 }
 
-// Conflict is two blocks of one author and round, of one incarnation if such a pair exists.
-// First has its header but, once delivered, neither Items nor Encoded.
+// Conflict holds the verified headers of two blocks of one author and round.
 type Conflict struct {
-	First, Second *block.Block
+	First, Second *wire.BlockHeader
 }
 
 // Core is the consensus state of one replica in one epoch. It is not goroutine-safe.
 type Core struct {
-	config Config
-	quorum int
+	config     Config
+	membership *cluster.Membership
+	quorum     int
 
 	dag       dag
-	buffer    buffer
-	admission admission
 	pacemaker pacemaker
-	proposer  proposer
 	effects   Effects
 
+	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.
-	committedRound      uint64
-	skippedSlotCount    uint64
-	lastCommitItemCount int
+	committedRound uint64
+	// quorumRound is the highest round with a quorum of accepted blocks, and quorumTime is when it rose.
+	quorumRound uint64
+	quorumTime  time.Duration
+	// ownRound is the highest round in which this replica must not propose any more.
+	ownRound               uint64
+	firstAcknowledgedRound uint64
+
 	// needsDecision is set when a block was accepted after the last call of decideSlots.
-	needsDecision bool
-	// now is the latest time that the caller has passed in.
-	now          time.Duration
-	disconnected replicaset.Set
-	excluded     replicaset.Set
+	needsDecision    bool
+	skippedSlotCount uint64
+
+	disconnected, excluded replicaset.Set
+	// exclusionRounds holds, for each excluded author, the last round in which it has a budget.
+	exclusionRounds []uint64
+
+	proposalDeadline, acknowledgementDeadline time.Duration
 }
 
-// New returns a core that continues after position, or from genesis if position is nil.
+// New returns a core that continues after position. A nil position starts a DAG at round 1.
 // All peers start as connected.
-func New(config Config, position *wire.ConsensusPosition) *Core {
+func New(now time.Duration, config Config, membership *cluster.Membership, position *wire.ConsensusPosition) *Core {
+	committedRound := max(position.GetCommittedRound(), position.GetGenesisRound())
 	c := &Core{
-		config:         config,
-		quorum:         cluster.ComputeQuorum(config.ReplicaCount),
-		dag:            newDAG(config.ReplicaCount, ComputeGarbageRound(config, position)),
-		buffer:         newBuffer(config),
-		admission:      newAdmission(config),
-		pacemaker:      newPacemaker(config),
-		proposer:       proposer{deadline: NoDeadline},
-		committedRound: position.GetCommittedRound(),
+		config: config, membership: membership, quorum: membership.GetQuorum(),
+		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
+		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
+		exclusionRounds:  make([]uint64, config.ReplicaCount),
+		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
-	for _, encoded := range position.GetDelivered() {
-		reference, err := block.ParseReference(encoded)
-		if err != nil {
-			panic("consensus position has an invalid reference: " + err.Error())
+	// No later commit reads a delivered block, so a replica that installs a snapshot need not fetch it.
+	for index, authors := range position.GetDeliveredAuthors() {
+		if round := committedRound - uint64(index); round > c.dag.garbageRound {
+			state, delivered := c.dag.extendTo(round), replicaset.Set(authors)
+			state.certified, state.accepted, state.delivered = delivered, delivered, delivered
 		}
-		c.dag.insertDelivered(reference)
 	}
 	return c
 }
 
-// AddBlock offers a verified block that peer sender sent, or that this node has just signed.
-func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
-	c.buffer.recordSender(b.Author, sender)
-	c.offerBlock(now, candidate{block: b, sender: sender})
-}
-
-// RestoreBlock offers a block from the node's own disk. Blocks should arrive in round order.
-// No bound applies to them, and Effects.Accepted omits them.
-func (c *Core) RestoreBlock(now time.Duration, b *block.Block) {
-	c.offerBlock(now, candidate{block: b, sender: c.config.Self, isRestored: true})
-}
-
-// TakeEffects returns the effects accumulated since the last call and the fetches due at now.
-func (c *Core) TakeEffects(now time.Duration) Effects {
-	c.now = now
+// TakeEffects returns the effects accumulated since the last call.
+func (c *Core) TakeEffects() Effects {
 	effects := c.effects
 	c.effects = Effects{}
-	effects.Fetches = c.buffer.takeFetches(now, c.disconnected)
 	return effects
 }
 
-// GetDeadline returns the time at which to call NextProposal and TakeEffects again, as of the
-// last calls of both, or NoDeadline.
-func (c *Core) GetDeadline() time.Duration {
-	return min(c.proposer.deadline, c.buffer.nextFetchTime)
+// GetDeadline returns the time at which NextProposal or NextAcknowledgement will have a result
+// without further input, as of their last calls, or NoDeadline. It ignores a time that is not after
+// now, which belongs to a function that the caller has stopped calling.
+func (c *Core) GetDeadline(now time.Duration) time.Duration {
+	earliest := NoDeadline
+	for _, deadline := range []time.Duration{c.proposalDeadline, c.acknowledgementDeadline} {
+		if deadline > now {
+			earliest = min(earliest, deadline)
+		}
+	}
+	return earliest
 }
 
-// SetConnected records the state of the connection to peer. A disconnected peer is neither
-// awaited nor asked for blocks.
+// SetConnected records the state of the connection to peer. A disconnected peer is not awaited.
 func (c *Core) SetConnected(peer int, connected bool) { c.disconnected.SetMember(peer, !connected) }
 
-// SetExcluded records the standing of peer. The blocks of an excluded peer still count toward
-// quorums, but it is not awaited and its payload does not raise the pace.
-func (c *Core) SetExcluded(peer int, excluded bool) { c.excluded.SetMember(peer, excluded) }
+// GetQuorumRound returns the highest round with a quorum of accepted blocks.
+func (c *Core) GetQuorumRound() uint64 { return c.quorumRound }
 
-// GetHighestRound returns the highest round of an accepted or delivered block.
-func (c *Core) GetHighestRound() uint64 { return c.dag.getHighestRound() }
+// GetCommittedRound returns the round of the last commit.
+func (c *Core) GetCommittedRound() uint64 { return c.committedRound }
 
 // GetGarbageRound returns the highest round whose blocks the core ignores.
 func (c *Core) GetGarbageRound() uint64 { return c.dag.garbageRound }
 
-// HasBlock reports whether the block of reference is accepted or buffered.
-func (c *Core) HasBlock(reference block.Reference) bool {
-	if found := c.dag.findVertex(reference); found != nil {
-		return found.block != nil
-	}
-	return c.buffer.hasBlock(reference)
-}
-
-// GetLeaderTimeoutCount returns the number of proposals that waited until a timeout expired.
+// GetLeaderTimeoutCount returns the number of proposals that waited until the leader timeout expired.
 func (c *Core) GetLeaderTimeoutCount() uint64 { return c.pacemaker.timeoutCount }
 
 // GetSkippedSlotCount returns the number of skipped slots in the commits that NextCommit returned.
 func (c *Core) GetSkippedSlotCount() uint64 { return c.skippedSlotCount }
-
-// GetLeaderTimeout returns the current timeout of a blocker: in a back-off for a leader and its
-// supporters, and otherwise for a quorum without equivocators.
-func (c *Core) GetLeaderTimeout() time.Duration {
-	return c.pacemaker.computeTimeout(c.computeBackoffLevel())
-}

@@ -8,181 +8,101 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// vertex is an accepted block: all its ancestors above the garbage round are vertices too.
-type vertex struct {
-	block.Reference
-	// block is nil for a delivered block known only from a position. It loses its payload on
-	// delivery.
-	block *block.Block
-	// parents omits those at or below the garbage round, and is nil once delivered.
-	parents []*vertex
-
-	// certified holds the blocks, two rounds below, that this one certifies.
-	certified []*vertex
-	// supporters and certifiers are the authors of such blocks in the next two rounds.
-	supporters, certifiers replicaset.Set
-
-	isDelivered bool
-	// isReached is set once the vertex is an ancestor of an own block.
-	isReached bool
-	// isWork is set on an undelivered vertex that holds the cluster at the fast pace.
-	isWork bool
-	// sponsor is the sender that was charged surplusBytes for the vertex.
-	sponsor, surplusBytes int
-	// visitCount is valid while traversal is the DAG's.
-	traversal  uint64
-	visitCount int
-}
-
 // slot is the state of one author and round.
 type slot struct {
-	// vertices is in order of acceptance.
-	vertices []*vertex
-	// nonSupporters have a block in the next round that references none of this slot.
-	nonSupporters replicaset.Set
-	isDecided     bool
-	// committed is nil in a skipped or undecided slot.
-	committed *vertex
+	// block is the held block, or nil. It loses its payload on delivery.
+	block       *block.Block
+	arrivalTime time.Duration
+	cost        int
+	// certifiedDigest is valid in a certified slot that is not delivered.
+	certifiedDigest [32]byte
+	// supporters are the authors of the accepted blocks of the next round that reference the slot.
+	supporters replicaset.Set
 }
 
-// roundState holds the slots of one round, indexed by author.
+// roundState holds the slots of one round. Each set holds authors.
 type roundState struct {
-	slots            []slot
-	authors          replicaset.Set
-	undeliveredCount int
-	// quorumTime is when authors became a quorum; it is valid if hasQuorum.
-	quorumTime time.Duration
-	hasQuorum  bool
+	round uint64
+	slots []slot
+
+	held, certified, accepted, delivered replicaset.Set
+	// stored blocks were passed to the caller or came from its disk.
+	stored replicaset.Set
+	// work holds the authors whose block keeps the cluster at the fast pace until it is delivered.
+	work replicaset.Set
+	// conflicting holds the authors for which a Conflict was reported.
+	conflicting replicaset.Set
+	// A slot that is decided and not committed is skipped.
+	decided, committed replicaset.Set
+
+	acknowledgements []*heldAcknowledgement
+	// acknowledged is indexed by signer, and holds the authors in the acknowledgements that it sent.
+	acknowledged []replicaset.Set
+	// acknowledgementDeadline is the latest time for the next own acknowledgement, or NoDeadline.
+	acknowledgementDeadline time.Duration
 }
 
-func (r *roundState) isDecided() bool {
-	return !slices.ContainsFunc(r.slots, func(s slot) bool { return !s.isDecided })
-}
-
-// dag holds the vertices above garbageRound.
+// dag holds the rounds above garbageRound.
 type dag struct {
 	replicaCount int
 	garbageRound uint64
-	// quorumRound is the highest round with blocks of a quorum of authors.
-	quorumRound uint64
 	// rounds[i] is round garbageRound+1+i.
-	rounds    []*roundState
-	traversal uint64
+	rounds []*roundState
 }
 
-func newDAG(replicaCount int, garbageRound uint64) dag {
-	return dag{replicaCount: replicaCount, garbageRound: garbageRound}
-}
+// absentRound stands for every round that the DAG does not hold. It is never modified.
+var absentRound roundState
 
 func (d *dag) getHighestRound() uint64 { return d.garbageRound + uint64(len(d.rounds)) }
 
-// getRound returns nil for a round that is collected or above the highest.
+// getRound returns a state with empty sets and no slots for a round that the DAG does not hold.
 func (d *dag) getRound(round uint64) *roundState {
 	if round <= d.garbageRound || round > d.getHighestRound() {
-		return nil
+		return &absentRound
 	}
 	return d.rounds[round-d.garbageRound-1]
 }
 
-func (d *dag) getSlot(round uint64, author int) []*vertex {
-	if state := d.getRound(round); state != nil {
-		return state.slots[author].vertices
+// extendTo returns the state of round, which must be above the garbage round.
+func (d *dag) extendTo(round uint64) *roundState {
+	for d.getHighestRound() < round {
+		d.rounds = append(d.rounds, &roundState{
+			round: d.getHighestRound() + 1, slots: make([]slot, d.replicaCount),
+			acknowledged: make([]replicaset.Set, d.replicaCount), acknowledgementDeadline: NoDeadline,
+		})
 	}
-	return nil
+	return d.getRound(round)
 }
 
-func (d *dag) findVertex(reference block.Reference) *vertex {
-	for _, stored := range d.getSlot(reference.Round, reference.Author) {
-		if stored.Digest == reference.Digest {
-			return stored
+// hasParents reports whether every parent of b above the garbage round is accepted.
+func (d *dag) hasParents(b *block.Block) bool {
+	for index, authors := range b.Parents {
+		if round := b.Round - 1 - uint64(index); round > d.garbageRound && authors&^d.getRound(round).accepted != 0 {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-func (d *dag) insertVertex(inserted *vertex) *roundState {
-	for d.getHighestRound() < inserted.Round {
-		d.rounds = append(d.rounds, &roundState{slots: make([]slot, d.replicaCount)})
-	}
-	state := d.getRound(inserted.Round)
-	state.slots[inserted.Author].vertices = append(state.slots[inserted.Author].vertices, inserted)
-	state.authors.Add(inserted.Author)
-	if !inserted.isDelivered {
-		state.undeliveredCount++
-	}
-	return state
-}
-
-// insertDelivered adds a vertex without its block. No later commit reads more than the reference
-// of a delivered block, so a node that installs a snapshot need not fetch it.
-func (d *dag) insertDelivered(reference block.Reference) {
-	if reference.Round > d.garbageRound {
-		d.insertVertex(&vertex{Reference: reference, isDelivered: true})
-	}
-}
-
-// listMissingParents returns the parents of b that are above the garbage round and not vertices.
-func (d *dag) listMissingParents(b *block.Block) []block.Reference {
-	var missing []block.Reference
-	for _, parent := range b.Parents {
-		if parent.Round > d.garbageRound && d.findVertex(parent) == nil {
-			missing = append(missing, parent)
-		}
-	}
-	return missing
-}
-
-func (d *dag) resolveParents(b *block.Block) []*vertex {
-	parents := make([]*vertex, 0, len(b.Parents))
-	for _, reference := range b.Parents {
-		if parent := d.findVertex(reference); parent != nil {
-			parents = append(parents, parent)
-		}
-	}
-	return parents
-}
-
-// startTraversal resets the visited set of visitHistory.
-func (d *dag) startTraversal() { d.traversal++ }
-
-func (d *dag) isVisited(v *vertex) bool { return v.traversal == d.traversal }
-
-// countVisit returns the number of its calls for v in this traversal.
-func (d *dag) countVisit(v *vertex) int {
-	if !d.isVisited(v) {
-		v.traversal, v.visitCount = d.traversal, 0
-	}
-	v.visitCount++
-	return v.visitCount
-}
-
-// visitHistory calls visit for root and its ancestors that are undelivered, above the garbage
-// round and not yet visited in this traversal. It skips the parents of a vertex for which visit
-// returns false.
-func (d *dag) visitHistory(root *vertex, visit func(*vertex) bool) {
-	if root.isDelivered || root.Round <= d.garbageRound || d.isVisited(root) {
-		return
-	}
-	root.traversal = d.traversal
-	if visit(root) {
-		for _, parent := range root.parents {
-			d.visitHistory(parent, visit)
-		}
-	}
-}
-
-// removeRounds raises the garbage round and calls remove for each vertex at or below it.
-func (d *dag) removeRounds(garbageRound uint64, remove func(*vertex)) {
-	count := int(garbageRound - d.garbageRound)
-	for _, state := range d.rounds[:count] {
-		for _, slot := range state.slots {
-			for _, removed := range slot.vertices {
-				remove(removed)
-				// Retained vertices may point here; the pointers must not chain back to round 1.
-				removed.block, removed.parents, removed.certified = nil, nil, nil
+// listHistory returns the undelivered blocks from lowestRound upward among the accepted blocks of
+// roots in round and their ancestors. Element i holds their authors in round-i.
+func (d *dag) listHistory(round uint64, roots replicaset.Set, lowestRound uint64) []replicaset.Set {
+	history := make([]replicaset.Set, round-lowestRound+1)
+	history[0] = roots
+	for depth := range history {
+		state := d.getRound(round - uint64(depth))
+		history[depth] &^= state.delivered
+		for author := range history[depth].All() {
+			parents, below := state.slots[author].block.Parents, history[depth+1:]
+			for index := range min(len(parents), len(below)) {
+				below[index] |= parents[index]
 			}
 		}
 	}
-	d.rounds = slices.Delete(d.rounds, 0, count)
+	return history
+}
+
+func (d *dag) removeRounds(garbageRound uint64) {
+	d.rounds = slices.Delete(d.rounds, 0, int(garbageRound-d.garbageRound))
 	d.garbageRound = garbageRound
 }

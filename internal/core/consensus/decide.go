@@ -1,35 +1,19 @@
 package consensus
 
-import "github.com/lorvane/quorate/internal/protocol/replicaset"
+import "github.com/lorvane/quorate/internal/protocol/block"
 
-// countSupport records which blocks the newly accepted v supports and certifies.
-func (c *Core) countSupport(v *vertex) {
+// countSupport records the slots of the previous round that the newly accepted b references.
+func (c *Core) countSupport(b *block.Block) {
 	c.needsDecision = true
-	if v.Round-1 <= c.committedRound {
-		return
-	}
-	var supported replicaset.Set
-	v.certified = make([]*vertex, 0, c.config.ReplicaCount)
-	c.dag.startTraversal()
-	for _, parent := range v.parents {
-		if parent.Round != v.Round-1 {
-			continue
-		}
-		supported.Add(parent.Author)
-		parent.supporters.Add(v.Author)
-		for _, grandparent := range parent.parents {
-			if grandparent.Round == v.Round-2 && c.dag.countVisit(grandparent) == c.quorum {
-				grandparent.certifiers.Add(v.Author)
-				v.certified = append(v.certified, grandparent)
-			}
+	if b.Round-1 > c.committedRound {
+		for author := range b.Parents[0].All() {
+			c.dag.getRound(b.Round - 1).slots[author].supporters.Add(b.Author)
 		}
 	}
-	previous := c.dag.getRound(v.Round - 1)
-	for author := range previous.slots {
-		if !supported.Contains(author) {
-			previous.slots[author].nonSupporters.Add(v.Author)
-		}
-	}
+}
+
+func (c *Core) isRoundDecided(round uint64) bool {
+	return c.dag.getRound(round).decided.Count() == c.config.ReplicaCount
 }
 
 // decideSlots applies the direct and the indirect rule to every undecided slot. It descends,
@@ -39,70 +23,51 @@ func (c *Core) decideSlots() {
 		return
 	}
 	c.needsDecision = false
-	for round := c.dag.getHighestRound(); round > c.committedRound; round-- {
-		state := c.dag.getRound(round)
-		for author := range state.slots {
-			if undecided := &state.slots[author]; !undecided.isDecided {
-				undecided.committed, undecided.isDecided = c.applyDirectRule(undecided)
+	for next := c.quorumRound; next > c.committedRound+1; next-- {
+		state := c.dag.getRound(next - 1)
+		c.applyDirectRule(state)
+		if !c.isRoundDecided(state.round) {
+			c.applyIndirectRule(state)
+		}
+	}
+}
+
+// applyDirectRule commits a slot that a quorum of the next round references, and skips a slot that
+// a quorum of the next round omits.
+func (c *Core) applyDirectRule(state *roundState) {
+	voters := c.dag.getRound(state.round + 1).accepted
+	for author := range state.slots {
+		supporters := state.slots[author].supporters
+		if isSupported := supporters.Count() >= c.quorum; isSupported || (voters&^supporters).Count() >= c.quorum {
+			state.decideSlot(author, isSupported)
+		}
+	}
+}
+
+// applyIndirectRule decides the remaining slots of a round by its anchor: the first leader slot, two
+// or more rounds later, that is not skipped. The anchor's history holds a quorum of the next round,
+// so it has more than f supporters of a slot that any replica commits directly. A slot that any
+// replica skips directly has at most f supporters in the whole DAG.
+func (c *Core) applyIndirectRule(state *roundState) {
+	for round := state.round + 2; ; round++ {
+		anchorState, leader := c.dag.getRound(round), c.config.GetLeader(round)
+		if !anchorState.decided.Contains(leader) {
+			return
+		}
+		if anchorState.committed.Contains(leader) {
+			history := c.dag.listHistory(round, 1<<leader, state.round+1)
+			for author := range state.slots {
+				supporters := state.slots[author].supporters & history[len(history)-1]
+				state.decideSlot(author, supporters.Count() > c.membership.GetFaultLimit())
 			}
-		}
-		if !state.isDecided() {
-			c.applyIndirectRule(round)
+			return
 		}
 	}
 }
 
-// applyDirectRule returns a nil block for a skipped slot.
-func (c *Core) applyDirectRule(undecided *slot) (committed *vertex, isDecided bool) {
-	for _, proposed := range undecided.vertices {
-		if proposed.certifiers.Count() >= c.quorum {
-			return proposed, true
-		}
+func (r *roundState) decideSlot(author int, isCommitted bool) {
+	if !r.decided.Contains(author) {
+		r.decided.Add(author)
+		r.committed.SetMember(author, isCommitted)
 	}
-	return nil, undecided.nonSupporters.Count() >= c.quorum
-}
-
-// applyIndirectRule decides the remaining slots of round, if it has an anchor. It agrees with the
-// direct rule on every other node: the anchor's history holds a quorum of blocks of round+2, which
-// intersects any quorum of certifiers in an honest author.
-func (c *Core) applyIndirectRule(round uint64) {
-	anchor := c.findAnchor(round + 3)
-	if anchor == nil {
-		return
-	}
-	slots := c.dag.getRound(round).slots
-	c.dag.startTraversal()
-	c.dag.visitHistory(anchor, func(ancestor *vertex) bool {
-		if ancestor.Round == round+2 {
-			for _, certified := range ancestor.certified {
-				if !slots[certified.Author].isDecided {
-					slots[certified.Author].committed = certified
-				}
-			}
-		}
-		return ancestor.Round > round+2
-	})
-	for author := range slots {
-		slots[author].isDecided = true
-	}
-}
-
-// findAnchor returns the committed block of the first leader slot from firstRound that is not
-// skipped, or nil if that slot is undecided.
-func (c *Core) findAnchor(firstRound uint64) *vertex {
-	for round := firstRound; round <= c.dag.getHighestRound(); round++ {
-		if leader := c.getLeaderSlot(round); !leader.isDecided || leader.committed != nil {
-			return leader.committed
-		}
-	}
-	return nil
-}
-
-// getLeaderSlot requires a round that the DAG holds.
-func (c *Core) getLeaderSlot(round uint64) *slot {
-	return &c.dag.getRound(round).slots[c.config.GetLeader(round)]
-}
-
-func (c *Core) isLeaderSlotDecided(round uint64) bool {
-	return round <= c.committedRound || c.getLeaderSlot(round).isDecided
 }

@@ -1,31 +1,33 @@
-// Package consensus orders blocks with the Mysticeti-C commit rule on an uncertified DAG. It has
-// no I/O, clock or goroutine, treats payloads as opaque, and produces the same outputs for the
-// same sequence of calls. Every now parameter is a monotonic time.
+// Package consensus orders blocks on a certified DAG. It has no I/O, clock, goroutine or private
+// key, and it produces the same outputs for the same sequence of calls. Every now parameter is a
+// monotonic time. docs/ordering.md describes the protocol, and docs/guarantees.md has the arguments.
+//
+// # Invariants
+//
+// Each author has one slot in each round. A slot moves through these states:
+//
+//   - held: the core has a block for it. It keeps the first block that the author sends within
+//     its budget, and that is the only block of the slot that this replica acknowledges.
+//   - certified: a quorum has acknowledged one digest. Two quorums share an honest replica, so no
+//     other digest can be certified, and more than f honest replicas have stored the block.
+//   - accepted: the certified block is held, and its parents above the garbage round are accepted.
+//     Only accepted blocks are referenced by own blocks or counted by the commit rule.
+//   - delivered: a commit has handed the block to the caller.
+//
+// The core holds at most one block for each slot, in a bounded range of rounds, and the blocks of
+// an author are bounded by a budget of its own. No message of one peer displaces that of another.
+// Timeouts only choose when this replica signs, and no commit depends on them.
 //
 // # Duties of the caller
 //
-// After any input (AddBlock, SetConnected, new payload, or the time from GetDeadline):
+// After any input, and at the time that GetDeadline returns:
 //
 //  1. Call NextCommit until it returns false, and execute each commit.
-//  2. Call NextProposal. Sign exactly the proposal, pass the block to AddBlock, and return to
-//     step 1, until NextProposal returns false.
-//  3. Call TakeEffects. Store the accepted blocks and send the fetches.
-//  4. Send an own block only after it and every block accepted before it are durable.
+//  2. Call NextProposal and NextAcknowledgement. Sign each result, pass it to AddBlock or
+//     AddAcknowledgement, and return to step 1, until both return nothing.
+//  3. Before each of these steps, call TakeEffects and store what it returns. Send a signed message
+//     only after everything that was returned before it is durable.
 //
-// The core drops blocks that exceed a bound and never retransmits. The caller repairs gaps that
-// no buffered block references, by comparing rounds with its peers.
-//
-// # Commit rule
-//
-// Every author has a slot in every round. A block of round r+1 supports the blocks of round r that
-// it references, and a block of round r+2 certifies a block if it references a quorum of its
-// supporters. A valid block has at most one parent per author and round, and every count is over
-// distinct authors, so at most one block of a slot is ever certified, however many its author signs.
-//
-// A quorum of certifiers commits a slot, and a quorum of blocks that support none of it skips it.
-// Any other slot of round r is decided by the anchor: the first leader slot from round r+3 that is
-// not skipped. The leader of round r is replica r mod n. A round is one commit, once all its slots
-// and all earlier rounds are decided.
-//
-// Timeouts and pacing only choose when this node proposes: no commit depends on them.
+// The core never retransmits. The caller fetches what is missing with BuildSyncRequest, from the
+// peers that FindBlockedRound names, and from all peers if no round completes.
 package consensus

@@ -3,73 +3,94 @@ package consensus
 import (
 	"slices"
 	"time"
-
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 const (
+	// gracePeriod is how long after the quorum of a round a proposal waits for the blocks of that
+	// round that are held but not yet accepted. A block that only some replicas reference delays
+	// the commit by two rounds.
+	gracePeriod           = 20 * time.Millisecond
 	roundDelaySampleCount = 15
-	// timeoutRoundDelays is the timeout outside a back-off, as a multiple of the median round delay.
-	timeoutRoundDelays = 4
-	// minGracePeriod covers the scheduling and fsync delays of a healthy node on a busy machine.
-	minGracePeriod = 25 * time.Millisecond
-	// Only half of a median round delay above maxUndampedDelay counts toward the grace period. One
-	// node's wait is part of the others' round delay, so at full weight faulty replicas could raise both without bound.
-	maxUndampedDelay = 50 * time.Millisecond
-	// The back-off starts at backoffRoundDelays median round delays, and at least minBackoffTimeout.
-	// Faulty replicas can force a back-off and then use up each of its timeouts, so these start low.
-	backoffRoundDelays = 2
-	minBackoffTimeout  = 2 * fetchDelay
 )
 
-// pacemaker holds the measurements that determine how long a proposal waits for which peers.
+// pacemaker holds the times that determine when this replica proposes.
 type pacemaker struct {
-	config Config
-	// latestRounds is the highest accepted round of each author.
-	latestRounds []uint64
+	// proposedRound and proposalTime describe the last proposal; proposedRound is 0 before it.
+	proposedRound uint64
+	proposalTime  time.Duration
 
-	// roundDelays is a ring of the times from an own proposal to the quorum of its round. The
-	// median ignores the one long sample that an outage produces.
+	// roundDelays is a ring of the times from an own proposal to the quorum of its round. Their
+	// median ignores an outage, and the minority of rounds that follow a Byzantine leader.
 	roundDelays      [roundDelaySampleCount]time.Duration
 	nextSampleIndex  int
 	medianRoundDelay time.Duration
-
-	// blockers are the replicas whose block of blockedRound the next proposal awaits until the
-	// leader timeout.
-	blockers     replicaset.Set
-	blockedRound uint64
-	timeoutCount uint64
+	timeoutCount     uint64
 }
 
-func newPacemaker(config Config) pacemaker {
-	return pacemaker{config: config, latestRounds: make([]uint64, config.ReplicaCount)}
-}
-
-func (p *pacemaker) recordRound(author int, round uint64) {
-	p.latestRounds[author] = max(p.latestRounds[author], round)
-}
-
-func (p *pacemaker) recordRoundDelay(delay time.Duration) {
-	p.roundDelays[p.nextSampleIndex] = delay
+func (p *pacemaker) recordQuorum(now time.Duration, round uint64) {
+	if round != p.proposedRound {
+		return
+	}
+	p.roundDelays[p.nextSampleIndex] = now - p.proposalTime
 	p.nextSampleIndex = (p.nextSampleIndex + 1) % roundDelaySampleCount
 	sorted := p.roundDelays
 	slices.Sort(sorted[:])
 	p.medianRoundDelay = sorted[roundDelaySampleCount/2]
 }
 
-// computeGracePeriod returns how long after a round's quorum its other blocks are awaited. A block
-// that misses it delays commits by a few rounds, so a longer wait would cost more than it saves.
-func (p *pacemaker) computeGracePeriod() time.Duration {
-	dampedDelay := min(p.medianRoundDelay, (p.medianRoundDelay+maxUndampedDelay)/2)
-	return min(max(minGracePeriod, dampedDelay), p.config.MinQuorumTimeout)
+// computeLeaderTimeout follows the network delay. Each faulty leader delays a commit by at most two
+// rounds, so a longer delay shows that an honest leader was missed, and the timeout then doubles
+// every two rounds. It depends on rounds and not on time, so an outage does not raise it.
+func (c *Core) computeLeaderTimeout() time.Duration {
+	timeout := max(c.config.MinLeaderTimeout, 2*c.pacemaker.medianRoundDelay)
+	if backoffRound := c.committedRound + 2*uint64(c.membership.GetFaultLimit()) + 4; c.quorumRound > backoffRound {
+		timeout <<= min((c.quorumRound-backoffRound+1)/2, 10)
+	}
+	return min(timeout, c.config.MaxLeaderTimeout)
 }
 
-// computeTimeout returns, at level 0, the timeout for a quorum without equivocators. Each back-off
-// level above 1 doubles the timeout of the one before.
-func (p *pacemaker) computeTimeout(backoffLevel int) time.Duration {
-	timeout := max(p.config.MinQuorumTimeout, timeoutRoundDelays*p.medianRoundDelay)
-	if backoffLevel > 0 {
-		timeout = max(minBackoffTimeout, backoffRoundDelays*p.medianRoundDelay) << min(backoffLevel-1, 10)
+func (c *Core) isLeaderAwaited() bool {
+	return !(c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(c.config.GetLeader(c.quorumRound))
+}
+
+// computeWaitEnd returns the time until which the next proposal waits for blocks of the quorum round.
+func (c *Core) computeWaitEnd() time.Duration {
+	switch state := c.dag.getRound(c.quorumRound); {
+	case c.isLeaderAwaited():
+		return c.quorumTime + c.computeLeaderTimeout()
+	case state.held&^state.accepted&^c.excluded != 0:
+		return c.quorumTime + gracePeriod
+	default:
+		return 0
 	}
-	return min(timeout, p.config.MaxLeaderTimeout)
+}
+
+// computePacingEnd returns the earliest time for a proposal in the round after the quorum round.
+func (c *Core) computePacingEnd(hasWork bool) time.Duration {
+	proposers := c.dag.getRound(c.quorumRound + 1).held
+	switch {
+	case c.pacemaker.proposedRound == 0 || proposers.Count() > c.membership.GetFaultLimit():
+		// The interval of an honest peer has elapsed, so this replica is behind.
+		return 0
+	case hasWork || proposers&^c.excluded != 0 || c.hasUndeliveredWork():
+		// A peer that has proposed cannot propose new work until the round completes.
+		return c.pacemaker.proposalTime + c.config.MinRoundInterval
+	default:
+		return c.quorumTime + c.config.HeartbeatInterval
+	}
+}
+
+func (c *Core) hasUndeliveredWork() bool {
+	return slices.ContainsFunc(c.dag.rounds, func(state *roundState) bool {
+		return state.work&state.accepted&^state.delivered&^c.excluded != 0
+	})
+}
+
+// GetRoundStartTime returns when the round after the quorum round began here, or the latest time at
+// which it should begin.
+func (c *Core) GetRoundStartTime() time.Duration {
+	if c.ownRound > c.quorumRound {
+		return max(c.pacemaker.proposalTime, c.quorumTime)
+	}
+	return c.quorumTime + c.config.HeartbeatInterval
 }

@@ -18,12 +18,12 @@ func (r *Replica) handleConflict(conflict consensus.Conflict) {
 		r.counters.IncarnationConflicts++
 		return
 	}
-	author := conflict.First.Author
+	author := int(conflict.First.Author)
 	if last, found := r.accusedAt[author]; r.ledger.IsExcluded(author) || found && r.now-last < accusationInterval {
 		return
 	}
 	r.accusedAt[author] = r.now
-	evidence := record.NewBlockEquivocation(conflict.First.Header, conflict.Second.Header)
+	evidence := record.NewBlockEquivocation(conflict.First, conflict.Second)
 	r.queueAccusation(evidence.Encode())
 }
 

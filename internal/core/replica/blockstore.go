@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
@@ -37,8 +38,9 @@ func parseEpochRound(key []byte) epochRound {
 	return epochRound{binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint64(key[5:])}
 }
 
-// blockStore holds the accepted blocks. It is the write-ahead log of the ledger, which a
-// restart replays from the last snapshot, and the source from which peers catch up.
+// blockStore holds the blocks that the replica has signed, acknowledged or accepted, and their
+// certificates. It is the write-ahead log of the ledger, which a restart replays from the last
+// snapshot, and the source from which peers catch up.
 type blockStore struct {
 	store kv.Store
 	// ledger holds the shared blocks, whose own rows are empty.
@@ -73,11 +75,20 @@ func buildBlockKey(epoch uint32, reference block.Reference) []byte {
 	return append([]byte{prefixBlock}, block.BuildID(epoch, reference)...)
 }
 
-func (s *blockStore) addBlocks(blocks []*block.Block) error {
-	if len(blocks) == 0 {
+// certificateMarker follows the round in the key of a row of acknowledgements. The key of a block
+// has the high byte of its author there, which is 0.
+const certificateMarker = 0xff
+
+func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*block.Block) error {
+	if len(certificates)+len(blocks) == 0 {
 		return nil
 	}
 	batch := s.store.NewBatch()
+	for _, certificate := range certificates {
+		value := wire.Encode(certificate.ToWire())
+		digest, key := sha256.Sum256(value), epochRound{certificate[0].Epoch, certificate[0].Round}.toKey()
+		batch.Put(append(append(key, certificateMarker), digest[:]...), value)
+	}
 	for _, added := range blocks {
 		value := added.Encoded
 		if s.ledger.ShareBlock(batch, added) {
@@ -101,30 +112,66 @@ func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, 
 	return s.ledger.ReadSharedBlock(key[1:])
 }
 
-// scanBlocks visits the epoch's blocks from firstRound in round order. visit may keep encoded.
-func (s *blockStore) scanBlocks(epoch uint32, firstRound uint64, visit func(round uint64, encoded []byte) bool) error {
-	lower, upper := epochRound{epoch, firstRound}, epochRound{epoch, ^uint64(0)}
-	if !lower.isBefore(upper) {
-		return nil
-	}
-	var readError error
-	err := s.store.Scan(lower.toKey(), upper.toKey(), func(key, value []byte) bool {
-		if value = bytes.Clone(value); len(value) == 0 {
-			value, readError = s.ledger.ReadSharedBlock(key[1:])
-		}
-		return readError == nil && visit(parseEpochRound(key).round, value)
-	})
-	return cmp.Or(err, readError)
+// readCertificate returns all stored acknowledgements of a round, or nil.
+func (s *blockStore) readCertificate(round epochRound) (result block.RoundCertificate, err error) {
+	lower := append(round.toKey(), certificateMarker)
+	upper := append(bytes.Clone(lower), bytes.Repeat([]byte{0xff}, sha256.Size+1)...)
+	err = s.scanRows(lower, upper, func(certificate block.RoundCertificate, _ []*block.Block) { result = certificate })
+	return result, err
 }
 
-func (s *blockStore) getHighestRound(epoch uint32) uint64 {
-	var round uint64
-	for _, header := range s.highest {
-		if header.GetEpoch() == epoch {
-			round = max(round, header.GetRound())
+// scanRounds visits the stored rounds of one DAG from first, in order. visit may keep its arguments.
+func (s *blockStore) scanRounds(first epochRound, visit func(block.RoundCertificate, []*block.Block)) error {
+	return s.scanRows(first.toKey(), epochRound{first.epoch, first.round + maxStoredRounds}.toKey(), visit)
+}
+
+// maxStoredRounds exceeds the rounds that a DAG keeps, and is below the distance between the DAGs of
+// two log generations.
+const maxStoredRounds = 1 << 24
+
+func (s *blockStore) scanRows(lower, upper []byte, visit func(block.RoundCertificate, []*block.Block)) error {
+	var current storedRound
+	var rowError error
+	err := s.store.Scan(lower, upper, func(key, value []byte) bool {
+		if round := parseEpochRound(key).round; round != current.round {
+			visit(current.certificate, current.blocks)
+			current = storedRound{round: round}
+		}
+		if err := s.decodeRow(&current, key, bytes.Clone(value)); err != nil {
+			rowError = fmt.Errorf("read stored round %d: %w", current.round, err)
+		}
+		return rowError == nil
+	})
+	if err = cmp.Or(err, rowError); err == nil {
+		visit(current.certificate, current.blocks)
+	}
+	return err
+}
+
+type storedRound struct {
+	round       uint64
+	certificate block.RoundCertificate
+	blocks      []*block.Block
+}
+
+func (s *blockStore) decodeRow(target *storedRound, key, value []byte) (err error) {
+	if key[epochRoundKeyLength] == certificateMarker {
+		var message wire.RoundCertificate
+		if err := message.UnmarshalVTUnsafe(value); err != nil {
+			return err
+		}
+		certificate, err := block.ParseRoundCertificate(&message, len(s.highest))
+		target.certificate = append(target.certificate, certificate...)
+		return err
+	}
+	if len(value) == 0 {
+		if value, err = s.ledger.ReadSharedBlock(key[1:]); err != nil {
+			return err
 		}
 	}
-	return round
+	decoded, err := block.Decode(value)
+	target.blocks = append(target.blocks, decoded)
+	return err
 }
 
 // pruneRounds deletes all blocks before firstRetained.

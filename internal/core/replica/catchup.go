@@ -2,16 +2,22 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
-	// fetchLagRounds is the lag at which fetching whole rounds beats fetching missing parents.
-	fetchLagRounds = 4
-	// proposalLagRounds is the lag at which new blocks would be too old to be of use.
-	proposalLagRounds = 16
+	// maxLagRounds is the distance to the peers beyond which a replica fetches from one at a time.
+	maxLagRounds = 16
+	// syncTimeout is how long a lagging replica waits for one peer before it also asks the next.
+	syncTimeout = 500 * time.Millisecond
+	// The size limit of each peer's responses adapts, so that one takes about syncTimeout.
+	minSyncBytes, initialSyncBytes = 16 << 10, 128 << 10
+
 	// defaultTransferLagRecords is about 1.5 s of replay, and more than a loaded committee decides
 	// between two snapshots. Importing a record takes an eighth of the time of executing its claim and votes.
 	defaultTransferLagRecords = 16384
@@ -20,66 +26,118 @@ const (
 	maxOptionalTransfers = 2
 )
 
-// catchUp fetches whole rounds while the replica is behind its peers or stalled.
+type catchUpState int
+
+const (
+	// catchUpFollowing asks a peer only for the missing ancestors of that peer's own blocks.
+	catchUpFollowing catchUpState = iota
+	// catchUpStalled asks every peer once a tick, because a round that does not complete may have
+	// lost messages.
+	catchUpStalled
+	// catchUpLagging asks the peers that are ahead in rotation, one at a time, so that a slow link
+	// carries each round once.
+	catchUpLagging
+)
+
+// catchUp fetches the blocks and certificates that the DAG lacks. Each peer has a channel of its
+// own, so nothing that one peer sends or withholds can delay a request to another while the
+// replica follows.
 type catchUp struct {
-	fetch fetcher
-	// committedRound is the round of the last executed commit.
-	committedRound uint64
-	// requestedRound is the first round of the outstanding request.
-	requestedRound uint64
+	state    catchUpState
+	channels []syncChannel
+	// lastPeer is the peer that was asked last.
+	lastPeer int
+	deadline time.Duration
+}
+
+// syncChannel allows one outstanding request to one peer.
+type syncChannel struct {
+	isOutstanding bool
+	requestNumber uint64
+	requestTime   time.Duration
+	// requestRound is the quorum round at requestTime.
+	requestRound uint64
+	maxBytes     uint64
+	// hasMore is set by a truncated response that has extended the DAG.
+	hasMore bool
+}
+
+func newCatchUp(replicaCount, self int) catchUp {
+	channels := make([]syncChannel, replicaCount)
+	for peer := range channels {
+		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval}
+	}
+	return catchUp{channels: channels, lastPeer: self, deadline: consensus.NoDeadline}
+}
+
+// isDue reports whether dueTime has come, and otherwise schedules an Advance for it.
+func (c *catchUp) isDue(now, dueTime time.Duration) bool {
+	if now < dueTime {
+		c.deadline = min(c.deadline, dueTime)
+	}
+	return now >= dueTime
+}
+
+func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) {
+	if !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
+		return
+	}
+	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
+	switch elapsed := now - c.requestTime; {
+	case elapsed > syncTimeout:
+		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
+	case elapsed < syncTimeout/2 && response.GetIsTruncated():
+		c.maxBytes = min(2*c.maxBytes, maxSyncResponseBytes)
+	}
 }
 
 func getStatusRound(status *wire.PeerStatus) epochRound {
 	return epochRound{status.Epoch, status.HighestRound}
 }
 
-func (r *Replica) isBehind(lagRounds uint64) bool {
-	local := epochRound{r.getActiveMembership().Epoch, r.core.GetHighestRound() + lagRounds}
-	return r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool { return local.isBefore(getStatusRound(status)) })
+// isFarBehind reports whether an honest peer is more than maxLagRounds ahead.
+func (r *Replica) isFarBehind() bool {
+	limit := epochRound{r.getActiveMembership().Epoch, r.core.GetQuorumRound() + maxLagRounds}
+	return r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
 }
 
-func (r *Replica) isFarBehind() bool { return r.isBehind(proposalLagRounds) }
-
+// isStalled reports whether a commit is overdue even for an idle committee.
 func (r *Replica) isStalled() bool {
 	return r.now-r.lastCommit > r.config.Consensus.HeartbeatInterval+time.Second
 }
 
-func (r *Replica) needsCatchUp() bool {
-	return r.core != nil && (!r.recovery.isComplete || r.isStalled() || r.isBehind(fetchLagRounds))
-}
-
-// getFirstNeededRound skips the rounds that the DAG holds and that only await execution, as after
-// a restart. Consensus fetches single blocks that those rounds lack.
-func (r *Replica) getFirstNeededRound() uint64 {
-	oldestRound, highestRound := r.core.GetGarbageRound()+1, r.core.GetHighestRound()
+// hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
+func (r *Replica) hasPruned(status *wire.PeerStatus) bool {
+	needed := epochRound{r.getActiveMembership().Epoch, r.core.GetCommittedRound() + 1}
 	if r.isStalled() {
-		// Any block above the garbage-collection round may be the missing one.
-		return oldestRound
+		needed.round = r.core.GetGarbageRound() + 1
 	}
-	return max(oldestRound, min(r.catchUp.committedRound, highestRound), highestRound-min(highestRound, fetchLagRounds))
+	return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
 }
 
 func (r *Replica) advanceCatchUp() {
-	if !r.needsCatchUp() {
+	c := &r.catchUp
+	c.deadline = consensus.NoDeadline
+	// Fetching pauses while commits await execution, which bounds the memory of a replay.
+	if r.core == nil || r.core.HasCommit() {
 		return
 	}
-	epoch := r.getActiveMembership().Epoch
-	needed := epochRound{epoch, r.getFirstNeededRound()}
-	hasPruned := func(status *wire.PeerStatus) bool {
-		return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
+	switch {
+	case !r.hasRecovered() || r.isFarBehind():
+		c.state = catchUpLagging
+		r.requestFromNextPeer()
+	case c.isDue(r.now, r.core.GetRoundStartTime()+tickInterval):
+		c.state = catchUpStalled
+		r.requestFromEachPeer()
+	default:
+		c.state = catchUpFollowing
+		r.requestFromEachPeer()
 	}
 	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
 	// a key change may accept no more than one of the peers that are ahead.
-	if r.transfer == nil && (r.isTrueOfHonestPeer(hasPruned) || r.isStalled() && r.countStatuses(hasPruned) > 0 || r.prefersSnapshot()) {
+	if c.state != catchUpFollowing && r.transfer == nil &&
+		(r.isTrueOfHonestPeer(r.hasPruned) || r.isStalled() && r.countStatuses(r.hasPruned) > 0 || r.prefersSnapshot()) {
 		r.startTransfer()
-	}
-	// Without a stall, only a peer with a higher round has anything to offer.
-	local := epochRound{epoch, r.core.GetHighestRound()}
-	isEligible := func(status *wire.PeerStatus) bool {
-		return !hasPruned(status) && status.Epoch >= epoch && (r.isStalled() || local.isBefore(getStatusRound(status)))
-	}
-	if r.selectPeer(&r.catchUp.fetch, isEligible) {
-		r.requestRounds(needed.round)
 	}
 }
 
@@ -92,22 +150,89 @@ func (r *Replica) prefersSnapshot() bool {
 	})
 }
 
-func (r *Replica) requestRounds(firstRound uint64) {
-	r.catchUp.requestedRound = firstRound
-	request := &wire.RoundRequest{Epoch: r.getActiveMembership().Epoch, FirstRound: firstRound}
-	r.sendFetch(&r.catchUp.fetch, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundRequest{RoundRequest: request}})
+// requestFromEachPeer takes the peers in rotation, so a request waits for at most one request to
+// each other peer to be sent, and never for a response of another peer.
+func (r *Replica) requestFromEachPeer() {
+	c, firstPeer := &r.catchUp, r.catchUp.lastPeer+1
+	for offset := range c.channels {
+		peer := (firstPeer + offset) % len(c.channels)
+		if lastRound := r.findNeededRound(peer); lastRound > 0 {
+			if !c.isDue(r.now, c.channels[c.lastPeer].requestTime+r.core.ComputeSyncSpacing()) {
+				return
+			}
+			r.requestSync(peer, lastRound)
+		}
+	}
 }
 
-// handleRoundResponse continues with the same peer only while its blocks extend the DAG.
-func (r *Replica) handleRoundResponse(peer int, response *wire.RoundResponse) {
-	if r.core == nil || !r.catchUp.fetch.isAwaiting(peer, r.now) {
+// findNeededRound returns the last round of the request that is due to peer, or 0.
+func (r *Replica) findNeededRound(peer int) uint64 {
+	c, channel := &r.catchUp, &r.catchUp.channels[peer]
+	if !r.peers[peer].connected || channel.isOutstanding {
+		return 0
+	}
+	if channel.hasMore || c.state == catchUpStalled && c.isDue(r.now, channel.requestTime+tickInterval) {
+		return math.MaxUint64
+	}
+	blockedRound, deadline := r.core.FindBlockedRound(r.now, peer)
+	c.deadline = min(c.deadline, deadline)
+	if blockedRound == 0 || !c.isDue(r.now, channel.requestTime+consensus.SyncDelay) {
+		return 0
+	}
+	return blockedRound - 1
+}
+
+func (r *Replica) requestFromNextPeer() {
+	c := &r.catchUp
+	last := &c.channels[c.lastPeer]
+	if last.isOutstanding && !c.isDue(r.now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(r.now, last.requestTime+consensus.SyncDelay) {
 		return
 	}
-	nextRound := response.GetNextRound()
-	if nextRound > r.catchUp.requestedRound && nextRound <= r.core.GetHighestRound()+1 && r.needsCatchUp() {
-		r.requestRounds(max(nextRound, r.getFirstNeededRound()))
-	} else if !r.isStalled() {
-		// During a stall the request runs to its timeout, which paces the next one.
-		r.catchUp.fetch.deadline = min(r.catchUp.fetch.deadline, r.now+tickInterval/5)
+	for peer := range c.channels {
+		c.channels[peer].hasMore = false
+	}
+	local := epochRound{r.getActiveMembership().Epoch, r.core.GetQuorumRound()}
+	for offset := range c.channels {
+		peer := (c.lastPeer + 1 + offset) % len(c.channels)
+		if status := r.getStatus(peer); status != nil && local.isBefore(getStatusRound(status)) && !c.channels[peer].isOutstanding {
+			c.deadline = r.now + syncTimeout
+			r.requestSync(peer, math.MaxUint64)
+			return
+		}
+	}
+}
+
+func (r *Replica) requestSync(peer int, lastRound uint64) {
+	channel := &r.catchUp.channels[peer]
+	r.catchUp.lastPeer = peer
+	channel.requestNumber++
+	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, r.now, r.core.GetQuorumRound()
+	request := r.core.BuildSyncRequest(lastRound)
+	request.MaxBytes, request.RequestNumber = channel.maxBytes, channel.requestNumber
+	r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}})
+}
+
+// probeSyncChannels asks for an empty response where a response is overdue. A connection delivers
+// in order, so the empty response shows that the first one was lost and is not merely queued. A
+// repeated request would instead add a duplicate to a link that is already congested.
+func (r *Replica) probeSyncChannels() {
+	for peer, channel := range r.catchUp.channels {
+		if channel.isOutstanding && r.now-channel.requestTime >= syncTimeout {
+			probe := &wire.SyncRequest{RequestNumber: channel.requestNumber}
+			r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: probe}})
+		}
+	}
+}
+
+// handleRoundCertificate accepts certificates only during a request, which an invalid one ends.
+// Each request thus wastes the signature checks of at most one block.
+func (r *Replica) handleRoundCertificate(peer int, message *wire.RoundCertificate) {
+	channel := &r.catchUp.channels[peer]
+	if !channel.isOutstanding {
+		return
+	}
+	if certificate, err := block.ParseRoundCertificate(message, len(r.peers)); err != nil || !r.core.AddCertificate(r.now, certificate) {
+		channel.isOutstanding = false
+		r.counters.RejectedResponses++
 	}
 }

@@ -13,8 +13,8 @@ const (
 	maxCommitsPerAdvance = 256
 )
 
-// advanceConsensus stores accepted blocks, executes commits and proposes, until none of them
-// enables another. It reports whether it stopped early, with commits left to execute.
+// advanceConsensus stores accepted blocks, executes commits, proposes and acknowledges, until none of
+// them enables another. It reports whether it stopped early, with commits left to execute.
 func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 	for r.core != nil && r.err == nil {
 		// Blocks are written before the ledger rows and signatures that follow from them, and
@@ -24,7 +24,10 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 			return true
 		}
 		r.advanceRecovery()
-		if !r.proposeBlock() {
+		if r.core != nil {
+			r.core.RestrictSigning(r.recovery.computeSigningLimits(r.getActiveMembership().Epoch))
+		}
+		if !r.proposeBlock() && !r.acknowledgeBlocks() {
 			break
 		}
 	}
@@ -32,19 +35,15 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 }
 
 func (r *Replica) applyConsensusEffects() {
-	effects := r.core.TakeEffects(r.now)
-	for _, accepted := range effects.Accepted {
+	effects := r.core.TakeEffects()
+	for _, accepted := range effects.Blocks {
 		if accepted.Author == r.self {
 			r.noteOwnHeader(accepted.Header)
 		}
 	}
-	r.checkStorageError(r.blocks.addBlocks(effects.Accepted))
-	for _, fetch := range effects.Fetches {
-		request := &wire.BlockRequest{Epoch: r.getActiveMembership().Epoch}
-		for _, reference := range fetch.References {
-			request.References = append(request.References, reference.ToWire())
-		}
-		r.sendMessage(fetch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_BlockRequest{BlockRequest: request}})
+	r.checkStorageError(r.blocks.addBlocks(effects.Certificates, effects.Blocks))
+	for _, mismatch := range effects.Mismatches {
+		r.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
 	}
 	for _, conflict := range effects.Conflicts {
 		r.handleConflict(conflict)
@@ -57,13 +56,14 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 		if r.core == nil || r.err != nil {
 			return false
 		}
-		commit, found := r.core.NextCommit()
+		isFirstOfDAG := r.core.GetCommittedRound() == r.core.GetGarbageRound()
+		commit, found := r.core.NextCommit(r.now)
 		if !found {
 			return false
 		}
 		// NextCommit moves the garbage-collection round, which can release buffered blocks.
 		r.applyConsensusEffects()
-		r.executeCommit(commit)
+		r.executeCommit(commit, isFirstOfDAG)
 		for _, delivered := range commit.Blocks {
 			itemCount += len(delivered.Items)
 		}
@@ -74,15 +74,16 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 	return true
 }
 
-func (r *Replica) executeCommit(commit consensus.Commit) {
-	logSize, isFirstOfEpoch := r.ledger.GetLogSize(), r.catchUp.committedRound == 0
+func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
+	logSize := r.ledger.GetLogSize()
+	r.recovery.recordCommit(epochRound{r.getActiveMembership().Epoch, commit.Round})
 	effects, err := r.ledger.Execute(commit.Blocks)
 	if !r.checkStorageError(err) {
 		return
 	}
 	r.expiry.recordProgress(r.now)
 	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
-	r.lastCommit, r.catchUp.committedRound = r.now, commit.Round
+	r.lastCommit = r.now
 	r.applyLedgerEffects(effects)
 
 	for _, delivered := range commit.Blocks {
@@ -90,23 +91,16 @@ func (r *Replica) executeCommit(commit consensus.Commit) {
 			r.noteDelivered(delivered)
 		}
 	}
-	for _, collected := range commit.Collected {
-		// A replacement replays the epochs of its predecessor, whose votes it must not sign.
-		if r.isMember(r.epochs.Load().findMembership(collected.Epoch)) {
-			r.requeueBlock(collected)
-		}
-	}
-	if !r.ready && r.proposer.hasDeliveredBlock {
-		r.becomeReady()
-	}
+	r.requeueUndelivered(r.core.GetGarbageRound())
+	r.updateReadiness()
 
 	switch {
 	case effects.EpochEnded:
-		r.stopEpoch()
+		r.stopOrdering()
 		r.saveSnapshot(nil)
 	case effects.SnapshotDue:
 		r.saveSnapshot(r.core.GetPosition())
-	case r.ledger.GetLogSize() > logSize || isFirstOfEpoch:
+	case r.ledger.GetLogSize() > logSize || isFirstOfDAG:
 		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
 		r.addCheckpoint(r.buildCheckpoint())
 	}

@@ -17,6 +17,14 @@ type Inbound struct {
 // Decode hashes and verifies a message, and reports false if it must be dropped. It may run
 // concurrently with every other method, which keeps this work outside the host's lock.
 func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
+	if header, isHeader := content.GetKind().(*wire.PeerMessage_ConflictingHeader); isHeader {
+		membership := r.findMembership(header.ConflictingHeader.GetEpoch())
+		if membership == nil || content.SizeVT() > maxRetainedMessageBytes {
+			return Inbound{}, false
+		}
+		_, err := block.VerifyHeader(header.ConflictingHeader, membership)
+		return Inbound{Content: content}, err == nil
+	}
 	encoded, isBlock := content.GetKind().(*wire.PeerMessage_Block)
 	if !isBlock {
 		return Inbound{Content: content}, !isOversized(content)
@@ -38,8 +46,10 @@ const maxRetainedMessageBytes = 1 << 10
 // isOversized detects padding, which decoded messages retain as unknown fields.
 func isOversized(content *wire.PeerMessage) bool {
 	switch content.GetKind().(type) {
-	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_Status, *wire.PeerMessage_RecoveryReport:
+	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_Status:
 		return content.SizeVT() > maxRetainedMessageBytes
+	case *wire.PeerMessage_RecoveryReport:
+		return content.GetRecoveryReport().GetRequesterHeader().SizeVT() > maxRetainedMessageBytes
 	}
 	return false
 }
@@ -52,10 +62,9 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	}
 	r.peers[peer].lastHeardTime = now
 	switch content := message.Content.GetKind().(type) {
-	case *wire.PeerMessage_Block:
-		if r.core != nil && message.Block.Epoch == r.getActiveMembership().Epoch {
-			r.core.AddBlock(now, peer, message.Block)
-		}
+	case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement, *wire.PeerMessage_RoundCertificate,
+		*wire.PeerMessage_SyncResponse, *wire.PeerMessage_ConflictingHeader:
+		r.receiveOrderingMessage(peer, message)
 	case *wire.PeerMessage_Status:
 		r.handleStatus(peer, content.Status)
 	case *wire.PeerMessage_CheckpointSignature:
@@ -66,8 +75,6 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 		}
 	case *wire.PeerMessage_RecoveryReport:
 		r.handleRecoveryReport(peer, content.RecoveryReport)
-	case *wire.PeerMessage_RoundResponse:
-		r.handleRoundResponse(peer, content.RoundResponse)
 	case *wire.PeerMessage_SnapshotOffer:
 		r.handleSnapshotOffer(peer, content.SnapshotOffer)
 	case *wire.PeerMessage_SnapshotChunk:

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -32,13 +33,17 @@ func newMempool() mempool { return mempool{votes: map[claim.Digest][]byte{}} }
 
 func (m *mempool) isEmpty() bool { return len(m.urgent.items)+len(m.client.items) == 0 }
 
-// takePayload removes and returns the items of one block.
-func (m *mempool) takePayload() [][]byte {
+// takePayload removes and returns the items of one block, which cost at most budget.
+func (m *mempool) takePayload(config consensus.Config, budget int) [][]byte {
 	var payload [][]byte
 	byteCount := 0
 	for _, queue := range []*itemQueue{&m.urgent, &m.client} {
 		for len(queue.items) > 0 && len(payload) < block.MaxItemCount && byteCount+len(queue.items[0]) <= block.MaxPayloadBytes {
-			byteCount += len(queue.items[0])
+			cost := config.ComputeItemCost(queue.items[0])
+			if cost > budget {
+				break
+			}
+			budget, byteCount = budget-cost, byteCount+len(queue.items[0])
 			payload = append(payload, queue.popItem())
 		}
 	}

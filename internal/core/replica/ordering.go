@@ -1,7 +1,7 @@
 package replica
 
 import (
-	"fmt"
+	"math"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -36,26 +36,26 @@ func (r *Replica) openOrdering() (err error) {
 	for peer := range r.peers {
 		r.peers[peer].lastHeardTime = r.now
 	}
-	r.catchUp.fetch.peer = r.self
+	r.catchUp = newCatchUp(size, r.self)
 	return r.loadRecovery()
+}
+
+// startEpoch starts the DAG of the ledger's epoch, from the ledger's last snapshot, once that
+// epoch is certified. Waiting for the certificate means that every certificate of the new epoch
+// can be traced to cluster.json.
+func (r *Replica) startEpoch() {
+	if r.core == nil && !r.ledger.IsImporting() && r.findMembership(r.ledger.GetMembership().Epoch) != nil {
+		r.startOrdering(r.ledger.GetPosition())
+	}
 }
 
 // startOrdering starts the DAG of the active epoch after position, with the stored blocks.
 func (r *Replica) startOrdering(position *wire.ConsensusPosition) {
-	r.core = consensus.New(r.config.Consensus, position)
-	r.catchUp.committedRound, r.lastCommit = position.GetCommittedRound(), r.now
-	r.catchUp.fetch.abandonPeer()
-	r.checkStorageError(r.blocks.scanBlocks(r.getActiveMembership().Epoch, r.core.GetGarbageRound()+1, func(round uint64, encoded []byte) bool {
-		stored, err := block.Decode(encoded)
-		if err != nil {
-			return r.checkStorageError(fmt.Errorf("stored block of round %d is corrupt: %w", round, err))
-		}
-		r.core.RestoreBlock(r.now, stored)
-		// After a full restart, each author may be the only holder of its block of the last round.
-		if stored.Author == r.self {
-			r.proposer.lastBlock = stored
-		}
-		return true
+	membership := r.getActiveMembership()
+	r.core, r.lastCommit = consensus.New(r.now, r.config.Consensus, membership, position), r.now
+	first := epochRound{membership.Epoch, r.core.GetGarbageRound() + 1}
+	r.checkStorageError(r.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
+		r.core.RestoreRound(r.now, certificate, blocks)
 	}))
 	for peer := range r.peers {
 		if peer != r.self {
@@ -63,8 +63,7 @@ func (r *Replica) startOrdering(position *wire.ConsensusPosition) {
 		}
 	}
 	r.updateExclusions()
-	r.startProposing()
-	r.requeueUndelivered()
+	r.requeueUndelivered(math.MaxUint64)
 	r.broadcastStatus()
 }
 
@@ -72,24 +71,48 @@ func (r *Replica) startOrdering(position *wire.ConsensusPosition) {
 func (r *Replica) stopOrdering() {
 	r.counters = r.addOrderingCounters(r.counters)
 	r.core = nil
-	r.proposer.lastBlock, r.proposer.hasDeliveredBlock = nil, false
+	r.proposer.hasDeliveredBlock = false
 }
 
 // tickOrdering repeats the messages that may have been lost.
 func (r *Replica) tickOrdering() {
-	if !r.isProposingSteadily() {
-		r.sendOwnBlock(Broadcast)
+	// While rounds are fast, the status travels with a block.
+	if r.now-r.proposer.lastBlockTime >= tickInterval/2 || r.proposer.lastBlockTime == 0 {
 		r.broadcastStatus()
 	}
-	r.requestRecoveryReports()
+	for peer := range r.peers {
+		r.requestRecoveryReport(peer)
+	}
+	r.probeSyncChannels()
+}
+
+// receiveOrderingMessage passes a message of the current DAG to consensus.
+func (r *Replica) receiveOrderingMessage(peer int, message Inbound) {
+	if r.core == nil {
+		return
+	}
+	switch content := message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Block:
+		r.core.AddBlock(r.now, peer, message.Block)
+	case *wire.PeerMessage_Acknowledgement:
+		if parsed, err := block.ParseAcknowledgement(content.Acknowledgement, len(r.peers)); err == nil && parsed.Signer == peer {
+			r.core.AddAcknowledgement(r.now, parsed)
+		}
+	case *wire.PeerMessage_RoundCertificate:
+		r.handleRoundCertificate(peer, content.RoundCertificate)
+	case *wire.PeerMessage_SyncResponse:
+		r.catchUp.channels[peer].recordResponse(r.now, content.SyncResponse, r.core.GetQuorumRound())
+	case *wire.PeerMessage_ConflictingHeader:
+		r.core.CompareHeader(content.ConflictingHeader)
+	}
 }
 
 // getOrderingDeadline returns the time at which ordering needs an Advance without any input.
 func (r *Replica) getOrderingDeadline() time.Duration {
-	if !r.canPropose() {
+	if r.core == nil {
 		return consensus.NoDeadline
 	}
-	return r.core.GetDeadline()
+	return min(r.core.GetDeadline(r.now), r.catchUp.deadline)
 }
 
 // addOrderingCounters adds the events of the current DAG to counters.
@@ -101,15 +124,12 @@ func (r *Replica) addOrderingCounters(counters Counters) Counters {
 	return counters
 }
 
-// hasRecovered reports whether this incarnation has caught up far enough to sign.
-func (r *Replica) hasRecovered() bool { return r.recovery.isComplete }
-
 // isOrderingLive reports whether an item that this replica queues now would be ordered without delay.
 func (r *Replica) isOrderingLive() bool { return r.canPropose() && !r.isStalled() }
 
 // isCaughtUp reports whether the replica follows its peers by blocks, and so needs no state transfer.
 func (r *Replica) isCaughtUp() bool {
-	return r.core != nil && !r.isStalled() && !r.isBehind(fetchLagRounds) && r.recovery.isComplete
+	return r.core != nil && !r.isStalled() && !r.isFarBehind() && r.hasRecovered()
 }
 
 // getSilenceDuration returns the time since the last message of peer, or since Open.
@@ -118,4 +138,16 @@ func (r *Replica) getSilenceDuration(peer int) time.Duration {
 		return 0
 	}
 	return r.now - r.peers[peer].lastHeardTime
+}
+
+// GetRound returns the highest round that the replica has completed in its current epoch. Recovery
+// relies on it being at least the round before the last own block, also while there is no DAG.
+func (r *Replica) GetRound() (round uint64) {
+	if own := getHeaderRound(r.blocks.highest[r.self]); own.epoch == r.getActiveMembership().Epoch && own.round > 0 {
+		round = own.round - 1
+	}
+	if r.core != nil {
+		round = max(round, r.core.GetQuorumRound())
+	}
+	return round
 }

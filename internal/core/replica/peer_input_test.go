@@ -104,10 +104,13 @@ func TestSnapshotIsServedInWholeChunks(t *testing.T) {
 
 func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 	r, _ := openReplica(t)
-	r.proposer.lastBlock = &block.Block{Encoded: make([]byte, block.MaxPayloadBytes)}
+	r.startEpoch()
+	r.core.AddBlock(0, r.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.config.Key))
+	r.output.Messages = nil
 	for index := range uint32(1000) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
 	}
+	require.NotEmpty(t, r.output.Messages)
 	require.LessOrEqual(t, len(r.output.Messages), servedBytesPerSecond/block.MaxPayloadBytes+1)
 }
 
@@ -125,5 +128,5 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	require.Greater(t, r.GetQueuedBytes(), maxClientQueueBytes-100)
 	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
 	require.NoError(t, r.Submit(command))
-	require.Equal(t, wire.Encode(command), r.mempool.takePayload()[0])
+	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.config.Consensus, r.config.Consensus.WindowBudget)[0])
 }

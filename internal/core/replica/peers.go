@@ -32,14 +32,14 @@ func newPeerStates(replicaCount int) []peerState {
 
 // SetConnected reports that the connection to peer was established or lost.
 func (r *Replica) SetConnected(peer int, connected bool) {
-	r.peers[peer].connected = connected
+	r.peers[peer].connected, r.catchUp.channels[peer].isOutstanding = connected, false
 	if r.core != nil {
 		r.core.SetConnected(peer, connected)
 	}
 	if connected {
 		r.sendMessage(peer, r.buildStatus())
 		r.requestRecoveryReport(peer)
-		r.sendOwnBlock(peer)
+		r.repeatUncertifiedMessages(peer)
 	}
 }
 
@@ -65,8 +65,8 @@ func (r *Replica) handleStatus(peer int, status *wire.PeerStatus) {
 	}
 	state := &r.peers[peer]
 	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
-	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch && r.proposer.lastBlock != nil {
-		r.sendResponse(peer, wrapBlock(r.proposer.lastBlock.Encoded))
+	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch {
+		r.repeatUncertifiedMessages(peer)
 	}
 	state.status, state.statusTime = status, r.now
 	r.sendMissingCertificates(peer, status)

@@ -4,13 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// reservedCost is the part of a block's budget that is left for its report and one empty item.
+const reservedCost = 512
+
 // proposer is the state of this incarnation's own blocks.
 type proposer struct {
-	lastBlock     *block.Block
 	lastBlockTime time.Duration
 	// watermark is the highest watermark signed so far.
 	watermark uint64
@@ -19,8 +22,28 @@ type proposer struct {
 	hasDeliveredBlock bool
 }
 
-func (r *Replica) canPropose() bool {
-	return r.core != nil && r.recovery.isComplete && r.isMember(r.getActiveMembership()) && !r.isFarBehind()
+func (r *Replica) canAcknowledge() bool {
+	return r.core != nil && r.hasRecovered() && r.isMember(r.getActiveMembership())
+}
+
+func (r *Replica) canPropose() bool { return r.canAcknowledge() && !r.isFarBehind() }
+
+// acknowledgeBlocks signs the next acknowledgement if consensus calls for one, and reports whether
+// it did. The stored blocks are the durable record of it.
+func (r *Replica) acknowledgeBlocks() bool {
+	if !r.canAcknowledge() {
+		return false
+	}
+	acknowledgement := r.core.NextAcknowledgement(r.now)
+	if acknowledgement == nil {
+		return false
+	}
+	acknowledgement.Sign(r.getActiveMembership(), r.config.Key)
+	r.core.AddAcknowledgement(r.now, acknowledgement)
+	r.applyConsensusEffects()
+	r.output.Sync = true
+	r.sendMessage(Broadcast, wrapAcknowledgement(acknowledgement))
+	return true
 }
 
 // proposeBlock signs the next block if consensus calls for one, and reports whether it did.
@@ -28,33 +51,37 @@ func (r *Replica) proposeBlock() bool {
 	if !r.canPropose() {
 		return false
 	}
-	if !r.ready && r.mempool.isEmpty() && len(r.proposer.undelivered) == 0 {
-		// The ledger ignores an empty item, but it makes an idle cluster commit this block at
-		// full speed, and that commit makes the replica ready.
-		r.mempool.urgent.pushItem([]byte{})
-	}
 	watermark := r.computeWatermark()
-	proposal, found := r.core.NextProposal(r.now, !r.mempool.isEmpty() || watermark > r.proposer.watermark)
+	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
+	isUrgent := !r.ready || watermark > r.proposer.watermark
+	isExcluded := r.ledger.IsExcluded(r.self)
+	proposal, found := r.core.NextProposal(r.now, !isExcluded && (isUrgent || !r.mempool.isEmpty() || len(r.proposer.undelivered) > 0))
 	if !found {
 		return false
 	}
 	r.expiry.recordProgress(r.now)
 	draft := block.Draft{Round: proposal.Round, Author: r.self, Incarnation: r.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
-		draft.Items = r.mempool.takePayload()
+		draft.Items = r.mempool.takePayload(r.config.Consensus, proposal.Budget-reservedCost)
+		if isUrgent && len(draft.Items) == 0 {
+			// The ledger ignores an empty item, but it makes the block count as work.
+			draft.Items = append(draft.Items, []byte{})
+		}
 		// Finished votes must precede the watermark that expires their tallies.
 		if len(r.mempool.urgent.items) == 0 {
 			r.proposer.watermark = watermark
 		}
+		draft.Items, draft.Watermark = append(draft.Items, []byte{}), r.proposer.watermark
 	}
-	draft.Watermark = r.proposer.watermark
+	if isExcluded {
+		draft.Items, r.mempool.urgent, r.mempool.client = nil, itemQueue{}, itemQueue{}
+	}
 	signed := block.Sign(draft, r.getActiveMembership(), r.config.Key)
 	r.core.AddBlock(r.now, r.self, signed)
 	r.applyConsensusEffects()
-	r.clearLostState()
 
-	r.proposer.lastBlock, r.proposer.lastBlockTime = signed, r.now
-	if len(signed.Items) > 0 {
+	r.proposer.lastBlockTime = r.now
+	if consensus.IsWork(signed) {
 		r.proposer.undelivered = append(r.proposer.undelivered, signed)
 	}
 	r.output.Sync = true
@@ -76,31 +103,15 @@ func (r *Replica) computeWatermark() uint64 {
 	return r.proposer.watermark
 }
 
-func (r *Replica) sendOwnBlock(peer int) {
-	if r.proposer.lastBlock != nil {
-		r.sendMessage(peer, wrapBlock(r.proposer.lastBlock.Encoded))
-	}
-}
-
-// isProposingSteadily reports whether this incarnation signed a block within the last heartbeat.
-func (r *Replica) isProposingSteadily() bool {
-	return r.proposer.lastBlockTime > 0 && r.now-r.proposer.lastBlockTime <= r.config.Consensus.HeartbeatInterval+tickInterval/2
-}
-
 func (r *Replica) noteDelivered(delivered *block.Block) {
 	r.proposer.hasDeliveredBlock = true
-	r.forgetUndelivered(delivered)
-}
-
-func (r *Replica) forgetUndelivered(own *block.Block) {
-	r.proposer.undelivered = slices.DeleteFunc(r.proposer.undelivered, func(other *block.Block) bool {
-		return other.Reference == own.Reference
+	r.proposer.undelivered = slices.DeleteFunc(r.proposer.undelivered, func(own *block.Block) bool {
+		return own.Reference == delivered.Reference
 	})
 }
 
 // requeueBlock queues again the items of an own block that will never be delivered.
 func (r *Replica) requeueBlock(own *block.Block) {
-	r.forgetUndelivered(own)
 	for _, encoded := range own.Items {
 		var item wire.Item
 		if item.UnmarshalVTUnsafe(encoded) != nil {
@@ -117,9 +128,10 @@ func (r *Replica) requeueBlock(own *block.Block) {
 	}
 }
 
-// requeueUndelivered runs when a new epoch or a snapshot replaces the DAG.
-func (r *Replica) requeueUndelivered() {
-	for _, own := range slices.Clone(r.proposer.undelivered) {
-		r.requeueBlock(own)
+// requeueUndelivered queues again the items of the undelivered own blocks up to lastRound.
+func (r *Replica) requeueUndelivered(lastRound uint64) {
+	for len(r.proposer.undelivered) > 0 && r.proposer.undelivered[0].Round <= lastRound {
+		r.requeueBlock(r.proposer.undelivered[0])
+		r.proposer.undelivered = slices.Delete(r.proposer.undelivered, 0, 1)
 	}
 }

@@ -1,38 +1,105 @@
 package replica
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+type recoveryState int
+
+const (
+	// recoveryCollecting signs nothing until the DAG has reached the rounds that a quorum reports.
+	recoveryCollecting recoveryState = iota
+	// recoverySettling signs again. It may contradict an acknowledgement that the disk has lost, so
+	// the replica still counts as faulty and is not ready.
+	recoverySettling
+	// recoverySettled follows a commit so late that no replica that starts from now on acknowledges
+	// a round in which this one may have contradicted itself.
+	recoverySettled
+)
+
+const (
+	// An incarnation acknowledges no round more than reopenedRounds below the one that it reached.
+	reopenedRounds = 1
+	// No earlier incarnation has acknowledged a round above the reached round plus 1. After a commit
+	// settlingRounds above the reached round, every later recovery reopens only higher rounds.
+	settlingRounds = reopenedRounds + 2
+)
+
 // recovery decides when, and from which round, this incarnation may sign.
 //
-// If an earlier incarnation signed a block in round r, a quorum had stored blocks of round r-1,
-// and one honest member of that quorum is among any quorum that reports. So no earlier block is
-// above the highest reported round plus 1. A report counts only once the local DAG has reached
-// its round, which makes an inflated report worthless and also proves that the replica has
-// caught up.
+// A replica acknowledges a round r only after a quorum has proposed in it. One honest member of
+// that quorum is among any quorum that reports, and it reports at least r-1. A report counts only
+// once the local DAG has reached its round, which makes an inflated report worthless and also
+// proves that the replica has caught up.
 type recovery struct {
-	isComplete bool
-	reports    []*wire.RecoveryReport
+	state   recoveryState
+	reports []peerReport
+	// reached is the highest round among the reports that ended recoveryCollecting.
+	reached epochRound
 	// ownHighest is the highest round in which this replica is known to have signed a block.
 	ownHighest epochRound
-	// reached is the highest round among the reports that completed the recovery.
-	reached epochRound
-	// hasLostState holds from the discovery of an own block that the disk lacked until the next
-	// signed block. It is persistent, because fetching that block erases the symptom.
-	hasLostState bool
-	// mayHaveLostVotes holds from the same discovery until the replica is ready.
+	// mayHaveLostVotes holds from the discovery of an own block that the disk lacked until the
+	// replica is ready. It is persistent, because fetching that block erases the symptom.
 	mayHaveLostVotes bool
+}
+
+// peerReport is what one peer has reported to this incarnation.
+type peerReport struct {
+	isPresent bool
+	// round is the lowest reported round. Any report made after this start is sufficient, and a
+	// later one is lower if the peer has itself restarted from an older disk.
+	round epochRound
+	// provenRound follows from the first certificate that the peer has shown. Later ones are
+	// ignored, so that the peer cannot keep the target moving.
+	provenRound         epochRound
+	hasShownCertificate bool
+	ownHeader           *wire.BlockHeader
+}
+
+// tryEndCollection moves to recoverySettling if local has reached the reports of a quorum, this replica included.
+func (s *recovery) tryEndCollection(local epochRound, quorum int) bool {
+	reportCount, reached := 1, epochRound{}
+	for _, report := range s.reports {
+		if report.isPresent && !local.isBefore(report.round) {
+			reportCount++
+			if reached.isBefore(report.round) {
+				reached = report.round
+			}
+		}
+	}
+	if reportCount < quorum {
+		return false
+	}
+	s.state, s.reached = recoverySettling, reached
+	return true
+}
+
+func (s *recovery) recordCommit(committed epochRound) {
+	if s.state == recoverySettling && !committed.isBefore(epochRound{s.reached.epoch, s.reached.round + settlingRounds}) {
+		s.state = recoverySettled
+	}
+}
+
+// computeSigningLimits returns the arguments of Core.RestrictSigning for the DAG of epoch.
+func (s *recovery) computeSigningLimits(epoch uint32) (ownRound, firstAcknowledgedRound uint64) {
+	if s.ownHighest.epoch == epoch {
+		ownRound = s.ownHighest.round
+	}
+	if s.reached.epoch == epoch {
+		firstAcknowledgedRound = s.reached.round - min(s.reached.round, reopenedRounds)
+	}
+	return ownRound, firstAcknowledgedRound
 }
 
 func (r *Replica) loadRecovery() error {
 	marker, err := r.store.Get([]byte{keyLostState})
 	r.recovery = recovery{
-		reports:          make([]*wire.RecoveryReport, len(r.peers)),
+		reports:          make([]peerReport, len(r.peers)),
 		ownHighest:       getHeaderRound(r.blocks.highest[r.self]),
-		hasLostState:     marker != nil,
 		mayHaveLostVotes: marker != nil,
 	}
 	return err
@@ -42,62 +109,69 @@ func (r *Replica) loadRecovery() error {
 // and is not yet ready.
 func (r *Replica) HasLostState() bool { return r.recovery.mayHaveLostVotes }
 
-func (r *Replica) requestRecoveryReports() {
-	for peer := range r.peers {
-		r.requestRecoveryReport(peer)
-	}
-}
+// hasRecovered reports whether this incarnation has caught up far enough to sign.
+func (r *Replica) hasRecovered() bool { return r.recovery.state != recoveryCollecting }
 
 func (r *Replica) requestRecoveryReport(peer int) {
-	if peer != r.self && r.peers[peer].connected && r.isCollectingReports() {
+	if peer != r.self && r.peers[peer].connected && !r.hasRecovered() {
 		request := &wire.RecoveryRequest{Incarnation: r.config.Incarnation}
 		r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
 	}
 }
 
-// isCollectingReports stays true after a loss of state, where the last reports lower the first round.
-func (r *Replica) isCollectingReports() bool {
-	return !r.recovery.isComplete || r.recovery.hasLostState
-}
-
 func (r *Replica) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: &wire.RecoveryReport{
+	report := &wire.RecoveryReport{
 		Incarnation:     request.GetIncarnation(),
 		Epoch:           r.getActiveMembership().Epoch,
 		HighestRound:    r.GetRound(),
 		RequesterHeader: r.blocks.highest[peer],
-	}}}
-}
-
-// handleRecoveryReport keeps the lowest report of each peer. Any report made after this start is
-// sufficient; a later one is lower when the peer has itself restarted from an older disk.
-func (r *Replica) handleRecoveryReport(peer int, report *wire.RecoveryReport) {
-	if !r.isCollectingReports() || report.GetIncarnation() != r.config.Incarnation || !r.chargeRequest(peer) {
-		return
 	}
-	if previous := r.recovery.reports[peer]; previous == nil || getReportRound(report).isBefore(getReportRound(previous)) {
-		r.recovery.reports[peer] = report
+	if certificate, err := r.blocks.readCertificate(getReportRound(report)); r.checkStorageError(err) && certificate != nil {
+		report.Certificate = certificate.ToWire()
 	}
-	r.checkReportedHeader(report.RequesterHeader)
-	r.startProposing()
-}
-
-// discardReplacedReports reopens a recovery that has heard a replaced key, whose holder may still
-// run but has seen nothing of the later epochs.
-func (r *Replica) discardReplacedReports(previous, next *cluster.Membership) {
-	for peer, report := range r.recovery.reports {
-		if report != nil && !r.ready && !previous.Keys[peer].Equal(next.Keys[peer]) {
-			r.recovery.reports[peer], r.recovery.isComplete = nil, false
-		}
-	}
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}
 }
 
 func getReportRound(report *wire.RecoveryReport) epochRound {
 	return epochRound{report.GetEpoch(), report.GetHighestRound()}
 }
 
+func (r *Replica) handleRecoveryReport(peer int, message *wire.RecoveryReport) {
+	if r.ready || message.GetIncarnation() != r.config.Incarnation || !r.chargeRequest(peer) {
+		return
+	}
+	report := &r.recovery.reports[peer]
+	if !report.isPresent || getReportRound(message).isBefore(report.round) {
+		report.isPresent, report.round, report.ownHeader = true, getReportRound(message), message.GetRequesterHeader()
+	}
+	r.checkReportedHeader(message.GetRequesterHeader())
+
+	certificate, err := block.ParseRoundCertificate(message.GetCertificate(), len(r.peers))
+	if err != nil || report.hasShownCertificate {
+		return
+	}
+	if membership := r.findMembership(certificate[0].Epoch); membership != nil {
+		report.hasShownCertificate = true
+		valid := slices.DeleteFunc(certificate, func(a *block.Acknowledgement) bool { return !a.HasValidSignature(membership) })
+		// A certified block proves that honest replicas have completed the round before it.
+		if certified := valid.ListCertified(membership.GetQuorum()); len(certified) > 0 {
+			report.provenRound = epochRound{membership.Epoch, certified[0].Round - 1}
+		}
+	}
+}
+
+// discardReplacedReports reopens a recovery that has heard a replaced key, whose holder may still
+// run but has seen nothing of the later epochs.
+func (r *Replica) discardReplacedReports(previous, next *cluster.Membership) {
+	for peer, report := range r.recovery.reports {
+		if report.isPresent && !r.ready && !previous.Keys[peer].Equal(next.Keys[peer]) {
+			r.recovery.reports[peer], r.recovery.state = peerReport{}, recoveryCollecting
+		}
+	}
+}
+
 func (r *Replica) checkReportedHeader(header *wire.BlockHeader) {
-	membership := r.epochs.Load().findMembership(header.GetEpoch())
+	membership := r.findMembership(header.GetEpoch())
 	if header == nil || membership == nil || int(header.Author) != r.self || !r.recovery.ownHighest.isBefore(getHeaderRound(header)) {
 		return
 	}
@@ -112,83 +186,55 @@ func (r *Replica) noteOwnHeader(header *wire.BlockHeader) {
 		return
 	}
 	r.recovery.ownHighest = getHeaderRound(header)
-	isOwnKey := r.isMember(r.epochs.Load().findMembership(header.Epoch))
-	if isOwnKey && header.Incarnation != r.config.Incarnation && !r.ready {
-		r.recovery.hasLostState, r.recovery.mayHaveLostVotes = true, true
+	if header.Incarnation != r.config.Incarnation && !r.ready && r.isMember(r.findMembership(header.Epoch)) {
+		r.recovery.mayHaveLostVotes = true
 		r.putValue([]byte{keyLostState}, []byte{1})
-	}
-	if header.Incarnation != r.config.Incarnation {
-		r.startProposing()
 	}
 }
 
 func (r *Replica) advanceRecovery() {
-	if r.recovery.isComplete || r.ledger.IsImporting() {
+	if r.hasRecovered() || r.ledger.IsImporting() {
 		return
 	}
 	// A replica that has executed the last commit of an epoch is past all rounds of that epoch.
 	// It must recover there too, because the next epoch cannot start without its signature.
-	membership, local := r.getActiveMembership(), epochRound{epoch: r.ledger.GetMembership().Epoch}
+	local := epochRound{epoch: r.ledger.GetMembership().Epoch}
 	if r.core != nil {
-		local.round = r.core.GetHighestRound()
+		local.round = r.core.GetQuorumRound()
 	}
-	reportCount, reached := 1, epochRound{}
-	for _, report := range r.recovery.reports {
-		if reported := getReportRound(report); report != nil && !local.isBefore(reported) {
-			reportCount++
-			if reached.isBefore(reported) {
-				reached = reported
-			}
-		}
-	}
-	if reportCount < membership.GetQuorum() {
-		return
-	}
-	// A header of an epoch that was unknown when its report arrived can be verified now.
-	for _, report := range r.recovery.reports {
-		r.checkReportedHeader(report.GetRequesterHeader())
-	}
-	r.recovery.isComplete, r.recovery.reached = true, reached
-	r.startProposing()
-}
-
-// startProposing tells consensus the first round that this replica may sign.
-func (r *Replica) startProposing() {
-	if r.core == nil || !r.recovery.isComplete {
-		return
-	}
-	epoch := r.getActiveMembership().Epoch
-	getRound := func(position epochRound) uint64 {
-		if position.epoch != epoch {
-			return 0
-		}
-		return position.round
-	}
-	firstRound := getRound(r.recovery.ownHighest) + 1
-	if r.recovery.hasLostState && !r.hasAllReports() {
-		firstRound = max(firstRound, getRound(r.recovery.reached)+2)
-	}
-	r.core.StartProposing(firstRound, !r.recovery.hasLostState)
-}
-
-// hasAllReports reports whether every peer has answered, so that none holds a higher own block.
-func (r *Replica) hasAllReports() bool {
+	// After a loss of more than f disks, a single peer may hold the newest rounds.
 	for peer, report := range r.recovery.reports {
-		if peer != r.self && report == nil {
-			return false
+		if local.isBefore(report.provenRound) && r.getStatus(peer) != nil {
+			return
 		}
 	}
-	return true
+	if r.recovery.tryEndCollection(local, r.getActiveMembership().GetQuorum()) {
+		// A header of an epoch that was unknown when its report arrived can be verified now.
+		for _, report := range r.recovery.reports {
+			r.checkReportedHeader(report.ownHeader)
+		}
+	}
 }
 
-// clearLostState follows a signed block, which is above everything that was lost.
-func (r *Replica) clearLostState() {
-	if !r.recovery.hasLostState {
+// updateReadiness makes the replica ready once its recovery is settled and a commit has delivered a
+// block of this incarnation. It also waits for the blocks of earlier incarnations that may still be
+// delivered, because it would otherwise vote a second time on their subjects.
+func (r *Replica) updateReadiness() {
+	if r.ready || r.recovery.state != recoverySettled || !r.proposer.hasDeliveredBlock ||
+		slices.ContainsFunc(r.core.ListOwnBlocks(), func(own *block.Block) bool { return own.Incarnation != r.config.Incarnation && hasVote(own) }) {
 		return
 	}
-	r.recovery.hasLostState = false
-	batch := r.store.NewBatch()
-	batch.Delete([]byte{keyLostState})
-	r.checkStorageError(batch.Commit())
-	r.startProposing()
+	if r.recovery.mayHaveLostVotes {
+		batch := r.store.NewBatch()
+		batch.Delete([]byte{keyLostState})
+		r.checkStorageError(batch.Commit())
+	}
+	r.becomeReady()
+}
+
+func hasVote(own *block.Block) bool {
+	return slices.ContainsFunc(own.Items, func(encoded []byte) bool {
+		var item wire.Item
+		return item.UnmarshalVTUnsafe(encoded) == nil && item.GetVote() != nil
+	})
 }

@@ -194,11 +194,6 @@ func (r *Replica) IsReady() bool { return r.ready }
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
 func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
 
-// GetRound returns the highest round that the replica has stored in its current epoch.
-func (r *Replica) GetRound() uint64 {
-	return r.blocks.getHighestRound(r.getActiveMembership().Epoch)
-}
-
 // GetCounters returns the event counts since Open.
 func (r *Replica) GetCounters() Counters {
 	counters := r.counters

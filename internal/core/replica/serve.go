@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -11,10 +10,7 @@ const (
 	// servedBytesPerSecond limits the responses to one peer. Requests over the limit are dropped.
 	servedBytesPerSecond = 64 << 20
 	// requestCostBytes is charged for every request, and so limits their rate as well.
-	requestCostBytes      = 32 << 10
-	maxRoundResponseBytes = 8 << 20
-	maxRoundsPerResponse  = 32
-	maxRequestedBlocks    = 256
+	requestCostBytes = 32 << 10
 	// A log request covers the records up to the next multiple of logSegmentRecords, so that the
 	// requester knows where its next request begins. A segment of decisions has about 2 MiB.
 	logSegmentRecords         = 4096
@@ -30,10 +26,8 @@ func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_RecoveryRequest:
 		r.sendResponse(peer, r.buildRecoveryReport(peer, content.RecoveryRequest))
-	case *wire.PeerMessage_BlockRequest:
-		r.serveBlocks(peer, content.BlockRequest)
-	case *wire.PeerMessage_RoundRequest:
-		r.serveRounds(peer, content.RoundRequest)
+	case *wire.PeerMessage_SyncRequest:
+		r.serveSync(peer, content.SyncRequest)
 	case *wire.PeerMessage_SnapshotOfferRequest:
 		if r.certifier.snapshot.Note != nil {
 			offer := &wire.SnapshotOffer{Checkpoint: r.certifier.snapshot.Note, EpochCertificates: r.GetEpochCertificates()}
@@ -48,38 +42,6 @@ func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
 			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}
-}
-
-func (r *Replica) serveBlocks(peer int, request *wire.BlockRequest) {
-	references := request.GetReferences()
-	for _, message := range references[:min(len(references), maxRequestedBlocks)] {
-		reference, err := block.ParseReference(message)
-		if err != nil || !r.hasBudget(peer) {
-			return
-		}
-		r.chargeBytes(peer, requestCostBytes/8)
-		if encoded, err := r.blocks.getBlock(request.Epoch, reference); r.checkStorageError(err) && encoded != nil {
-			r.sendResponse(peer, wrapBlock(encoded))
-		}
-	}
-}
-
-// serveRounds sends whole rounds, so that the requester can accept every block on arrival.
-func (r *Replica) serveRounds(peer int, request *wire.RoundRequest) {
-	response := &wire.RoundResponse{}
-	var byteCount int
-	lastRound := request.GetFirstRound()
-	r.checkStorageError(r.blocks.scanBlocks(request.GetEpoch(), request.GetFirstRound(), func(round uint64, encoded []byte) bool {
-		if round != lastRound && (byteCount >= maxRoundResponseBytes || round-request.GetFirstRound() >= maxRoundsPerResponse) {
-			response.NextRound = round
-			return false
-		}
-		lastRound = round
-		byteCount += len(encoded)
-		r.sendResponse(peer, wrapBlock(encoded))
-		return true
-	}))
-	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundResponse{RoundResponse: response}})
 }
 
 // serveSnapshotChunk answers with empty data for a snapshot that it lacks, which moves the

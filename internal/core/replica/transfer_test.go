@@ -6,9 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/preload"
@@ -70,22 +68,4 @@ func TestTransferPipelinesSnapshotChunks(t *testing.T) {
 	})
 	require.True(t, r.transfer.hasBody)
 	require.Equal(t, 2, roundTripCount)
-}
-
-// A restarted replica holds up to a snapshot interval of rounds that it has not yet executed.
-func TestCatchUpSkipsStoredRounds(t *testing.T) {
-	const highestRound = 100
-	r, committee := openReplica(t)
-	r.core = consensus.New(r.config.Consensus, nil)
-	var parents []block.Reference
-	for round := uint64(1); round <= highestRound; round++ {
-		var references []block.Reference
-		for author, key := range committee.Keys[:replicaCount] {
-			stored := block.Sign(block.Draft{Round: round, Author: author, Parents: parents}, r.GetMembership(), key)
-			r.core.RestoreBlock(0, stored)
-			references = append(references, stored.Reference)
-		}
-		parents = references
-	}
-	require.EqualValues(t, highestRound-fetchLagRounds, r.getFirstNeededRound())
 }

@@ -1,4 +1,4 @@
-// Package block defines the signed vertex of the DAG. Validity depends only on the block and
+// Package block defines the signed vertex of the DAG and its acknowledgements. Validity depends only on the block and
 // the keys of its epoch, so every node judges a block alike whatever its ledger state.
 package block
 
@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -21,10 +22,10 @@ const (
 	MaxPayloadBytes = 1 << 20
 	// MaxItemCount bounds the items of one block.
 	MaxItemCount = 16384
-	// MaxParentsPerReplica times the committee size bounds the parents of one block.
-	MaxParentsPerReplica = 4
+	// MaxParentRounds bounds the distance in rounds from a block to its parents.
+	MaxParentRounds = 256
 	// maxFieldCount covers the header, the parents and the items of any valid block.
-	maxFieldCount = MaxItemCount + 1024
+	maxFieldCount = MaxItemCount + 16
 )
 
 // Block is a verified block. It is immutable.
@@ -33,8 +34,10 @@ type Block struct {
 	Epoch       uint32
 	Incarnation uint64
 	Watermark   uint64
-	Parents     []Reference
-	Items       [][]byte
+	// Parents[i] holds the authors of the parents in round Round-1-i. A parent needs no digest,
+	// because at most one block of an author and round is ever certified.
+	Parents []replicaset.Set
+	Items   [][]byte
 	// Header is complete: it verifies without the rest of the block.
 	Header *wire.BlockHeader
 	// Encoded is what Parse accepts. Items point into it.
@@ -47,9 +50,8 @@ type Draft struct {
 	Author      int
 	Incarnation uint64
 	Watermark   uint64
-	// Parents must be sorted by Reference.Compare.
-	Parents []Reference
-	Items   [][]byte
+	Parents     []replicaset.Set
+	Items       [][]byte
 }
 
 // Sign returns the block of draft in the epoch of membership. It does not check the draft.
@@ -66,11 +68,7 @@ func Sign(draft Draft, membership *cluster.Membership, key ed25519.PrivateKey) *
 	signed.Header.Signature = header.Signature
 	signed.Reference = ComputeReference(signed.Header)
 
-	message := &wire.Block{Header: header, Items: draft.Items}
-	for _, parent := range draft.Parents {
-		message.Parents = append(message.Parents, parent.ToWire())
-	}
-	signed.Encoded = wire.Encode(message)
+	signed.Encoded = wire.Encode(signed.buildMessage())
 	return signed
 }
 
@@ -113,33 +111,41 @@ func Decode(encoded []byte) (*Block, error) {
 	if len(message.Items) > MaxItemCount {
 		return nil, fmt.Errorf("block has %d items; the limit is %d", len(message.Items), MaxItemCount)
 	}
-	parents := make([]Reference, len(message.Parents))
-	for index, parent := range message.Parents {
-		var err error
-		if parents[index], err = ParseReference(parent); err != nil {
-			return nil, err
-		}
+	if len(message.ParentAuthors) > MaxParentRounds {
+		return nil, fmt.Errorf("block has parents in %d rounds; the limit is %d", len(message.ParentAuthors), MaxParentRounds)
+	}
+	parents := make([]replicaset.Set, len(message.ParentAuthors))
+	for index, authors := range message.ParentAuthors {
+		parents[index] = replicaset.Set(authors)
 	}
 	decoded := newBlock(message.Header, parents, message.Items)
 	// The signature covers only the decoded values, so a relay could add anything else.
-	if size := decoded.computeEncodedSize(); len(encoded) != size {
+	if size := decoded.buildMessage().SizeVT(); len(encoded) != size {
 		return nil, fmt.Errorf("block has %d bytes; its content has %d", len(encoded), size)
 	}
 	decoded.Encoded = encoded
 	return decoded, nil
 }
 
-// computeEncodedSize returns the length of the encoding that Sign makes of b.
-func (b *Block) computeEncodedSize() int {
-	header := wire.BlockHeader{
+// buildMessage returns the protobuf form of b, without the header fields that a receiver computes.
+func (b *Block) buildMessage() *wire.Block {
+	message := &wire.Block{Items: b.Items, Header: &wire.BlockHeader{
 		Epoch: b.Epoch, Round: b.Round, Author: b.Header.Author,
 		Incarnation: b.Incarnation, Watermark: b.Watermark, Signature: b.Header.Signature,
+	}}
+	for _, authors := range b.Parents {
+		message.ParentAuthors = append(message.ParentAuthors, uint64(authors))
 	}
-	size := (&wire.Block{Header: &header, Items: b.Items}).SizeVT()
-	for _, parent := range b.Parents {
-		size += (&wire.Block{Parents: []*wire.BlockReference{parent.ToWire()}}).SizeVT()
+	return message
+}
+
+func hashParents(parents []replicaset.Set) []byte {
+	buffer := make([]byte, 0, 64)
+	for _, authors := range parents {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(authors))
 	}
-	return size
+	digest := sha256.Sum256(buffer)
+	return digest[:]
 }
 
 // VerifyHeader checks the signature of a complete header and returns its block's reference.
@@ -173,7 +179,7 @@ func HashContent(header *wire.BlockHeader) [32]byte {
 	return sha256.Sum256(buffer)
 }
 
-func newBlock(partial *wire.BlockHeader, parents []Reference, items [][]byte) *Block {
+func newBlock(partial *wire.BlockHeader, parents []replicaset.Set, items [][]byte) *Block {
 	payloadRoot := hashItems(items)
 	header := &wire.BlockHeader{
 		Epoch:         partial.Epoch,
@@ -182,7 +188,7 @@ func newBlock(partial *wire.BlockHeader, parents []Reference, items [][]byte) *B
 		Incarnation:   partial.Incarnation,
 		Watermark:     partial.Watermark,
 		Signature:     append([]byte(nil), partial.Signature...),
-		ParentsDigest: hashReferences(parents),
+		ParentsDigest: hashParents(parents),
 		PayloadRoot:   payloadRoot[:],
 		ItemCount:     uint32(len(items)),
 	}
@@ -209,29 +215,19 @@ func verifySignature(header *wire.BlockHeader, membership *cluster.Membership) e
 	return nil
 }
 
+// checkParents allows a block without parents in any round, because only consensus knows the first
+// round of its DAG.
 func (b *Block) checkParents(membership *cluster.Membership) error {
-	if b.Round == 0 {
-		return errors.New("block has round 0")
+	if uint64(len(b.Parents)) >= b.Round {
+		return fmt.Errorf("block of round %d has parents in %d rounds", b.Round, len(b.Parents))
 	}
-	if limit := MaxParentsPerReplica * membership.GetSize(); len(b.Parents) > limit {
-		return fmt.Errorf("block has %d parents; the limit is %d", len(b.Parents), limit)
+	for _, authors := range b.Parents {
+		if authors>>membership.GetSize() != 0 {
+			return fmt.Errorf("parent authors %#x exceed the committee of %d", uint64(authors), membership.GetSize())
+		}
 	}
-	previousRoundCount := 0
-	var last Reference
-	for index, parent := range b.Parents {
-		if parent.Round == 0 || parent.Round >= b.Round || parent.Author >= membership.GetSize() {
-			return fmt.Errorf("parent %d has round %d and author %d in a block of round %d", index, parent.Round, parent.Author, b.Round)
-		}
-		if parent.Round < last.Round || parent.Round == last.Round && parent.Author <= last.Author {
-			return fmt.Errorf("parent %d is out of order or repeats an author and round", index)
-		}
-		if parent.Round == b.Round-1 {
-			previousRoundCount++
-		}
-		last = parent
-	}
-	if b.Round > 1 && previousRoundCount < membership.GetQuorum() {
-		return fmt.Errorf("block has %d parents in the previous round; a quorum is %d", previousRoundCount, membership.GetQuorum())
+	if len(b.Parents) > 0 && b.Parents[0].Count() < membership.GetQuorum() {
+		return fmt.Errorf("block has %d parents in the previous round; a quorum is %d", b.Parents[0].Count(), membership.GetQuorum())
 	}
 	return nil
 }

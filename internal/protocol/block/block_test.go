@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
@@ -24,7 +25,7 @@ func newCommittee(origin string) (*cluster.Membership, []ed25519.PrivateKey) {
 func newDraft() block.Draft {
 	return block.Draft{
 		Round: 5, Author: 1, Incarnation: 7, Watermark: 9, Items: [][]byte{[]byte("first"), {}, []byte("third")},
-		Parents: []block.Reference{{Round: 2, Author: 3}, {Round: 4, Author: 0}, {Round: 4, Author: 1}, {Round: 4, Author: 2}},
+		Parents: []replicaset.Set{0b0111, 0, 0b1000},
 	}
 }
 
@@ -46,14 +47,15 @@ func TestParseRejectsEveryChangedByte(t *testing.T) {
 func TestParseRejectsInvalidBlocks(t *testing.T) {
 	membership, keys := newCommittee("origin")
 	for expected, change := range map[string]func(*block.Draft){
-		"round 0":               func(d *block.Draft) { d.Round, d.Parents = 0, nil },
-		"a quorum is 3":         func(d *block.Draft) { d.Parents = d.Parents[:3] },
-		"repeats an author":     func(d *block.Draft) { d.Parents[2].Author = 0 },
-		"in a block of round 5": func(d *block.Draft) { d.Parents[3].Round = 5 },
-		"no valid signature":    func(d *block.Draft) { d.Author = 2 },
-		"is not a replica":      func(d *block.Draft) { d.Author = 4 },
-		"items; the limit":      func(d *block.Draft) { d.Items = make([][]byte, block.MaxItemCount+1) },
-		"bytes; the limit":      func(d *block.Draft) { d.Items[0] = make([]byte, block.MaxEncodedBytes) },
+		"round 0":              func(d *block.Draft) { d.Round, d.Parents = 0, nil },
+		"a quorum is 3":        func(d *block.Draft) { d.Parents[0] = 0b0011 },
+		"exceed the committee": func(d *block.Draft) { d.Parents[2].Add(4) },
+		"parents in 3 rounds":  func(d *block.Draft) { d.Round = 3 },
+		"rounds; the limit":    func(d *block.Draft) { d.Parents = make([]replicaset.Set, block.MaxParentRounds+1) },
+		"no valid signature":   func(d *block.Draft) { d.Author = 2 },
+		"is not a replica":     func(d *block.Draft) { d.Author = 4 },
+		"items; the limit":     func(d *block.Draft) { d.Items = make([][]byte, block.MaxItemCount+1) },
+		"bytes; the limit":     func(d *block.Draft) { d.Items[0] = make([]byte, block.MaxEncodedBytes) },
 	} {
 		draft := newDraft()
 		change(&draft)
@@ -109,7 +111,7 @@ func TestParseRejectsUnsignedBytes(t *testing.T) {
 }
 
 func TestDecodeDoesNotAllocateForSurplusFields(t *testing.T) {
-	encoded := slices.Repeat(wire.Encode(&wire.Block{Parents: []*wire.BlockReference{{}}}), block.MaxEncodedBytes/2)
+	encoded := slices.Repeat(wire.Encode(&wire.Block{Items: [][]byte{{}}}), block.MaxEncodedBytes/2)
 	var err error
 	require.Less(t, testing.AllocsPerRun(1, func() { _, err = block.Decode(encoded) }), 100.0)
 	require.Error(t, err)

@@ -133,79 +133,20 @@ func (x *BlockHeader) GetItemCount() uint32 {
 	return 0
 }
 
-type BlockReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Author        uint32                 `protobuf:"varint,2,opt,name=author,proto3" json:"author,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BlockReference) Reset() {
-	*x = BlockReference{}
-	mi := &file_quorate_v1_block_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BlockReference) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BlockReference) ProtoMessage() {}
-
-func (x *BlockReference) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BlockReference.ProtoReflect.Descriptor instead.
-func (*BlockReference) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *BlockReference) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *BlockReference) GetAuthor() uint32 {
-	if x != nil {
-		return x.Author
-	}
-	return 0
-}
-
-func (x *BlockReference) GetDigest() []byte {
-	if x != nil {
-		return x.Digest
-	}
-	return nil
-}
-
 type Block struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Header  *BlockHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
-	Parents []*BlockReference      `protobuf:"bytes,2,rep,name=parents,proto3" json:"parents,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Header *BlockHeader           `protobuf:"bytes,1,opt,name=header,proto3" json:"header,omitempty"`
 	// Encoded Item messages. Consensus treats them as opaque.
-	Items         [][]byte `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	Items [][]byte `protobuf:"bytes,3,rep,name=items,proto3" json:"items,omitempty"`
+	// Element i is the bit mask of the authors of the parents that are i + 1 rounds below the block.
+	ParentAuthors []uint64 `protobuf:"fixed64,4,rep,packed,name=parent_authors,json=parentAuthors,proto3" json:"parent_authors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_quorate_v1_block_proto_msgTypes[2]
+	mi := &file_quorate_v1_block_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +158,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[2]
+	mi := &file_quorate_v1_block_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,19 +171,12 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Block) GetHeader() *BlockHeader {
 	if x != nil {
 		return x.Header
-	}
-	return nil
-}
-
-func (x *Block) GetParents() []*BlockReference {
-	if x != nil {
-		return x.Parents
 	}
 	return nil
 }
@@ -254,23 +188,30 @@ func (x *Block) GetItems() [][]byte {
 	return nil
 }
 
+func (x *Block) GetParentAuthors() []uint64 {
+	if x != nil {
+		return x.ParentAuthors
+	}
+	return nil
+}
+
 // ConsensusPosition is the consensus state that follows from the commit sequence alone.
 type ConsensusPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Round of the last commit; 0 before the first commit of an epoch.
 	CommittedRound uint64 `protobuf:"varint,1,opt,name=committed_round,json=committedRound,proto3" json:"committed_round,omitempty"`
-	// Delivered blocks above the garbage-collection round, sorted by (round, author, digest).
-	Delivered []*BlockReference `protobuf:"bytes,2,rep,name=delivered,proto3" json:"delivered,omitempty"`
 	// The DAG's first blocks, which have no parents, are in the round after this one. A position
 	// with only this field is the start of a DAG.
-	GenesisRound  uint64 `protobuf:"varint,3,opt,name=genesis_round,json=genesisRound,proto3" json:"genesis_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GenesisRound uint64 `protobuf:"varint,3,opt,name=genesis_round,json=genesisRound,proto3" json:"genesis_round,omitempty"`
+	// Element i is the bit mask of the authors whose block of round committed_round - i is delivered.
+	DeliveredAuthors []uint64 `protobuf:"varint,4,rep,packed,name=delivered_authors,json=deliveredAuthors,proto3" json:"delivered_authors,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ConsensusPosition) Reset() {
 	*x = ConsensusPosition{}
-	mi := &file_quorate_v1_block_proto_msgTypes[3]
+	mi := &file_quorate_v1_block_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +223,7 @@ func (x *ConsensusPosition) String() string {
 func (*ConsensusPosition) ProtoMessage() {}
 
 func (x *ConsensusPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[3]
+	mi := &file_quorate_v1_block_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +236,7 @@ func (x *ConsensusPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsensusPosition.ProtoReflect.Descriptor instead.
 func (*ConsensusPosition) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ConsensusPosition) GetCommittedRound() uint64 {
@@ -305,18 +246,18 @@ func (x *ConsensusPosition) GetCommittedRound() uint64 {
 	return 0
 }
 
-func (x *ConsensusPosition) GetDelivered() []*BlockReference {
-	if x != nil {
-		return x.Delivered
-	}
-	return nil
-}
-
 func (x *ConsensusPosition) GetGenesisRound() uint64 {
 	if x != nil {
 		return x.GenesisRound
 	}
 	return 0
+}
+
+func (x *ConsensusPosition) GetDeliveredAuthors() []uint64 {
+	if x != nil {
+		return x.DeliveredAuthors
+	}
+	return nil
 }
 
 // Acknowledgement is a replica's signed statement that it has stored some blocks of one round, and
@@ -337,7 +278,7 @@ type Acknowledgement struct {
 
 func (x *Acknowledgement) Reset() {
 	*x = Acknowledgement{}
-	mi := &file_quorate_v1_block_proto_msgTypes[4]
+	mi := &file_quorate_v1_block_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +290,7 @@ func (x *Acknowledgement) String() string {
 func (*Acknowledgement) ProtoMessage() {}
 
 func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[4]
+	mi := &file_quorate_v1_block_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +303,7 @@ func (x *Acknowledgement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acknowledgement.ProtoReflect.Descriptor instead.
 func (*Acknowledgement) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Acknowledgement) GetEpoch() uint32 {
@@ -418,7 +359,7 @@ type RoundCertificate struct {
 
 func (x *RoundCertificate) Reset() {
 	*x = RoundCertificate{}
-	mi := &file_quorate_v1_block_proto_msgTypes[5]
+	mi := &file_quorate_v1_block_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -430,7 +371,7 @@ func (x *RoundCertificate) String() string {
 func (*RoundCertificate) ProtoMessage() {}
 
 func (x *RoundCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[5]
+	mi := &file_quorate_v1_block_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -443,7 +384,7 @@ func (x *RoundCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundCertificate.ProtoReflect.Descriptor instead.
 func (*RoundCertificate) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RoundCertificate) GetAcknowledgements() []*Acknowledgement {
@@ -464,15 +405,16 @@ type SyncRequest struct {
 	CertifiedAuthors []uint64 `protobuf:"varint,4,rep,packed,name=certified_authors,json=certifiedAuthors,proto3" json:"certified_authors,omitempty"`
 	// Element i is the bit mask of the authors whose block of that round the sender has.
 	HeldAuthors []uint64 `protobuf:"varint,5,rep,packed,name=held_authors,json=heldAuthors,proto3" json:"held_authors,omitempty"`
-	// The response ends with the round in which it reaches this size.
+	// The response ends with the block at which it reaches this size. 0 asks for an empty response.
 	MaxBytes      uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	RequestNumber uint64 `protobuf:"varint,7,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_quorate_v1_block_proto_msgTypes[6]
+	mi := &file_quorate_v1_block_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +426,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[6]
+	mi := &file_quorate_v1_block_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +439,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncRequest) GetEpoch() uint32 {
@@ -542,18 +484,27 @@ func (x *SyncRequest) GetMaxBytes() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
+}
+
 // SyncResponse follows the certificates and blocks that answer a SyncRequest.
 type SyncResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The response omits later rounds because of a limit.
-	IsTruncated   bool `protobuf:"varint,1,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	IsTruncated bool `protobuf:"varint,1,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
+	// Copied from the request.
+	RequestNumber uint64 `protobuf:"varint,2,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_quorate_v1_block_proto_msgTypes[7]
+	mi := &file_quorate_v1_block_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -565,7 +516,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_block_proto_msgTypes[7]
+	mi := &file_quorate_v1_block_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -578,7 +529,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_block_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_block_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SyncResponse) GetIsTruncated() bool {
@@ -586,6 +537,13 @@ func (x *SyncResponse) GetIsTruncated() bool {
 		return x.IsTruncated
 	}
 	return false
+}
+
+func (x *SyncResponse) GetRequestNumber() uint64 {
+	if x != nil {
+		return x.RequestNumber
+	}
+	return 0
 }
 
 var File_quorate_v1_block_proto protoreflect.FileDescriptor
@@ -604,19 +562,15 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\x0eparents_digest\x18\a \x01(\fR\rparentsDigest\x12!\n" +
 	"\fpayload_root\x18\b \x01(\fR\vpayloadRoot\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\t \x01(\rR\titemCount\"V\n" +
-	"\x0eBlockReference\x12\x14\n" +
-	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06author\x18\x02 \x01(\rR\x06author\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"\x84\x01\n" +
+	"item_count\x18\t \x01(\rR\titemCount\"{\n" +
 	"\x05Block\x12/\n" +
-	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x124\n" +
-	"\aparents\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\aparents\x12\x14\n" +
-	"\x05items\x18\x03 \x03(\fR\x05items\"\x9b\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +
+	"\x05items\x18\x03 \x03(\fR\x05items\x12%\n" +
+	"\x0eparent_authors\x18\x04 \x03(\x06R\rparentAuthorsJ\x04\b\x02\x10\x03\"\x94\x01\n" +
 	"\x11ConsensusPosition\x12'\n" +
-	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x128\n" +
-	"\tdelivered\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\tdelivered\x12#\n" +
-	"\rgenesis_round\x18\x03 \x01(\x04R\fgenesisRound\"\xa7\x01\n" +
+	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x12#\n" +
+	"\rgenesis_round\x18\x03 \x01(\x04R\fgenesisRound\x12+\n" +
+	"\x11delivered_authors\x18\x04 \x03(\x04R\x10deliveredAuthorsJ\x04\b\x02\x10\x03\"\xa7\x01\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
@@ -625,7 +579,7 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\adigests\x18\x05 \x01(\fR\adigests\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\"[\n" +
 	"\x10RoundCertificate\x12G\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xd0\x01\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xf7\x01\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -634,9 +588,11 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"last_round\x18\x03 \x01(\x04R\tlastRound\x12+\n" +
 	"\x11certified_authors\x18\x04 \x03(\x04R\x10certifiedAuthors\x12!\n" +
 	"\fheld_authors\x18\x05 \x03(\x04R\vheldAuthors\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\"1\n" +
+	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12%\n" +
+	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\"X\n" +
 	"\fSyncResponse\x12!\n" +
-	"\fis_truncated\x18\x01 \x01(\bR\visTruncatedB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\fis_truncated\x18\x01 \x01(\bR\visTruncated\x12%\n" +
+	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumberB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_block_proto_rawDescOnce sync.Once
@@ -650,27 +606,24 @@ func file_quorate_v1_block_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_block_proto_rawDescData
 }
 
-var file_quorate_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_quorate_v1_block_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_quorate_v1_block_proto_goTypes = []any{
 	(*BlockHeader)(nil),       // 0: quorate.v1.BlockHeader
-	(*BlockReference)(nil),    // 1: quorate.v1.BlockReference
-	(*Block)(nil),             // 2: quorate.v1.Block
-	(*ConsensusPosition)(nil), // 3: quorate.v1.ConsensusPosition
-	(*Acknowledgement)(nil),   // 4: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),  // 5: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),       // 6: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),      // 7: quorate.v1.SyncResponse
+	(*Block)(nil),             // 1: quorate.v1.Block
+	(*ConsensusPosition)(nil), // 2: quorate.v1.ConsensusPosition
+	(*Acknowledgement)(nil),   // 3: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),  // 4: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),       // 5: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),      // 6: quorate.v1.SyncResponse
 }
 var file_quorate_v1_block_proto_depIdxs = []int32{
 	0, // 0: quorate.v1.Block.header:type_name -> quorate.v1.BlockHeader
-	1, // 1: quorate.v1.Block.parents:type_name -> quorate.v1.BlockReference
-	1, // 2: quorate.v1.ConsensusPosition.delivered:type_name -> quorate.v1.BlockReference
-	4, // 3: quorate.v1.RoundCertificate.acknowledgements:type_name -> quorate.v1.Acknowledgement
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	3, // 1: quorate.v1.RoundCertificate.acknowledgements:type_name -> quorate.v1.Acknowledgement
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_block_proto_init() }
@@ -684,7 +637,7 @@ func file_quorate_v1_block_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_block_proto_rawDesc), len(file_quorate_v1_block_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

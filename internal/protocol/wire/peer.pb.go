@@ -109,9 +109,6 @@ type PeerMessage struct {
 	//	*PeerMessage_Block
 	//	*PeerMessage_CheckpointSignature
 	//	*PeerMessage_Status
-	//	*PeerMessage_BlockRequest
-	//	*PeerMessage_RoundRequest
-	//	*PeerMessage_RoundResponse
 	//	*PeerMessage_RecoveryRequest
 	//	*PeerMessage_RecoveryReport
 	//	*PeerMessage_SnapshotOfferRequest
@@ -123,8 +120,6 @@ type PeerMessage struct {
 	//	*PeerMessage_ArchiveRequest
 	//	*PeerMessage_ArchiveResponse
 	//	*PeerMessage_CertifiedCheckpoint
-	//	*PeerMessage_ElidedBlock
-	//	*PeerMessage_FullBlocksRequest
 	//	*PeerMessage_HistoryReport
 	//	*PeerMessage_Acknowledgement
 	//	*PeerMessage_RoundCertificate
@@ -195,33 +190,6 @@ func (x *PeerMessage) GetStatus() *PeerStatus {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_Status); ok {
 			return x.Status
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetBlockRequest() *BlockRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_BlockRequest); ok {
-			return x.BlockRequest
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetRoundRequest() *RoundRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_RoundRequest); ok {
-			return x.RoundRequest
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetRoundResponse() *RoundResponse {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_RoundResponse); ok {
-			return x.RoundResponse
 		}
 	}
 	return nil
@@ -326,24 +294,6 @@ func (x *PeerMessage) GetCertifiedCheckpoint() []byte {
 	return nil
 }
 
-func (x *PeerMessage) GetElidedBlock() *ElidedBlock {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_ElidedBlock); ok {
-			return x.ElidedBlock
-		}
-	}
-	return nil
-}
-
-func (x *PeerMessage) GetFullBlocksRequest() *FullBlocksRequest {
-	if x != nil {
-		if x, ok := x.Kind.(*PeerMessage_FullBlocksRequest); ok {
-			return x.FullBlocksRequest
-		}
-	}
-	return nil
-}
-
 func (x *PeerMessage) GetHistoryReport() *HistoryReport {
 	if x != nil {
 		if x, ok := x.Kind.(*PeerMessage_HistoryReport); ok {
@@ -415,18 +365,6 @@ type PeerMessage_Status struct {
 	Status *PeerStatus `protobuf:"bytes,3,opt,name=status,proto3,oneof"`
 }
 
-type PeerMessage_BlockRequest struct {
-	BlockRequest *BlockRequest `protobuf:"bytes,4,opt,name=block_request,json=blockRequest,proto3,oneof"`
-}
-
-type PeerMessage_RoundRequest struct {
-	RoundRequest *RoundRequest `protobuf:"bytes,5,opt,name=round_request,json=roundRequest,proto3,oneof"`
-}
-
-type PeerMessage_RoundResponse struct {
-	RoundResponse *RoundResponse `protobuf:"bytes,6,opt,name=round_response,json=roundResponse,proto3,oneof"`
-}
-
 type PeerMessage_RecoveryRequest struct {
 	RecoveryRequest *RecoveryRequest `protobuf:"bytes,7,opt,name=recovery_request,json=recoveryRequest,proto3,oneof"`
 }
@@ -472,14 +410,6 @@ type PeerMessage_CertifiedCheckpoint struct {
 	CertifiedCheckpoint []byte `protobuf:"bytes,17,opt,name=certified_checkpoint,json=certifiedCheckpoint,proto3,oneof"`
 }
 
-type PeerMessage_ElidedBlock struct {
-	ElidedBlock *ElidedBlock `protobuf:"bytes,18,opt,name=elided_block,json=elidedBlock,proto3,oneof"`
-}
-
-type PeerMessage_FullBlocksRequest struct {
-	FullBlocksRequest *FullBlocksRequest `protobuf:"bytes,19,opt,name=full_blocks_request,json=fullBlocksRequest,proto3,oneof"`
-}
-
 type PeerMessage_HistoryReport struct {
 	HistoryReport *HistoryReport `protobuf:"bytes,26,opt,name=history_report,json=historyReport,proto3,oneof"`
 }
@@ -511,12 +441,6 @@ func (*PeerMessage_CheckpointSignature) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Status) isPeerMessage_Kind() {}
 
-func (*PeerMessage_BlockRequest) isPeerMessage_Kind() {}
-
-func (*PeerMessage_RoundRequest) isPeerMessage_Kind() {}
-
-func (*PeerMessage_RoundResponse) isPeerMessage_Kind() {}
-
 func (*PeerMessage_RecoveryRequest) isPeerMessage_Kind() {}
 
 func (*PeerMessage_RecoveryReport) isPeerMessage_Kind() {}
@@ -539,10 +463,6 @@ func (*PeerMessage_ArchiveResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_CertifiedCheckpoint) isPeerMessage_Kind() {}
 
-func (*PeerMessage_ElidedBlock) isPeerMessage_Kind() {}
-
-func (*PeerMessage_FullBlocksRequest) isPeerMessage_Kind() {}
-
 func (*PeerMessage_HistoryReport) isPeerMessage_Kind() {}
 
 func (*PeerMessage_Acknowledgement) isPeerMessage_Kind() {}
@@ -555,114 +475,6 @@ func (*PeerMessage_SyncResponse) isPeerMessage_Kind() {}
 
 func (*PeerMessage_ConflictingHeader) isPeerMessage_Kind() {}
 
-// ElidedBlock is a block without its references to the previous round, which the receiver
-// restores from the blocks that it holds.
-type ElidedBlock struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Block []byte                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Epoch uint32                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Round uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
-	// Bit mask of the authors of the omitted references.
-	ParentAuthors uint64 `protobuf:"varint,4,opt,name=parent_authors,json=parentAuthors,proto3" json:"parent_authors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ElidedBlock) Reset() {
-	*x = ElidedBlock{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ElidedBlock) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ElidedBlock) ProtoMessage() {}
-
-func (x *ElidedBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ElidedBlock.ProtoReflect.Descriptor instead.
-func (*ElidedBlock) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ElidedBlock) GetBlock() []byte {
-	if x != nil {
-		return x.Block
-	}
-	return nil
-}
-
-func (x *ElidedBlock) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *ElidedBlock) GetRound() uint64 {
-	if x != nil {
-		return x.Round
-	}
-	return 0
-}
-
-func (x *ElidedBlock) GetParentAuthors() uint64 {
-	if x != nil {
-		return x.ParentAuthors
-	}
-	return 0
-}
-
-// FullBlocksRequest reports that an ElidedBlock could not be restored.
-type FullBlocksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FullBlocksRequest) Reset() {
-	*x = FullBlocksRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FullBlocksRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FullBlocksRequest) ProtoMessage() {}
-
-func (x *FullBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FullBlocksRequest.ProtoReflect.Descriptor instead.
-func (*FullBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{4}
-}
-
 // CheckpointSignature is the sender's signature of the checkpoint after one commit.
 type CheckpointSignature struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -674,7 +486,7 @@ type CheckpointSignature struct {
 
 func (x *CheckpointSignature) Reset() {
 	*x = CheckpointSignature{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -686,7 +498,7 @@ func (x *CheckpointSignature) String() string {
 func (*CheckpointSignature) ProtoMessage() {}
 
 func (x *CheckpointSignature) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -699,7 +511,7 @@ func (x *CheckpointSignature) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckpointSignature.ProtoReflect.Descriptor instead.
 func (*CheckpointSignature) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CheckpointSignature) GetCommitIndex() uint64 {
@@ -733,7 +545,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +557,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +570,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PeerStatus) GetEpoch() uint32 {
@@ -803,156 +615,6 @@ func (x *PeerStatus) GetRetainedRound() uint64 {
 	return 0
 }
 
-type BlockRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	References    []*BlockReference      `protobuf:"bytes,2,rep,name=references,proto3" json:"references,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BlockRequest) Reset() {
-	*x = BlockRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BlockRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BlockRequest) ProtoMessage() {}
-
-func (x *BlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BlockRequest.ProtoReflect.Descriptor instead.
-func (*BlockRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *BlockRequest) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *BlockRequest) GetReferences() []*BlockReference {
-	if x != nil {
-		return x.References
-	}
-	return nil
-}
-
-type RoundRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint32                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	FirstRound    uint64                 `protobuf:"varint,2,opt,name=first_round,json=firstRound,proto3" json:"first_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RoundRequest) Reset() {
-	*x = RoundRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RoundRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RoundRequest) ProtoMessage() {}
-
-func (x *RoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RoundRequest.ProtoReflect.Descriptor instead.
-func (*RoundRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *RoundRequest) GetEpoch() uint32 {
-	if x != nil {
-		return x.Epoch
-	}
-	return 0
-}
-
-func (x *RoundRequest) GetFirstRound() uint64 {
-	if x != nil {
-		return x.FirstRound
-	}
-	return 0
-}
-
-// RoundResponse follows the blocks that answer a RoundRequest.
-type RoundResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first round that the response omits; 0 if it omits none.
-	NextRound     uint64 `protobuf:"varint,1,opt,name=next_round,json=nextRound,proto3" json:"next_round,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RoundResponse) Reset() {
-	*x = RoundResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RoundResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RoundResponse) ProtoMessage() {}
-
-func (x *RoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RoundResponse.ProtoReflect.Descriptor instead.
-func (*RoundResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
-}
-
-func (x *RoundResponse) GetNextRound() uint64 {
-	if x != nil {
-		return x.NextRound
-	}
-	return 0
-}
-
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -962,7 +624,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +636,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +649,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -1005,13 +667,15 @@ type RecoveryReport struct {
 	HighestRound uint64 `protobuf:"varint,3,opt,name=highest_round,json=highestRound,proto3" json:"highest_round,omitempty"`
 	// The highest block of the requester that the sender holds.
 	RequesterHeader *BlockHeader `protobuf:"bytes,4,opt,name=requester_header,json=requesterHeader,proto3" json:"requester_header,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's certificate of highest_round, if it has one.
+	Certificate   *RoundCertificate `protobuf:"bytes,5,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +687,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +700,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryReport) GetIncarnation() uint64 {
@@ -1067,6 +731,13 @@ func (x *RecoveryReport) GetRequesterHeader() *BlockHeader {
 	return nil
 }
 
+func (x *RecoveryReport) GetCertificate() *RoundCertificate {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
 type SnapshotOfferRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -1075,7 +746,7 @@ type SnapshotOfferRequest struct {
 
 func (x *SnapshotOfferRequest) Reset() {
 	*x = SnapshotOfferRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +758,7 @@ func (x *SnapshotOfferRequest) String() string {
 func (*SnapshotOfferRequest) ProtoMessage() {}
 
 func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +771,7 @@ func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 type SnapshotOffer struct {
@@ -1115,7 +786,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +798,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[13]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +811,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotOffer) GetCheckpoint() []byte {
@@ -1167,7 +838,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[14]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +850,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[14]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +863,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LogRequest) GetFirstIndex() uint64 {
@@ -1219,7 +890,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[15]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +902,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[15]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +915,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogResponse) GetTreeSize() uint64 {
@@ -1271,7 +942,7 @@ type SnapshotChunkRequest struct {
 
 func (x *SnapshotChunkRequest) Reset() {
 	*x = SnapshotChunkRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[16]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1283,7 +954,7 @@ func (x *SnapshotChunkRequest) String() string {
 func (*SnapshotChunkRequest) ProtoMessage() {}
 
 func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[16]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1296,7 +967,7 @@ func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotChunkRequest) GetCommitIndex() uint64 {
@@ -1324,7 +995,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[17]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1007,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[17]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1020,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{17}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunk) GetCommitIndex() uint64 {
@@ -1381,14 +1052,12 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xbf\r\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xfc\n" +
+	"\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
-	"\x06status\x18\x03 \x01(\v2\x16.quorate.v1.PeerStatusH\x00R\x06status\x12?\n" +
-	"\rblock_request\x18\x04 \x01(\v2\x18.quorate.v1.BlockRequestH\x00R\fblockRequest\x12?\n" +
-	"\rround_request\x18\x05 \x01(\v2\x18.quorate.v1.RoundRequestH\x00R\froundRequest\x12B\n" +
-	"\x0eround_response\x18\x06 \x01(\v2\x19.quorate.v1.RoundResponseH\x00R\rroundResponse\x12H\n" +
+	"\x06status\x18\x03 \x01(\v2\x16.quorate.v1.PeerStatusH\x00R\x06status\x12H\n" +
 	"\x10recovery_request\x18\a \x01(\v2\x1b.quorate.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12E\n" +
 	"\x0frecovery_report\x18\b \x01(\v2\x1a.quorate.v1.RecoveryReportH\x00R\x0erecoveryReport\x12X\n" +
 	"\x16snapshot_offer_request\x18\t \x01(\v2 .quorate.v1.SnapshotOfferRequestH\x00R\x14snapshotOfferRequest\x12B\n" +
@@ -1401,22 +1070,14 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0esnapshot_chunk\x18\x0e \x01(\v2\x19.quorate.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12E\n" +
 	"\x0farchive_request\x18\x0f \x01(\v2\x1a.quorate.v1.ArchiveRequestH\x00R\x0earchiveRequest\x12H\n" +
 	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x123\n" +
-	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12<\n" +
-	"\felided_block\x18\x12 \x01(\v2\x17.quorate.v1.ElidedBlockH\x00R\velidedBlock\x12O\n" +
-	"\x13full_blocks_request\x18\x13 \x01(\v2\x1d.quorate.v1.FullBlocksRequestH\x00R\x11fullBlocksRequest\x12B\n" +
+	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12B\n" +
 	"\x0ehistory_report\x18\x1a \x01(\v2\x19.quorate.v1.HistoryReportH\x00R\rhistoryReport\x12G\n" +
 	"\x0facknowledgement\x18\x15 \x01(\v2\x1b.quorate.v1.AcknowledgementH\x00R\x0facknowledgement\x12K\n" +
 	"\x11round_certificate\x18\x16 \x01(\v2\x1c.quorate.v1.RoundCertificateH\x00R\x10roundCertificate\x12<\n" +
 	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
 	"\rsync_response\x18\x18 \x01(\v2\x18.quorate.v1.SyncResponseH\x00R\fsyncResponse\x12H\n" +
 	"\x12conflicting_header\x18\x19 \x01(\v2\x17.quorate.v1.BlockHeaderH\x00R\x11conflictingHeaderB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x15\"v\n" +
-	"\vElidedBlock\x12\x14\n" +
-	"\x05block\x18\x01 \x01(\fR\x05block\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\x12%\n" +
-	"\x0eparent_authors\x18\x04 \x01(\x04R\rparentAuthors\"\x13\n" +
-	"\x11FullBlocksRequest\"V\n" +
+	"\x04kindJ\x04\b\x14\x10\x15J\x04\b\x04\x10\aJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"V\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +
@@ -1427,26 +1088,15 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x12certified_log_size\x18\x03 \x01(\x04R\x10certifiedLogSize\x122\n" +
 	"\x15snapshot_commit_index\x18\x04 \x01(\x04R\x13snapshotCommitIndex\x12%\n" +
 	"\x0eretained_epoch\x18\x05 \x01(\rR\rretainedEpoch\x12%\n" +
-	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\"`\n" +
-	"\fBlockRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12:\n" +
-	"\n" +
-	"references\x18\x02 \x03(\v2\x1a.quorate.v1.BlockReferenceR\n" +
-	"references\"E\n" +
-	"\fRoundRequest\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
-	"\vfirst_round\x18\x02 \x01(\x04R\n" +
-	"firstRound\".\n" +
-	"\rRoundResponse\x12\x1d\n" +
-	"\n" +
-	"next_round\x18\x01 \x01(\x04R\tnextRound\"3\n" +
+	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xb1\x01\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xf1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12#\n" +
 	"\rhighest_round\x18\x03 \x01(\x04R\fhighestRound\x12B\n" +
-	"\x10requester_header\x18\x04 \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeader\"\x16\n" +
+	"\x10requester_header\x18\x04 \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeader\x12>\n" +
+	"\vcertificate\x18\x05 \x01(\v2\x1c.quorate.v1.RoundCertificateR\vcertificate\"\x16\n" +
 	"\x14SnapshotOfferRequest\"^\n" +
 	"\rSnapshotOffer\x12\x1e\n" +
 	"\n" +
@@ -1481,70 +1131,59 @@ func file_quorate_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_peer_proto_rawDescData
 }
 
-var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_quorate_v1_peer_proto_goTypes = []any{
 	(*Heartbeat)(nil),            // 0: quorate.v1.Heartbeat
 	(*Envelope)(nil),             // 1: quorate.v1.Envelope
 	(*PeerMessage)(nil),          // 2: quorate.v1.PeerMessage
-	(*ElidedBlock)(nil),          // 3: quorate.v1.ElidedBlock
-	(*FullBlocksRequest)(nil),    // 4: quorate.v1.FullBlocksRequest
-	(*CheckpointSignature)(nil),  // 5: quorate.v1.CheckpointSignature
-	(*PeerStatus)(nil),           // 6: quorate.v1.PeerStatus
-	(*BlockRequest)(nil),         // 7: quorate.v1.BlockRequest
-	(*RoundRequest)(nil),         // 8: quorate.v1.RoundRequest
-	(*RoundResponse)(nil),        // 9: quorate.v1.RoundResponse
-	(*RecoveryRequest)(nil),      // 10: quorate.v1.RecoveryRequest
-	(*RecoveryReport)(nil),       // 11: quorate.v1.RecoveryReport
-	(*SnapshotOfferRequest)(nil), // 12: quorate.v1.SnapshotOfferRequest
-	(*SnapshotOffer)(nil),        // 13: quorate.v1.SnapshotOffer
-	(*LogRequest)(nil),           // 14: quorate.v1.LogRequest
-	(*LogResponse)(nil),          // 15: quorate.v1.LogResponse
-	(*SnapshotChunkRequest)(nil), // 16: quorate.v1.SnapshotChunkRequest
-	(*SnapshotChunk)(nil),        // 17: quorate.v1.SnapshotChunk
-	(*ArchiveRequest)(nil),       // 18: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),      // 19: quorate.v1.ArchiveResponse
-	(*HistoryReport)(nil),        // 20: quorate.v1.HistoryReport
-	(*Acknowledgement)(nil),      // 21: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 22: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 23: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 24: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 25: quorate.v1.BlockHeader
-	(*BlockReference)(nil),       // 26: quorate.v1.BlockReference
-	(*LogRange)(nil),             // 27: quorate.v1.LogRange
+	(*CheckpointSignature)(nil),  // 3: quorate.v1.CheckpointSignature
+	(*PeerStatus)(nil),           // 4: quorate.v1.PeerStatus
+	(*RecoveryRequest)(nil),      // 5: quorate.v1.RecoveryRequest
+	(*RecoveryReport)(nil),       // 6: quorate.v1.RecoveryReport
+	(*SnapshotOfferRequest)(nil), // 7: quorate.v1.SnapshotOfferRequest
+	(*SnapshotOffer)(nil),        // 8: quorate.v1.SnapshotOffer
+	(*LogRequest)(nil),           // 9: quorate.v1.LogRequest
+	(*LogResponse)(nil),          // 10: quorate.v1.LogResponse
+	(*SnapshotChunkRequest)(nil), // 11: quorate.v1.SnapshotChunkRequest
+	(*SnapshotChunk)(nil),        // 12: quorate.v1.SnapshotChunk
+	(*ArchiveRequest)(nil),       // 13: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),      // 14: quorate.v1.ArchiveResponse
+	(*HistoryReport)(nil),        // 15: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 16: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 17: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 18: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 19: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 20: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 21: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
-	5,  // 1: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
-	6,  // 2: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
-	7,  // 3: quorate.v1.PeerMessage.block_request:type_name -> quorate.v1.BlockRequest
-	8,  // 4: quorate.v1.PeerMessage.round_request:type_name -> quorate.v1.RoundRequest
-	9,  // 5: quorate.v1.PeerMessage.round_response:type_name -> quorate.v1.RoundResponse
-	10, // 6: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
-	11, // 7: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
-	12, // 8: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
-	13, // 9: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
-	14, // 10: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
-	15, // 11: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
-	16, // 12: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
-	17, // 13: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
-	18, // 14: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
-	19, // 15: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
-	3,  // 16: quorate.v1.PeerMessage.elided_block:type_name -> quorate.v1.ElidedBlock
-	4,  // 17: quorate.v1.PeerMessage.full_blocks_request:type_name -> quorate.v1.FullBlocksRequest
-	20, // 18: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
-	21, // 19: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	22, // 20: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	23, // 21: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	24, // 22: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	25, // 23: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	26, // 24: quorate.v1.BlockRequest.references:type_name -> quorate.v1.BlockReference
-	25, // 25: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	27, // 26: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 1: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
+	4,  // 2: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
+	5,  // 3: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
+	6,  // 4: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
+	7,  // 5: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
+	8,  // 6: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
+	9,  // 7: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
+	10, // 8: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
+	11, // 9: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
+	12, // 10: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
+	13, // 11: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
+	14, // 12: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
+	15, // 13: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	16, // 14: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	17, // 15: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	18, // 16: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	19, // 17: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	20, // 18: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	20, // 19: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	17, // 20: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
+	21, // 21: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1561,9 +1200,6 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_Block)(nil),
 		(*PeerMessage_CheckpointSignature)(nil),
 		(*PeerMessage_Status)(nil),
-		(*PeerMessage_BlockRequest)(nil),
-		(*PeerMessage_RoundRequest)(nil),
-		(*PeerMessage_RoundResponse)(nil),
 		(*PeerMessage_RecoveryRequest)(nil),
 		(*PeerMessage_RecoveryReport)(nil),
 		(*PeerMessage_SnapshotOfferRequest)(nil),
@@ -1575,8 +1211,6 @@ func file_quorate_v1_peer_proto_init() {
 		(*PeerMessage_ArchiveRequest)(nil),
 		(*PeerMessage_ArchiveResponse)(nil),
 		(*PeerMessage_CertifiedCheckpoint)(nil),
-		(*PeerMessage_ElidedBlock)(nil),
-		(*PeerMessage_FullBlocksRequest)(nil),
 		(*PeerMessage_HistoryReport)(nil),
 		(*PeerMessage_Acknowledgement)(nil),
 		(*PeerMessage_RoundCertificate)(nil),
@@ -1590,7 +1224,7 @@ func file_quorate_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_peer_proto_rawDesc), len(file_quorate_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

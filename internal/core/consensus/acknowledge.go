@@ -1,0 +1,47 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+)
+
+// acknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
+// that one signature, one fsync and one broadcast usually cover all of them.
+const acknowledgementDelay = 10 * time.Millisecond
+
+// RestrictSigning keeps NextProposal above ownRound, and NextAcknowledgement at or above
+// firstAcknowledgedRound. Recovery supplies both.
+func (c *Core) RestrictSigning(ownRound, firstAcknowledgedRound uint64) {
+	c.ownRound, c.firstAcknowledgedRound = max(c.ownRound, ownRound), firstAcknowledgedRound
+}
+
+// NextAcknowledgement returns the acknowledgement to sign at now, or nil. Its blocks are in the
+// next Effects unless they are stored already.
+//
+// A round is acknowledged only once a quorum of authors has proposed in it. The round cannot
+// complete earlier, and recovery relies on this to bound the rounds that a replica has acknowledged.
+// The parents of a block are not awaited, so no fetch can delay a certificate.
+func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
+	c.acknowledgementDeadline = NoDeadline
+	for _, state := range c.dag.rounds {
+		authors := state.held &^ state.delivered &^ state.acknowledged[c.config.Self]
+		if authors == 0 || state.round < c.firstAcknowledgedRound || state.certified == 0 && state.held.Count() < c.quorum {
+			continue
+		}
+		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+acknowledgementDelay)
+		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
+		if awaited != 0 && now < state.acknowledgementDeadline {
+			c.acknowledgementDeadline = min(c.acknowledgementDeadline, state.acknowledgementDeadline)
+			continue
+		}
+		state.acknowledgementDeadline = NoDeadline
+		draft := &block.Acknowledgement{Epoch: c.membership.Epoch, Round: state.round, Signer: c.config.Self, Authors: authors}
+		for author := range authors.All() {
+			c.storeBlock(state, author)
+			draft.Digests = append(draft.Digests, state.slots[author].block.Digest[:]...)
+		}
+		return draft
+	}
+	return nil
+}

@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// Replica 0 proposes in round 1 at time 0, and the quorum of that round completes at quorumTime.
+func TestProposalTime(t *testing.T) {
+	const quorumTime = 30 * time.Millisecond
+	config := NewConfig(4, 0)
+	for name, test := range map[string]struct {
+		accepted replicaset.Set
+		prepare  func(*fixture)
+		hasWork  bool
+		expected time.Duration
+	}{
+		"idle":                {0b1111, func(*fixture) {}, false, quorumTime + config.HeartbeatInterval},
+		"own work":            {0b0111, func(*fixture) {}, true, config.MinRoundInterval},
+		"work of a peer":      {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil, nil)) }, false, config.MinRoundInterval},
+		"report of a peer":    {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil)) }, false, quorumTime + config.HeartbeatInterval},
+		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},
+		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + gracePeriod},
+		"missing leader":      {0b1101, func(*fixture) {}, true, quorumTime + config.MinLeaderTimeout},
+		"disconnected leader": {0b1101, func(f *fixture) { f.SetConnected(1, false) }, true, config.MinRoundInterval},
+		"excluded leader":     {0b1101, func(f *fixture) { f.SetExcluded(1, true) }, true, config.MinRoundInterval},
+	} {
+		f := newFixture(4, nil)
+		f.NextProposal(0, false)
+		f.now = quorumTime
+		f.addRound(1, test.accepted)
+		test.prepare(f)
+		_, found := f.NextProposal(test.expected-1, test.hasWork)
+		require.False(t, found, name)
+		require.Equal(t, test.expected, f.GetDeadline(quorumTime), name)
+		_, found = f.NextProposal(test.expected, test.hasWork)
+		require.True(t, found, name)
+	}
+}
+
+func TestLeaderTimeoutDoublesOnlyBeyondTheDelayOfFaultyLeaders(t *testing.T) {
+	f := newFixture(4, nil)
+	f.addRound(1, f.all)
+	var multiples []int
+	for round := uint64(2); round <= 10; round++ {
+		// Half of each round omits the previous leader, so no leader slot is decided.
+		f.addRound(round, 0b0011, f.all)
+		f.addRound(round, 0b1100, f.all&^(1<<f.config.GetLeader(round-1)))
+		multiples = append(multiples, int(f.computeLeaderTimeout()/f.config.MinLeaderTimeout))
+	}
+	require.Empty(t, f.takeCommits())
+	require.Equal(t, []int{1, 1, 1, 1, 1, 2, 2, 4, 4}, multiples)
+
+	f.addRound(11, f.all, f.all)
+	f.addRound(12, f.all, f.all)
+	require.Len(t, f.takeCommits(), 11)
+	require.Equal(t, f.config.MinLeaderTimeout, f.computeLeaderTimeout())
+}
+
+func TestLateBlockIsReferencedAndDelivered(t *testing.T) {
+	const fast replicaset.Set = 0b0111
+	f := newFixture(4, nil)
+	f.addRound(1, fast)
+	for round := uint64(2); round <= 5; round++ {
+		f.addRound(round, fast, fast)
+	}
+	f.takeCommits()
+	late := f.signBlock(2, 3, []replicaset.Set{fast})
+	f.addCertified(late)
+	proposal, _ := f.NextProposal(0, false)
+	require.Equal(t, []replicaset.Set{fast, 0, 0, 0b1000}, proposal.Parents)
+
+	f.addRound(6, 0b0001, proposal.Parents...)
+	f.addRound(6, 0b0110, fast)
+	f.addRound(7, fast, fast)
+	require.Same(t, late, f.takeCommits()[1].Blocks[0])
+}
+
+// A peer that has collected round 1 accepts a block whose parent in that round does not exist.
+func TestBlockWithACollectedParentIsAccepted(t *testing.T) {
+	const honest replicaset.Set = 0b0111
+	f := newFixture(4, nil)
+	f.config.GarbageDepth = 2
+	f.addRound(1, honest)
+	f.addRound(2, honest, honest)
+	f.addRound(3, honest, honest)
+	f.addRound(3, 0b1000, honest, 0b1000)
+	f.takeCommits()
+	require.Equal(t, honest, f.GetAcceptedAuthors(3))
+	f.addRound(4, honest, honest)
+	f.takeCommits()
+	require.Equal(t, f.all, f.GetAcceptedAuthors(3))
+}
+
+func TestOnlyTheAuthorOfABlockedBlockIsAsked(t *testing.T) {
+	f := newFixture(4, nil)
+	f.addRound(1, 0b0111)
+	f.offerPayload(2, 2)
+	round, deadline := f.FindBlockedRound(0, 2)
+	require.Zero(t, round)
+	require.Equal(t, SyncDelay, deadline)
+	for author, expectedRound := range []uint64{0, 0, 2, 0} {
+		round, _ := f.FindBlockedRound(SyncDelay, author)
+		require.Equal(t, expectedRound, round)
+	}
+}

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// SyncDelay is how long a block may lack a parent before its author is asked for it. The parent or
+// its acknowledgements are usually in flight.
+const SyncDelay = 20 * time.Millisecond
+
+const (
+	maxSyncSpacing = 50 * time.Millisecond
+	// syncTimePerByte corresponds to 250 Mbit/s.
+	syncTimePerByte = 32 * time.Nanosecond
+)
+
+// ComputeSyncSpacing returns the least time between requests to different authors: about as long as
+// the largest recent round takes to arrive. The blocks of several authors usually lack the same
+// parents, and without spacing each author would send a copy of them.
+func (c *Core) ComputeSyncSpacing() time.Duration {
+	maxRoundCost := 0
+	for depth := range 2 * c.config.WindowRounds {
+		slots, roundCost := c.dag.getRound(c.quorumRound-depth).slots, 0
+		for author := range slots {
+			roundCost += slots[author].cost
+		}
+		maxRoundCost = max(maxRoundCost, roundCost)
+	}
+	return min(time.Duration(maxRoundCost)*syncTimePerByte, maxSyncSpacing)
+}
+
+// FindBlockedRound returns the highest round in which a block of author has lacked a parent for
+// SyncDelay, or 0, and the next time at which the result can rise without an input. An honest
+// author holds the whole history of its blocks, so the caller asks that author and no one else.
+func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, deadline time.Duration) {
+	deadline = NoDeadline
+	if c.excluded.Contains(author) {
+		return 0, deadline
+	}
+	for _, state := range c.dag.rounds {
+		if !(state.held &^ state.accepted).Contains(author) || c.dag.hasParents(state.slots[author].block) {
+			continue
+		}
+		if dueTime := state.slots[author].arrivalTime + SyncDelay; dueTime <= now {
+			round = state.round
+		} else {
+			deadline = min(deadline, dueTime)
+		}
+	}
+	return round, deadline
+}
+
+// BuildSyncRequest returns a request for everything that the core lacks up to lastRound. It lists
+// what the core has, so one response covers missing ancestors of any depth.
+func (c *Core) BuildSyncRequest(lastRound uint64) *wire.SyncRequest {
+	request := &wire.SyncRequest{Epoch: c.membership.Epoch, FirstRound: c.dag.garbageRound + 1, LastRound: lastRound}
+	for _, state := range c.dag.rounds {
+		request.CertifiedAuthors = append(request.CertifiedAuthors, uint64(state.certified))
+		request.HeldAuthors = append(request.HeldAuthors, uint64(state.held|state.delivered))
+	}
+	return request
+}
+
+// GetRequesterSlots returns the authors whose certificate, and whose block, of round the sender of
+// request has.
+func GetRequesterSlots(request *wire.SyncRequest, round uint64) (certified, held replicaset.Set) {
+	if index := round - request.FirstRound; index < uint64(min(len(request.CertifiedAuthors), len(request.HeldAuthors))) {
+		return replicaset.Set(request.CertifiedAuthors[index]), replicaset.Set(request.HeldAuthors[index])
+	}
+	return 0, 0
+}
+
+// GetAcceptedAuthors returns the authors of the accepted blocks of a round above the garbage round.
+func (c *Core) GetAcceptedAuthors(round uint64) replicaset.Set { return c.dag.getRound(round).accepted }
+
+// ListOwnBlocks returns the held blocks of this replica that are not delivered, in round order.
+func (c *Core) ListOwnBlocks() []*block.Block {
+	var blocks []*block.Block
+	for _, state := range c.dag.rounds {
+		if (state.held &^ state.delivered).Contains(c.config.Self) {
+			blocks = append(blocks, state.slots[c.config.Self].block)
+		}
+	}
+	return blocks
+}
+
+// ListOwnAcknowledgements returns what this incarnation has acknowledged in the uncommitted rounds.
+func (c *Core) ListOwnAcknowledgements() []*block.Acknowledgement {
+	var own []*block.Acknowledgement
+	for round := c.committedRound + 1; round <= c.dag.getHighestRound(); round++ {
+		for _, held := range c.dag.getRound(round).acknowledgements {
+			if held.Signer == c.config.Self {
+				own = append(own, held.Acknowledgement)
+			}
+		}
+	}
+	return own
+}
