@@ -86,8 +86,12 @@ func (i identity) signVariant(original *block.Block, edit func(*block.Draft)) *w
 		Parents: slices.Clone(original.Parents), Items: slices.Clone(original.Items),
 	}
 	edit(&draft)
-	membership := &cluster.Membership{Origin: i.Cluster.GetOrigin(i.Committee), Epoch: original.Epoch}
-	return wrapBlock(block.Sign(draft, membership, i.Key).Encoded)
+	return wrapBlock(block.Sign(draft, i.getMembership(original.Epoch), i.Key).Encoded)
+}
+
+// getMembership returns the part of a membership that signing needs.
+func (i identity) getMembership(epoch uint32) *cluster.Membership {
+	return &cluster.Membership{Origin: i.Cluster.GetOrigin(i.Committee), Epoch: epoch}
 }
 
 func wrapBlock(encoded []byte) *wire.PeerMessage {

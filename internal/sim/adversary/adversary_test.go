@@ -36,10 +36,10 @@ func createNodes(t *testing.T) (honest, faulty *deployment.NodeConfig, membershi
 
 func signVoteBlock(config *deployment.NodeConfig, membership *cluster.Membership, round uint64) *block.Block {
 	subject := [32]byte{byte(round)}
-	vote := &wire.Vote{Subject: subject[:], Verdict: 1, PayoutCents: 100, ReasonCodes: []string{"COVERED_LOSS"}}
+	vote := &wire.Vote{Subject: subject[:], Ordinal: 1, RulesVersion: 2, Verdict: 1, PayoutCents: 100, ReasonCodes: []string{"COVERED_LOSS"}}
 	draft := block.Draft{Round: round, Author: config.Replica, Items: [][]byte{wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})}}
-	for author := 0; author < 3 && round > 1; author++ {
-		draft.Parents = append(draft.Parents, block.Reference{Round: round - 1, Author: author})
+	if round > 1 {
+		draft.Parents = append(draft.Parents, 0b111)
 	}
 	return block.Sign(draft, membership, config.Key)
 }

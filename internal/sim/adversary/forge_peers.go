@@ -84,7 +84,7 @@ func (f *peerForger) getForgeries(own *block.Block, peer int) []*wire.PeerMessag
 }
 
 func (f *peerForger) buildForgeries(own *block.Block) []*wire.PeerMessage {
-	falseNote := f.buildFalseNote(own.Epoch)
+	falseNote, falseCertificate := f.buildFalseNote(own.Epoch), f.buildFalseCertificate(own)
 	forgeries := []*wire.PeerMessage{
 		// The node's own blocks cannot be edited without equivocating, so a block of another
 		// incarnation carries the forged items. It arrives first, and honest blocks reference it.
@@ -98,14 +98,15 @@ func (f *peerForger) buildForgeries(own *block.Block) []*wire.PeerMessage {
 		}),
 		f.self.signVariant(own, func(draft *block.Draft) {
 			draft.Round += distantRounds
-			for index := range draft.Parents {
-				draft.Parents[index].Round += distantRounds
-			}
 		}),
 		{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: falseNote}},
 		{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: &wire.SnapshotOffer{Checkpoint: falseNote}}},
 		{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: &wire.CheckpointSignature{CommitIndex: math.MaxUint64}}},
-		{Kind: &wire.PeerMessage_RoundRequest{RoundRequest: &wire.RoundRequest{Epoch: own.Epoch, FirstRound: math.MaxUint64}}},
+		{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: falseCertificate}},
+		{Kind: &wire.PeerMessage_Acknowledgement{Acknowledgement: falseCertificate.Acknowledgements[f.forgeryCount%f.self.getReplicaCount()]}},
+		{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{
+			Epoch: own.Epoch, FirstRound: math.MaxUint64, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64,
+		}}},
 		{Kind: &wire.PeerMessage_LogRequest{LogRequest: &wire.LogRequest{FirstIndex: math.MaxUint64, TreeSize: 1}}},
 		{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: &wire.SnapshotChunkRequest{Offset: math.MaxUint64}}},
 		{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: &wire.ArchiveRequest{FirstIndex: 1, EndIndex: math.MaxUint64}}},
@@ -115,6 +116,20 @@ func (f *peerForger) buildForgeries(own *block.Block) []*wire.PeerMessage {
 		forgeries = append(forgeries, wrapBlock(f.captured[f.forgeryCount%len(f.captured)].Encoded))
 	}
 	return forgeries
+}
+
+// buildFalseCertificate certifies a nonexistent block of another replica in the round after own,
+// with the own signature under every name.
+func (f *peerForger) buildFalseCertificate(own *block.Block) *wire.RoundCertificate {
+	var certificate block.RoundCertificate
+	for signer := range f.self.getReplicaCount() {
+		forged := &block.Acknowledgement{
+			Epoch: own.Epoch, Round: own.Round + 1, Signer: signer, Authors: 1 << ((own.Author + 1) % f.self.getReplicaCount()), Digests: own.Digest[:],
+		}
+		forged.Sign(f.self.getMembership(own.Epoch), f.self.Key)
+		certificate = append(certificate, forged)
+	}
+	return certificate.ToWire()
 }
 
 // buildFalseNote returns the checkpoint of an invented state, with the own signature under every name.

@@ -13,19 +13,25 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-// newStaller holds its blocks and checkpoint signatures for 90% of MinQuorumTimeout. It also
-// discards the blocks that the first f/2 honest replicas send, at least one, so that it neither
-// supports nor references them until another replica has.
+// checkpointDelay is how long a staller holds its checkpoint signatures.
+const checkpointDelay = 900 * time.Millisecond
+
+// newStaller holds its blocks and acknowledgements for 90% of MinLeaderTimeout, so that its peers
+// wait for it as long as they ever do. It also discards the blocks that the first f/2 honest
+// replicas send, at least one, so that it acknowledges them only after they are certified.
 func newStaller(self identity, s *scenario.Scenario) behavior {
-	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinQuorumTimeout * 9 / 10
+	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinLeaderTimeout * 9 / 10
 	omittedKeys := selectOmittedKeys(self, s)
 	return behavior{
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
-			if message.GetBlock() == nil && message.GetCheckpointSignature() == nil {
+			switch message.GetKind().(type) {
+			case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement:
+				time.AfterFunc(delay, func() { next.Send(peer, message) })
+			case *wire.PeerMessage_CheckpointSignature:
+				time.AfterFunc(checkpointDelay, func() { next.Send(peer, message) })
+			default:
 				next.Send(peer, message)
-				return
 			}
-			time.AfterFunc(delay, func() { next.Send(peer, message) })
 		},
 		receive: func(ctx context.Context, message any) {
 			envelope, isEnvelope := message.(*wire.Envelope)

@@ -13,7 +13,7 @@ import (
 )
 
 // newWithholder votes without dispersing its replies, and corrupts all that it serves: shards,
-// replies, other replicas' blocks, log ranges, snapshots and archive entries.
+// replies, other replicas' blocks, certificates, log ranges, snapshots and archive entries.
 func newWithholder(self identity) behavior {
 	return behavior{
 		disperser: discardingDisperser{},
@@ -48,6 +48,10 @@ func corruptPeerResponse(original *wire.PeerMessage) *wire.PeerMessage {
 	switch content := message.GetKind().(type) {
 	case *wire.PeerMessage_Block:
 		content.Block = corruptBytes(content.Block)
+	case *wire.PeerMessage_RoundCertificate:
+		for _, acknowledgement := range content.RoundCertificate.GetAcknowledgements() {
+			acknowledgement.Digests = corruptBytes(acknowledgement.Digests)
+		}
 	case *wire.PeerMessage_SnapshotChunk:
 		content.SnapshotChunk.Data = corruptBytes(content.SnapshotChunk.GetData())
 	case *wire.PeerMessage_LogResponse:

@@ -17,7 +17,7 @@ type adversary struct {
 	blockDelay time.Duration
 	// forgesBlocks sends peers different versions of each block, with false accusations.
 	forgesBlocks bool
-	// falsifiesData corrupts blocks, signatures, snapshots, records and archive entries.
+	// falsifiesData corrupts blocks, certificates, signatures, snapshots, records and archive entries.
 	falsifiesData bool
 	// falsifiesStatus lies in statuses and recovery reports.
 	falsifiesStatus bool
@@ -43,11 +43,15 @@ func (s *simulation) assignAdversaries() {
 }
 
 func (s *simulation) drawAdversary() *adversary {
+	// A replica that also misbehaves in other ways rarely has enough votes scored to become abstaining.
+	if s.drawChance(0.15) {
+		return &adversary{voting: voteAgainst}
+	}
 	return &adversary{
 		hasTwin:              s.drawChance(0.4),
 		incarnation:          s.random.Uint64N(2),
 		omittedPeers:         drawElement(s.random, []uint64{0, 0, 0, s.random.Uint64(), s.random.Uint64(), ^uint64(0)}),
-		blockDelay:           drawElement(s.random, []time.Duration{0, 0, 0, s.parameters.quorumTimeout * 9 / 10}),
+		blockDelay:           drawElement(s.random, []time.Duration{0, 0, 0, 0, s.parameters.leaderTimeout * 9 / 10, 900 * time.Millisecond}),
 		forgesBlocks:         s.drawChance(0.3),
 		falsifiesData:        s.drawChance(0.5),
 		falsifiesStatus:      s.drawChance(0.5),
@@ -92,8 +96,14 @@ func (s *simulation) falsifyData(content *wire.PeerMessage) {
 		kind.CheckpointSignature.Signature = s.corruptBytes(kind.CheckpointSignature.Signature)
 	case *wire.PeerMessage_CertifiedCheckpoint:
 		kind.CertifiedCheckpoint = s.corruptBytes(kind.CertifiedCheckpoint)
-	case *wire.PeerMessage_RoundResponse:
-		kind.RoundResponse.NextRound = s.falsifyNumber(kind.RoundResponse.NextRound)
+	case *wire.PeerMessage_Acknowledgement:
+		s.falsifyAcknowledgement(kind.Acknowledgement)
+	case *wire.PeerMessage_RoundCertificate:
+		s.falsifyCertificate(kind.RoundCertificate)
+	case *wire.PeerMessage_SyncRequest, *wire.PeerMessage_SyncResponse, *wire.PeerMessage_ConflictingHeader:
+		if s.drawChance(0.3) {
+			falsifyFields(content.ProtoReflect(), s.random.Uint64())
+		}
 	case *wire.PeerMessage_SnapshotOffer:
 		if certificates := kind.SnapshotOffer.EpochCertificates; len(certificates) > 0 && s.drawChance(0.5) {
 			s.corruptElement(certificates)
@@ -109,6 +119,23 @@ func (s *simulation) falsifyData(content *wire.PeerMessage) {
 	}
 }
 
+func (s *simulation) falsifyAcknowledgement(acknowledgement *wire.Acknowledgement) {
+	if field := drawElement(s.random, []*[]byte{&acknowledgement.Digests, &acknowledgement.Signature}); s.drawChance(0.3) {
+		*field = s.corruptBytes(*field)
+	}
+}
+
+// falsifyCertificate corrupts one acknowledgement, or makes all of them name nonexistent blocks.
+func (s *simulation) falsifyCertificate(certificate *wire.RoundCertificate) {
+	if s.drawChance(0.5) {
+		s.falsifyAcknowledgement(drawElement(s.random, certificate.Acknowledgements))
+		return
+	}
+	for _, acknowledgement := range certificate.Acknowledgements {
+		clear(acknowledgement.Digests)
+	}
+}
+
 func (s *simulation) falsifyStatus(content *wire.PeerMessage) {
 	switch kind := content.Kind.(type) {
 	case *wire.PeerMessage_Status:
@@ -120,6 +147,9 @@ func (s *simulation) falsifyStatus(content *wire.PeerMessage) {
 	case *wire.PeerMessage_RecoveryReport:
 		report := kind.RecoveryReport
 		report.HighestRound = s.falsifyNumber(report.HighestRound)
+		for _, acknowledgement := range report.GetCertificate().GetAcknowledgements() {
+			acknowledgement.Round = report.HighestRound
+		}
 		if report.RequesterHeader != nil && s.drawChance(0.5) {
 			report.RequesterHeader.Round += 1000
 		} else {

@@ -8,10 +8,12 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // An attack ends when it has signed maxForgedBytes or injected maxInjectedCount messages, which
@@ -70,17 +72,53 @@ func (a *attack) startRound() {
 			continue
 		}
 		for sender := range (rule.Senders & a.byzantine).All() {
-			if p := a.machines[sender].process; rule.Action == actionLoad && p.Submit(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{}}}) == nil {
-				a.notifyInput(p)
+			if rule.Action == actionLoad {
+				a.submitLoad(rule, a.machines[sender].process)
 			}
 			for count := 0; rule.Action == actionForge && count < rule.Count && a.hasBudget(); count++ {
-				round := uint64(max(int(a.round)+rule.RoundOffset, 2))
-				forged := a.signEdited(ruleIndex, block.Draft{Round: round, Author: sender, Parents: a.listParents(round)})
-				a.injectedCount += rule.Receivers.Count()
-				a.injectMessage(sender, rule.Receivers, forged, rule.Delay)
+				a.forgeBlock(ruleIndex, sender)
 			}
 		}
 	}
+}
+
+func (a *attack) submitLoad(rule *attackRule, p *process) {
+	if p.GetQueuedBytes() > block.MaxPayloadBytes {
+		return
+	}
+	batch := &wire.SubmissionBatch{}
+	if a.hasBudget() {
+		batch.Signature = make([]byte, min(rule.PaddingBytes, block.MaxPayloadBytes-16))
+		a.forgedBytes += len(batch.Signature)
+	}
+	// An excluded replica refuses the items.
+	_ = p.Submit(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
+	for range rule.ForgedBatchCount {
+		_ = p.Submit(a.forgeBatch())
+	}
+	a.notifyInput(p)
+}
+
+// forgeBlock references the honest blocks of the previous round, and completes the quorum with
+// slots that may be empty.
+func (a *attack) forgeBlock(ruleIndex, author int) {
+	rule := &a.rules[ruleIndex]
+	round := uint64(max(int(a.round)+rule.RoundOffset, 2))
+	parents := a.honestAuthors[round-1]
+	for other := range (allReplicas &^ a.byzantine).All() {
+		if parents.Count() < a.getQuorum() {
+			parents.Add(other)
+		}
+	}
+	a.injectedCount += rule.Receivers.Count() + a.byzantine.Count()*rule.Endorsees.Count()
+	forged := a.signEdited(ruleIndex, block.Draft{Round: round, Author: author, Incarnation: uint64(a.injectedCount), Parents: []replicaset.Set{parents}})
+	a.injectMessage(author, rule.Receivers, wrapBlock(forged), rule.Delay)
+	a.acknowledgeBlock(forged, rule.Endorsees, a.computeHoldTime(rule.EndorsementInterval))
+}
+
+// computeHoldTime returns the time until the next multiple of interval.
+func (a *attack) computeHoldTime(interval time.Duration) time.Duration {
+	return interval - a.now%max(interval, 1)
 }
 
 func (a *attack) rewriteMessage(sender, receiver *machine, content *wire.PeerMessage) *wire.PeerMessage {
@@ -92,6 +130,9 @@ func (a *attack) rewriteMessage(sender, receiver *machine, content *wire.PeerMes
 	original := a.decodeBlock(content)
 	if original != nil && original.Author == sender.index {
 		kind = 0
+	}
+	if sender.adversary != nil && content.GetAcknowledgement() != nil && len(a.endorsed) > 0 {
+		content = a.applyEndorsements(content, receiver.index)
 	}
 	var delay time.Duration
 	for ruleIndex := range a.rules {
@@ -109,6 +150,8 @@ func (a *attack) rewriteMessage(sender, receiver *machine, content *wire.PeerMes
 			return nil
 		case rule.Action == actionDelay:
 			delay += rule.Delay
+		case rule.Action == actionHold:
+			delay += a.computeHoldTime(rule.Delay)
 		case rule.Action == actionFalsify && original == nil:
 			content = proto.CloneOf(content)
 			falsifyFields(content.ProtoReflect(), rule.Salt)
@@ -129,22 +172,22 @@ func (a *attack) rewriteMessage(sender, receiver *machine, content *wire.PeerMes
 func (a *attack) alterBlock(ruleIndex int, original *block.Block) *wire.PeerMessage {
 	key := versionKey{ruleIndex, original.Reference}
 	if a.versions[key] == nil {
-		a.versions[key] = a.signEdited(ruleIndex, block.Draft{
-			Round: original.Round, Author: original.Author, Watermark: original.Watermark,
+		a.versions[key] = wrapBlock(a.signEdited(ruleIndex, block.Draft{
+			Round: original.Round, Author: original.Author, Incarnation: uint64(ruleIndex), Watermark: original.Watermark,
 			Parents: slices.Clone(original.Parents), Items: slices.Clone(original.Items),
-		})
+		}))
 	}
 	return a.versions[key]
 }
 
 // signEdited applies the blockEdit of the rule at ruleIndex to draft, and signs the result.
-func (a *attack) signEdited(ruleIndex int, draft block.Draft) *wire.PeerMessage {
+func (a *attack) signEdited(ruleIndex int, draft block.Draft) *block.Block {
 	rule := &a.rules[ruleIndex]
 	if rule.KeepsIncarnation {
 		draft.Incarnation = a.machines[draft.Author].process.incarnation
 		draft.Items = append(draft.Items, []byte{})
 	}
-	draft.Parents = a.editParents(ruleIndex, draft.Round, draft.Parents)
+	a.editParents(ruleIndex, &draft)
 	if rule.FalsifiesClocks {
 		draft.Watermark = rule.Salt
 		for index, encoded := range draft.Items {
@@ -157,44 +200,50 @@ func (a *attack) signEdited(ruleIndex int, draft block.Draft) *wire.PeerMessage 
 	if rule.PaddingBytes > 0 {
 		draft.Items = append(draft.Items, make([]byte, rule.PaddingBytes))
 	}
-	draft.Items = append(draft.Items, slices.Repeat([][]byte{a.forgeBatch()}, rule.ForgedBatchCount)...)
+	draft.Items = append(draft.Items, slices.Repeat([][]byte{wire.Encode(a.forgeBatch())}, rule.ForgedBatchCount)...)
+	if rule.FalseAccusationCount > 0 {
+		draft.Items = append(draft.Items, slices.Repeat([][]byte{a.forgeFailedCheck(draft.Author)}, rule.FalseAccusationCount)...)
+	}
 	signed := a.signDraft(draft)
 	a.lastSigned[ruleIndex] = signed
 	a.forgedBytes += len(signed.Encoded) + 100*len(signed.Items)
-	return wrapBlock(signed)
+	for receiver := range rule.Endorsees.All() {
+		a.endorsed[endorsementKey{signed.Round, signed.Author, receiver}] = signed.Digest
+	}
+	return signed
 }
 
-func (a *attack) editParents(ruleIndex int, round uint64, parents []block.Reference) []block.Reference {
+func (a *attack) editParents(ruleIndex int, draft *block.Draft) {
 	rule := &a.rules[ruleIndex]
-	surplus := -a.getQuorum()
-	for _, parent := range parents {
-		if parent.Round == round-1 {
-			surplus++
-		}
-	}
-	parents = slices.DeleteFunc(parents, func(parent block.Reference) bool {
-		if !rule.OmittedParents.Contains(parent.Author) || parent.Round != round-1 {
-			return rule.OmittedParents.Contains(parent.Author)
-		}
-		surplus--
-		return surplus >= 0
-	})
+	a.omitParents(draft, rule.OmittedParents)
 	for _, earlier := range a.lastSigned[:ruleIndex] {
-		if rule.ReferencesForgery && earlier != nil && earlier.Round < round {
-			parents = append(parents, earlier.Reference)
+		if rule.ReferencesForgery && earlier != nil && earlier.Round < draft.Round {
+			addParent(draft, draft.Round-earlier.Round, earlier.Author)
 		}
 	}
-	if rule.FalseParentDepth > 0 && rule.FalseParentDepth < round {
-		parents = append(parents, block.Reference{Round: round - rule.FalseParentDepth, Author: int(rule.Salt % productionReplicaCount)})
+	for author := range a.byzantine.All() {
+		addParent(draft, rule.FalseParentDepth, author)
 	}
-	return parents
 }
 
 // forgeBatch returns an item that the ledger refuses only after it has checked its signature.
-func (s *simulation) forgeBatch() []byte {
-	return wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{
+func (s *simulation) forgeBatch() *wire.Item {
+	return &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{
 		ClientKey: signing.GetPublicKey(s.clientKey), Submissions: []*wire.Submission{{}}, Signature: make([]byte, 64),
-	}}})
+	}}}
+}
+
+// forgeFailedCheck returns an accusation that the ledger refuses only after it has run the checker,
+// because the accused vote is valid. It returns nil before the first attempt.
+func (c *coalition) forgeFailedCheck(author int) []byte {
+	attempt := c.lastAttempt
+	if attempt == nil {
+		return nil
+	}
+	vote := buildVote(attempt, claim.Approve, initialMaxPayoutCents)
+	signed := c.signDraft(block.Draft{Round: 1, Author: author, Items: [][]byte{wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})}})
+	evidence := record.NewFailedCheck(record.NewVoteProof(signed.Header, signed.Items, 0), attempt.Claim.GetFacts(), attempt.Policy.GetDocument())
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence.Encode()}})
 }
 
 // falsifyFields changes about half of the integer and Boolean fields of message, at any depth. The

@@ -15,7 +15,6 @@ const (
 	maxRuleCount    = 6
 	maxProfileCount = 4
 	allReplicas     = replicaset.Set(1<<productionReplicaCount - 1)
-	allKinds        = ^uint64(0)
 )
 
 // mutator changes a plan at random. Each list of setters defines the range of some fields: a new
@@ -71,7 +70,7 @@ func (m *mutator) applyMutation(donor attackPlan) {
 
 func (m *mutator) addRule() {
 	rule := attackRule{Action: drawElement(m.random, []attackAction{
-		actionDrop, actionDrop, actionDelay, actionDelay, actionReplay, actionFalsify, actionIgnore, actionAlter, actionAlter, actionForge, actionForge, actionForge, actionLoad,
+		actionDrop, actionDrop, actionDelay, actionDelay, actionHold, actionLoad, actionDrop, actionReplay, actionFalsify, actionIgnore, actionAlter, actionAlter, actionForge, actionForge, actionForge, actionLoad,
 	})}
 	runAll(m.listRuleSetters(&rule))
 	m.insertRule(rule)
@@ -129,7 +128,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 	setKinds := func() {
 		fields := (&wire.PeerMessage{}).ProtoReflect().Descriptor().Fields()
 		kind := uint64(1) << fields.Get(m.random.IntN(fields.Len())).Number()
-		rule.Kinds = drawElement(m.random, []uint64{allKinds, allKinds, 1, allKinds - 1, kind, ^kind, rule.Kinds ^ kind, m.random.Uint64()})
+		rule.Kinds = drawElement(m.random, []uint64{allKinds, allKinds, kindOwnBlock, kindOwnBlock, allKinds &^ kindOwnBlock, getKind("acknowledgement"), kind, ^kind, rule.Kinds ^ kind, m.random.Uint64()})
 	}
 	setDelay := func() {
 		rule.Delay = time.Duration(m.random.Int64N(1 + int64(m.drawMilliseconds(0, 0, 30, 100, 300, 1000, 3000))))
@@ -139,8 +138,16 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 	setRoundOffset := func() {
 		rule.RoundOffset = drawElement(m.random, []int{0, -1, -1, -2, 1, -m.random.IntN(140), m.random.IntN(140), m.random.IntN(140)})
 	}
+	setLoad := func() {
+		rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 1 << 15, 1 << 17, block.MaxPayloadBytes})
+		rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 128})
+	}
 	editSetters := []func(){
 		setSalt,
+		func() {
+			rule.Endorsees = drawElement(m.random, []replicaset.Set{0, allReplicas, allReplicas, m.drawSubset(honest, 1+m.random.IntN(8))})
+		},
+		func() { rule.EndorsementInterval = m.drawMilliseconds(0, 0, 0, 100, 500, 2000) },
 		func() { rule.KeepsIncarnation = drawRarely() },
 		func() { rule.OmittedParents = m.drawSubset(honest, drawElement(m.random, []int{0, 1, 4})) },
 		func() { rule.ReferencesForgery = m.random.IntN(2) == 0 },
@@ -157,6 +164,8 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 		actionDrop:    {setKinds},
 		actionIgnore:  {setKinds},
 		actionDelay:   {setKinds, setDelay, setDelay},
+		actionHold:    {setKinds, setDelay, setDelay},
+		actionLoad:    {setLoad, setLoad},
 		actionReplay:  {setKinds, setDelay, setCount},
 		actionFalsify: {setKinds, setSalt},
 		actionAlter:   editSetters,
@@ -166,7 +175,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 			rule.Senders = m.drawSubset(m.plan.Byzantine, drawElement(m.random, []int{1, 1, 2, 3, 4, 4, 4}))
 		},
 		func() {
-			rule.Receivers = m.drawSubset(honest, drawElement(m.random, []int{1, 1, 4, 5, 8, 9, 9, m.random.IntN(9)})) |
+			rule.Receivers = m.drawSubset(honest, drawElement(m.random, []int{1, 4, 4, 4, 5, 5, 8, 9, 9, m.random.IntN(9)})) |
 				m.drawSubset(m.plan.Byzantine, 4*m.random.IntN(2))
 		},
 		func() { rule.Start = m.drawMilliseconds(0, 0, 0, 0, 1000, 3000, time.Duration(m.random.IntN(10_000))) },

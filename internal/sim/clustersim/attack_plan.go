@@ -3,8 +3,11 @@ package clustersim
 import (
 	"time"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // attackPlan determines one timed run: a workload within the stated limits, and everything that
@@ -41,6 +44,8 @@ const (
 	// These actions change the messages of Kinds that Senders send to Receivers.
 	actionDrop  attackAction = "drop"
 	actionDelay attackAction = "delay"
+	// actionHold releases the messages together, at each multiple of Delay.
+	actionHold attackAction = "hold"
 	// actionReplay sends Count more copies after Delay.
 	actionReplay attackAction = "replay"
 	// actionFalsify changes the fields that Salt selects.
@@ -53,7 +58,8 @@ const (
 	// actionForge makes each of Senders sign Count more blocks with the rule's blockEdit, RoundOffset
 	// rounds from the current one, and send them to Receivers after Delay.
 	actionForge attackAction = "forge"
-	// actionLoad keeps the rounds at full speed with items that the ledger ignores.
+	// actionLoad keeps the rounds at full speed with the items of the rule's blockEdit, as many as
+	// the budget of Senders allows.
 	actionLoad attackAction = "load"
 )
 
@@ -70,7 +76,22 @@ type attackRule struct {
 	Count           int
 	RoundOffset     int
 	Salt            uint64
+	// Endorsees get the coalition's acknowledgements of the rule's blocks. Those of forged blocks are
+	// released together, at each multiple of EndorsementInterval.
+	Endorsees           replicaset.Set
+	EndorsementInterval time.Duration
 	blockEdit
+}
+
+// These are values of attackRule.Kinds.
+const (
+	kindOwnBlock = uint64(1)
+	allKinds     = ^uint64(0)
+)
+
+// getKind returns the bit of attackRule.Kinds for a field of wire.PeerMessage.
+func getKind(fieldName protoreflect.Name) uint64 {
+	return 1 << (&wire.PeerMessage{}).ProtoReflect().Descriptor().Fields().ByName(fieldName).Number()
 }
 
 // blockEdit describes how a signed block differs from an honest one.
@@ -81,12 +102,13 @@ type blockEdit struct {
 	OmittedParents replicaset.Set
 	// ReferencesForgery adds the last block that an earlier rule has signed as a parent.
 	ReferencesForgery bool
-	// FalseParentDepth, unless 0, adds a nonexistent parent that many rounds back.
+	// FalseParentDepth, unless 0, adds the slots of all Byzantine replicas that many rounds back as
+	// parents, whether or not they have blocks.
 	FalseParentDepth uint64
 	// FalsifiesClocks changes the watermark and the fields of the items other than votes.
 	FalsifiesClocks bool
-	// PaddingBytes and ForgedBatchCount add items that cost bandwidth and signature checks.
-	PaddingBytes, ForgedBatchCount int
+	// These add items that cost bandwidth, signature checks and checks of evidence.
+	PaddingBytes, ForgedBatchCount, FalseAccusationCount int
 }
 
 // runPlan returns a *Violation if the run fails a check of the simulation.

@@ -21,8 +21,9 @@ func (e epochRound) isBefore(other epochRound) bool {
 type signatureHistory struct {
 	blocks map[[32]byte]*signedBlock
 	// lastBySlot holds the last block that each machine has sent for each round.
-	lastBySlot  map[signedSlot]*signedBlock
-	checkpoints map[signedCheckpoint]bool
+	lastBySlot   map[signedSlot]*signedBlock
+	acknowledged map[slotKey][]*acknowledgedBlock
+	checkpoints  map[signedCheckpoint]bool
 	// answers holds the votes that each machine's model has given.
 	answers map[modelAnswer]bool
 	votes   map[signedVote]string
@@ -56,19 +57,14 @@ type signedBlock struct {
 	header   *wire.BlockHeader
 	process  *process
 	sendTime time.Duration
-	// holders have sent a block that references this one, so they held it durably at that time.
-	holders []holder
-}
-
-type holder struct {
-	machine *machine
-	time    time.Duration
+	digest   [32]byte
 }
 
 func newSignatureHistory() signatureHistory {
 	return signatureHistory{
 		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
-		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
+		acknowledged: map[slotKey][]*acknowledgedBlock{},
+		answers:      map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
 	}
 }
 
@@ -83,6 +79,9 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 			s.checkDurability(p, "checkpoint signature")
 		}
 	}
+	if acknowledgement := content.GetAcknowledgement(); acknowledgement != nil {
+		s.checkAcknowledgement(p, acknowledgement)
+	}
 	if sent := s.decodeBlock(content); sent != nil {
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
@@ -95,7 +94,7 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 
 func (s *simulation) checkDurability(p *process, kind string) {
 	if count := p.machine.store.GetUnsyncedCount(); count > 0 {
-		s.failCheck(CheckDurability, "%v sends a %s while a crash would lose %d batches", p.machine, kind, count)
+		s.failCheck(CheckDurability, "%v sends its %s while a crash would lose %d batches", p.machine, kind, count)
 	}
 }
 
@@ -122,26 +121,20 @@ func (s *simulation) recordSignedBlock(p *process, sent *block.Block) {
 		s.checkConflict(p, round, earlier)
 		s.signed.conflicts = append(s.signed.conflicts, [2]*wire.BlockHeader{earlier.header, sent.Header})
 	}
-	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now}
+	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest}
 	s.signed.blocks[sent.Digest], s.signed.lastBySlot[signedSlot{m, round}] = signed, signed
-	for _, reference := range sent.Parents {
-		if parent := s.signed.blocks[reference.Digest]; parent != nil && reference.Author != m.index {
-			parent.holders = append(parent.holders, holder{m, s.now})
-		}
-	}
 	if m.highestSigned.isBefore(round) {
 		m.highestSigned, p.hasNewHighestRound = round, true
 	}
 }
 
 // checkConflict fails unless the block earlier was lost in a way that recovery cannot detect. A
-// quorum of reports omits at most f peers, so it includes one of any f+1 holders. After it has
-// detected a loss, a replica may rely on the reports only if it has one from every holder.
+// quorum of reports omits at most f peers, so it includes one of any f+1 holders.
 func (s *simulation) checkConflict(p *process, round epochRound, earlier *signedBlock) {
 	m := p.machine
 	isHolder := map[*machine]bool{}
-	for _, h := range earlier.holders {
-		if h.time < p.startTime && h.machine.lossTime < h.time && !h.machine.isRetired {
+	for _, h := range s.signed.findAcknowledged(slotKey{round, m.index}, earlier.digest).holders {
+		if h.machine != m && h.time < p.startTime && h.machine.lossTime < h.time && !h.machine.isRetired {
 			isHolder[h.machine] = true
 		}
 	}
@@ -150,8 +143,6 @@ func (s *simulation) checkConflict(p *process, round epochRound, earlier *signed
 		s.failCheck(CheckBlockConflict, "%v signs %+v twice without a disk loss", m, round)
 	case len(isHolder) > s.getFaultLimit():
 		s.failCheck(CheckBlockConflict, "%v signs %+v again although %d honest peers hold its first block", m, round, len(isHolder))
-	case len(isHolder) > 0 && p.hasDetectedLoss:
-		s.failCheck(CheckBlockConflict, "%v signs %+v again after it has detected its loss", m, round)
 	}
 	s.traceEvent("%v signs %+v again after an undetected loss", m, round)
 	s.countCoverage(CoverageHonestConflict, 1)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -22,28 +23,50 @@ func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 		Round: original.Round, Author: m.index, Incarnation: s.random.Uint64(),
 		Watermark: s.falsifyNumber(original.Watermark), Items: slices.Clone(original.Items),
 	}
-	draft.Parents = slices.DeleteFunc(slices.Clone(original.Parents), func(parent block.Reference) bool {
-		return parent.Round != original.Round-1
-	})
-	if leader := int(original.Round-1) % s.parameters.replicaCount; len(draft.Parents) > s.getQuorum() && s.drawChance(0.5) {
-		draft.Parents = slices.DeleteFunc(draft.Parents, func(parent block.Reference) bool { return parent.Author == leader })
-	}
-	if distance := s.parameters.garbageDepth + 1 + s.random.Uint64N(5); original.Round > distance && s.drawChance(0.3) {
-		draft.Parents = slices.Insert(draft.Parents, 0, block.Reference{Round: original.Round - distance, Author: m.index})
+	if len(original.Parents) > 0 {
+		draft.Parents = []replicaset.Set{original.Parents[0]}
+		if leader := int(original.Round-1) % s.parameters.replicaCount; s.drawChance(0.5) {
+			s.omitParents(&draft, 1<<leader)
+		}
+		if s.drawChance(0.3) {
+			addParent(&draft, s.parameters.garbageDepth+1+s.random.Uint64N(5), m.index)
+		}
 	}
 	if s.drawChance(0.1) {
 		draft.Items = append(draft.Items, s.forgeAccusation(original), s.corruptBytes(s.forgeAccusation(original)))
 	}
-	forged := block.Sign(draft, s.log.memberships[original.Epoch], m.key)
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: forged.Encoded}}
+	return wrapBlock(block.Sign(draft, s.log.memberships[original.Epoch], m.key))
+}
+
+// omitParents removes the blocks of authors from the parents, as long as a quorum remains in the
+// previous round.
+func (s *simulation) omitParents(draft *block.Draft, authors replicaset.Set) {
+	for index := range draft.Parents {
+		for author := range authors.All() {
+			if index > 0 || draft.Parents[0].Count() > s.getQuorum() {
+				draft.Parents[index].Remove(author)
+			}
+		}
+	}
+}
+
+// addParent references the slot of author that is distance rounds before draft, if there is one.
+func addParent(draft *block.Draft, distance uint64, author int) {
+	if distance == 0 || distance >= min(draft.Round, block.MaxParentRounds) {
+		return
+	}
+	for uint64(len(draft.Parents)) < distance {
+		draft.Parents = append(draft.Parents, 0)
+	}
+	draft.Parents[distance-1].Add(author)
 }
 
 // forgeAccusation accuses an honest replica with its blocks from two incarnations, or else with
 // one of its blocks twice.
 func (s *simulation) forgeAccusation(accuser *block.Block) []byte {
 	pairs := slices.Clone(s.signed.conflicts)
-	for _, reference := range accuser.Parents {
-		if honest := s.signed.blocks[reference.Digest]; honest != nil && len(pairs) == 0 {
+	for _, m := range s.machines {
+		if honest := s.signed.lastBySlot[signedSlot{m, epochRound{accuser.Epoch, accuser.Round - 1}}]; honest != nil && len(pairs) == 0 {
 			pairs = append(pairs, [2]*wire.BlockHeader{honest.header, honest.header})
 		}
 	}

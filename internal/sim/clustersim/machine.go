@@ -34,7 +34,8 @@ type machine struct {
 	highestSigned epochRound
 
 	egress, ingress networkInterface
-	cpuTime         time.Duration
+	// cpuTime is the total of the CPU model, and maxStepTime is that of the longest Advance.
+	cpuTime, maxStepTime time.Duration
 }
 
 // process is one incarnation. It does what the host of a replica must do.
@@ -102,7 +103,7 @@ func (s *simulation) startMachine(m *machine) {
 	}
 	consensusConfig := consensus.NewConfig(s.parameters.replicaCount, m.index)
 	consensusConfig.GarbageDepth, consensusConfig.MinRoundInterval = s.parameters.garbageDepth, s.parameters.minRoundInterval
-	consensusConfig.MinQuorumTimeout = s.parameters.quorumTimeout
+	consensusConfig.MinLeaderTimeout = s.parameters.leaderTimeout
 	var err error
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
@@ -194,7 +195,7 @@ func (s *simulation) advanceProcess(p *process) {
 	var output replica.Output
 	var err error
 	cost := p.inputCost + s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
-	p.inputCost, p.machine.cpuTime = 0, p.machine.cpuTime+cost
+	p.inputCost, p.machine.cpuTime, p.machine.maxStepTime = 0, p.machine.cpuTime+cost, max(p.machine.maxStepTime, cost)
 	if err != nil {
 		s.handleFailure(p.machine, err)
 		return

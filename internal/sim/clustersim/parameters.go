@@ -18,7 +18,7 @@ type parameters struct {
 	garbageDepth     uint64
 	snapshotInterval uint64
 	minRoundInterval time.Duration
-	quorumTimeout    time.Duration
+	leaderTimeout    time.Duration
 	expiry           time.Duration
 
 	maxNetworkDelay time.Duration
@@ -51,7 +51,7 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		garbageDepth:      drawElement(random, []uint64{4, 6, 10, 20}),
 		snapshotInterval:  drawElement(random, []uint64{2, 3, 5, 12}),
 		minRoundInterval:  drawMilliseconds(10, 20, 20) * time.Duration(replicaCount),
-		quorumTimeout:     drawMilliseconds(200, 500, 1000),
+		leaderTimeout:     drawMilliseconds(20, 60, 300),
 		expiry:            drawMilliseconds(2000, 5000),
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),
@@ -70,7 +70,7 @@ func buildProductionParameters(maxNetworkDelay time.Duration) parameters {
 	config := consensus.NewConfig(productionReplicaCount, 0)
 	return parameters{
 		replicaCount: productionReplicaCount, garbageDepth: config.GarbageDepth, minRoundInterval: config.MinRoundInterval,
-		quorumTimeout: config.MinQuorumTimeout, expiry: 20 * time.Second,
+		leaderTimeout: config.MinLeaderTimeout, expiry: 20 * time.Second,
 		maxNetworkDelay: maxNetworkDelay, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: time.Millisecond, bitsPerSecond: 1e9,
 	}
 }

@@ -14,6 +14,9 @@ const (
 	// CheckBlockConflict: an honest key signs two blocks of one round only after a disk loss that
 	// recovery could not detect.
 	CheckBlockConflict Check = "block-conflict"
+	// CheckAcknowledgement: an honest key acknowledges two uncertified blocks of one slot only after
+	// a disk loss, and at most one block of a slot can get a certificate.
+	CheckAcknowledgement Check = "acknowledgement"
 	// CheckVote: an honest key signs only abstentions and its own model's answers, and one
 	// incarnation signs one vote on an attempt.
 	CheckVote Check = "vote"
@@ -65,6 +68,7 @@ const (
 	CoverageDetectedLoss        CoveragePoint = "detected-loss"
 	CoverageHonestConflict      CoveragePoint = "conflict-after-undetected-loss"
 	CoverageIncarnationConflict CoveragePoint = "incarnation-conflict"
+	CoverageSplitSlot           CoveragePoint = "slot-with-two-acknowledged-blocks"
 	CoverageStateTransfer       CoveragePoint = "state-transfer"
 	CoverageRejectedResponse    CoveragePoint = "rejected-response"
 	CoverageFalseAccusation     CoveragePoint = "false-accusation"

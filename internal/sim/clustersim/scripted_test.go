@@ -21,7 +21,7 @@ func runScripted(t *testing.T, seed uint64, replicaCount int, script func(*simul
 	t.Helper()
 	s := newSimulation(buildOptions(seed, replicaCount), rand.New(rand.NewPCG(seed, 0)), parameters{
 		replicaCount: replicaCount, garbageDepth: 6, snapshotInterval: 4, minRoundInterval: 50 * time.Millisecond,
-		quorumTimeout: time.Second, expiry: 5 * time.Second,
+		leaderTimeout: 60 * time.Millisecond, expiry: 5 * time.Second,
 		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: 1250 * time.Microsecond, historyCount: 3,
 	})
 	require.NoError(t, s.runScript(func() {
@@ -125,7 +125,7 @@ func TestFetchOfPrunedRoundsBecomesStateTransfer(t *testing.T) {
 		// A status from before the pruning makes the replica request rounds that its peers lack.
 		missingRound, requestCount := lagging.GetRound()+1, 0
 		s.network.intercept = func(receiver *machine, content *wire.PeerMessage, _ func()) bool {
-			if request := content.GetRoundRequest(); request != nil && request.FirstRound <= missingRound {
+			if request := content.GetSyncRequest(); request != nil && request.FirstRound <= missingRound {
 				requestCount++
 			}
 			if status := content.GetStatus(); status != nil && receiver == lagging.machine {
@@ -300,6 +300,7 @@ func TestRestoreOfHalfTheDisks(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(5) {
 		report := runScripted(t, seed, 4, func(s *simulation) {
+			s.exceedsFaultLimit = true
 			backups := []*memstore.Store{s.machines[0].store.Clone(), s.machines[1].store.Clone()}
 			s.runFor(500 * time.Millisecond)
 			for index, backup := range backups {

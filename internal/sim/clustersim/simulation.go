@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -65,11 +66,15 @@ type simulation struct {
 	client   client
 	admin    admin
 
+	// lastAttempt is the last attempt that a replica has given to its model.
+	lastAttempt *ledger.Attempt
 	// signatureCost is the CPU time of all signatures so far, if the simulation is metered.
 	signatureCost time.Duration
 
-	isHealed bool
-	report   Report
+	// exceedsFaultLimit is set by a script in which more than f replicas lose their disks.
+	exceedsFaultLimit bool
+	isHealed          bool
+	report            Report
 }
 
 // Run simulates one seed. The error is a *Violation.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -93,8 +94,18 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 			reply.Verdict = claim.Deny
 		}
 	}
-	vote := &wire.Vote{Subject: attempt.Subject[:], Verdict: uint32(reply.Verdict), PromptVersion: "v1"}
-	switch reply.Verdict {
+	s.lastAttempt = attempt
+	vote := buildVote(attempt, reply.Verdict, payoutCents)
+	s.scheduleOnProcess(p, reply.Latency, func() {
+		s.signed.answers[modelAnswer{p.machine, string(wire.Encode(vote))}] = true
+		p.AddVote(vote)
+		s.notifyInput(p)
+	})
+}
+
+func buildVote(attempt *ledger.Attempt, verdict claim.Verdict, payoutCents int64) *wire.Vote {
+	vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: uint32(attempt.Ordinal), RulesVersion: rules.LatestVersion, Verdict: uint32(verdict), PromptVersion: "v1"}
+	switch verdict {
 	case claim.Approve:
 		vote.PayoutCents, vote.ReasonCodes = payoutCents, []string{"COVERED"}
 	case claim.Deny:
@@ -102,9 +113,5 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	default:
 		vote.AbstentionReason = "malformed"
 	}
-	s.scheduleOnProcess(p, reply.Latency, func() {
-		s.signed.answers[modelAnswer{p.machine, string(wire.Encode(vote))}] = true
-		p.AddVote(vote)
-		s.notifyInput(p)
-	})
+	return vote
 }

@@ -1,0 +1,84 @@
+package clustersim
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// slotKey identifies the slot of one author in one round.
+type slotKey struct {
+	epochRound
+	author int
+}
+
+// acknowledgedBlock is one block of a slot, with the honest machines that have acknowledged it.
+type acknowledgedBlock struct {
+	digest  [32]byte
+	holders []holder
+}
+
+// holder is a machine that held a block durably at time.
+type holder struct {
+	machine *machine
+	time    time.Duration
+}
+
+func (b *acknowledgedBlock) findHolder(m *machine) *holder {
+	for index := range b.holders {
+		if b.holders[index].machine == m {
+			return &b.holders[index]
+		}
+	}
+	return nil
+}
+
+func (h *signatureHistory) findAcknowledged(slot slotKey, digest [32]byte) *acknowledgedBlock {
+	for _, candidate := range h.acknowledged[slot] {
+		if candidate.digest == digest {
+			return candidate
+		}
+	}
+	added := &acknowledgedBlock{digest: digest}
+	h.acknowledged[slot] = append(h.acknowledged[slot], added)
+	return added
+}
+
+// isCertifiable reports whether the Byzantine replicas could complete a certificate of b.
+func (s *simulation) isCertifiable(b *acknowledgedBlock, epoch uint32) bool {
+	signerCount := len(b.holders)
+	for _, m := range s.machines[:s.parameters.replicaCount] {
+		if m.adversary != nil && s.log.memberships[epoch].Keys[m.index].Equal(m.key.Public()) {
+			signerCount++
+		}
+	}
+	return signerCount >= s.getQuorum()
+}
+
+// checkAcknowledgement checks the causes of a fork, which appear in far more runs than a fork does.
+func (s *simulation) checkAcknowledgement(p *process, message *wire.Acknowledgement) {
+	m, sent := p.machine, requireValue(block.ParseAcknowledgement(message, s.parameters.replicaCount))
+	for author := range sent.Authors.All() {
+		slot := slotKey{epochRound{sent.Epoch, sent.Round}, author}
+		current := s.signed.findAcknowledged(slot, sent.GetReference(author).Digest)
+		if current.findHolder(m) != nil {
+			continue
+		}
+		s.checkDurability(p, "acknowledgement")
+		wasCertifiable := len(s.signed.acknowledged[slot]) > 1 && s.isCertifiable(current, sent.Epoch)
+		current.holders = append(current.holders, holder{m, s.now})
+		for _, other := range s.signed.acknowledged[slot] {
+			if other == current {
+				continue
+			}
+			s.countCoverage(CoverageSplitSlot, 1)
+			if earlier := other.findHolder(m); earlier != nil && m.lossTime < earlier.time && !wasCertifiable {
+				s.failCheck(CheckAcknowledgement, "%v acknowledges two blocks of %+v without a disk loss", m, slot)
+			}
+			if !s.exceedsFaultLimit && s.isCertifiable(current, sent.Epoch) && s.isCertifiable(other, sent.Epoch) {
+				s.failCheck(CheckAcknowledgement, "%v makes a second block of %+v certifiable", m, slot)
+			}
+		}
+	}
+}
