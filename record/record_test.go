@@ -16,6 +16,7 @@ func TestEveryKindRoundTripsExactly(t *testing.T) {
 		KindExclusion:     `{"kind":"exclusion","replica":6,"evidence":{"version":1,"kind":"failed_check","replica":6}}`,
 		KindAdmin:         `{"kind":"admin","command":{"sequence":1,"action":"set_policy","policy":{"version":1}},"applied":false,"error":"text"}`,
 		KindEpoch:         `{"kind":"epoch","epoch":1,"replica":0,"verifier_key":"key","address":"host:1"}`,
+		KindRules:         `{"kind":"rules","version":2,"time":"2027-01-04T09:30:00.25Z"}`,
 	} {
 		entry, err := Decode([]byte(encoded))
 		require.NoError(t, err)

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/verify"
+)
+
+const (
+	// maxExportedClaimCount limits the records of a page that holds claims and votes.
+	maxExportedClaimCount   = 128
+	maxConcurrentClaimReads = 16
+	exportCursorFormat      = "export.%d.%d.%d"
+)
+
+// ExportRequest selects the content of an export.
+type ExportRequest struct {
+	Period
+	// Claims adds the claim and the votes of each decision, without rationales.
+	Claims bool
+	// CheckpointSizes holds, by committee, 0 or the size of a checkpoint
+	// that the export must prove its log to extend.
+	CheckpointSizes []uint64
+}
+
+// ExportPage holds consecutive lines of an export.
+type ExportPage struct {
+	Lines []verify.ExportLine `json:"lines"`
+	// Cursor requests the next page. It is empty in the last one.
+	Cursor string `json:"cursor"`
+}
+
+// ReadExport returns the page of an export that follows cursor, or the first page if cursor is empty.
+// The lines of all pages, as JSON Lines, are the input of verify.Verifier.VerifyExport.
+func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor string) (page ExportPage, err error) {
+	var (
+		index     int
+		next, end uint64
+	)
+	if count := len(request.CheckpointSizes); count > len(c.committees) {
+		return page, &claim.FieldError{Field: "extends", Problem: fmt.Sprintf("has %d sizes, but the cluster has %d committees", count, len(c.committees))}
+	}
+	if cursor == "" {
+		header := &verify.ExportHeader{Version: verify.ExportVersion, Since: request.Since, Claims: request.Claims}
+		page.Lines = append(page.Lines, verify.ExportLine{Export: header})
+	} else if _, err := fmt.Sscanf(cursor, exportCursorFormat, &index, &next, &end); err != nil || c.checkCommittee(index) != nil || next > end {
+		return page, ErrInvalidCursor
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	exported := c.committees[index]
+	// A cursor with no records left stands for the start of its committee.
+	if next == end {
+		start := &verify.ExportStart{Committee: index}
+		if start.Previous, next, end, err = exported.findExportBounds(ctx, request.Period); err != nil {
+			return ExportPage{}, err
+		}
+		page.Lines = append(page.Lines, verify.ExportLine{Start: start})
+	}
+	if next < end {
+		lines, err := exported.readExportLines(ctx, next, end, request.Claims)
+		if err != nil {
+			return ExportPage{}, err
+		}
+		page.Lines = append(page.Lines, lines...)
+		if next += uint64(len(lines)); next < end {
+			page.Cursor = fmt.Sprintf(exportCursorFormat, index, next, end)
+			return page, nil
+		}
+	}
+	last, err := exported.proveExportEnd(ctx, request, end)
+	if err != nil {
+		return ExportPage{}, err
+	}
+	page.Lines = append(page.Lines, verify.ExportLine{End: last})
+	if index+1 < len(c.committees) {
+		page.Cursor = fmt.Sprintf(exportCursorFormat, index+1, 0, 0)
+	}
+	return page, nil
+}
+
+// findExportBounds returns the indexes [first, end) of the period, and the certificate of the record before them.
+func (c *committee) findExportBounds(ctx context.Context, period Period) (previous *verify.Certificate, first, end uint64, err error) {
+	if err := c.waitForQuorum(ctx); err != nil {
+		return nil, 0, 0, err
+	}
+	if end = c.getCertifiedSize(); !period.Until.IsZero() {
+		if end, err = c.searchTime(ctx, period.Until, end); err != nil {
+			return nil, 0, 0, err
+		}
+	}
+	if first, err = c.searchTime(ctx, period.Since, end); err != nil || first == 0 {
+		return nil, 0, end, err
+	}
+	proven, err := c.fetchRecord(ctx, first-1)
+	if err != nil {
+		return nil, 0, 0, err
+	}
+	return &proven.certificate, first, end, nil
+}
+
+// readExportLines returns at least one of the records [first, end).
+func (c *committee) readExportLines(ctx context.Context, first, end uint64, includesClaims bool) ([]verify.ExportLine, error) {
+	maxCount := min(end-first, maxLogReadCount)
+	if includesClaims {
+		maxCount = min(maxCount, maxExportedClaimCount)
+	}
+	records, err := c.readCertifiedLog(ctx, first, int(maxCount))
+	if err != nil {
+		return nil, err
+	}
+	lines := make([]verify.ExportLine, len(records))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxConcurrentClaimReads)
+	for offset, proven := range records {
+		line := &lines[offset]
+		line.Index, line.Record = &proven.certificate.Index, proven.certificate.Record
+		if includesClaims && proven.entry.HasOwnClaim() {
+			reads.Go(func() (err error) {
+				if proven.entry.Decision != nil {
+					line.Audit, err = c.fetchAuditBundle(ctx, proven.buildResult())
+				} else {
+					line.Claim, err = c.fetchOverturnClaim(ctx, proven)
+				}
+				if line.Dropped = errors.Is(err, ErrDropped); line.Dropped {
+					return nil
+				}
+				return err
+			})
+		}
+	}
+	return lines, reads.Wait()
+}
+
+// fetchOverturnClaim returns the claim that an overturning resolution carried.
+func (c *committee) fetchOverturnClaim(ctx context.Context, proven *provenRecord) (*claim.Claim, error) {
+	carried, err := hedgedCall[*claim.Claim]{
+		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.witnessCount,
+		call: func(ctx context.Context, n *node) (*claim.Claim, error) {
+			response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: proven.certificate.Index})
+			if err != nil {
+				return nil, err
+			}
+			var bundle verify.AuditBundle
+			if json.Unmarshal(response.Bundle, &bundle) != nil || bundle.Claim == nil ||
+				new(bundle.Claim.GetFacts()).ComputeDigest() != proven.entry.Resolution.ClaimDigest {
+				return nil, n.reportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
+			}
+			return bundle.Claim, nil
+		},
+	}.callNodes(ctx, c)
+	if status.Code(err) == codes.OutOfRange {
+		return nil, ErrDropped
+	}
+	return carried, err
+}
+
+// proveExportEnd returns the proof of an export whose records end before index end.
+func (c *committee) proveExportEnd(ctx context.Context, request ExportRequest, end uint64) (*verify.ExportEnd, error) {
+	last, indexes := &verify.ExportEnd{}, []uint64{end - 1}
+	if !request.Until.IsZero() && end < c.getCertifiedSize() {
+		following, err := c.fetchRecord(ctx, end)
+		if err != nil {
+			return nil, err
+		}
+		if !following.entry.GetTime().Before(request.Until) {
+			last.Until, indexes[0] = request.Until, end
+		}
+	}
+	if c.index < len(request.CheckpointSizes) && request.CheckpointSizes[c.index] > 0 {
+		size := request.CheckpointSizes[c.index]
+		if _, err := c.fetchPosition(ctx, size); errors.Is(err, ErrInvalidCursor) {
+			return nil, &claim.FieldError{Field: "extends", Problem: fmt.Sprintf("the log of committee %d is shorter than the checkpoint of %d records", c.index, size)}
+		}
+		indexes = append(indexes, size-1)
+	}
+	if end == 0 && last.Until.IsZero() {
+		return last, nil
+	}
+	// One reply has one checkpoint, so it proves that both records are in the same log.
+	records, err := hedgedCall[[]*provenRecord]{
+		ranking: c.readRanking,
+		call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
+	}.callNodes(ctx, c)
+	if err != nil {
+		return nil, err
+	}
+	if last.Certificate = &records[0].certificate; len(records) > 1 {
+		last.Extends = &records[1].certificate
+	}
+	return last, nil
+}

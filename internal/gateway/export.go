@@ -1,0 +1,42 @@
+package gateway
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+func (h *handler) readExport(r *request) (_ any, err error) {
+	var export client.ExportRequest
+	if export.Period, err = r.getPeriod(); err != nil {
+		return nil, err
+	}
+	if r.query.Has("claims") {
+		if export.Claims, err = strconv.ParseBool(r.query.Get("claims")); err != nil {
+			return nil, newParameterProblem("claims", "%q is not true or false", r.query.Get("claims"))
+		}
+	}
+	if export.Claims {
+		if err := r.requireScope(deployment.ScopeAudit); err != nil {
+			return nil, err
+		}
+	}
+	if r.query.Has("extends") {
+		for text := range strings.SplitSeq(r.query.Get("extends"), ",") {
+			size, err := strconv.ParseUint(text, 10, 63)
+			if err != nil {
+				return nil, newParameterProblem("extends", "%q is not the size of a checkpoint", text)
+			}
+			export.CheckpointSizes = append(export.CheckpointSizes, size)
+		}
+	}
+	page, err := h.client.ReadExport(r.Context(), export, r.query.Get("after"))
+	if invalid, isInvalid := errors.AsType[*claim.FieldError](err); isInvalid {
+		return nil, newParameterProblem(invalid.Field, "%s", invalid.Problem)
+	}
+	return page, err
+}
