@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -31,6 +32,8 @@ type behavior struct {
 	intercept func(request any, handle func() (any, error)) (any, error)
 	// disperser replaces the rationale service.
 	disperser voter.Disperser
+	// takeItems returns items to add to the node's next blocks.
+	takeItems func() []*wire.Item
 }
 
 // NewHooks returns the hooks of the node of config. They are empty if s names it as no adversary.
@@ -53,6 +56,11 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, sampler *simm
 		case "forge":
 			newPeerForger(self).installHooks(&hooks, isActive)
 			newClientForger().installHooks(&hooks, isActive)
+		case "disrupt":
+			newDisrupter(self, s).installHooks(&hooks, isActive)
+		case "rush":
+			newRusher(self).installHooks(&hooks, isActive)
+			fallthrough
 		default:
 			hooks.WrapEvaluator = chainWrappers(hooks.WrapEvaluator, func(inner voter.Evaluator) voter.Evaluator {
 				return liar.WrapEvaluator(inner, adversary.Behavior, self.getNodeNumber(config.Replica), s, sampler, clock)
@@ -69,6 +77,23 @@ func (i identity) getReplicaCount() int { return len(i.Cluster.Committees[i.Comm
 
 // getNodeNumber returns the number that a scenario uses for a replica of this committee.
 func (i identity) getNodeNumber(replica int) int { return i.Committee*i.getReplicaCount() + replica }
+
+func (i identity) getConsensusConfig() consensus.Config {
+	return consensus.NewConfig(i.getReplicaCount(), i.Replica)
+}
+
+// listHonestReplicas returns the first count replicas of this committee that s names as no adversary.
+func (i identity) listHonestReplicas(s *scenario.Scenario, count int) (replicas []int) {
+	for replica := range i.getReplicaCount() {
+		isAdversary := slices.ContainsFunc(s.Adversaries, func(adversary scenario.Adversary) bool {
+			return slices.Contains(adversary.Replicas, i.getNodeNumber(replica))
+		})
+		if !isAdversary && len(replicas) < count {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
 
 // decodeOwnBlock returns nil unless message is a block of this replica.
 func (i identity) decodeOwnBlock(message *wire.PeerMessage) *block.Block {

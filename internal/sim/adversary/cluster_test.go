@@ -20,7 +20,7 @@ const adversaryIndex = 3
 func TestClaimsCommitBesideAdversary(t *testing.T) {
 	t.Parallel()
 	for behavior, expectedExclusions := range map[string][]int{
-		"equivocate": {adversaryIndex}, "invalid": {adversaryIndex}, "stall": nil, "withhold": nil, "forge": nil,
+		"equivocate": {adversaryIndex}, "invalid": {adversaryIndex}, "stall": nil, "withhold": nil, "forge": nil, "rush": nil, "disrupt": nil,
 	} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()

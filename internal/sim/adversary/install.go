@@ -24,6 +24,18 @@ func (b behavior) installHooks(hooks *node.Hooks, isActive func() bool) {
 			return switchedDisperser{next, b, isActive}
 		})
 	}
+	if b.takeItems != nil {
+		takeEarlier := hooks.TakeItems
+		hooks.TakeItems = func() (items []*wire.Item) {
+			if takeEarlier != nil {
+				items = takeEarlier()
+			}
+			if isActive() {
+				items = append(items, b.takeItems()...)
+			}
+			return items
+		}
+	}
 	hooks.ServerOptions = append(hooks.ServerOptions,
 		grpc.ChainUnaryInterceptor(func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 			if b.intercept == nil || !isActive() {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/transport"
@@ -20,7 +19,7 @@ const checkpointDelay = 900 * time.Millisecond
 // wait for it as long as they ever do. It also discards the blocks that the first f/2 honest
 // replicas send, at least one, so that it acknowledges them only after they are certified.
 func newStaller(self identity, s *scenario.Scenario) behavior {
-	delay := consensus.NewConfig(self.getReplicaCount(), self.Replica).MinLeaderTimeout * 9 / 10
+	delay := self.getConsensusConfig().MinLeaderTimeout * 9 / 10
 	omittedKeys := selectOmittedKeys(self, s)
 	return behavior{
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
@@ -48,14 +47,8 @@ func selectOmittedKeys(self identity, s *scenario.Scenario) (keys []ed25519.Publ
 	if err != nil {
 		panic(err) // Loading the node's configuration has validated the committee.
 	}
-	omittedCount := max(cluster.ComputeFaultLimit(membership.GetSize())/2, 1)
-	for replica, key := range membership.Keys {
-		isAdversary := slices.ContainsFunc(s.Adversaries, func(adversary scenario.Adversary) bool {
-			return slices.Contains(adversary.Replicas, self.getNodeNumber(replica))
-		})
-		if !isAdversary && len(keys) < omittedCount {
-			keys = append(keys, key)
-		}
+	for _, replica := range self.listHonestReplicas(s, max(cluster.ComputeFaultLimit(membership.GetSize())/2, 1)) {
+		keys = append(keys, membership.Keys[replica])
 	}
 	return keys
 }

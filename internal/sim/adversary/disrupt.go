@@ -1,0 +1,45 @@
+package adversary
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+// newDisrupter combines the actions that delay ordering most in the search of package clustersim.
+// None of them is evidence.
+//
+//   - It sends its blocks to just enough honest replicas for a certificate, and answers no fetch. The
+//     other f honest replicas must fetch them, so its slots get split support and are decided late.
+//   - It sends them late, so that its peers wait for it whenever it is the leader.
+//   - It spends its whole budget, half on bytes and half on signatures that fail their check.
+func newDisrupter(self identity, s *scenario.Scenario) behavior {
+	config := self.getConsensusConfig()
+	omitted := self.listHonestReplicas(s, cluster.ComputeFaultLimit(config.ReplicaCount))
+	forged := wrapBatch(&wire.SubmissionBatch{
+		ClientKey: self.Cluster.ClientKeys[0].PublicKey, Submissions: []*wire.Submission{{}}, Signature: ed25519.Sign(self.Key, nil),
+	})
+	items := append(
+		slices.Repeat([]*wire.Item{forged}, config.WindowBudget/2/config.ComputeItemCost(wire.Encode(forged))),
+		wrapBatch(&wire.SubmissionBatch{Signature: make([]byte, config.WindowBudget/2)}),
+	)
+	return behavior{
+		takeItems: repeatItems(time.Duration(config.WindowRounds)*config.MinRoundInterval, items...),
+		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
+			switch message.GetKind().(type) {
+			case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement:
+				if !slices.Contains(omitted, peer) {
+					time.AfterFunc(config.MinLeaderTimeout/2, func() { next.Send(peer, message) })
+				}
+			case *wire.PeerMessage_RoundCertificate, *wire.PeerMessage_SyncResponse:
+			default:
+				next.Send(peer, message)
+			}
+		},
+	}
+}
