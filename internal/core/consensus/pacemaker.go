@@ -49,8 +49,21 @@ func (c *Core) computeLeaderTimeout() time.Duration {
 	return min(timeout, c.config.MaxLeaderTimeout)
 }
 
+// isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
+// The wait ends once more than f authors have omitted that leader, since one of them is honest. A
+// replica that completed the round late would otherwise stay a whole timeout behind the others.
 func (c *Core) isLeaderAwaited() bool {
-	return !(c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(c.config.GetLeader(c.quorumRound))
+	leader, next := c.config.GetLeader(c.quorumRound), c.dag.getRound(c.quorumRound+1)
+	if (c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(leader) {
+		return false
+	}
+	omissionCount := 0
+	for author := range next.held.All() {
+		if !next.slots[author].block.Parents[0].Contains(leader) {
+			omissionCount++
+		}
+	}
+	return omissionCount <= c.membership.GetFaultLimit()
 }
 
 // computeWaitEnd returns the time until which the next proposal waits for blocks of the quorum round.

@@ -26,6 +26,8 @@ func TestProposalTime(t *testing.T) {
 		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},
 		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + gracePeriod},
 		"missing leader":      {0b1101, func(*fixture) {}, true, quorumTime + config.MinLeaderTimeout},
+		"f omit the leader":   {0b1101, func(f *fixture) { f.addRound(2, 0b1000, 0b1101) }, true, quorumTime + config.MinLeaderTimeout},
+		"f+1 omit the leader": {0b1101, func(f *fixture) { f.addRound(2, 0b1100, 0b1101); f.AddBlock(0, 1, f.signBlock(1, 1, nil)) }, true, quorumTime + gracePeriod},
 		"disconnected leader": {0b1101, func(f *fixture) { f.SetConnected(1, false) }, true, config.MinRoundInterval},
 		"excluded leader":     {0b1101, func(f *fixture) { f.SetExcluded(1, true) }, true, config.MinRoundInterval},
 	} {
