@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 // AdminConfig is the content of the admin directory.
@@ -18,7 +19,7 @@ type AdminConfig struct {
 func (w *treeWriter) createAdminDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey) {
 	w.createDirectory(directory, privateDirectoryMode)
 	w.createClusterFile(directory, config)
-	w.createKeyFile(filepath.Join(directory, adminKeyFileName), key)
+	w.createSecrets(directory, adminKeyFileName, key)
 }
 
 // LoadAdmin reads and validates an admin directory.
@@ -32,7 +33,7 @@ func LoadAdmin(directory string) (*AdminConfig, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !config.AdminKey.Equal(key.Public()) {
+	if !config.IsAdminKey(signing.GetPublicKey(key)) {
 		return nil, fmt.Errorf("%s is not the admin key of cluster %s", keyPath, config.ID)
 	}
 	return &AdminConfig{Directory: directory, Cluster: config, Key: key}, nil

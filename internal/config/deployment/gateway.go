@@ -2,7 +2,6 @@ package deployment
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"path/filepath"
 
@@ -32,8 +31,14 @@ func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey,
 func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Config, key ed25519.PrivateKey) {
 	w.createDirectory(directory, privateDirectoryMode)
 	w.createClusterFile(directory, config)
-	w.createKeyFile(filepath.Join(directory, clientKeyFileName), key)
-	w.createFile(filepath.Join(directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
+	w.createSecrets(directory, clientKeyFileName, key)
+}
+
+// CreateGatewayWithoutSecrets writes the public files of a gateway whose key was made elsewhere.
+func CreateGatewayWithoutSecrets(directory string, config *cluster.Config) error {
+	var writer treeWriter
+	writer.createGatewayDirectory(directory, config, nil)
+	return writer.finishTree()
 }
 
 // LoadGateway reads and validates a gateway directory.

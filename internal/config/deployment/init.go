@@ -18,7 +18,6 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 // DefaultBasePort lies below the ephemeral port range of every supported system.
@@ -51,6 +50,13 @@ type InitOptions struct {
 	Hosts  []string
 	Policy *checker.Policy
 	Expiry time.Duration
+	// NodeKeys, GatewayKey and AdminKeys are public halves from GenerateRoleKey. Init generates
+	// the keys of a role that has none, and writes no secret of a role that has them.
+	NodeKeys   []ed25519.PublicKey
+	GatewayKey ed25519.PublicKey
+	AdminKeys  []ed25519.PublicKey
+	// AdminThreshold is the number of admin keys that must sign a command; 0 selects a majority.
+	AdminThreshold int
 	// RoutePeer, if set, returns the address that sourceNode dials instead of targetAddress.
 	RoutePeer func(sourceNode, targetNode int, targetAddress string) (string, error)
 }
@@ -66,38 +72,47 @@ func Init(directory string, options InitOptions) error {
 	if err := options.validateFields(); err != nil {
 		return err
 	}
-	adminKey, clientKey := generateKey(), generateKey()
+	if options.AdminKeys == nil {
+		options.AdminKeys = make([]ed25519.PublicKey, 1)
+	}
+	if options.NodeKeys == nil {
+		options.NodeKeys = make([]ed25519.PublicKey, options.countNodes())
+	}
+	adminKey, clientKey := newRoleKey(options.AdminKeys[0]), newRoleKey(options.GatewayKey)
 	config := &cluster.Config{
 		Version:    cluster.FormatVersion,
 		ID:         strings.ToLower(rand.Text()[:16]),
 		Simulated:  options.isSimulated(),
-		AdminKey:   signing.GetPublicKey(adminKey),
-		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
+		AdminKey:   adminKey.public,
+		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: clientKey.public}},
 		Committees: make([]cluster.Committee, options.CommitteeCount),
 		Policy:     options.Policy.GetDocument(),
 	}
-	nodeKeys := make([]ed25519.PrivateKey, options.countNodes())
+	if len(options.AdminKeys) > 1 || options.AdminThreshold != 0 {
+		config.AdditionalAdminKeys, config.AdminThreshold = options.AdminKeys[1:], cmp.Or(options.AdminThreshold, len(options.AdminKeys)/2+1)
+	}
+	nodeKeys := make([]roleKey, options.countNodes())
 	for node := range nodeKeys {
-		nodeKeys[node] = generateKey()
-		replica, err := options.describeReplica(node, signing.GetPublicKey(nodeKeys[node]))
+		nodeKeys[node] = newRoleKey(options.NodeKeys[node])
+		replica, err := options.describeReplica(node, nodeKeys[node].public)
 		if err != nil {
 			return err
 		}
 		committee := &config.Committees[node/len(options.Replicas)]
 		committee.Replicas = append(committee.Replicas, replica)
 	}
-	if err := checkCommittee(config); err != nil {
+	if err := cmp.Or(checkCommittee(config), config.Validate()); err != nil {
 		return err
 	}
 
 	var writer treeWriter
 	writer.ensureDirectory(directory)
-	writer.createAdminDirectory(GetAdminDirectory(directory), config, adminKey)
-	writer.createGatewayDirectory(GetGatewayDirectory(directory), config, clientKey)
+	writer.createAdminDirectory(GetAdminDirectory(directory), config, adminKey.private)
+	writer.createGatewayDirectory(GetGatewayDirectory(directory), config, clientKey.private)
 	for node, key := range nodeKeys {
 		nodeOptions, err := options.describeNode(node, config)
 		writer.recordError(err)
-		writer.createNodeDirectory(GetNodeDirectory(directory, node), config, key, nodeOptions)
+		writer.createNodeDirectory(GetNodeDirectory(directory, node), config, key.private, nodeOptions)
 	}
 	// cluster.json is written last, so that it marks a complete deployment.
 	writer.createClusterFile(directory, config)
@@ -137,6 +152,16 @@ func (o *InitOptions) validateFields() error {
 	}
 	if !o.isSimulated() && slices.ContainsFunc(o.Replicas, func(replica ReplicaOptions) bool { return replica.ModelSettings == nil }) {
 		return errors.New("either every replica or no replica must have model settings")
+	}
+	if o.NodeKeys != nil && len(o.NodeKeys) != o.countNodes() {
+		return fmt.Errorf("%d node keys are listed for %d nodes", len(o.NodeKeys), o.countNodes())
+	}
+	isListed := map[string]bool{}
+	for _, key := range append(slices.Concat(o.NodeKeys, o.AdminKeys), o.GatewayKey) {
+		if isListed[string(key)] {
+			return fmt.Errorf("public key %x is listed twice; each node, gateway and admin needs its own", key)
+		}
+		isListed[string(key)] = true
 	}
 	return nil
 }

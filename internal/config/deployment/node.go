@@ -19,6 +19,9 @@ import (
 // DefaultExpiry is how long after admission a node keeps waiting for the votes on an attempt.
 const DefaultExpiry = 20 * time.Second
 
+// DefaultColdStartWait is how long a node waits for all peers when none of them is running yet.
+const DefaultColdStartWait = 15 * time.Second
+
 const nodeFormatVersion = 1
 
 // NodeConfig is the content of a node directory.
@@ -33,6 +36,7 @@ type NodeConfig struct {
 	// PeerAddresses overrides the addresses in cluster.json, by replica index.
 	PeerAddresses map[int]string
 	Expiry        time.Duration
+	ColdStartWait time.Duration
 }
 
 // GetModelPath returns the path of the node's model.json, which need not exist.
@@ -47,6 +51,7 @@ type nodeFile struct {
 	MetricsAddress string         `json:"metrics_address"`
 	PeerAddresses  map[int]string `json:"peer_addresses,omitempty"`
 	Expiry         string         `json:"expiry"`
+	ColdStartWait  string         `json:"cold_start_wait,omitzero"`
 }
 
 // NodeOptions describes a node directory to create.
@@ -60,18 +65,20 @@ type NodeOptions struct {
 	Expiry time.Duration
 	// ModelSettings is the content of model.json. Without it the file is not written.
 	ModelSettings []byte
+	// PublicKey is the key that the node's own machine made. With it, CreateNode generates no key.
+	PublicKey ed25519.PublicKey
 }
 
 // CreateNode writes a node directory with a new key and returns the key in verifier format.
 // The node can join once an admin command has made that key the key of options.Replica.
 func CreateNode(directory string, config *cluster.Config, options NodeOptions) (verifierKey string, err error) {
-	key := generateKey()
-	verifierKey, err = cluster.FormatVerifierKey(options.Replica, signing.GetPublicKey(key))
+	key := newRoleKey(options.PublicKey)
+	verifierKey, err = cluster.FormatVerifierKey(options.Replica, key.public)
 	if err != nil {
 		return "", err
 	}
 	var writer treeWriter
-	writer.createNodeDirectory(directory, config, key, options)
+	writer.createNodeDirectory(directory, config, key.private, options)
 	return verifierKey, writer.finishTree()
 }
 
@@ -92,7 +99,7 @@ func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Confi
 
 	w.createDirectory(directory, privateDirectoryMode)
 	w.createClusterFile(directory, config)
-	w.createKeyFile(filepath.Join(directory, nodeKeyFileName), key)
+	w.createSecrets(directory, nodeKeyFileName, key)
 	w.createFile(filepath.Join(directory, NodeFileName), append(content, '\n'), publicFileMode)
 	if options.ModelSettings != nil {
 		w.createFile(filepath.Join(directory, ModelFileName), options.ModelSettings, secretFileMode)
@@ -107,7 +114,7 @@ func LoadNode(directory string) (*NodeConfig, error) {
 		return nil, fmt.Errorf("%s is not a node directory: %w", directory, err)
 	}
 	var file nodeFile
-	if err := json.Unmarshal(content, &file, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(trimByteOrderMark(content), &file, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	clusterConfig, err := cluster.Load(GetClusterPath(directory))
@@ -169,6 +176,10 @@ func (f nodeFile) toConfig(clusterConfig *cluster.Config) (*NodeConfig, error) {
 	if err != nil || expiry <= 0 {
 		return nil, fmt.Errorf("expiry %q is not a positive duration such as 20s", f.Expiry)
 	}
+	coldStartWait, err := time.ParseDuration(cmp.Or(f.ColdStartWait, DefaultColdStartWait.String()))
+	if err != nil || coldStartWait <= 0 {
+		return nil, fmt.Errorf("cold_start_wait %q is not a positive duration such as 15s", f.ColdStartWait)
+	}
 	return &NodeConfig{
 		Cluster:        clusterConfig,
 		Committee:      f.Committee,
@@ -177,6 +188,7 @@ func (f nodeFile) toConfig(clusterConfig *cluster.Config) (*NodeConfig, error) {
 		MetricsAddress: f.MetricsAddress,
 		PeerAddresses:  f.PeerAddresses,
 		Expiry:         expiry,
+		ColdStartWait:  coldStartWait,
 	}, nil
 }
 

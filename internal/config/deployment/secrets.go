@@ -1,11 +1,14 @@
 package deployment
 
 import (
+	"bytes"
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
 	"os"
+	"path/filepath"
 )
 
 // ReadSecret returns the content of path. It refuses a file that other users can access.
@@ -17,8 +20,11 @@ func ReadSecret(path string) ([]byte, error) {
 	if mode := info.Mode().Perm(); mode&0o077 != 0 {
 		return nil, fmt.Errorf("%s is a secret with mode %04o, which gives other users access; run chmod 600 on it", path, mode)
 	}
-	return os.ReadFile(path)
+	content, err := os.ReadFile(path)
+	return trimByteOrderMark(content), err
 }
+
+func trimByteOrderMark(content []byte) []byte { return bytes.TrimPrefix(content, []byte("\ufeff")) }
 
 func generateKey() ed25519.PrivateKey {
 	// With a nil reader, GenerateKey uses the system generator, which returns no error.
@@ -26,10 +32,18 @@ func generateKey() ed25519.PrivateKey {
 	return key
 }
 
-func (w *treeWriter) createKeyFile(path string, key ed25519.PrivateKey) {
+// createSecrets writes the key file of a role, and for a gateway also its token. It writes nothing
+// if key is nil, because the role's own machine then holds the secrets.
+func (w *treeWriter) createSecrets(directory, keyFileName string, key ed25519.PrivateKey) {
+	if key == nil {
+		return
+	}
 	encoded, err := x509.MarshalPKCS8PrivateKey(key)
 	w.recordError(err)
-	w.createFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), secretFileMode)
+	w.createFile(filepath.Join(directory, keyFileName), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encoded}), secretFileMode)
+	if keyFileName == clientKeyFileName {
+		w.createFile(filepath.Join(directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
+	}
 }
 
 func readKey(path string) (ed25519.PrivateKey, error) {
