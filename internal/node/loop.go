@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
@@ -24,7 +23,8 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		}
 		output, current, err := n.advanceReplica()
 		if err != nil {
-			return fmt.Errorf("storage failed: %w", err)
+			n.saveConflict(err)
+			return err
 		}
 		n.publishView(current)
 		for _, attempt := range output.Attempts {

@@ -42,7 +42,15 @@ func newMetrics(n *node) *metrics {
 		})
 	}
 	addFlag("quorate_ready", "1 once the node has recovered and answers clients.", func(v *view) bool { return v.ready })
+	addFlag("quorate_halted", "1 while the node's log lacks or contradicts certified records.", func(v *view) bool { return v.logProblem != nil })
+	addGauge("quorate_log_generation", "Losses that the admin has accepted, as of the newest certified checkpoint.", func(v *view) float64 { return float64(v.generation) })
 	addFlag("quorate_archive_incomplete", "1 while the node lacks claims and votes that a snapshot skipped.", func(v *view) bool { return v.hasArchiveGap })
+	addGauge("quorate_shard_rebuild_progress", "The share of lost rationale shards that the node has rebuilt; 1 if it lacks none.", func(*view) float64 {
+		if progress, isRebuilding := n.rationales.GetRebuildProgress(); isRebuilding {
+			return float64(progress)
+		}
+		return 1
+	})
 	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
 	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
 	addGauge("quorate_log_size", "Records executed.", func(v *view) float64 { return float64(v.logSize) })
@@ -85,7 +93,9 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if !n.view.Load().ready {
+		if current := n.view.Load(); current.logProblem != nil {
+			http.Error(writer, "halted: "+current.logProblem.Error(), http.StatusServiceUnavailable)
+		} else if !current.ready {
 			http.Error(writer, "recovering", http.StatusServiceUnavailable)
 		}
 	})

@@ -59,13 +59,14 @@ type Hooks struct {
 type Receiver func(peer int, messages []*wire.PeerMessage)
 
 type node struct {
-	config    *deployment.NodeConfig
-	logger    *slog.Logger
-	startTime time.Time
-	store     kv.Store
-	model     model.Model
-	metrics   *metrics
-	takeItems func() []*wire.Item
+	config        *deployment.NodeConfig
+	logger        *slog.Logger
+	startTime     time.Time
+	store         kv.Store
+	dataDirectory string
+	model         model.Model
+	metrics       *metrics
+	takeItems     func() []*wire.Item
 
 	// mutex serializes all calls of replica and its ledger, except Decode, GetMembership,
 	// GetLedger and those that the ledger documents as concurrent.
@@ -108,6 +109,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer listener.Close()
 
 	n := &node{config: config, logger: options.Logger, startTime: time.Now(), store: directory.Store, model: options.Model, wakeup: make(chan struct{}, 1)}
+	n.dataDirectory = options.DataDirectory
 	if n.logger == nil {
 		n.logger = slog.Default()
 	}
@@ -122,6 +124,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer n.relay.Close()
 	n.rationales, err = rationale.Open(rationale.Config{
 		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
+		Relay: n.relay, DialOptions: n.listDialOptions(),
 		SentBytes: n.metrics.sentBytes.WithLabelValues("rationale"), Logger: n.logger, Fail: fail,
 	}, n.replica.GetMembership())
 	if err != nil {
@@ -154,7 +157,11 @@ func (n *node) openReplica(open ReplicaOpener) error {
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)
 	}
-	n.view.Store(n.captureView(&view{}))
+	current := n.captureView(&view{})
+	n.view.Store(current)
+	if current.logProblem != nil {
+		n.reportLogProblem(current)
+	}
 	return nil
 }
 

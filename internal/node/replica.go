@@ -18,10 +18,12 @@ type Replica interface {
 	SetConnected(peer int, connected bool)
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
+	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	Advance(now time.Duration) (replica.Output, error)
 
 	IsReady() bool
 	HasLostState() bool
+	GetLogProblem() error
 	GetLedger() *ledger.Ledger
 	GetMembership() *cluster.Membership
 	GetCertified() replica.Certified

@@ -1,16 +1,21 @@
 package node
 
 import (
+	"errors"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/rationale"
 )
 
 // view is an immutable summary of the replica.
 type view struct {
 	ready          bool
 	hasLostState   bool
+	logProblem     error
+	generation     uint32
 	hasArchiveGap  bool
 	membership     *cluster.Membership
 	clients        ledger.ClientSet
@@ -19,6 +24,7 @@ type view struct {
 	certifiedSize  uint64
 	admissionCount uint64
 	undecidedCount int
+	rationaleState rationale.LedgerState
 	queuedBytes    int
 	counters       replica.Counters
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
@@ -34,6 +40,8 @@ func (n *node) captureView(previous *view) *view {
 	current := &view{
 		ready:             n.replica.IsReady(),
 		hasLostState:      n.replica.HasLostState(),
+		logProblem:        n.replica.GetLogProblem(),
+		generation:        n.replica.GetCertified().Generation,
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
 		membership:        n.replica.GetMembership(),
 		clients:           state.GetClients(),
@@ -48,6 +56,12 @@ func (n *node) captureView(previous *view) *view {
 		epochCertificates: n.replica.GetEpochCertificates(),
 		certifiedChanged:  previous.certifiedChanged,
 	}
+	current.rationaleState = rationale.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime()}
+	for index := range current.membership.GetSize() {
+		if state.IsExcluded(index) {
+			current.rationaleState.Excluded.Add(index)
+		}
+	}
 	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
 		current.certifiedChanged = make(chan struct{})
 	}
@@ -57,12 +71,15 @@ func (n *node) captureView(previous *view) *view {
 // publishView makes current visible and reacts to what changed since the previous view.
 func (n *node) publishView(current *view) {
 	previous := n.view.Swap(current)
-	n.rationales.SetAdmissionCount(current.admissionCount)
+	n.rationales.SetLedgerState(current.rationaleState)
 	if current.certifiedChanged != previous.certifiedChanged {
 		close(previous.certifiedChanged)
 	}
 	if current.ready != previous.ready {
 		n.logger.Info("readiness changed", "ready", current.ready, "round", current.round, "log_size", current.logSize)
+	}
+	if !errors.Is(current.logProblem, previous.logProblem) {
+		n.reportLogProblem(current)
 	}
 	if current.hasLostState && !previous.hasLostState {
 		n.logger.Warn("the data directory lacks blocks that this replica signed; recovering from peers")

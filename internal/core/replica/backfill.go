@@ -9,8 +9,9 @@ func (r *Replica) advanceArchiveBackfill() {
 		return
 	}
 	request := r.ledger.NextArchiveRequest()
-	if request != nil && r.selectPeer(&r.archiveFetch, isAnyStatus) {
-		r.sendFetch(&r.archiveFetch, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}})
+	if request != nil && r.selectPeer(&r.archiveFetch) {
+		r.archiveFetch.deadline = r.now + fetchTimeout
+		r.sendMessage(r.archiveFetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}})
 	}
 }
 
@@ -24,5 +25,5 @@ func (r *Replica) handleArchiveResponse(peer int, response *wire.ArchiveResponse
 	if r.checkStorageError(err) && !accepted {
 		r.counters.RejectedResponses++
 	}
-	r.skipPeer(&r.archiveFetch)
+	r.archiveFetch.skipPeer(r.now)
 }

@@ -194,7 +194,8 @@ func (r *Replica) requestFromNextPeer() {
 	local := epochRound{r.getActiveMembership().Epoch, r.core.GetQuorumRound()}
 	for offset := range c.channels {
 		peer := (c.lastPeer + 1 + offset) % len(c.channels)
-		if status := r.getStatus(peer); status != nil && local.isBefore(getStatusRound(status)) && !c.channels[peer].isOutstanding {
+		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
+		if status := r.getStatus(peer); status != nil && (local.isBefore(getStatusRound(status)) || !r.isLogCurrent()) && !c.channels[peer].isOutstanding {
 			c.deadline = r.now + syncTimeout
 			r.requestSync(peer, math.MaxUint64)
 			return

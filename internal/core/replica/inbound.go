@@ -33,7 +33,7 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 	if err != nil {
 		return Inbound{}, false
 	}
-	membership := r.epochs.Load().findMembership(decoded.Epoch)
+	membership := r.findMembership(decoded.Epoch)
 	if membership == nil || decoded.Verify(membership) != nil {
 		return Inbound{}, false
 	}
@@ -50,6 +50,8 @@ func isOversized(content *wire.PeerMessage) bool {
 		return content.SizeVT() > maxRetainedMessageBytes
 	case *wire.PeerMessage_RecoveryReport:
 		return content.GetRecoveryReport().GetRequesterHeader().SizeVT() > maxRetainedMessageBytes
+	case *wire.PeerMessage_HistoryReport:
+		return content.SizeVT() > MaxHistoryReportBytes
 	}
 	return false
 }
@@ -68,19 +70,17 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_Status:
 		r.handleStatus(peer, content.Status)
 	case *wire.PeerMessage_CheckpointSignature:
-		r.handleCheckpointSignature(peer, content.CheckpointSignature)
+		r.certifier.addPeerSignature(peer, content.CheckpointSignature, r.ledger.GetCommitIndex())
 	case *wire.PeerMessage_CertifiedCheckpoint:
 		if r.chargeRequest(peer) {
 			r.handleCertifiedCheckpoint(content.CertifiedCheckpoint)
 		}
 	case *wire.PeerMessage_RecoveryReport:
 		r.handleRecoveryReport(peer, content.RecoveryReport)
-	case *wire.PeerMessage_SnapshotOffer:
-		r.handleSnapshotOffer(peer, content.SnapshotOffer)
-	case *wire.PeerMessage_SnapshotChunk:
-		r.handleSnapshotChunk(peer, content.SnapshotChunk)
-	case *wire.PeerMessage_LogResponse:
-		r.handleLogResponse(peer, content.LogResponse)
+	case *wire.PeerMessage_HistoryReport:
+		r.handleHistoryReport(peer, content.HistoryReport)
+	case *wire.PeerMessage_SnapshotOffer, *wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_LogResponse:
+		r.handleTransferResponse(peer, message.Content)
 	case *wire.PeerMessage_ArchiveResponse:
 		r.handleArchiveResponse(peer, content.ArchiveResponse)
 	default:

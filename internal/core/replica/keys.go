@@ -14,4 +14,12 @@ const (
 	keyRetained = 'R'
 	// keySnapshotNote holds the quorum-signed note of the newest certified snapshot.
 	keySnapshotNote = 'S'
+	// keyLargestNote holds the quorum-signed note with the largest log that the replica has seen.
+	keyLargestNote = 'N'
+	// keySignedCheckpoint holds the text of the last checkpoint that the replica has signed.
+	keySignedCheckpoint = 'K'
+	// keyLossAcceptance holds the JSON loss acceptance that started the log generation.
+	keyLossAcceptance = 'G'
+	// keyConflict holds the JSON Conflict that has halted the replica in that generation.
+	keyConflict = 'X'
 )

@@ -38,6 +38,7 @@ func (r *Replica) SetConnected(peer int, connected bool) {
 	}
 	if connected {
 		r.sendMessage(peer, r.buildStatus())
+		r.sendHistoryReport(peer)
 		r.requestRecoveryReport(peer)
 		r.repeatUncertifiedMessages(peer)
 	}
@@ -94,44 +95,3 @@ func (r *Replica) countStatuses(predicate func(*wire.PeerStatus) bool) int {
 	}
 	return count
 }
-
-func isAnyStatus(*wire.PeerStatus) bool { return true }
-
-// fetcher tracks one outstanding request. It keeps its peer for as long as that peer answers
-// correctly and in time, and otherwise moves to the next, so a faulty peer only causes delay.
-type fetcher struct {
-	peer     int
-	deadline time.Duration
-}
-
-// fetchTimeout covers one response of a few MiB on a slow link.
-const fetchTimeout = 2 * time.Second
-
-// selectPeer moves f to the next peer whose status satisfies isEligible, if the previous
-// request has timed out or was abandoned. It reports whether the caller should send a request.
-func (r *Replica) selectPeer(f *fetcher, isEligible func(*wire.PeerStatus) bool) bool {
-	if r.now < f.deadline {
-		return false
-	}
-	for offset := 1; offset <= len(r.peers); offset++ {
-		peer := (f.peer + offset) % len(r.peers)
-		if status := r.getStatus(peer); status != nil && isEligible(status) {
-			f.peer = peer
-			return true
-		}
-	}
-	return false
-}
-
-func (r *Replica) sendFetch(f *fetcher, request *wire.PeerMessage) {
-	f.deadline = r.now + fetchTimeout
-	r.sendMessage(f.peer, request)
-}
-
-// isAwaiting reports whether a response from peer answers the outstanding request.
-func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
-	return peer == f.peer && now < f.deadline
-}
-
-// abandonPeer makes the next selectPeer choose another peer.
-func (f *fetcher) abandonPeer() { f.deadline = 0 }

@@ -78,6 +78,13 @@ func (s *recovery) tryEndCollection(local epochRound, quorum int) bool {
 	return true
 }
 
+// discardProvenRounds follows an accepted loss, which may have voided those rounds.
+func (s *recovery) discardProvenRounds() {
+	for peer := range s.reports {
+		s.reports[peer].provenRound, s.reports[peer].hasShownCertificate = epochRound{}, false
+	}
+}
+
 func (s *recovery) recordCommit(committed epochRound) {
 	if s.state == recoverySettling && !committed.isBefore(epochRound{s.reached.epoch, s.reached.round + settlingRounds}) {
 		s.state = recoverySettled
@@ -111,6 +118,9 @@ func (r *Replica) HasLostState() bool { return r.recovery.mayHaveLostVotes }
 
 // hasRecovered reports whether this incarnation has caught up far enough to sign.
 func (r *Replica) hasRecovered() bool { return r.recovery.state != recoveryCollecting }
+
+// hasRecoveryReport reports whether peer has told this incarnation its highest round.
+func (r *Replica) hasRecoveryReport(peer int) bool { return r.recovery.reports[peer].isPresent }
 
 func (r *Replica) requestRecoveryReport(peer int) {
 	if peer != r.self && r.peers[peer].connected && !r.hasRecovered() {
@@ -193,7 +203,7 @@ func (r *Replica) noteOwnHeader(header *wire.BlockHeader) {
 }
 
 func (r *Replica) advanceRecovery() {
-	if r.hasRecovered() || r.ledger.IsImporting() {
+	if r.hasRecovered() || !r.hasCompletedColdStart() || r.ledger.IsImporting() {
 		return
 	}
 	// A replica that has executed the last commit of an epoch is past all rounds of that epoch.

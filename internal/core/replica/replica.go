@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -34,6 +35,9 @@ type Config struct {
 	Consensus consensus.Config
 	// Ledger must be the same on every replica; the zero value selects the defaults.
 	Ledger ledger.Options
+	// ColdStartWait is how long a committee that starts from a full stop waits for its last replicas,
+	// once a quorum is running.
+	ColdStartWait time.Duration
 	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of
 	// replaying blocks; 0 selects the default.
 	TransferLagRecords uint64
@@ -82,9 +86,13 @@ type Replica struct {
 	self   int
 	store  kv.Store
 	ledger *ledger.Ledger
-	epochs atomic.Pointer[epochChain]
+	// epochs holds the certified epochs, and Decode reads it without the host's lock. It is ahead of
+	// the ledger when a peer or the operator has supplied certificates, and one epoch behind it
+	// between an epoch's last commit and the certificate of that commit.
+	epochs atomic.Pointer[epochchain.Chain]
 
 	ordering
+	history
 	expiry       expiryTimer
 	certifier    certifier
 	transfer     *transfer
@@ -103,40 +111,55 @@ type Replica struct {
 
 // Open loads the replica's last snapshot and blocks from store. Advance replays the blocks.
 func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
-	store = &failStopStore{Store: store}
+	store = &failStopStore{Store: ledger.ProtectRecords(store)}
 	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
 	if err != nil {
 		return nil, err
 	}
 	r := &Replica{
 		config: config, self: config.Consensus.Self, store: store, ledger: state,
-		certifier: newCertifier(config.Consensus.ReplicaCount),
-		now:       now, nextTick: now, expiry: expiryTimer{lastProgressTime: now},
+		now: now, nextTick: now, expiry: expiryTimer{lastProgressTime: now},
 	}
 	r.archiveFetch.peer = r.self
-	if err := errors.Join(r.loadEpochs(), r.openOrdering()); err != nil {
+	r.certifier = certifier{
+		self: r.self, key: config.Key, findMembership: r.findMembership, early: make([][]*wire.CheckpointSignature, config.Consensus.ReplicaCount),
+	}
+	if err := r.loadEpochs(); err != nil {
+		return nil, err
+	}
+	if err := r.openOrdering(); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(r.extendEpochs(config.EpochCertificates), r.loadHistory()); err != nil {
 		return nil, err
 	}
 	if state.IsImporting() {
 		r.startTransfer()
 	} else {
 		r.adoptSnapshot()
-		r.loadCertifiedSnapshot()
+		if certified, isValid := r.verifyNote(r.getValue(keySnapshotNote)); isValid {
+			r.certifier.adoptCertified(certified)
+		}
 	}
 	return r, r.err
 }
 
 // Advance runs everything that has become possible and returns the resulting work. An error is
-// a storage failure, after which the host must stop.
+// a storage failure or a *Conflict of the replay, after which the host must stop.
 func (r *Replica) Advance(now time.Duration) (Output, error) {
 	r.now = now
-	r.countOwnSignatures()
+	r.certifier.countOwnSignatures()
+	r.storeCertified()
+	r.enterGeneration()
 	r.startEpoch()
 	r.advanceTransfer()
+	r.advanceHistory()
 	hasMoreCommits := r.advanceConsensus()
 	if r.core == nil {
 		r.advanceRecovery()
 	}
+	r.storeCertified()
+	r.advanceHistory()
 	r.signCheckpoints()
 	r.advanceCatchUp()
 	r.advanceArchiveBackfill()
@@ -145,13 +168,13 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 		r.runTick()
 	}
 	if r.err != nil {
-		return Output{}, r.err
+		return Output{}, r.describeFailure()
 	}
 
 	output := r.output
 	r.output = Output{}
 	output.Deadline = min(r.nextTick, r.getOrderingDeadline())
-	if hasMoreCommits || r.certifier.hasUncountedSignatures {
+	if hasMoreCommits || r.certifier.hasUnsyncedSignature() {
 		output.Deadline = now
 	}
 	return output, nil
@@ -159,10 +182,11 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 
 func (r *Replica) runTick() {
 	r.tickOrdering()
-	r.resendSignatures()
-	if r.transfer != nil {
-		r.requestSnapshotOffers()
+	r.tickHistory()
+	for _, signature := range r.certifier.advanceTick(r.now) {
+		r.broadcastSignature(signature)
 	}
+	r.requestSnapshotOffers()
 }
 
 func (r *Replica) sendMessage(peer int, content *wire.PeerMessage) {
@@ -177,6 +201,13 @@ func (r *Replica) checkStorageError(err error) bool {
 	return err == nil
 }
 
+// getValue returns the row with a one-byte key, or nil if it is absent or the store has failed.
+func (r *Replica) getValue(key byte) []byte {
+	value, err := r.store.Get([]byte{key})
+	r.checkStorageError(err)
+	return value
+}
+
 func (r *Replica) putValue(key, value []byte) {
 	batch := r.store.NewBatch()
 	batch.Put(key, value)
@@ -188,8 +219,11 @@ func (r *Replica) isMember(membership *cluster.Membership) bool {
 	return membership.Keys[r.self].Equal(r.config.Key.Public())
 }
 
-// IsReady reports whether the ledger is recent enough to answer clients.
-func (r *Replica) IsReady() bool { return r.ready }
+// IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
+// remain uncertified is not ready, because its peers may be on another ledger.
+func (r *Replica) IsReady() bool {
+	return r.ready && r.GetLogProblem() == nil && !r.certificationProgress.isStalled
+}
 
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
 func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }

@@ -5,203 +5,172 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
-	// minResponseBytes is the least that a response must carry unless it is the last one to its
-	// request. It keeps a faulty peer from prolonging a transfer with valid but tiny responses.
-	minResponseBytes = 64 << 10
 	// A response waits for a round and an fsync of its sender, so a transfer keeps about 8 MiB
-	// requested. The peer answers in order, and each response renews the timeout.
+	// requested. The peer answers in order.
 	maxRequestedChunks  = 8
 	maxRequestedRecords = 4 * logSegmentRecords
+	// A response that ends inside a segment with fewer than minContinuedResponseBytes has no successor.
+	minContinuedResponseBytes = 64 << 10
+	// initialSnapshotBytesPerSecond lengthens the first turns for a large snapshot.
+	initialSnapshotBytesPerSecond = 16 << 20
+	// maxTurnDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
+	maxTurnDoublings = 6
 )
 
-// transfer replaces the ledger's state with a certified snapshot when peers have pruned the
-// blocks that it needs. The snapshot is fetched first, because peers soon prune it too, and then
-// the log records up to it, which they keep for ever. Both are verified against the certified
-// checkpoint before they reach the ledger.
+type transferState int
+
+const (
+	transferAwaitingOffer transferState = iota
+	transferFetchingSnapshot
+	transferFetchingRecords
+)
+
+// transfer downloads a certified snapshot when peers have pruned the blocks that the replica needs.
+// It fetches the snapshot first, because peers soon prune it too, and then the log records up to it,
+// which they keep for ever. It verifies both against the certified checkpoint, and leaves all
+// changes of the ledger to its caller.
+//
+// Peers take turns, and no response extends a turn, so a Byzantine peer that answers correctly but
+// slowly wastes only its own. The snapshot's digest covers the whole body, so one peer must supply
+// all of it within its turn. A turn for records makes requests during its first half, and awaits the
+// last responses during the second. Turns double in length whenever more than f peers, and hence an
+// honest one, have been too slow. They therefore adapt to a slow link, and f peers cannot inflate them.
 type transfer struct {
-	target Certified
-	body   []byte
-	// hasBody means that body matches the digest in target.
-	hasBody bool
-	fetch   fetcher
-	// requestedEnd is the byte offset, or with hasBody the record index, up to which fetch.peer was asked.
+	state      transferState
+	faultLimit int
+	// offered is the newest certified snapshot that a peer has offered. It becomes the target at the
+	// start of the next turn, unless the target's body is complete.
+	offered, target Certified
+	body            []byte
+
+	fetch fetcher
+	// isTurnOpen holds while fetch.peer owes a response. lastRequestTime is the middle of its turn.
+	isTurnOpen      bool
+	lastRequestTime time.Duration
+	// slowPeers holds the peers that have missed a deadline since the last of turnDoublings.
+	slowPeers     replicaset.Set
+	turnDoublings int
+	// recordSources holds the peers that were asked for records and have sent no invalid ones since.
+	recordSources replicaset.Set
+	// requestedEnd is the byte offset or the record index up to which fetch.peer was asked.
 	requestedEnd uint64
-	// offeredAt limits each peer to one verified offer per half tick.
-	offeredAt map[int]time.Duration
+	// offerTimes limits each peer to one verified offer per half tick.
+	offerTimes map[int]time.Duration
 }
 
-func (r *Replica) startTransfer() {
-	r.transfer = &transfer{fetch: fetcher{peer: r.self}, offeredAt: map[int]time.Duration{}}
-	r.requestSnapshotOffers()
+// transferEffects is the work that a transfer hands to the replica.
+type transferEffects struct {
+	// requests are for the peer whose turn it is.
+	requests []*wire.PeerMessage
+	// records are verified against the target, and reach beyond the log.
+	records *merklelog.Range
+	// isRejected means that the response has failed verification.
+	isRejected bool
 }
 
-func (r *Replica) requestSnapshotOffers() {
-	if !r.transfer.hasBody {
-		request := &wire.PeerMessage_SnapshotOfferRequest{SnapshotOfferRequest: &wire.SnapshotOfferRequest{}}
-		r.sendMessage(Broadcast, &wire.PeerMessage{Kind: request})
+// startTurn follows the selection of fetch.peer.
+func (t *transfer) startTurn(now time.Duration, logSize uint64) transferEffects {
+	t.requestedEnd, t.isTurnOpen = 0, true
+	if t.state == transferFetchingRecords {
+		halfTurn := fetchTimeout << t.turnDoublings
+		t.lastRequestTime, t.fetch.deadline = now+halfTurn, now+2*halfTurn
+		t.recordSources.Add(t.fetch.peer)
+		return t.requestRecords(logSize)
 	}
+	t.state, t.target, t.body = transferFetchingSnapshot, t.offered, nil
+	initialTurn := fetchTimeout + time.Duration(t.target.StateLength/initialSnapshotBytesPerSecond)*time.Second
+	t.fetch.deadline = now + initialTurn<<t.turnDoublings
+	return t.requestChunks()
 }
 
-// isAhead reports whether installing the snapshot would move the ledger forward.
-func (r *Replica) isAhead(snapshot checkpoint.Checkpoint) bool {
-	return snapshot.StateLength > 0 && snapshot.Size >= r.ledger.GetLogSize() &&
-		(snapshot.CommitIndex > r.ledger.GetCommitIndex() || r.ledger.IsImporting())
-}
-
-// handleSnapshotOffer moves to a newer snapshot unless a download is under way.
-func (r *Replica) handleSnapshotOffer(peer int, offer *wire.SnapshotOffer) {
-	t := r.transfer
-	if t == nil || t.hasBody || len(t.body) > 0 {
+// expireTurn must precede the selection of the next peer.
+func (t *transfer) expireTurn(now time.Duration) {
+	if !t.isTurnOpen || now < t.fetch.deadline {
 		return
 	}
-	claimed, err := checkpoint.ParseUnverified(offer.GetCheckpoint())
-	if err != nil || claimed.CommitIndex <= t.target.CommitIndex || !r.isAhead(claimed) {
-		return
-	}
-	if last, found := t.offeredAt[peer]; found && r.now-last < tickInterval/2 {
-		return
-	}
-	t.offeredAt[peer] = r.now
-	if r.extendEpochs(offer.EpochCertificates) == nil {
-		if certified, ok := r.verifyNote(offer.Checkpoint); ok {
-			t.target = certified
-			t.fetch.abandonPeer()
-			return
-		}
-	}
-	r.counters.RejectedResponses++
-}
-
-func (r *Replica) advanceTransfer() {
-	t := r.transfer
-	switch {
-	case t == nil:
-	case r.isCaughtUp():
-		// A peer still had the blocks.
-		r.transfer = nil
-	case t.target.Note == nil:
-	case !r.isAhead(t.target.Checkpoint):
-		r.transfer = nil
-	case t.hasBody && r.ledger.GetLogSize() == t.target.Size:
-		r.installSnapshot()
-	case !r.selectPeer(&t.fetch, isAnyStatus):
-		// Every peer is asked in turn, whatever its status: the honest signers of the target hold
-		// its data, but faulty peers may be the only ones that know it to be certified.
-	case t.hasBody:
-		t.requestedEnd = 0
-		r.requestRecords()
-	default:
-		// The digest covers only the whole body, so all chunks come from one peer.
-		t.body, t.requestedEnd = nil, 0
-		r.requestSnapshotChunks()
+	t.isTurnOpen = false
+	if t.slowPeers.Add(t.fetch.peer); t.slowPeers.Count() > t.faultLimit {
+		t.slowPeers, t.turnDoublings = 0, min(t.turnDoublings+1, maxTurnDoublings)
 	}
 }
 
-func (r *Replica) requestSnapshotChunks() {
-	t := r.transfer
-	t.fetch.deadline = r.now + fetchTimeout
+func (t *transfer) requestChunks() (effects transferEffects) {
 	end := min(t.target.StateLength, uint64(len(t.body))+maxRequestedChunks*ledger.SnapshotChunkBytes)
 	for ; t.requestedEnd < end; t.requestedEnd += ledger.SnapshotChunkBytes {
 		request := &wire.SnapshotChunkRequest{CommitIndex: t.target.CommitIndex, Offset: t.requestedEnd}
-		r.sendMessage(t.fetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
+		effects.requests = append(effects.requests, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
 	}
+	return effects
 }
 
-func (r *Replica) handleSnapshotChunk(peer int, chunk *wire.SnapshotChunk) {
-	t := r.transfer
-	if t == nil || t.hasBody || !t.fetch.isAwaiting(peer, r.now) ||
+func (t *transfer) addChunk(now time.Duration, peer int, chunk *wire.SnapshotChunk) (effects transferEffects) {
+	if t.state != transferFetchingSnapshot || !t.fetch.isAwaiting(peer, now) ||
 		chunk.GetCommitIndex() != t.target.CommitIndex || chunk.GetOffset() != uint64(len(t.body)) {
-		return
+		return effects
 	}
 	t.body = append(t.body, chunk.Data...)
 	switch isComplete := uint64(len(t.body)) >= t.target.StateLength; {
-	case len(chunk.Data) == 0:
-		t.body = nil
-		r.skipPeer(&t.fetch)
-	case !isComplete && len(chunk.Data) == ledger.SnapshotChunkBytes:
-		r.requestSnapshotChunks()
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
-		t.hasBody = true
-		t.fetch.abandonPeer()
+		t.state = transferFetchingRecords
+		t.completeTurn()
+	case !isComplete && len(chunk.Data) == ledger.SnapshotChunkBytes:
+		effects = t.requestChunks()
 	default:
-		t.body = nil
-		r.rejectResponse(&t.fetch)
+		// Empty data means that the peer lacks the snapshot.
+		t.body, effects.isRejected = nil, len(chunk.Data) > 0
+		t.abortTurn(now)
 	}
+	return effects
 }
 
-func (r *Replica) requestRecords() {
-	t, logSize := r.transfer, r.ledger.GetLogSize()
-	t.fetch.deadline = r.now + fetchTimeout
+func (t *transfer) requestRecords(logSize uint64) (effects transferEffects) {
 	end := min(t.target.Size, logSize+maxRequestedRecords)
 	for t.requestedEnd = max(t.requestedEnd, logSize); t.requestedEnd < end; t.requestedEnd = computeSegmentEnd(t.requestedEnd) {
 		request := &wire.LogRequest{FirstIndex: t.requestedEnd, TreeSize: t.target.Size}
-		r.sendMessage(t.fetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
+		effects.requests = append(effects.requests, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
 	}
+	return effects
 }
 
-func (r *Replica) handleLogResponse(peer int, response *wire.LogResponse) {
-	t := r.transfer
-	if t == nil || !t.hasBody || !t.fetch.isAwaiting(peer, r.now) || !r.isAhead(t.target.Checkpoint) {
-		return
+// addRecords assumes that the caller appends the returned records to its log of logSize records. It
+// also takes a response that arrives after its turn, because a slow link has already carried it.
+func (t *transfer) addRecords(now time.Duration, peer int, logRange *wire.LogRange, logSize uint64) (effects transferEffects) {
+	if !t.recordSources.Contains(peer) {
+		return effects
 	}
-	logRange, logSize := response.GetRange(), r.ledger.GetLogSize()
+	end := logRange.GetFirstIndex() + uint64(len(logRange.GetRecords()))
 	// A gap means that the peer dropped a request, or reached the byte limit of one.
-	if len(logRange.GetRecords()) == 0 || logRange.FirstIndex > logSize {
-		r.skipPeer(&t.fetch)
-		return
+	isUsable := len(logRange.GetRecords()) > 0 && logRange.FirstIndex <= logSize
+	if isUsable && end > logSize {
+		var err error
+		if effects.records, err = merklelog.VerifyRange(logRange, t.target.Size, t.target.Root); err != nil {
+			effects.isRejected, isUsable = true, false
+			t.recordSources.Remove(peer)
+		}
 	}
-	end := logRange.FirstIndex + uint64(len(logRange.Records))
-	if end <= logSize {
-		// Commits have extended the log since the request.
-		return
+	switch {
+	case !t.isTurnOpen || !t.fetch.isAwaiting(peer, now):
+	case !isUsable:
+		t.abortTurn(now)
+	case end%logSegmentRecords != 0 && logRange.SizeVT() < minContinuedResponseBytes:
+		t.completeTurn()
+	case now < t.lastRequestTime:
+		effects.requests = t.requestRecords(max(end, logSize)).requests
+	case end >= t.requestedEnd:
+		t.completeTurn()
 	}
-	if _, err := merklelog.VerifyRange(logRange, t.target.Size, t.target.Root); err != nil {
-		r.rejectResponse(&t.fetch)
-		return
-	}
-	r.leaveConsensus()
-	r.checkStorageError(r.ledger.ImportRecords(logRange.Records[logSize-logRange.FirstIndex:]))
-	if end < t.target.Size && (end%logSegmentRecords == 0 || logRange.SizeVT() >= minResponseBytes) {
-		r.requestRecords()
-	} else {
-		t.fetch.abandonPeer()
-	}
+	return effects
 }
 
-func (r *Replica) rejectResponse(f *fetcher) {
-	r.counters.RejectedResponses++
-	r.skipPeer(f)
-}
+func (t *transfer) completeTurn() { t.isTurnOpen, t.fetch.deadline = false, 0 }
 
-// skipPeer moves to the next peer after a pause, in case every peer gives the same answer.
-func (r *Replica) skipPeer(f *fetcher) { f.deadline = min(f.deadline, r.now+tickInterval/10) }
-
-// leaveConsensus precedes any change to the ledger that does not come from a commit.
-func (r *Replica) leaveConsensus() {
-	r.stopOrdering()
-	r.ready = false
-	r.certifier.pending = nil
-}
-
-func (r *Replica) installSnapshot() {
-	target, body := r.transfer.target, r.transfer.body
-	r.transfer = nil
-	r.leaveConsensus()
-	if !r.checkStorageError(r.ledger.InstallSnapshot(body)) {
-		return
-	}
-	r.counters.StateTransfers++
-	r.snapshots = nil
-	r.expiry.recordProgress(r.now)
-	r.closeSkippedSubjects()
-	r.adoptSnapshot()
-	r.adoptCertified(target)
-	r.pruneBefore(r.snapshots[0])
-	r.startEpoch()
+func (t *transfer) abortTurn(now time.Duration) {
+	t.isTurnOpen = false
+	t.fetch.skipPeer(now)
 }

@@ -39,8 +39,8 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	require.NoError(t, r.ledger.ImportRecords(records[:initialCount]))
 
 	target := checkpoint.Checkpoint{Size: recordCount, Root: source.ledger.GetLogRoot(), CommitIndex: 1, StateLength: 1}
-	r.transfer = &transfer{target: Certified{Checkpoint: target}, hasBody: true, fetch: fetcher{peer: faultyPeer}}
-	r.requestRecords()
+	r.transfer = &transfer{target: Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
+	r.applyTransferEffects(r.transfer.startTurn(0, initialCount))
 	servedCount := 0
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
 		source.output.Messages = nil
@@ -59,13 +59,13 @@ func TestTransferPipelinesSnapshotChunks(t *testing.T) {
 	body := make([]byte, (maxRequestedChunks+2)*ledger.SnapshotChunkBytes+7)
 	target := checkpoint.Checkpoint{CommitIndex: 1, StateLength: uint64(len(body)), StateDigest: sha256.Sum256(body)}
 	r, _ := openReplica(t)
-	r.transfer = &transfer{target: Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
-	r.requestSnapshotChunks()
+	r.transfer = &transfer{offered: Certified{Checkpoint: target}, fetch: fetcher{peer: faultyPeer}}
+	r.applyTransferEffects(r.transfer.startTurn(0, 0))
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
 		offset := request.GetSnapshotChunkRequest().Offset
 		chunk := &wire.SnapshotChunk{CommitIndex: 1, Offset: offset, Data: body[offset:min(offset+ledger.SnapshotChunkBytes, target.StateLength)]}
 		return []Message{{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}}}}
 	})
-	require.True(t, r.transfer.hasBody)
+	require.Equal(t, transferFetchingRecords, r.transfer.state)
 	require.Equal(t, 2, roundTripCount)
 }

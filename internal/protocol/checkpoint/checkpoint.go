@@ -53,14 +53,15 @@ func ParseUnverified(signedNote []byte) (Checkpoint, error) {
 	if separator < 0 || len(signedNote) > maxNoteBytes {
 		return Checkpoint{}, fmt.Errorf("checkpoint is not a signed note of at most %d bytes", maxNoteBytes)
 	}
-	parsed, err := parseText(signedNote[:separator+1])
+	parsed, err := ParseText(signedNote[:separator+1])
 	if err != nil {
 		return Checkpoint{}, fmt.Errorf("checkpoint text is malformed: %w", err)
 	}
 	return parsed, nil
 }
 
-func parseText(text []byte) (parsed Checkpoint, err error) {
+// ParseText is the inverse of FormatText.
+func ParseText(text []byte) (parsed Checkpoint, err error) {
 	reader := bytes.NewReader(text)
 	var root, stateDigest string
 	if _, err = fmt.Fscanf(reader, textFormat, &parsed.Origin, &parsed.Size, &root, &parsed.CommitIndex, &parsed.Epoch); err != nil {

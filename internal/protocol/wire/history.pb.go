@@ -111,9 +111,10 @@ type HistoryState struct {
 	LossAcceptance []byte `protobuf:"bytes,1,opt,name=loss_acceptance,json=lossAcceptance,proto3" json:"loss_acceptance,omitempty"`
 	// The node's log includes every checkpoint of the report.
 	IncludesCheckpoints bool `protobuf:"varint,2,opt,name=includes_checkpoints,json=includesCheckpoints,proto3" json:"includes_checkpoints,omitempty"`
-	// The executed log, certified or not.
-	LogSize uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
-	LogRoot []byte `protobuf:"bytes,4,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// The executed log, certified or not. During a state transfer only its size is set.
+	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	LogSize     uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogRoot     []byte `protobuf:"bytes,4,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
 	// The SHA-256 digest of each epoch record in that log, from epoch 1.
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
 	// Why the node's log keeps it from signing, and the remedy; empty if it does not.
@@ -166,6 +167,13 @@ func (x *HistoryState) GetIncludesCheckpoints() bool {
 	return false
 }
 
+func (x *HistoryState) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
 func (x *HistoryState) GetLogSize() uint64 {
 	if x != nil {
 		return x.LogSize
@@ -206,10 +214,11 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x12epoch_certificates\x18\x03 \x03(\fR\x11epochCertificates\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
-	"isStarting\"\xdf\x01\n" +
+	"isStarting\"\x82\x02\n" +
 	"\fHistoryState\x12'\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fR\x0elossAcceptance\x121\n" +
-	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12\x19\n" +
+	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x19\n" +
 	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12\x19\n" +
 	"\blog_root\x18\x04 \x01(\fR\alogRoot\x12#\n" +
 	"\repoch_digests\x18\x05 \x03(\fR\fepochDigests\x12\x18\n" +

@@ -1,0 +1,103 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+)
+
+const (
+	restoreInstruction = "follow \"Restore the whole cluster\" in docs/runbooks.md: start the nodes that hold the newest data, " +
+		"or, if that data is lost, run `quorate admin accept-loss`"
+	wipeInstruction   = "move this node's data directory away and restart the node"
+	replayInstruction = "if the binary has changed, run the one that wrote the data directory; otherwise " + wipeInstruction
+)
+
+// Conflict is the evidence that this replica's log contradicts a signed statement.
+type Conflict struct {
+	// Description names the cause and the remedy.
+	Description string `json:"description"`
+	// LocalCheckpoint is the unsigned text of the checkpoint that this replica has computed.
+	LocalCheckpoint string `json:"local_checkpoint"`
+
+	// The statement is a quorum-signed note, a text that this replica signed before its restart, the
+	// admin's loss acceptance, or a stored record that the replay has derived differently.
+	CertifiedCheckpoint string                     `json:"certified_checkpoint,omitzero"`
+	SignedCheckpoint    string                     `json:"signed_checkpoint,omitzero"`
+	LossAcceptance      *checkpoint.LossAcceptance `json:"loss_acceptance,omitzero"`
+	StoredRecord        []byte                     `json:"stored_record,omitzero"`
+	ReplayedRecord      []byte                     `json:"replayed_record,omitzero"`
+}
+
+func (c *Conflict) Error() string { return c.Description }
+
+func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Conflict {
+	return &Conflict{
+		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; "+
+			"if the other nodes are ready, %s; otherwise %s", certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, wipeInstruction, restoreInstruction),
+		LocalCheckpoint: string(local.FormatText()), CertifiedCheckpoint: string(certified.Note),
+	}
+}
+
+// haltOnConflict keeps the replica from signing and from answering clients, also after a restart.
+// It keeps running, so that it can show the evidence to its peers and receive a loss acceptance.
+func (r *Replica) haltOnConflict(conflict *Conflict) {
+	if r.guard.conflict == nil {
+		r.guard.conflict, r.output.Sync = conflict, true
+		r.putValue([]byte{keyConflict}, conflict.encodeJSON())
+	}
+}
+
+func (c *Conflict) encodeJSON() []byte {
+	encoded, err := json.Marshal(c)
+	if err != nil {
+		panic(err) // Only invalid UTF-8 can fail, and a verified note has none.
+	}
+	return encoded
+}
+
+// failReplay ends this incarnation. Unlike haltOnConflict it leaves no mark, because the stored
+// data is intact and the previous binary can replay it.
+func (r *Replica) failReplay(signed checkpoint.Checkpoint) {
+	r.checkStorageError(&Conflict{
+		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
+		LocalCheckpoint: string(r.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
+	})
+}
+
+// describeFailure returns the error that has ended this incarnation.
+func (r *Replica) describeFailure() error {
+	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](r.err); found {
+		conflict := &Conflict{
+			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(r.buildCheckpoint().FormatText()),
+			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,
+		}
+		if signed := r.guard.unreplayed; signed != nil {
+			conflict.SignedCheckpoint = string(signed.FormatText())
+		}
+		return conflict
+	}
+	if _, found := errors.AsType[*Conflict](r.err); found {
+		return r.err
+	}
+	return fmt.Errorf("storage failed: %w", r.err)
+}
+
+// GetLogProblem returns nil unless the replica is halted because of its log. The error names the
+// remedy. It is a *Conflict if the log contradicts a signed statement; otherwise the log lacks
+// certified records that no peer has supplied.
+func (r *Replica) GetLogProblem() error {
+	switch {
+	case r.guard.conflict != nil:
+		return r.guard.conflict
+	case r.logProgress.isStalled:
+		return errLogIncomplete
+	}
+	return nil
+}
+
+var errLogIncomplete = errors.New("this node's log lacks certified records, and no running peer has supplied them; if that lasts, " + restoreInstruction)

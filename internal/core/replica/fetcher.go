@@ -1,0 +1,36 @@
+package replica
+
+import "time"
+
+// fetcher asks one peer at a time, in rotation, so a faulty peer only causes delay.
+type fetcher struct {
+	peer int
+	// deadline ends the turn of peer.
+	deadline time.Duration
+}
+
+// fetchTimeout covers one response of a few MiB.
+const fetchTimeout = 2 * time.Second
+
+// selectPeer moves f to the next peer with a recent status, if the previous turn has ended. It
+// reports whether the caller should start a turn.
+func (r *Replica) selectPeer(f *fetcher) bool {
+	if r.now < f.deadline {
+		return false
+	}
+	for offset := 1; offset <= len(r.peers); offset++ {
+		if peer := (f.peer + offset) % len(r.peers); r.getStatus(peer) != nil {
+			f.peer = peer
+			return true
+		}
+	}
+	return false
+}
+
+// isAwaiting reports whether it is the turn of peer.
+func (f *fetcher) isAwaiting(peer int, now time.Duration) bool {
+	return peer == f.peer && now < f.deadline
+}
+
+// skipPeer ends the turn after a pause, in case every peer gives the same answer.
+func (f *fetcher) skipPeer(now time.Duration) { f.deadline = min(f.deadline, now+tickInterval/10) }

@@ -1,0 +1,72 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/google/renameio/v2"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+// ConflictFileName is the file in the data directory that holds the evidence of a conflict.
+const ConflictFileName = "conflict.json"
+
+// ExchangeHistory is the only client call that a node answers while it is not ready, because a
+// client's checkpoint must reach it before it signs, and a loss acceptance while it is halted.
+func (s *clientService) ExchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	n := s.node
+	if !n.isClientKey(transport.GetCallerKey(ctx)) {
+		return nil, errNotClient
+	}
+	if size := report.SizeVT(); size > replica.MaxHistoryReportBytes {
+		return nil, status.Errorf(codes.InvalidArgument, "the report has %d bytes; the limit is %d", size, replica.MaxHistoryReportBytes)
+	}
+	if err := s.queries.Acquire(ctx, 1); err != nil {
+		return nil, status.FromContextError(err).Err()
+	}
+	defer s.queries.Release(1)
+	defer n.wakeLoop()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	state, err := n.replica.ExchangeHistory(report)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return state, nil
+}
+
+// reportLogProblem follows each change of the replica's log problem.
+func (n *node) reportLogProblem(current *view) {
+	if current.logProblem == nil {
+		n.logger.Info("the node is no longer halted", "log_size", current.logSize)
+		return
+	}
+	n.logger.Error("the node is halted", "log_size", current.logSize, "error", current.logProblem)
+	n.saveConflict(current.logProblem)
+}
+
+// saveConflict writes the evidence in err, if it has any, to the data directory.
+func (n *node) saveConflict(err error) {
+	conflict, found := errors.AsType[*replica.Conflict](err)
+	if !found {
+		return
+	}
+	path := filepath.Join(n.dataDirectory, ConflictFileName)
+	encoded, err := json.Marshal(conflict, jsontext.WithIndent("  "))
+	if err == nil {
+		err = renameio.WriteFile(path, append(encoded, '\n'), 0o600)
+	}
+	if err != nil {
+		n.logger.Error("cannot save the evidence of the conflict", "error", err)
+	} else {
+		n.logger.Warn("saved the evidence of the conflict", "path", path)
+	}
+}
