@@ -149,12 +149,12 @@ func (v *Verifier) openCertificate(certificate *Certificate) (certified, error) 
 	if err != nil {
 		return certified{}, err
 	}
-	switch {
-	case entry.Decision != nil:
-		if owner := v.config.GetOrigin(v.config.FindCommittee(entry.Decision.ClaimID)); owner != membership.Origin {
-			return certified{}, fmt.Errorf("claim %s belongs to committee %s, but %s certified it", entry.Decision.ClaimID, owner, membership.Origin)
+	if claimID, _, isInHistory := entry.GetHistoryPosition(); isInHistory {
+		if owner := v.config.GetOrigin(v.config.FindCommittee(claimID)); owner != membership.Origin {
+			return certified{}, fmt.Errorf("claim %s belongs to committee %s, but %s certified it", claimID, owner, membership.Origin)
 		}
-	case entry.Exclusion != nil:
+	}
+	if entry.Exclusion != nil {
 		if err := checkExclusion(entry.Exclusion, memberships); err != nil {
 			return certified{}, err
 		}

@@ -33,7 +33,7 @@ export function verifyCertificate(cluster, certificate) {
   }
 
   const record = openRecord(certificate, origin, epochs.length, keys);
-  if (record.kind === "decision") {
+  if (record.kind === "decision" || record.kind === "resolution") {
     const position = computeHash(Buffer.from(record.claim_id.split("~")[0])).readBigUInt64BE();
     if (Number(position * BigInt(cluster.committees.length) >> 64n) !== committee) throw new Error("another committee owns the claim ID");
   }

@@ -122,6 +122,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	defer fail(nil)
 	n.relay = transport.NewRelay(config.Replica, config.Key, config.PeerAddresses)
 	defer n.relay.Close()
+	n.relay.SentBytes = n.metrics.sentBytes.WithLabelValues("relay")
+	n.relay.ReportTunnel = func(peer, firstHop int) {
+		n.logger.Warn("peer is reachable only through another node", "peer", peer, "through", firstHop)
+	}
 	n.rationales, err = rationale.Open(rationale.Config{
 		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
 		Relay: n.relay, DialOptions: n.listDialOptions(),
