@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"encoding/binary"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -185,7 +186,8 @@ func (a *attack) signEdited(ruleIndex int, draft block.Draft) *block.Block {
 	rule := &a.rules[ruleIndex]
 	if rule.KeepsIncarnation {
 		draft.Incarnation = a.machines[draft.Author].process.incarnation
-		draft.Items = append(draft.Items, []byte{})
+		// The ledger ignores this item, which makes every version differ.
+		draft.Items = append(draft.Items, binary.BigEndian.AppendUint64(nil, uint64(a.forgedBytes)))
 	}
 	a.editParents(ruleIndex, &draft)
 	if rule.FalsifiesClocks {

@@ -60,6 +60,10 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 // observeProcess checks the state of p when an output leaves it. Before that, its state may rest
 // on an own block that a crash erases.
 func (s *simulation) observeProcess(p *process) {
+	if s.observeFork != nil {
+		s.observeFork(p)
+		return
+	}
 	m, state, previous := p.machine, p.GetLedger(), p.observed
 	p.observed = observation{
 		commitIndex: state.GetCommitIndex(), logSize: state.GetLogSize(), certifiedIndex: p.GetCertified().CommitIndex,

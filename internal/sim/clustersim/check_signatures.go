@@ -70,7 +70,7 @@ func newSignatureHistory() signatureHistory {
 
 // observeMessage checks the first transmission of each signature of an honest process.
 func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
-	if p.machine.adversary != nil {
+	if p.machine.adversary != nil || s.observeFork != nil {
 		return
 	}
 	if signature := content.GetCheckpointSignature(); signature != nil {
@@ -83,6 +83,9 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		s.checkAcknowledgement(p, acknowledgement)
 	}
 	if sent := s.decodeBlock(content); sent != nil {
+		if s.machines[sent.Author].adversary != nil {
+			s.countCoverage(CoverageRelayedByzantineBlock, 1)
+		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
 			s.checkVotes(p, sent)

@@ -47,6 +47,8 @@ type process struct {
 	// clockOffset makes the monotonic clocks of processes unrelated.
 	clockOffset time.Duration
 	resumeTime  time.Duration
+	// hasTimedOut holds while the peers of a paused process consider it disconnected.
+	hasTimedOut bool
 	connected   []bool
 
 	// isBusy holds while the event loop computes or syncs an output.
@@ -108,6 +110,7 @@ func (s *simulation) startMachine(m *machine) {
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval}, EpochCertificates: m.epochCertificates,
+		ColdStartWait: s.parameters.coldStartWait,
 		// Replicas with an even index keep the default, which no simulated run reaches.
 		TransferLagRecords: uint64(m.index % 2),
 	}, m.store, s.getClock(p))

@@ -159,7 +159,7 @@ func (s *simulation) scheduleConnectionUpdate(maxDelay time.Duration) {
 func (s *simulation) updateConnections(p *process) {
 	connected := make([]bool, len(p.connected))
 	for _, m := range s.listMachines(isRunning) {
-		connected[m.index] = connected[m.index] || s.isLinked(p, m.process) && s.isLinked(m.process, p)
+		connected[m.index] = connected[m.index] || !m.process.hasTimedOut && s.isLinked(p, m.process) && s.isLinked(m.process, p)
 	}
 	for peer := range connected {
 		if connected[peer] != p.connected[peer] {

@@ -32,7 +32,7 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		}
 		complete := slices.Clone(counted)
 		for replica, replies := range r.client.submissions[entry.Decision.ClaimDigest].replies {
-			if !r.byzantine.Contains(replica) && replies[0].Latency <= maxModelLatency {
+			if !(r.byzantine | r.impaired).Contains(replica) && replies[0].Latency <= maxModelLatency {
 				complete[replica] = replies[0].Verdict
 			}
 		}

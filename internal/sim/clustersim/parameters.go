@@ -20,6 +20,7 @@ type parameters struct {
 	minRoundInterval time.Duration
 	leaderTimeout    time.Duration
 	expiry           time.Duration
+	coldStartWait    time.Duration
 
 	maxNetworkDelay time.Duration
 	maxSyncDelay    time.Duration
@@ -53,6 +54,7 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		minRoundInterval:  drawMilliseconds(10, 20, 20) * time.Duration(replicaCount),
 		leaderTimeout:     drawMilliseconds(20, 60, 300),
 		expiry:            drawMilliseconds(2000, 5000),
+		coldStartWait:     drawMilliseconds(0, 1000, 3000),
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),
 		maxInputDelay:     drawMilliseconds(1, 5, 15),
@@ -70,7 +72,7 @@ func buildProductionParameters(maxNetworkDelay time.Duration) parameters {
 	config := consensus.NewConfig(productionReplicaCount, 0)
 	return parameters{
 		replicaCount: productionReplicaCount, garbageDepth: config.GarbageDepth, minRoundInterval: config.MinRoundInterval,
-		leaderTimeout: config.MinLeaderTimeout, expiry: 20 * time.Second,
+		leaderTimeout: config.MinLeaderTimeout, expiry: 20 * time.Second, coldStartWait: 15 * time.Second,
 		maxNetworkDelay: maxNetworkDelay, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: time.Millisecond, bitsPerSecond: 1e9,
 	}
 }

@@ -71,6 +71,9 @@ type simulation struct {
 	// signatureCost is the CPU time of all signatures so far, if the simulation is metered.
 	signatureCost time.Duration
 
+	// observeFork is set by a script whose replicas may execute different logs. It replaces the
+	// checks of logs and signatures.
+	observeFork func(*process)
 	// exceedsFaultLimit is set by a script in which more than f replicas lose their disks.
 	exceedsFaultLimit bool
 	isHealed          bool

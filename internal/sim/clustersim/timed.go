@@ -29,7 +29,9 @@ const pollInterval = 10 * time.Millisecond
 type timedRun struct {
 	*simulation
 	byzantine replicaset.Set
-	claims    []*timedClaim
+	// impaired holds the honest replicas to which a script applies a fault. Their ballots may be late.
+	impaired replicaset.Set
+	claims   []*timedClaim
 	// lastCommits holds, by replica index, the last commit and the time since which the replica has
 	// been waiting for the next one.
 	lastCommits [productionReplicaCount]timedCommit
@@ -60,8 +62,13 @@ type measurement struct {
 	// MaxSentBytes and MaxCPUTime are those of the busiest honest replica.
 	MaxSentBytes int
 	MaxCPUTime   time.Duration
-	Duration     time.Duration
-	Outcomes     map[claim.Outcome]int
+	// MaxStepTime is the longest Advance of an honest replica.
+	MaxStepTime    time.Duration
+	ExclusionCount int
+	// RelayedForgeryCount is the number of times that an honest replica has served a Byzantine block.
+	RelayedForgeryCount int
+	Duration            time.Duration
+	Outcomes            map[claim.Outcome]int
 	// Mismatches describes the decisions that differ from the oracle's.
 	Mismatches []string
 }
@@ -109,7 +116,7 @@ func (r *timedRun) pollProgress() {
 	}
 	for _, m := range r.listMachines(isHonestMember) {
 		last := &r.lastCommits[m.index]
-		if !isRunning(m) {
+		if !isRunning(m) || r.impaired.Contains(m.index) {
 			last.time = r.now
 		} else if index := m.process.observed.commitIndex; !isOrderingDue || index != last.index {
 			*last = timedCommit{index, r.now}
@@ -127,7 +134,7 @@ func (r *timedRun) submitClaim(getReplies func(index int) ballotReplies) {
 	for index := range added.replies {
 		added.replies[index] = getReplies(index)
 	}
-	entries := r.listMachines(func(m *machine) bool { return isHonestMember(m) && isReady(m) && m.process.resumeTime <= r.now })
+	entries := r.listMachines(func(m *machine) bool { return isHonestMember(m) && isReady(m) && !r.impaired.Contains(m.index) })
 	if len(entries) == 0 {
 		r.failCheck(CheckLiveness, "no honest replica is ready\n%s", r.describeMachines())
 	}
@@ -147,8 +154,28 @@ func (r *timedRun) runLoad(interval, duration time.Duration, getReplies func(ind
 	}
 }
 
+// pauseReplicas stops the processes of replicas for duration. Their peers notice after maxDetectionDelay.
+func (r *timedRun) pauseReplicas(replicas replicaset.Set, duration time.Duration) {
+	for index := range replicas.All() {
+		p := r.machines[index].process
+		p.resumeTime = r.now + duration
+		r.scheduleAfter(min(maxDetectionDelay, duration), func() {
+			p.hasTimedOut = true
+			r.scheduleConnectionUpdate(0)
+		})
+		r.scheduleAfter(duration, func() {
+			p.hasTimedOut = false
+			r.scheduleConnectionUpdate(0)
+		})
+	}
+}
+
 func (r *timedRun) measureRun() measurement {
-	result := measurement{MaxPause: r.maxPause, Duration: r.now, Outcomes: map[claim.Outcome]int{}, Mismatches: r.compareWithOracle()}
+	result := measurement{
+		MaxPause: r.maxPause, Duration: r.now, ExclusionCount: r.report.Counts[CoverageExclusion],
+		RelayedForgeryCount: r.report.Counts[CoverageRelayedByzantineBlock],
+		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(),
+	}
 	for _, c := range r.claims {
 		result.MaxWait, result.MaxAdmissionDelay = max(result.MaxWait, c.wait), max(result.MaxAdmissionDelay, c.admissionDelay)
 		if c.isCertified {
@@ -157,6 +184,7 @@ func (r *timedRun) measureRun() measurement {
 	}
 	for _, m := range r.listMachines(isHonestMember) {
 		result.MaxSentBytes, result.MaxCPUTime = max(result.MaxSentBytes, m.egress.byteCount), max(result.MaxCPUTime, m.cpuTime)
+		result.MaxStepTime = max(result.MaxStepTime, m.maxStepTime)
 	}
 	return result
 }

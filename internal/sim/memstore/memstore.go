@@ -7,6 +7,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"unique"
+	"unsafe"
 
 	"github.com/google/btree"
 
@@ -36,7 +38,15 @@ const (
 )
 
 // row is immutable. In an undo log, a nil value means that the key was absent.
-type row struct{ key, value []byte }
+type row struct {
+	key, value []byte
+	// shared keeps a value of at least minSharedBytes available to other stores.
+	shared unique.Handle[string]
+}
+
+// minSharedBytes is the size from which all stores share equal values. Every replica of a
+// simulation stores the same blocks.
+const minSharedBytes = 16 << 10
 
 // Store implements kv.Store and is safe for concurrent use.
 type Store struct {
@@ -138,7 +148,8 @@ func (s *Store) applyRow(next row) row {
 	} else {
 		previous, _ = s.rows.ReplaceOrInsert(next)
 	}
-	return row{next.key, previous.value}
+	previous.key = next.key
+	return previous
 }
 
 // write is a Put, a Delete (nil value) or a DeleteRange (from key to the upper bound in value).
@@ -153,8 +164,13 @@ type batch struct {
 }
 
 func (b *batch) Put(key, value []byte) {
+	if len(value) >= minSharedBytes {
+		shared := unique.Make(unsafe.String(&value[0], len(value)))
+		b.writes = append(b.writes, write{row: row{bytes.Clone(key), unsafe.Slice(unsafe.StringData(shared.Value()), len(value)), shared}})
+		return
+	}
 	buffer := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-	b.writes = append(b.writes, write{row: row{buffer[:len(key):len(key)], buffer[len(key):]}})
+	b.writes = append(b.writes, write{row: row{key: buffer[:len(key):len(key)], value: buffer[len(key):]}})
 }
 
 func (b *batch) Delete(key []byte) {
@@ -162,7 +178,7 @@ func (b *batch) Delete(key []byte) {
 }
 
 func (b *batch) DeleteRange(lower, upper []byte) {
-	b.writes = append(b.writes, write{row{bytes.Clone(lower), bytes.Clone(upper)}, true})
+	b.writes = append(b.writes, write{row{key: bytes.Clone(lower), value: bytes.Clone(upper)}, true})
 }
 
 func (b *batch) Commit() error {
