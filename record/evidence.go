@@ -11,8 +11,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// EvidenceVersion is the version of the evidence format.
-const EvidenceVersion = 1
+// EvidenceVersion is the newest version of the evidence format. Evidence of version 1, which rules
+// version 1 produced, verifies too.
+const EvidenceVersion = 2
 
 // The values of Evidence.Kind.
 const (

@@ -1,6 +1,8 @@
 package record
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -25,6 +27,12 @@ type Status struct {
 	// ExclusionRecords holds the log index of every exclusion record.
 	ExclusionRecords []uint64            `json:"exclusion_records"`
 	ClientKeys       []cluster.ClientKey `json:"client_keys"`
+	// RulesVersion is the version of the replicated rules that the next admission pins.
+	RulesVersion uint32 `json:"rules_version"`
+	// Time is the time that the next record would carry.
+	Time time.Time `json:"time,omitzero"`
+	// RetentionHorizon is the time before which narratives, votes and rationales are dropped.
+	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
 }
 
 // Standing is "active", "abstaining" or "excluded" in JSON.

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -20,8 +21,8 @@ import (
 // decision rule yields the certified decision from them. A missing rationale is not an error; see
 // ListMissingRationales.
 func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
-	if bundle.Version != AuditVersion {
-		return fmt.Errorf("audit bundle version is %d; this release reads version %d", bundle.Version, AuditVersion)
+	if bundle.Version < 1 || bundle.Version > AuditVersion {
+		return fmt.Errorf("audit bundle version is %d; this release reads versions 1 to %d", bundle.Version, AuditVersion)
 	}
 	proven, err := v.openResult(&bundle.Result)
 	if err != nil {
@@ -32,15 +33,19 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 		return errors.New("claim is missing")
 	}
 	facts := bundle.Claim.GetFacts()
+	facts.History = bundle.History
 	if facts.ComputeDigest() != decided.ClaimDigest || facts.ID != decided.ClaimID || facts.Attempt != decided.Attempt {
 		return errors.New("claim does not match the certified claim_id, attempt and claim_digest")
 	}
-	if digest, err := hashPolicy(bundle.Policy); err != nil || digest != decided.PolicyDigest {
+	if digest, err := evidence.HashPolicy(bundle.Policy); err != nil || digest != decided.PolicyDigest {
 		return errors.Join(errors.New("policy does not match the certified policy_digest"), err)
 	}
-	policy, err := checker.ParsePolicy(bundle.Policy)
+	policy, err := checker.ParseAdoptedPolicy(bundle.Policy)
 	if err != nil {
 		return err
+	}
+	if len(bundle.Votes) == 0 && bundle.History != (claim.HistoryContext{}) {
+		return errors.New("history is present, but the bundle has no vote that signs it")
 	}
 	input, err := rebuildInput(bundle, proven.memberships)
 	if err != nil {
@@ -57,6 +62,9 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if !matchesDecision(recomputed, decided) {
 		return fmt.Errorf("the decision rule yields %+v, which differs from the certified decision", recomputed)
 	}
+	if explanation := rule.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
+		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
+	}
 	return nil
 }
 
@@ -66,31 +74,62 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	if len(inputs.Standings) != replicaCount || len(inputs.Awaited) != replicaCount {
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
-	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, Caution: inputs.Caution}
+	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, Caution: decision.Caution(inputs.Caution)}
 	for replica := range input.Ballots {
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}
-	subject := claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest)
-	voteHashes := make([][32]byte, replicaCount)
-	for index := range bundle.Votes {
-		auditVote := &bundle.Votes[index]
-		if index > 0 && auditVote.Replica <= bundle.Votes[index-1].Replica {
-			return decision.Input{}, fmt.Errorf("votes[%d] repeats a replica or is out of replica order", index)
+	subject := bundle.History.ExtendSubject(claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest))
+	firstVotes, err := verifyAuditVotes("votes", bundle.Votes, subject, memberships)
+	if err != nil {
+		return decision.Input{}, err
+	}
+	secondVotes, err := verifyAuditVotes("second_votes", bundle.SecondVotes, subject, memberships)
+	if err != nil {
+		return decision.Input{}, err
+	}
+	digests := make([]decision.BallotDigests, replicaCount)
+	incarnations := make([]uint64, replicaCount)
+	for index, vote := range firstVotes {
+		first := &bundle.Votes[index]
+		if decided.RulesVersion != 0 && vote.Ordinal > decision.FirstOrdinal {
+			return decision.Input{}, fmt.Errorf("votes[%d] has ordinal %d, so it is not a first ballot", index, vote.Ordinal)
 		}
-		vote, err := verifyAuditVote(auditVote, subject, memberships)
-		if err != nil {
-			return decision.Input{}, fmt.Errorf("votes[%d]: %w", index, err)
-		}
-		if !auditVote.Late {
-			ballot := &input.Ballots[auditVote.Replica]
-			ballot.Cast, ballot.Form = true, ParseVoteForm(vote)
-			voteHashes[auditVote.Replica] = sha256.Sum256(auditVote.Proof.Item)
+		digests[first.Replica].First, incarnations[first.Replica] = sha256.Sum256(first.Proof.Item), first.Proof.Header.Incarnation
+		if ballot := &input.Ballots[first.Replica]; !first.Late {
+			ballot.Cast, ballot.Form, ballot.Abstention = true, decision.ParseForm(vote), decision.ParseAbstention(vote)
 		}
 	}
-	if ComputeVotesDigest(input, voteHashes) != decided.VotesDigest {
+	for index, vote := range secondVotes {
+		second := &bundle.SecondVotes[index]
+		ballot := &input.Ballots[second.Replica]
+		if vote.Ordinal != decision.SecondOrdinal || !bytes.Equal(vote.FirstBallotDigest, digests[second.Replica].First[:]) ||
+			second.Proof.Header.Incarnation != incarnations[second.Replica] || !second.Late && !ballot.Cast {
+			return decision.Input{}, fmt.Errorf("second_votes[%d] is not a second ballot that follows the first ballot of replica %d", index, second.Replica)
+		}
+		if !second.Late {
+			ballot.SecondCast, ballot.SecondForm = true, decision.ParseForm(vote)
+			digests[second.Replica].Second = sha256.Sum256(second.Proof.Item)
+		}
+	}
+	if decision.ComputeVotesDigest(input, digests) != decided.VotesDigest {
 		return decision.Input{}, errors.New("the votes that are not late and the inputs do not match the certified votes_digest")
 	}
 	return input, nil
+}
+
+// verifyAuditVotes returns the signed vote of each element of the bundle's member that has name.
+func verifyAuditVotes(name string, auditVotes []AuditVote, subject claim.Digest, memberships []*cluster.Membership) ([]*wire.Vote, error) {
+	votes := make([]*wire.Vote, len(auditVotes))
+	for index := range auditVotes {
+		if index > 0 && auditVotes[index].Replica <= auditVotes[index-1].Replica {
+			return nil, fmt.Errorf("%s[%d] repeats a replica or is out of replica order", name, index)
+		}
+		var err error
+		if votes[index], err = verifyAuditVote(&auditVotes[index], subject, memberships); err != nil {
+			return nil, fmt.Errorf("%s[%d]: %w", name, index, err)
+		}
+	}
+	return votes, nil
 }
 
 func verifyAuditVote(auditVote *AuditVote, subject claim.Digest, memberships []*cluster.Membership) (*wire.Vote, error) {
@@ -98,7 +137,7 @@ func verifyAuditVote(auditVote *AuditVote, subject claim.Digest, memberships []*
 	if err != nil {
 		return nil, err
 	}
-	vote, err := verifyVote(&auditVote.Proof, auditVote.Replica, membership)
+	vote, err := evidence.VerifyVote(&auditVote.Proof, auditVote.Replica, membership)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +148,7 @@ func verifyAuditVote(auditVote *AuditVote, subject claim.Digest, memberships []*
 	if len(stated.ReasonCodes) == 0 {
 		stated.ReasonCodes = nil
 	}
-	if !reflect.DeepEqual(stated, newAnswer(vote)) {
+	if !reflect.DeepEqual(stated, evidence.NewAnswer(vote)) {
 		return nil, errors.New("answer differs from the signed vote")
 	}
 	if auditVote.RationaleBytes != nil && (auditVote.Rationale != nil || utf8.Valid(auditVote.RationaleBytes)) {

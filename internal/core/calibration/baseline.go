@@ -64,8 +64,8 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 	var representatives replicaset.Set
 	for index := range s.families[familyIndex].All() {
 		replica := s.stored.Replicas[index]
-		if scores.scored.Contains(index) {
-			updateRate(replica, scores.divergent.Contains(index), family.Baseline, span)
+		if scores.firstScored.Contains(index) {
+			updateRate(replica, scores.firstDivergent.Contains(index), family.Baseline, span)
 			updatePromptVersion(replica, votes[index].PromptVersion)
 		} else {
 			replica.UnscoredStreak = min(replica.UnscoredStreak+1, maxUnscoredStreak)

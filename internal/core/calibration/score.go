@@ -11,8 +11,12 @@ import (
 type claimScores struct {
 	// scored holds the replicas for which the other families had a plurality.
 	scored replicaset.Set
-	// divergent holds the scored replicas that disagree with that plurality.
+	// divergent holds the scored replicas that disagree with that plurality in either ballot. A claim
+	// counts once toward a standing, so that second ballots give a liar no larger allowance.
 	divergent replicaset.Set
+	// firstScored and firstDivergent cover the first ballots alone. Baselines use them, because second
+	// ballots are a biased sample: only dissenters cast them.
+	firstScored, firstDivergent replicaset.Set
 	// verdictBlockers and formBlockers hold the replicas whose dissent contested a verdict, or a
 	// full form, that would otherwise have committed.
 	verdictBlockers, formBlockers replicaset.Set
@@ -20,23 +24,46 @@ type claimScores struct {
 	isCodivergent bool
 }
 
-// scoreVotes compares each vote with the plurality of the other families. Standings do not
-// affect the plurality, so that a wrong standing cannot sustain itself.
 func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimScores {
-	var answered, approving replicaset.Set
+	var answered, revoted replicaset.Set
 	for replica := range votes {
 		vote := &votes[replica]
-		if vote.Cast && vote.Form.Verdict != claim.NoVerdict {
-			s.ballots[replica].Form = vote.Form
-			answered = answered.With(replica)
-			if vote.Form.Verdict == claim.Approve {
-				approving = approving.With(replica)
-			}
-		}
+		s.ballots[replica] = decision.Ballot{Form: vote.Form}
+		answered.SetMember(replica, vote.Cast && vote.Form.Verdict != claim.NoVerdict)
+		revoted.SetMember(replica, vote.Cast && vote.SecondForm.Verdict != claim.NoVerdict)
 	}
 	var grouping decision.Grouping
 	grouping.Build(s.ballots, answered, policy)
+	scores := s.scoreDivergence(votes, &grouping, answered, revoted, policy)
 
+	// Contests are judged as the decision rule judges them, on both ballots.
+	if revoted != 0 {
+		for replica := range revoted.All() {
+			s.ballots[replica].SecondForm = votes[replica].SecondForm
+		}
+		answered |= revoted
+		grouping.Build(s.ballots, answered, policy)
+	}
+	if answered == 0 {
+		return scores
+	}
+	leading := decision.NewFormCandidate(s.ballots, answered, grouping.FindLargestWindow(), policy)
+	rivals := leading.FindRivals(s.families, ^s.abstaining)
+	scores.isCodivergent = rivals&^s.abstaining != 0
+	scores.formBlockers = s.findBlockers(&leading, rivals)
+	// A verdict is judged only when no form commits.
+	if leading.Supporters.Count() < s.threshold || scores.formBlockers != 0 {
+		for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
+			candidate := decision.NewVerdictCandidate(s.ballots, answered, verdict)
+			scores.verdictBlockers |= s.findBlockers(&candidate, candidate.FindRivals(s.families, ^s.abstaining))
+		}
+	}
+	return scores
+}
+
+// scoreDivergence compares each ballot with the plurality of the other families' first ballots, which
+// grouping holds. Standings do not affect the plurality, so that a wrong standing cannot sustain itself.
+func (s *State) scoreDivergence(votes []Observation, grouping *decision.Grouping, answered, revoted replicaset.Set, policy *checker.Policy) claimScores {
 	var scores claimScores
 	for _, members := range s.families {
 		plurality := findPlurality(grouping.GetWindows(), answered&^members)
@@ -45,24 +72,16 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 			continue
 		}
 		reference := &votes[grouping.FindMedian(plurality)].Form
-		scores.scored |= members & answered
+		scores.scored |= members & (answered | revoted)
 		for replica := range (members & answered).All() {
-			if !decision.Agree(reference, &votes[replica].Form, policy) {
-				scores.divergent = scores.divergent.With(replica)
-			}
+			scores.firstDivergent.SetMember(replica, !decision.Agree(reference, &votes[replica].Form, policy))
+		}
+		for replica := range (members & revoted).All() {
+			scores.divergent.SetMember(replica, !decision.Agree(reference, &votes[replica].SecondForm, policy))
 		}
 	}
-	supporters := findPlurality(grouping.GetWindows(), answered)
-	rivals := s.findRivals(supporters, grouping.GetWindows())
-	scores.isCodivergent = s.families.CountRepresented(rivals&^s.abstaining) >= 2
-	scores.formBlockers = s.findBlockers(supporters, rivals)
-	// A verdict is judged only when no form commits.
-	if supporters.Count() < s.threshold || scores.formBlockers != 0 {
-		verdictGroups := []replicaset.Set{approving, answered &^ approving}
-		for _, group := range verdictGroups {
-			scores.verdictBlockers |= s.findBlockers(group, s.findRivals(group, verdictGroups))
-		}
-	}
+	scores.firstScored = scores.scored & answered
+	scores.divergent |= scores.firstDivergent
 	return scores
 }
 
@@ -83,25 +102,10 @@ func findPlurality(windows []replicaset.Set, voters replicaset.Set) replicaset.S
 	return plurality
 }
 
-// findRivals returns the replicas outside supporters that share a group with an active replica
-// of another family: those that contest the candidate, or would if they were active.
-func (s *State) findRivals(supporters replicaset.Set, groups []replicaset.Set) replicaset.Set {
-	var rivals replicaset.Set
-	for _, group := range groups {
-		dissenters := group &^ supporters
-		for _, members := range s.families {
-			if dissenters&^s.abstaining&^members != 0 {
-				rivals |= dissenters & members
-			}
-		}
-	}
-	return rivals
-}
-
 // findBlockers returns the rivals to hold responsible, if they prevent the commit of a candidate
 // that has t supporters. Two kinds of dissent are expected of honest replicas and are exempt.
-func (s *State) findBlockers(supporters, rivals replicaset.Set) replicaset.Set {
-	if rivals == 0 || supporters.Count() < s.threshold || (supporters&^s.abstaining).Count() > s.threshold+int(s.GetCaution()) {
+func (s *State) findBlockers(candidate *decision.Candidate, rivals replicaset.Set) replicaset.Set {
+	if rivals == 0 || candidate.Supporters.Count() < s.threshold || (candidate.FirstSupporters&^s.abstaining).Count() > s.threshold+int(s.GetCaution()) {
 		return 0
 	}
 	var driftedMembers replicaset.Set

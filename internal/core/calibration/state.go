@@ -26,11 +26,12 @@ const (
 	percent = oneVote / 100
 )
 
-// Observation is one replica's vote in a closed tally.
+// Observation holds one replica's ballots in a closed tally.
 type Observation struct {
-	Cast          bool
-	Form          claim.Form
-	PromptVersion string
+	Cast bool
+	// Form is the first ballot. SecondForm has claim.NoVerdict unless a second ballot answered.
+	Form, SecondForm claim.Form
+	PromptVersion    string
 	// Sequence increases with the order in which one replica's votes were delivered.
 	Sequence uint64
 }
@@ -135,7 +136,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 	scores := s.scoreVotes(votes, policy)
 	s.updateCodivergence(scores)
 	for family, members := range s.families {
-		if members&scores.scored == 0 {
+		if members&scores.firstScored == 0 {
 			continue
 		}
 		if recalibration, changed := s.updateBaseline(family, votes, scores); changed {

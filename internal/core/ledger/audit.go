@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -15,42 +16,54 @@ import (
 // ErrNoDecision means that the log has no decision at the requested index.
 var ErrNoDecision = errors.New("the log has no decision at this index")
 
-// BuildAudit returns the audit bundle of the decision at recordIndex, with the late votes so far,
-// and without the certificate and the rationales. It fails with ErrNoDecision or ErrNotArchived
+// ReadAudit returns the claim, the policy and the ballots behind the decision at recordIndex, with
+// the late ballots so far and without the rationales. It fails with ErrNoDecision or ErrNotArchived
 // if the node cannot build it; any other error is a storage failure.
-func (l *Ledger) BuildAudit(recordIndex uint64) (*verify.AuditBundle, error) {
+func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	decided, err := l.readDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := l.findTally(decided, recordIndex)
+	stored, err := l.findTally(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	bundle := &verify.AuditBundle{
-		Version: verify.AuditVersion,
-		Inputs:  verify.NewAuditInputs(l.buildRuleInput(stored.Input, nil)),
-		Result:  verify.Result{Decision: *decided},
-	}
-	if bundle.Claim, err = (&claimReader{ledger: l}).readClaim(stored); err != nil {
+	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(l.buildRuleInput(stored.Input, nil))}
+	if audit.Claim, err = (&claimReader{ledger: l}).readClaim(stored); err != nil {
 		return nil, err
 	}
-	if bundle.Policy, err = l.readPolicyDocument(decided.PolicyDigest); err != nil {
+	if audit.Claim.History, err = decodeHistoryContext(stored); err != nil {
 		return nil, err
 	}
-	for _, vote := range stored.Votes {
+	if audit.Policy, err = l.readPolicyDocument(decided.PolicyDigest); err != nil {
+		return nil, err
+	}
+	votes := slices.SortedStableFunc(slices.Values(stored.Votes), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
+	for _, vote := range votes {
 		proof, err := l.proveArchivedVote(vote)
 		if err != nil {
 			return nil, err
 		}
-		auditVote, err := verify.NewAuditVote(proof, !hasReplica(stored.Input.CastMask, int(vote.Replica)))
+		ballots, castMask := &audit.Votes, stored.Input.CastMask
+		if vote.IsSecond {
+			ballots, castMask = &audit.SecondVotes, stored.Input.SecondCastMask
+		}
+		auditVote, err := evidence.NewAuditVote(proof, !hasReplica(castMask, int(vote.Replica)))
 		if err != nil {
 			return nil, err
 		}
-		bundle.Votes = append(bundle.Votes, auditVote)
+		*ballots = append(*ballots, auditVote)
 	}
-	slices.SortFunc(bundle.Votes, func(left, right verify.AuditVote) int { return cmp.Compare(left.Replica, right.Replica) })
-	return bundle, nil
+	return audit, nil
+}
+
+// BuildAudit is ReadAudit as a bundle without a certificate.
+func (l *Ledger) BuildAudit(recordIndex uint64) (*verify.AuditBundle, error) {
+	audit, err := l.ReadAudit(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	return verify.NewAuditBundle(audit), nil
 }
 
 func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
@@ -66,12 +79,11 @@ func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
 	return nil, fmt.Errorf("record %d: %w", recordIndex, ErrNoDecision)
 }
 
-func (l *Ledger) findTally(decided *claim.Decision, recordIndex uint64) (*wire.Tally, error) {
-	open := l.talliesBySubject[claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest)]
-	if open != nil && open.RecordIndex != nil {
+func (l *Ledger) findTally(recordIndex uint64) (*wire.Tally, error) {
+	if open := l.talliesByRecordIndex[recordIndex]; open != nil {
 		return &wire.Tally{
 			ClaimLocation: open.ClaimLocation, SubmissionIndex: open.SubmissionIndex, Input: open.Input,
-			Votes: l.voteBuffer.convertLocations(open.votes),
+			HistoryContext: open.HistoryContext, Votes: l.voteBuffer.convertLocations(open.votes),
 		}, nil
 	}
 	value, err := l.store.Get(buildIndexKey(prefixTally, recordIndex))
@@ -101,22 +113,4 @@ func (l *Ledger) readPolicyDocument(digest claim.Digest) ([]byte, error) {
 		err = fmt.Errorf("the store lacks policy %s", digest)
 	}
 	return document, err
-}
-
-// ListUnvoted returns, in admission order, the open attempts on which a vote of replica would
-// count. Claim is nil if the node has not back-filled it.
-func (l *Ledger) ListUnvoted(replica int) ([]*Attempt, error) {
-	var attempts []*Attempt
-	reader := claimReader{ledger: l}
-	for open := range l.iterateTallies {
-		if !l.NeedsVote(open.subject, replica) {
-			continue
-		}
-		submitted, err := reader.readClaim(open.Tally)
-		if err != nil && !errors.Is(err, ErrNotArchived) {
-			return nil, err
-		}
-		attempts = append(attempts, open.buildAttempt(submitted))
-	}
-	return attempts, nil
 }

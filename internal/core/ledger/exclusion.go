@@ -4,63 +4,57 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
-	"github.com/lorvane/quorate/verify"
 )
 
-// maxAccusationBytes bounds an exclusion record. Evidence is two votes, or one vote and a policy
-// of at most 64 KiB.
-const maxAccusationBytes = 128 << 10
-
-// executeAccusation excludes the accused if the evidence holds. It returns false if the accusation
-// was invalid, as opposed to redundant: honest nodes often accuse the same replica at once.
-func (e *execution) executeAccusation(encoded []byte) bool {
-	if len(encoded) > maxAccusationBytes {
-		return false
+// executeAccusation excludes the accused if the evidence holds.
+func (e *execution) executeAccusation(encoded []byte) {
+	limits := &e.GetRules().Voting
+	if len(encoded) > limits.MaxAccusationBytes {
+		return
 	}
-	evidence, err := record.DecodeEvidence(encoded)
-	if err != nil || evidence.Replica < 0 || evidence.Replica >= e.membership.GetSize() {
-		return false
+	accusation, err := record.DecodeEvidence(encoded)
+	if err != nil || accusation.Replica < 0 || accusation.Replica >= e.membership.GetSize() || e.IsExcluded(accusation.Replica) {
+		return
 	}
-	if e.IsExcluded(evidence.Replica) {
-		return true
+	e.state.ReplayMicroseconds += limits.AccusationMicroseconds
+	offense, err := evidence.Check(accusation, e.membership, func(document []byte) (*checker.Policy, error) {
+		// A replica could otherwise sign votes under policies of its own, for every node to compile.
+		if !slices.Equal(document, e.policy.GetDocument()) {
+			return nil, errors.New("the policy of the evidence is not the current policy")
+		}
+		return e.policy, nil
+	})
+	if err == nil && e.isAccountable(offense) {
+		e.excludeReplica(offense, accusation)
 	}
-	// A replica could otherwise sign votes under policies of its own, for every node to compile.
-	if evidence.Policy != nil && !slices.Equal(evidence.Policy, e.policy.GetDocument()) {
-		return false
-	}
-	e.state.ReplayMicroseconds += 2 * signatureMicroseconds
-	offense, err := verify.CheckEvidence(evidence, e.membership)
-	if err != nil || !e.isAccountable(offense) {
-		return false
-	}
-	e.excludeReplica(offense, evidence)
-	return true
 }
 
 // excludeForFailedCheck needs no accusation, because every node holds the vote, facts and policy.
 func (e *execution) excludeForFailedCheck(open *tally, delivered *block.Block, itemIndex int) {
-	if offense := (verify.Offense{Replica: delivered.Author, Round: delivered.Round}); e.isAccountable(offense) {
-		vote := record.NewVoteProof(delivered.Header, delivered.Items, itemIndex)
-		e.excludeReplica(offense, record.NewFailedCheck(vote, open.facts, open.policy.GetDocument()))
+	if offense := (evidence.Offense{Replica: delivered.Author, Round: delivered.Round}); e.isAccountable(offense) {
+		vote := evidence.NewVoteProof(delivered.Header, delivered.Items, itemIndex)
+		e.excludeReplica(offense, evidence.NewFailedCheck(vote, open.facts, open.policy.GetDocument()))
 	}
 }
 
 // isAccountable reports whether offense follows the last reinstatement and has not been used. The
 // second condition is needed because a replica can sign blocks of rounds that are yet to come.
-func (l *Ledger) isAccountable(offense verify.Offense) bool {
+func (l *Ledger) isAccountable(offense evidence.Offense) bool {
 	replica := l.state.Replicas[offense.Replica]
 	return offense.Round >= replica.FirstAccountableRound && !slices.Contains(replica.UsedEvidenceRounds, offense.Round)
 }
 
-func (e *execution) excludeReplica(offense verify.Offense, evidence *record.Evidence) {
+func (e *execution) excludeReplica(offense evidence.Offense, accusation *record.Evidence) {
 	replica := e.state.Replicas[offense.Replica]
 	replica.Excluded = true
 	replica.UsedEvidenceRounds = append(replica.UsedEvidenceRounds, offense.Round)
 	recordIndex := e.appendRecord(record.Entry{
-		Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: offense.Replica, Evidence: *evidence},
+		Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: offense.Replica, Evidence: *accusation},
 	})
 	e.state.ExclusionRecords = append(e.state.ExclusionRecords, recordIndex)
 	e.discardVotes(offense.Replica)
@@ -75,7 +69,7 @@ func (e *execution) discardVotes(replica int) {
 	e.isReevaluationDue = true
 }
 
-// voteConflict is a vote that differs from its author's first vote on the same subject.
+// voteConflict is a vote that differs from its author's earlier vote of the same subject and ordinal.
 type voteConflict struct {
 	first     *wire.TallyVote
 	second    *block.Block
@@ -103,9 +97,9 @@ func (e *execution) assembleAccusations() error {
 		case first.Header.Epoch != e.membership.Epoch || e.IsExcluded(second.Author):
 		case first.Header.Incarnation != second.Incarnation:
 			e.effects.ConflictCount++
-		case e.isAccountable(verify.Offense{Replica: second.Author, Round: min(first.Header.Round, second.Round)}):
-			evidence := record.NewVoteEquivocation(first, record.NewVoteProof(second.Header, second.Items, conflict.itemIndex))
-			e.effects.Accusations = append(e.effects.Accusations, evidence.Encode())
+		case e.isAccountable(evidence.Offense{Replica: second.Author, Round: min(first.Header.Round, second.Round)}):
+			accusation := evidence.NewVoteEquivocation(first, evidence.NewVoteProof(second.Header, second.Items, conflict.itemIndex))
+			e.effects.Accusations = append(e.effects.Accusations, accusation.Encode())
 		}
 	}
 	return nil

@@ -13,6 +13,8 @@ import (
 // Effects is what one commit asks of the node.
 type Effects struct {
 	Admitted []*Attempt
+	// Revotes lists the subjects that have asked more replicas for a second ballot; see FindRevote.
+	Revotes []claim.Digest
 	// Decided lists the subjects whose outcome no further ballot can change.
 	Decided []claim.Digest
 	// Closed lists the subjects whose tallies take no more votes.
@@ -36,7 +38,11 @@ type Attempt struct {
 	Claim          *claim.Claim
 	Policy         *checker.Policy
 	// Ordinal is 1 if the attempt needs a first ballot, and 2 if it needs a second one.
-	Ordinal uint32
+	Ordinal      uint32
+	RulesVersion uint32
+	// These describe the first ballot that the ledger has counted, if Ordinal is 2.
+	FirstBallotDigest      []byte
+	FirstBallotIncarnation uint64
 }
 
 // ClientReceipt is the receipt of one batch, for the client that signed it.
@@ -45,24 +51,9 @@ type ClientReceipt struct {
 	*wire.BatchReceipt
 }
 
-// Estimated replay costs. They make the snapshot interval a function of the commits alone.
 const (
-	maxReplayMicroseconds = 2_000_000
-	// Each open tally extends the interval, so that a claim pays for encoding at most two tallies.
-	openTallyMicroseconds      = 80
-	blockMicroseconds          = 10
-	itemMicroseconds           = 8
-	submissionMicroseconds     = 40
-	signatureMicroseconds      = 70
-	payloadBytesPerMicrosecond = 200
-)
-
-// A block could hold a second's worth of forged or replayed signatures. Once maxWastedChecks of its
-// signature checks have had no effect, only its votes are executed; a client resends a batch that
-// gets no receipt.
-const (
-	maxWastedChecks       = 128
-	falseAccusationWeight = 16
+	submissionMicroseconds = 40
+	signatureMicroseconds  = 70
 )
 
 // execution is the scratch state of one Execute.
@@ -70,9 +61,8 @@ type execution struct {
 	*Ledger
 	effects Effects
 	// touched lists the tallies that got a vote.
-	touched   []*tally
-	conflicts []voteConflict
-	// wastedCheckCount is for the current block.
+	touched          []*tally
+	conflicts        []voteConflict
 	wastedCheckCount int
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
@@ -89,7 +79,12 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	}
 	e := &execution{Ledger: l}
 	l.state.CommitIndex++
-	l.observeBlocks(blocks)
+	for _, replica := range l.state.Replicas {
+		replica.WastedMicroseconds -= min(replica.WastedMicroseconds, l.GetRules().Voting.WastedMicrosecondsPerCommit)
+	}
+	for _, delivered := range blocks {
+		l.state.HighestRound = max(l.state.HighestRound, delivered.Round)
+	}
 	for _, delivered := range blocks {
 		if err := e.executeBlock(delivered); err != nil {
 			return Effects{}, err
@@ -97,6 +92,9 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	}
 	if e.nextMembership != nil {
 		e.startEpoch()
+	}
+	if err := l.applyReports(); err != nil {
+		return Effects{}, err
 	}
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
@@ -108,7 +106,8 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.state.ReplayCommitCount++
-	replayLimit := max(maxReplayMicroseconds, openTallyMicroseconds*uint64(l.openTallies.Len()))
+	limits := &l.GetRules().Ledger
+	replayLimit := max(limits.MaxReplayMicroseconds, limits.OpenTallyMicroseconds*uint64(l.openTallies.Len()))
 	if e.effects.EpochEnded || l.state.ReplayCommitCount >= l.options.SnapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0
@@ -117,10 +116,9 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 }
 
 func (e *execution) executeBlock(delivered *block.Block) error {
-	author := e.state.Replicas[delivered.Author]
-	e.state.ReplayMicroseconds += blockMicroseconds
+	author, limits := e.state.Replicas[delivered.Author], &e.GetRules().Ledger
+	e.state.ReplayMicroseconds += limits.BlockMicroseconds
 	var retainedIndexes []uint32
-	e.wastedCheckCount = 0
 	reused := &wire.Item_Vote{Vote: &wire.Vote{}}
 	for index, encoded := range delivered.Items {
 		if author.Excluded {
@@ -129,14 +127,11 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		if index%warmedItemCount == 0 {
 			e.warmTallies(delivered.Items[index:])
 		}
-		e.state.ReplayMicroseconds += itemMicroseconds + uint64(len(encoded)/payloadBytesPerMicrosecond)
+		e.state.ReplayMicroseconds += limits.ItemMicroseconds + uint64(len(encoded))/limits.PayloadBytesPerMicrosecond
 		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
 		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
 		item := wire.Item{Kind: reused}
 		if !IsItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
-			continue
-		}
-		if item.GetVote() == nil && e.wastedCheckCount >= maxWastedChecks {
 			continue
 		}
 		var retained bool
@@ -144,14 +139,10 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		switch kind := item.Kind.(type) {
 		case *wire.Item_Vote:
 			retained = e.executeVote(delivered, index, kind.Vote)
-		case *wire.Item_Submissions:
-			retained, err = e.executeSubmissions(index, kind.Submissions)
-		case *wire.Item_Accusation:
-			if !e.executeAccusation(kind.Accusation) {
-				e.wastedCheckCount += falseAccusationWeight
-			}
-		case *wire.Item_Admin:
-			e.executeAdminCommand(kind.Admin)
+		case *wire.Item_Report:
+			e.executeReport(delivered, kind.Report)
+		default:
+			retained, err = e.executeSignedItem(author, index, &item, len(encoded))
 		}
 		if err != nil {
 			return err
@@ -163,9 +154,32 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	if retainedIndexes != nil {
 		e.archiveBlock(delivered, retainedIndexes)
 	}
-	// The watermark of an excluded author counts. Consensus still uses its blocks, so ignoring it
-	// could stop expiry while commits continue, and a quorum of watermarks has an honest majority.
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
 	// A batch for the whole commit would outgrow the CPU cache.
 	return e.commitBatch()
+}
+
+// executeSignedItem executes a batch, an accusation or an admin command, and charges the author for
+// the share of the estimated time that had no effect. An author could otherwise fill every block with
+// forged or replayed signatures. A client resends a batch that gets no receipt.
+func (e *execution) executeSignedItem(author *wire.ReplicaState, itemIndex int, item *wire.Item, byteCount int) (retained bool, err error) {
+	if author.WastedMicroseconds > e.GetRules().Voting.MaxWastedMicroseconds {
+		return false, nil
+	}
+	countEffects := func() uint64 { return e.state.AdmissionCount + e.GetLogSize() }
+	startMicroseconds, startEffectCount, requestCount := e.state.ReplayMicroseconds, countEffects(), uint64(1)
+	switch kind := item.Kind.(type) {
+	case *wire.Item_Submissions:
+		requestCount = max(1, uint64(len(kind.Submissions.GetSubmissions())))
+		retained, err = e.executeSubmissions(itemIndex, kind.Submissions)
+	case *wire.Item_Accusation:
+		e.executeAccusation(kind.Accusation)
+	case *wire.Item_Admin:
+		e.executeAdminCommand(kind.Admin)
+	}
+	limits := &e.GetRules().Ledger
+	microseconds := e.state.ReplayMicroseconds - startMicroseconds + limits.ItemMicroseconds + uint64(byteCount)/limits.PayloadBytesPerMicrosecond
+	wastedCount := requestCount - min(requestCount, countEffects()-startEffectCount)
+	author.WastedMicroseconds += microseconds * wastedCount / requestCount
+	return retained, err
 }

@@ -14,8 +14,10 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -131,7 +133,7 @@ func (f *fixture) executeWatermarks(authors []int, watermark uint64) Effects {
 }
 
 func (f *fixture) signBatch(key ed25519.PrivateKey, submissions ...*wire.Submission) *wire.SubmissionBatch {
-	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(key), Session: 7, BatchNumber: f.round, Submissions: submissions}
+	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(key), Session: 7, BatchNumber: f.round, Submissions: submissions, LogSize: f.GetLogSize()}
 	batch.Signature = signing.Sign(key, signing.DomainSubmission, f.GetMembership().Origin, signing.HashSubmissionBatch(batch))
 	return batch
 }
@@ -165,7 +167,7 @@ func (f *fixture) admitClaim(claimID string, attempt int) claim.Digest {
 func encodeVote(subject claim.Digest, form claim.Form) []byte {
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{
 		Subject: subject[:], Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
-		PromptVersion: "v1", RationaleDigest: subject[:], RationaleSegment: 1,
+		PromptVersion: "v1", RationaleDigest: subject[:], RationaleSegment: 1, Ordinal: decision.FirstOrdinal, RulesVersion: rules.LatestVersion,
 	}}})
 }
 
@@ -234,8 +236,9 @@ func (f *fixture) certifyRecord(recordIndex uint64, membership *cluster.Membersh
 // verifyAudit builds the audit bundle of a decision, and verifies its JSON as an auditor would.
 func (f *fixture) verifyAudit(recordIndex uint64, epochs ...verify.Certificate) *verify.AuditBundle {
 	f.t.Helper()
-	bundle, err := f.BuildAudit(recordIndex)
+	audit, err := f.ReadAudit(recordIndex)
 	require.NoError(f.t, err)
+	bundle := verify.NewAuditBundle(audit)
 	bundle.Result.Certificate = f.certifyRecord(recordIndex, f.GetMembership())
 	bundle.Result.Certificate.Epochs = epochs
 	document, err := json.Marshal(bundle)

@@ -3,6 +3,9 @@ package ledger
 import (
 	"slices"
 	"strings"
+
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -16,6 +19,7 @@ const (
 type voteLabels struct {
 	reasonCodes   []string
 	promptVersion string
+	abstention    *decision.Abstention
 }
 
 // interner returns shared copies of the strings in votes. A decoded vote points into its block,
@@ -23,8 +27,17 @@ type voteLabels struct {
 // thousands of tallies are open.
 type interner struct{ labels map[string]*voteLabels }
 
-// internLabels returns a copy of codes, and a bounded prefix of promptVersion as valid UTF-8.
-func (i *interner) internLabels(codes []string, promptVersion string) *voteLabels {
+// internLabels returns the strings of vote. Those of an abstention are rare, and are not shared.
+func (i *interner) internLabels(vote *wire.Vote) *voteLabels {
+	labels := i.internAnswer(decision.ParseForm(vote).ReasonCodes, vote.PromptVersion)
+	if abstention := decision.ParseAbstention(vote); abstention != nil {
+		return &voteLabels{promptVersion: labels.promptVersion, abstention: abstention}
+	}
+	return labels
+}
+
+// internAnswer returns a copy of codes, and a bounded prefix of promptVersion as valid UTF-8.
+func (i *interner) internAnswer(codes []string, promptVersion string) *voteLabels {
 	promptVersion = promptVersion[:min(len(promptVersion), maxPromptVersionBytes)]
 	key := append(append(make([]byte, 0, 256), byte(len(promptVersion))), promptVersion...)
 	for _, code := range codes {

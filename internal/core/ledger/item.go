@@ -9,6 +9,7 @@ import (
 const (
 	voteFieldNumber        = 1
 	submissionsFieldNumber = 2
+	reportFieldNumber      = 5
 	// minSubmissionBytes is below the size of any valid claim.
 	minSubmissionBytes = 128
 	// batchFieldCount covers the other fields of a batch, and one submission of any size.
@@ -26,7 +27,7 @@ func IsItemDecodable(encoded []byte) bool {
 	switch {
 	case tagLength+contentLength != len(encoded):
 		return false
-	case number == voteFieldNumber:
+	case number == voteFieldNumber || number == reportFieldNumber:
 		return len(encoded) <= MaxVoteBytes
 	case number == submissionsFieldNumber:
 		return wire.HasAtMostFields(content, batchFieldCount+len(content)/minSubmissionBytes)

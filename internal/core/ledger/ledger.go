@@ -1,13 +1,3 @@
-// Package ledger is the replicated state machine: it turns the ordered blocks into admissions,
-// tallies, decisions, exclusions and a Merkle log of records.
-//
-// Everything that Execute changes is a function of the commit sequence alone. The package reads
-// no clock, iterates over no map where order matters, and puts no library's error text into a
-// record. A Ledger is not safe for concurrent use, except for ReadRange and PrefetchRows.
-//
-// Rows that never change (records, tree nodes, the archive) are written by each Execute, and a
-// replay writes the same rows again. All other state reaches the store only together with a
-// snapshot, so Open returns the state of the last snapshot and the caller replays from there.
 package ledger
 
 import (
@@ -22,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -36,11 +27,6 @@ type Options struct {
 	MaxOpenTallies int
 }
 
-const (
-	defaultSnapshotInterval = 600
-	defaultMaxOpenTallies   = 200_000
-)
-
 // Ledger is the state machine of one committee on one node.
 type Ledger struct {
 	options       Options
@@ -49,34 +35,52 @@ type Ledger struct {
 	genesisPolicy *checker.Policy
 	rule          *decision.Rule
 
-	store kv.Store
-	// batch collects the writes of the running method; see getBatch.
-	batch    kv.Batch
-	manifest *wire.LedgerManifest
-	position *wire.ConsensusPosition
-	log      *merklelog.Log
-	// changedRows holds the claim rows that have changed since the last snapshot.
-	changedRows map[string]*wire.ClaimRow
-	rowCache    *rowCache
-	shared      sharedBlocks
+	replicatedState
+	tallyIndexes
+	storageState
+	scratchState
+}
 
+// replicatedState is the same on every node after the same commits. A snapshot encodes it.
+type replicatedState struct {
+	position    *wire.ConsensusPosition
+	log         *merklelog.Log
 	state       *wire.LedgerState
 	membership  *cluster.Membership
 	policy      *checker.Policy
 	calibration *calibration.State
+	// openTallies holds each *tally in admission order.
+	openTallies list.List
+}
 
-	// openTallies holds each *tally in admission order; the three maps index it.
-	openTallies      list.List
-	talliesBySubject map[claim.Digest]*tally
+// tallyIndexes follows from the replicated state, and is rebuilt when a snapshot is restored.
+type tallyIndexes struct {
+	talliesBySubject     map[claim.Digest]*tally
+	talliesByRecordIndex map[uint64]*tally
+	// undecidedByIndex holds the tallies that have no outcome yet, by admission index. None of them
+	// is below firstUndecidedIndex.
+	undecidedByIndex    map[uint64]*tally
+	firstUndecidedIndex uint64
 	// pendingByClaimID and pendingHistories hold the tallies that have no record yet.
 	pendingByClaimID map[string]*tally
 	pendingHistories map[string]*pendingHistory
-
-	// conditions is what the open tallies were last evaluated under.
+	// conditions and watermarks are what the open tallies were last evaluated under.
 	conditions conditions
-	interner   interner
+	watermarks watermarks
+}
 
-	// Each use overwrites these buffers.
+// storageState is this node's store and its caches. It differs between nodes, and affects no result.
+type storageState struct {
+	store kv.Store
+	// batch collects the writes of the running method; see getBatch.
+	batch    kv.Batch
+	manifest *wire.LedgerManifest
+	localState
+}
+
+// scratchState only saves allocations. Each use overwrites the buffers.
+type scratchState struct {
+	interner     interner
 	ballots      []decision.Ballot
 	observations []calibration.Observation
 	voteBuffer   voteBuffer
@@ -100,17 +104,22 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if err != nil {
 		return nil, err
 	}
-	policy, err := checker.ParsePolicy(config.Policy)
+	policy, err := checker.ParseAdoptedPolicy(config.Policy)
 	if err != nil {
 		return nil, fmt.Errorf("policy of the cluster configuration: %w", err)
 	}
-	o.SnapshotInterval = cmp.Or(o.SnapshotInterval, defaultSnapshotInterval)
-	o.MaxOpenTallies = cmp.Or(o.MaxOpenTallies, defaultMaxOpenTallies)
+	defaults := &rules.GetDefinition(rules.InitialVersion).Ledger
+	o.SnapshotInterval = cmp.Or(o.SnapshotInterval, defaults.SnapshotInterval)
+	o.MaxOpenTallies = cmp.Or(o.MaxOpenTallies, defaults.MaxOpenTallies)
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
-		store: store, changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), shared: newSharedBlocks(membership.GetSize()),
-		membership: membership, ballots: make([]decision.Ballot, membership.GetSize()),
-		observations: make([]calibration.Observation, membership.GetSize()),
+		replicatedState: replicatedState{membership: membership},
+		storageState: storageState{
+			store: store, localState: newLocalState(membership.GetSize()),
+		},
+		scratchState: scratchState{
+			ballots: make([]decision.Ballot, membership.GetSize()), observations: make([]calibration.Observation, membership.GetSize()),
+		},
 	}
 	if err := l.loadManifest(); err != nil {
 		return nil, err
@@ -150,6 +159,10 @@ func (l *Ledger) GetOldestOpenIndex() (uint64, bool) {
 	return oldest.Value.(*tally).AdmissionIndex, true
 }
 
+// GetFirstUndecidedIndex returns the lowest admission index of an attempt without an outcome, or the
+// admission count if every attempt has one.
+func (l *Ledger) GetFirstUndecidedIndex() uint64 { return l.firstUndecidedIndex }
+
 // GetOpenCount returns the number of open tallies, decided or not.
 func (l *Ledger) GetOpenCount() int { return l.openTallies.Len() }
 
@@ -171,8 +184,16 @@ func (l *Ledger) ListEpochRecords() []uint64 { return slices.Clone(l.state.Epoch
 // IsOpen reports whether the tally of subject still takes votes.
 func (l *Ledger) IsOpen(subject claim.Digest) bool { return l.talliesBySubject[subject] != nil }
 
-// NeedsVote reports whether a vote of replica on subject would count.
+// NeedsVote reports whether a first ballot of replica on subject would count.
 func (l *Ledger) NeedsVote(subject claim.Digest, replica int) bool {
+	return l.GetNeededOrdinal(subject, replica) == decision.FirstOrdinal
+}
+
+// GetNeededOrdinal returns the ordinal of the ballot of replica that would count on subject, or 0.
+func (l *Ledger) GetNeededOrdinal(subject claim.Digest, replica int) uint32 {
 	open := l.talliesBySubject[subject]
-	return open != nil && !l.IsExcluded(replica) && open.lacksVote(replica)
+	if open == nil || l.IsExcluded(replica) {
+		return 0
+	}
+	return open.getNeededOrdinal(replica)
 }

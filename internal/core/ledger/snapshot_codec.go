@@ -1,10 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -16,7 +19,7 @@ import (
 func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 	state := &wire.LedgerState{ArchiveDigest: make([]byte, sha256.Size)}
 	for _, replica := range l.membership.Replicas {
-		state.Replicas = append(state.Replicas, &wire.ReplicaState{VerifierKey: replica.VerifierKey, Address: replica.Address})
+		state.Replicas = append(state.Replicas, &wire.ReplicaState{VerifierKey: replica.VerifierKey})
 	}
 	for _, key := range l.config.ClientKeys {
 		state.Clients = append(state.Clients, &wire.AuthorizedClient{Name: key.Name, PublicKey: key.PublicKey})
@@ -80,7 +83,9 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 		return fmt.Errorf("the snapshot has %d replicas, not %d", len(snapshot.State.Replicas), len(replicas))
 	}
 	for index, replica := range snapshot.State.Replicas {
-		replicas[index].VerifierKey, replicas[index].Address = replica.VerifierKey, replica.Address
+		replicas[index].VerifierKey = replica.VerifierKey
+		// The addresses in cluster.json may differ between nodes, so a snapshot holds only those of admin commands.
+		replicas[index].Address = cmp.Or(replica.Address, l.config.Committees[l.committee].Replicas[index].Address)
 	}
 	membership, err := cluster.NewMembership(l.membership.Origin, snapshot.State.Epoch, replicas)
 	if err != nil {
@@ -105,28 +110,34 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 		if policyIndex < 0 || stored.Facts == nil {
 			return fmt.Errorf("tally %d of the snapshot lacks its policy or its facts", stored.AdmissionIndex)
 		}
-		tallies[index] = newTally(stored, decodeFacts(stored.Facts), policies[policyIndex])
+		facts := decodeFacts(stored.Facts)
+		if facts.History, err = decodeHistoryContext(stored); err != nil {
+			return err
+		}
+		tallies[index] = newTally(stored, facts, policies[policyIndex])
 		l.restoreVotes(tallies[index])
 	}
 
 	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
 	l.openTallies.Init()
-	l.talliesBySubject = map[claim.Digest]*tally{}
-	l.pendingByClaimID = map[string]*tally{}
-	l.pendingHistories = map[string]*pendingHistory{}
+	l.tallyIndexes = tallyIndexes{
+		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
+		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{},
+		conditions: l.computeConditions(), watermarks: l.computeWatermarks(),
+	}
 	for _, open := range tallies {
 		l.addTally(open)
 	}
-	l.conditions = l.computeConditions()
+	l.advanceFirstUndecidedIndex()
 	return nil
 }
 
-// parsePolicy avoids compiling the genesis policy again.
+// parsePolicy compiles a policy that the committee has adopted, unless it is the genesis policy.
 func (l *Ledger) parsePolicy(document []byte) (*checker.Policy, error) {
 	if slices.Equal(document, l.genesisPolicy.GetDocument()) {
 		return l.genesisPolicy, nil
 	}
-	return checker.ParsePolicy(document)
+	return checker.ParseAdoptedPolicy(document)
 }
 
 func encodeFacts(facts *claim.Facts) *wire.ClaimFacts {
@@ -134,13 +145,14 @@ func encodeFacts(facts *claim.Facts) *wire.ClaimFacts {
 		ClaimId: facts.ID, Attempt: uint32(facts.Attempt), LossDate: facts.LossDate, ClaimedCents: facts.ClaimedCents,
 		CoverageType: facts.Coverage.Type, LimitCents: facts.Coverage.LimitCents, DeductibleCents: facts.Coverage.DeductibleCents,
 		EffectiveFrom: facts.Coverage.EffectiveFrom, EffectiveTo: facts.Coverage.EffectiveTo,
-		NarrativeDigest: facts.NarrativeDigest[:],
+		NarrativeDigest: facts.NarrativeDigest[:], DeclaredFacts: string(facts.DeclaredFacts),
 	}
 }
 
 func decodeFacts(stored *wire.ClaimFacts) claim.Facts {
 	facts := claim.Facts{Terms: claim.Terms{
 		ID: stored.ClaimId, Attempt: int(stored.Attempt), LossDate: stored.LossDate, ClaimedCents: stored.ClaimedCents,
+		DeclaredFacts: claim.DeclaredFacts(stored.DeclaredFacts),
 		Coverage: claim.Coverage{
 			Type: stored.CoverageType, LimitCents: stored.LimitCents, DeductibleCents: stored.DeductibleCents,
 			EffectiveFrom: stored.EffectiveFrom, EffectiveTo: stored.EffectiveTo,
@@ -148,4 +160,26 @@ func decodeFacts(stored *wire.ClaimFacts) claim.Facts {
 	}}
 	copy(facts.NarrativeDigest[:], stored.NarrativeDigest)
 	return facts
+}
+
+func encodeHistoryContext(history claim.HistoryContext) []byte {
+	if history == (claim.HistoryContext{}) {
+		return nil
+	}
+	encoded, err := json.Marshal(history)
+	if err != nil {
+		panic(err) // The context consists of integers and of strings that were parsed from JSON.
+	}
+	return encoded
+}
+
+func decodeHistoryContext(stored *wire.Tally) (claim.HistoryContext, error) {
+	if len(stored.HistoryContext) == 0 {
+		return claim.HistoryContext{}, nil
+	}
+	var history claim.HistoryContext
+	if err := json.Unmarshal(stored.HistoryContext, &history); err != nil {
+		return history, fmt.Errorf("history context of tally %d: %w", stored.AdmissionIndex, err)
+	}
+	return history, nil
 }

@@ -1,14 +1,31 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/record"
 )
 
 // reasonEvidence is the reason of an excluded standing; the exclusion record has the details.
 const reasonEvidence = "evidence"
+
+// maxMissedExpiries is the number of consecutive tallies that may expire without the vote of a
+// reachable replica before the status shows it as unresponsive. No decision depends on it.
+const maxMissedExpiries = 2
+
+func (l *Ledger) observeVote(replica int) { l.state.Replicas[replica].MissedExpiryCount = 0 }
+
+// observeMissingVotes ignores a tally without a quorum of votes, which says nothing about any one replica.
+func (l *Ledger) observeMissingVotes(closed *tally) {
+	if bits.OnesCount64(closed.votedMask) >= l.membership.GetQuorum() {
+		for replica := range replicaset.Set(closed.getMissingMask() & l.conditions.reachableMask).All() {
+			l.state.Replicas[replica].MissedExpiryCount++
+		}
+	}
+}
 
 // GetStatus describes the committee as of the last commit executed.
 func (l *Ledger) GetStatus() record.Status {
@@ -16,6 +33,7 @@ func (l *Ledger) GetStatus() record.Status {
 		Committee: l.committee, Epoch: l.membership.Epoch, Simulated: l.config.Simulated,
 		CommitIndex: l.state.CommitIndex, LogSize: l.GetLogSize(), AdminSequence: l.state.AdminSequence,
 		UndecidedCount: l.GetUndecidedCount(), PolicyDigest: l.policy.GetDigest(),
+		RulesVersion: l.GetRules().Version, Time: l.GetTime(), RetentionHorizon: convertMilliseconds(l.state.RetentionHorizonMs),
 		ExclusionRecords: slices.Clone(l.state.ExclusionRecords),
 	}
 	report, current := l.calibration.GetReport(), l.conditions
@@ -29,7 +47,8 @@ func (l *Ledger) GetStatus() record.Status {
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason,
-			Responsive: !hasReplica(current.excludedMask|current.silentMask|current.muteMask|current.laggingMask, index),
+			Responsive: hasReplica(current.reachableMask, index) && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
+			Stalled:    newest.GetCertificationStalled(),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
 			Version: newest.GetSoftwareVersion(), MaxRulesVersion: newest.GetMaxRulesVersion(),

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -16,8 +17,8 @@ type tally struct {
 	// Tally and votes are the replicated part; all other fields follow from them. Tally.Votes is nil.
 	*wire.Tally
 	votes []countedVote
-	// The masks include the discarded votes.
-	votedMask, approvingMask, denyingMask uint64
+	// The masks include the discarded votes. approvingMask and denyingMask cover both ballots.
+	votedMask, revotedMask, approvingMask, denyingMask uint64
 	// element is nil once the tally has closed.
 	element   *list.Element
 	isTouched bool
@@ -33,7 +34,10 @@ type tally struct {
 
 func newTally(stored *wire.Tally, facts claim.Facts, policy *checker.Policy) *tally {
 	created := &tally{Tally: stored, facts: facts, policy: policy, claimDigest: facts.ComputeDigest()}
-	created.subject = claim.ComputeSubject(created.claimDigest, facts.Attempt, policy.GetDigest())
+	created.subject = facts.History.ExtendSubject(claim.ComputeSubject(created.claimDigest, facts.Attempt, policy.GetDigest()))
+	stored.HistoryContext = encodeHistoryContext(facts.History)
+	// A tally that was open at the migration from format 1 continues under the initial version.
+	stored.RulesVersion = max(stored.RulesVersion, rules.InitialVersion)
 	return created
 }
 
@@ -45,17 +49,43 @@ func (t *tally) getCastMask() uint64 { return t.votedMask &^ t.DiscardedMask }
 // getMissingMask returns the replicas that could still vote. Bits beyond the committee are set.
 func (t *tally) getMissingMask() uint64 { return ^(t.votedMask | t.DiscardedMask) }
 
-func (t *tally) lacksVote(replica int) bool { return hasReplica(t.getMissingMask(), replica) }
+// getOutstandingMask returns the replicas that owe a first or a second ballot.
+func (t *tally) getOutstandingMask() uint64 {
+	return t.getMissingMask() | t.PendingRevoteMask&^t.DiscardedMask
+}
 
+// getNeededOrdinal returns the ordinal of the ballot that the tally takes from replica, or 0. After
+// the decision it takes only first ballots, which calibration needs.
+func (t *tally) getNeededOrdinal(replica int) uint32 {
+	switch {
+	case hasReplica(t.getMissingMask(), replica):
+		return decision.FirstOrdinal
+	case hasReplica(t.getOutstandingMask(), replica) && t.Input == nil:
+		return decision.SecondOrdinal
+	}
+	return 0
+}
+
+// buildAttempt returns the request for a first ballot. submitted may be nil.
 func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
-	return &Attempt{Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy, Ordinal: 1}
+	if submitted != nil {
+		submitted.History = t.facts.History
+	}
+	return &Attempt{
+		Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy,
+		RulesVersion: t.RulesVersion, Ordinal: decision.FirstOrdinal,
+	}
 }
 
 // addTally opens a tally. Calls must be in admission order.
 func (l *Ledger) addTally(opened *tally) {
 	opened.element = l.openTallies.PushBack(opened)
 	l.talliesBySubject[opened.subject] = opened
+	if opened.Input == nil {
+		l.undecidedByIndex[opened.AdmissionIndex] = opened
+	}
 	if opened.RecordIndex != nil {
+		l.talliesByRecordIndex[*opened.RecordIndex] = opened
 		return
 	}
 	l.pendingByClaimID[opened.facts.ID] = opened
@@ -70,6 +100,17 @@ func (l *Ledger) addTally(opened *tally) {
 	queue.length++
 }
 
+func (l *Ledger) advanceFirstUndecidedIndex() {
+	oldestIndex, found := l.GetOldestOpenIndex()
+	if !found {
+		oldestIndex = l.state.AdmissionCount
+	}
+	l.firstUndecidedIndex = max(l.firstUndecidedIndex, oldestIndex)
+	for l.firstUndecidedIndex < l.state.AdmissionCount && l.undecidedByIndex[l.firstUndecidedIndex] == nil {
+		l.firstUndecidedIndex++
+	}
+}
+
 // iterateTallies visits the open tallies in admission order. The visitor must not close any.
 func (l *Ledger) iterateTallies(yield func(*tally) bool) {
 	for element := l.openTallies.Front(); element != nil; element = element.Next() {
@@ -80,30 +121,3 @@ func (l *Ledger) iterateTallies(yield func(*tally) bool) {
 }
 
 func hasReplica(mask uint64, replica int) bool { return replicaset.Set(mask).Contains(replica) }
-
-// buildRuleInput returns the argument of the decision rule. The next call overwrites its ballots.
-func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) decision.Input {
-	for replica := range l.ballots {
-		l.ballots[replica] = decision.Ballot{
-			Cast:     hasReplica(input.CastMask, replica),
-			Awaited:  hasReplica(input.AwaitedMask, replica),
-			Standing: getStanding(input.ExcludedMask, input.AbstainingMask, replica),
-		}
-	}
-	for index := range votes {
-		if ballot := &l.ballots[votes[index].replica]; ballot.Cast {
-			ballot.Form = votes[index].getForm()
-		}
-	}
-	return decision.Input{Ballots: l.ballots, Expired: input.Expired, Caution: decision.Caution(input.Caution)}
-}
-
-func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {
-	switch {
-	case hasReplica(excludedMask, replica):
-		return decision.Excluded
-	case hasReplica(abstainingMask, replica):
-		return decision.Abstaining
-	}
-	return decision.Active
-}

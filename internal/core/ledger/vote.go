@@ -1,55 +1,58 @@
 package ledger
 
 import (
+	"bytes"
 	"crypto/sha256"
-	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/verify"
 )
 
 // MaxVoteBytes bounds the item of a vote. The ledger ignores a larger one.
 const MaxVoteBytes = 4096
 
-// executeVote adds a vote to its tally, and reports whether it was the author's first.
+// executeVote adds a ballot to its tally, and reports whether it did.
 func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
-	item := delivered.Items[itemIndex]
 	if len(vote.GetSubject()) != len(claim.Digest{}) {
 		return false
 	}
-	e.observeVote(delivered.Author)
 	open := e.talliesBySubject[claim.Digest(vote.Subject)]
-	if open == nil {
+	isSecond := vote.Ordinal == decision.SecondOrdinal
+	if open == nil || vote.RulesVersion != open.RulesVersion || vote.Ordinal != decision.FirstOrdinal && !isSecond {
 		return false
 	}
-	itemDigest := sha256.Sum256(item)
-	if !open.lacksVote(delivered.Author) {
-		for index := range open.votes {
-			if first := &open.votes[index]; int(first.replica) == delivered.Author && first.itemDigest != itemDigest {
-				e.addConflict(first, delivered, itemIndex)
-			}
+	itemDigest := sha256.Sum256(delivered.Items[itemIndex])
+	if open.getNeededOrdinal(delivered.Author) != vote.Ordinal {
+		if earlier := open.findVote(delivered.Author, isSecond); earlier != nil && earlier.itemDigest != itemDigest {
+			e.addConflict(earlier, delivered, itemIndex)
 		}
 		return false
 	}
-	form := verify.ParseVoteForm(vote)
+	e.observeVote(delivered.Author)
+	e.touchTally(open)
+	if isSecond {
+		open.PendingRevoteMask &^= 1 << delivered.Author
+		// A replica that has restarted since its first ballot can only end the wait for its second.
+		first := open.findVote(delivered.Author, false)
+		if first.incarnation != delivered.Incarnation || !bytes.Equal(first.itemDigest[:], vote.FirstBallotDigest) {
+			return false
+		}
+	}
+	form := decision.ParseForm(vote)
 	if !open.isValidForm(form) {
+		// Even an author that is not accountable for this block gets only one failed check on a tally.
+		open.DiscardedMask |= 1 << delivered.Author
 		e.excludeForFailedCheck(open, delivered, itemIndex)
 		return false
 	}
 	open.appendVote(countedVote{
-		labels: e.interner.internLabels(form.ReasonCodes, vote.PromptVersion), payoutCents: form.PayoutCents, verdict: form.Verdict,
-		archiveIndex: e.state.ArchiveSize, itemIndex: uint32(itemIndex), replica: uint8(delivered.Author), itemDigest: itemDigest,
+		labels: e.interner.internLabels(vote), payoutCents: form.PayoutCents, verdict: form.Verdict,
+		archiveIndex: e.state.ArchiveSize, itemIndex: uint32(itemIndex), itemDigest: itemDigest,
+		replica: uint8(delivered.Author), incarnation: delivered.Incarnation, isSecond: isSecond,
 	}, e.membership.GetSize())
-	if bits.OnesCount64(open.votedMask) == e.membership.GetQuorum() {
-		e.observeQuorum(open)
-	}
-	if !open.isTouched {
-		open.isTouched = true
-		e.touched = append(e.touched, open)
-	}
 	return true
 }
 

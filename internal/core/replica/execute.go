@@ -64,6 +64,7 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 		// NextCommit moves the garbage-collection round, which can release buffered blocks.
 		r.applyConsensusEffects()
 		r.executeCommit(commit, isFirstOfDAG)
+		r.enterGeneration()
 		for _, delivered := range commit.Blocks {
 			itemCount += len(delivered.Items)
 		}
@@ -81,8 +82,6 @@ func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 	if !r.checkStorageError(err) {
 		return
 	}
-	r.expiry.recordProgress(r.now)
-	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
 	r.lastCommit = r.now
 	r.applyLedgerEffects(effects)
 
@@ -107,12 +106,7 @@ func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 }
 
 func (r *Replica) applyLedgerEffects(effects ledger.Effects) {
-	if r.ready {
-		r.requestVotes(effects.Admitted)
-	}
-	for _, subject := range effects.Closed {
-		r.closeSubject(subject)
-	}
+	r.applyVotingEffects(effects)
 	r.output.Receipts = append(r.output.Receipts, effects.Receipts...)
 	for _, evidence := range effects.Accusations {
 		r.queueAccusation(evidence)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,12 +23,9 @@ type mempool struct {
 	// urgent holds votes, accusations and admin commands. Admitted work goes before new work.
 	urgent itemQueue
 	client itemQueue
-	// votes has an entry for each open subject that this incarnation has requested or signed a
-	// vote for: the encoded item, or nil until the vote arrives.
-	votes map[claim.Digest][]byte
 }
 
-func newMempool() mempool { return mempool{votes: map[claim.Digest][]byte{}} }
+func newMempool() mempool { return mempool{} }
 
 func (m *mempool) isEmpty() bool { return len(m.urgent.items)+len(m.client.items) == 0 }
 

@@ -15,15 +15,13 @@ const reservedCost = 512
 // proposer is the state of this incarnation's own blocks.
 type proposer struct {
 	lastBlockTime time.Duration
-	// watermark is the highest watermark signed so far.
-	watermark uint64
 	// undelivered holds the blocks with payload that no executed commit has delivered.
 	undelivered       []*block.Block
 	hasDeliveredBlock bool
 }
 
 func (r *Replica) canAcknowledge() bool {
-	return r.core != nil && r.hasRecovered() && r.isMember(r.getActiveMembership())
+	return r.core != nil && r.maySign() && r.isMember(r.getActiveMembership())
 }
 
 func (r *Replica) canPropose() bool { return r.canAcknowledge() && !r.isFarBehind() }
@@ -51,15 +49,13 @@ func (r *Replica) proposeBlock() bool {
 	if !r.canPropose() {
 		return false
 	}
-	watermark := r.computeWatermark()
 	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
-	isUrgent := !r.ready || watermark > r.proposer.watermark
+	isUrgent := !r.ready || r.isReportUrgent()
 	isExcluded := r.ledger.IsExcluded(r.self)
 	proposal, found := r.core.NextProposal(r.now, !isExcluded && (isUrgent || !r.mempool.isEmpty() || len(r.proposer.undelivered) > 0))
 	if !found {
 		return false
 	}
-	r.expiry.recordProgress(r.now)
 	draft := block.Draft{Round: proposal.Round, Author: r.self, Incarnation: r.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
 		draft.Items = r.mempool.takePayload(r.config.Consensus, proposal.Budget-reservedCost)
@@ -67,11 +63,8 @@ func (r *Replica) proposeBlock() bool {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})
 		}
-		// Finished votes must precede the watermark that expires their tallies.
-		if len(r.mempool.urgent.items) == 0 {
-			r.proposer.watermark = watermark
-		}
-		draft.Items, draft.Watermark = append(draft.Items, []byte{}), r.proposer.watermark
+		report, watermark := r.buildReport(len(r.mempool.urgent.items) == 0)
+		draft.Items, draft.Watermark = append(draft.Items, report), watermark
 	}
 	if isExcluded {
 		draft.Items, r.mempool.urgent, r.mempool.client = nil, itemQueue{}, itemQueue{}
@@ -91,16 +84,6 @@ func (r *Replica) proposeBlock() bool {
 		r.broadcastStatus()
 	}
 	return true
-}
-
-// computeWatermark raises the watermark only while it would expire a tally, because a raised
-// watermark keeps the DAG from slowing to its heartbeat.
-func (r *Replica) computeWatermark() uint64 {
-	expiredCount := r.expiry.getExpiredCount(r.config.Expiry)
-	if oldest, found := r.ledger.GetOldestOpenIndex(); found && oldest < expiredCount {
-		return max(expiredCount, r.proposer.watermark)
-	}
-	return r.proposer.watermark
 }
 
 func (r *Replica) noteDelivered(delivered *block.Block) {

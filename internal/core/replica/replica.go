@@ -93,7 +93,7 @@ type Replica struct {
 
 	ordering
 	history
-	expiry       expiryTimer
+	voting       votingState
 	certifier    certifier
 	transfer     *transfer
 	archiveFetch fetcher
@@ -118,7 +118,7 @@ func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
 	}
 	r := &Replica{
 		config: config, self: config.Consensus.Self, store: store, ledger: state,
-		now: now, nextTick: now, expiry: expiryTimer{lastProgressTime: now},
+		now: now, nextTick: now,
 	}
 	r.archiveFetch.peer = r.self
 	r.certifier = certifier{
@@ -148,6 +148,7 @@ func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
 // a storage failure or a *Conflict of the replay, after which the host must stop.
 func (r *Replica) Advance(now time.Duration) (Output, error) {
 	r.now = now
+	r.advanceTimers()
 	r.certifier.countOwnSignatures()
 	r.storeCertified()
 	r.enterGeneration()
@@ -173,7 +174,7 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 
 	output := r.output
 	r.output = Output{}
-	output.Deadline = min(r.nextTick, r.getOrderingDeadline())
+	output.Deadline = min(r.nextTick, r.getOrderingDeadline(), r.getReportDeadline())
 	if hasMoreCommits || r.certifier.hasUnsyncedSignature() {
 		output.Deadline = now
 	}

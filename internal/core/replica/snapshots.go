@@ -27,7 +27,6 @@ func (r *Replica) adoptSnapshot() {
 	info, position := r.ledger.GetSnapshotInfo(), r.ledger.GetPosition()
 	firstRound := consensus.ComputeGarbageRound(r.config.Consensus, position) + 1
 	r.snapshots = append(r.snapshots, retainedSnapshot{info.CommitIndex, epochRound{r.ledger.GetMembership().Epoch, firstRound}})
-	r.expiry.recordAdmissions(r.ledger.GetAdmissionCount())
 	if info.CommitIndex == 0 {
 		return
 	}

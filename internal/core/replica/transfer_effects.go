@@ -138,7 +138,6 @@ func (r *Replica) installSnapshot() {
 	}
 	r.counters.StateTransfers++
 	r.snapshots = nil
-	r.expiry.recordProgress(r.now)
 	r.closeSkippedSubjects()
 	r.adoptSnapshot()
 	r.certifier.adoptCertified(target)

@@ -1,6 +1,22 @@
 package rules
 
-// Voting holds the constants that determine which ballots count.
-type Voting struct{}
+// Voting holds the constants that determine which items of an author count.
+type Voting struct {
+	// An author wastes execution time with batches, accusations and admin commands that have no
+	// effect. While its estimated waste exceeds MaxWastedMicroseconds, only its votes and reports are
+	// executed. Each commit forgives WastedMicrosecondsPerCommit.
+	MaxWastedMicroseconds       uint64
+	WastedMicrosecondsPerCommit uint64
+	// AccusationMicroseconds is the estimated time to check one piece of evidence.
+	AccusationMicroseconds uint64
+	// MaxAccusationBytes bounds an exclusion record. Evidence is two votes, or one vote with the facts
+	// of a claim and a policy of at most 64 KiB.
+	MaxAccusationBytes int
+}
 
-var votingVersion2 = Voting{}
+var votingVersion2 = Voting{
+	MaxWastedMicroseconds:       150_000,
+	WastedMicrosecondsPerCommit: 4_000,
+	AccusationMicroseconds:      2_000,
+	MaxAccusationBytes:          128 << 10,
+}

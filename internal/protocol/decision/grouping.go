@@ -22,7 +22,7 @@ type Grouping struct {
 	answerCount int
 }
 
-// Build groups the ballots of the replicas in answered, which must all carry a verdict.
+// Build groups the last answers of the replicas in answered, which must all have one.
 func (g *Grouping) Build(ballots []Ballot, answered replicaset.Set, policy *checker.Policy) {
 	g.answerCount, g.windowCount = 0, 0
 	for replica := range answered.All() {
@@ -31,17 +31,17 @@ func (g *Grouping) Build(ballots []Ballot, answered replicaset.Set, policy *chec
 	}
 	order := g.order[:g.answerCount]
 	slices.SortStableFunc(order, func(left, right uint8) int {
-		return compareForms(&ballots[left].Form, &ballots[right].Form)
+		return compareForms(ballots[left].GetLastForm(), ballots[right].GetLastForm())
 	})
 
 	var members replicaset.Set
 	end := 0
 	for start, replica := range order {
-		lowest := &ballots[replica].Form
-		if start == 0 || compareForms(&ballots[order[start-1]].Form, lowest) != 0 {
+		lowest := ballots[replica].GetLastForm()
+		if start == 0 || compareForms(ballots[order[start-1]].GetLastForm(), lowest) != 0 {
 			// The upper edge never decreases within one verdict and code set, so end only advances.
 			width := policy.GetWindowWidth(lowest.PayoutCents)
-			for ; end < len(order) && isInWindow(lowest, width, &ballots[order[end]].Form); end++ {
+			for ; end < len(order) && isInWindow(lowest, width, ballots[order[end]].GetLastForm()); end++ {
 				members = members.With(int(order[end]))
 			}
 			g.windows[g.windowCount] = members
@@ -55,6 +55,17 @@ func (g *Grouping) Build(ballots []Ballot, answered replicaset.Set, policy *chec
 // equal that form's and whose amounts are at most one tolerance above it. Windows with the same
 // verdict and codes are in ascending order of amount.
 func (g *Grouping) GetWindows() []replicaset.Set { return g.windows[:g.windowCount] }
+
+// FindLargestWindow returns the first of the windows that have the most members.
+func (g *Grouping) FindLargestWindow() replicaset.Set {
+	var largest replicaset.Set
+	for _, window := range g.GetWindows() {
+		if window.Count() > largest.Count() {
+			largest = window
+		}
+	}
+	return largest
+}
 
 // FindMedian returns the replica with the lower-median amount among members, which is a
 // non-empty subset of one window.

@@ -1,12 +1,3 @@
-// Package decision computes the outcome of one attempt from its ordered votes. It is a pure
-// function, shared by the ledger and the offline verifier.
-//
-// A candidate is a verdict, or a full canonical form. It commits with t supporters, where t
-// exceeds the Byzantine replicas plus one whole family, and leaves the honest supporters a
-// majority of the honest replicas. A candidate is contested if active replicas of two families
-// agree with each other on a rival answer; it then needs t+1 active supporters, and more under
-// caution. When a wrong answer has t supporters, the remaining replicas are right and so agree.
-// When a right answer has them, the remaining replicas are mostly wrong in different ways.
 package decision
 
 import (
@@ -18,16 +9,6 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
-
-// Ballot is the state of one replica in one tally.
-type Ballot struct {
-	Cast bool
-	// Form has claim.NoVerdict for a signed abstention.
-	Form     claim.Form
-	Standing Standing
-	// Awaited is true if the replica has not voted and is responsive.
-	Awaited bool
-}
 
 // Caution is the number of active supporters that a contested candidate needs beyond t+1.
 type Caution uint64
@@ -53,8 +34,9 @@ type Result struct {
 
 // Rule is the decision rule of one committee. It is immutable.
 type Rule struct {
-	families  Families
-	threshold int
+	families   Families
+	threshold  int
+	faultLimit int
 }
 
 // NewRule returns the rule for a committee, given the family index of each replica. It fails
@@ -70,7 +52,7 @@ func NewRule(familyIndexes []int) (*Rule, error) {
 		return nil, fmt.Errorf("the support threshold %d exceeds the quorum %d: among %d replicas, a family may have at most %d",
 			threshold, quorum, replicaCount, quorum-cluster.ComputeFaultLimit(replicaCount)-1)
 	}
-	return &Rule{families: families, threshold: threshold}, nil
+	return &Rule{families: families, threshold: threshold, faultLimit: cluster.ComputeFaultLimit(replicaCount)}, nil
 }
 
 // ComputeThreshold returns t = max((n+f)/2 + 1, f+d+1), where d is the largest family's size.
@@ -95,14 +77,11 @@ func (r *Rule) GetThreshold() int { return r.threshold }
 // become abstaining in the meantime. An abort costs an adjuster's time; the wait costs seconds.
 func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts) (result Result, certain bool) {
 	votes := newTally(input)
-	verdict, verdictSupporters := claim.Approve, votes.approving
-	if votes.denying.Count() > votes.approving.Count() {
-		verdict, verdictSupporters = claim.Deny, votes.denying
-	}
-	if r.AwaitsVerdict(verdictSupporters.Count(), votes.awaited.Count()) {
-		return Result{}, false
-	}
+	verdict, verdictSupporters := votes.findLeadingVerdict()
 	if verdictSupporters.Count() < r.threshold {
+		if (verdictSupporters | votes.awaited).Count() >= r.threshold {
+			return Result{}, false
+		}
 		return r.buildAbort(votes, verdictSupporters), true
 	}
 
@@ -113,11 +92,14 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	largestWindowSize := 0
 	for _, window := range grouping.GetWindows() {
 		largestWindowSize = max(largestWindowSize, window.Count())
-		if window.Count() <= supporters.Count() || !r.isSupported(window, grouping.GetWindows(), votes) {
+		if window.Count() <= supporters.Count() || window.Count() < r.threshold {
 			continue
 		}
-		median := input.Ballots[grouping.FindMedian(window)].Form
-		if window.Count() >= findTierThreshold(policy, median.PayoutCents) && policy.Check(facts, median) == nil {
+		if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), window, policy); r.isContested(&candidate, votes) {
+			continue
+		}
+		median := *input.Ballots[grouping.FindMedian(window)].GetLastForm()
+		if window.Count() >= findTier(policy, median.PayoutCents).Supporters && policy.Check(facts, median) == nil {
 			supporters, form = window, median
 		}
 	}
@@ -128,8 +110,8 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 		return Result{}, false
 	}
 
-	verdictGroups := []replicaset.Set{votes.approving, votes.denying}
-	if r.isSupported(verdictSupporters, verdictGroups, votes) && policy.CheckVerdict(facts, verdict) == nil {
+	candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
+	if !r.isContested(&candidate, votes) && policy.CheckVerdict(facts, verdict) == nil {
 		return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
 	}
 	if votes.awaited != 0 {
@@ -138,27 +120,16 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	return r.buildAbort(votes, verdictSupporters), true
 }
 
-// AwaitsVerdict reports whether the leading verdict lacks supporters that the awaited replicas
-// could supply. Evaluate is uncertain in that case.
-func (r *Rule) AwaitsVerdict(supporterCount, awaitedCount int) bool {
-	return supporterCount < r.threshold && supporterCount+awaitedCount >= r.threshold
-}
-
-// isSupported reports whether supporters, which is one of groups, suffices even if every awaited
-// replica joins a rival group.
-func (r *Rule) isSupported(supporters replicaset.Set, groups []replicaset.Set, votes tally) bool {
-	if supporters.Count() < r.threshold {
+// isContested reports whether a contest prevents the commit of candidate, or would if every awaited
+// replica joined a rival answer.
+func (r *Rule) isContested(candidate *Candidate, votes tally) bool {
+	if surplus := (candidate.FirstSupporters & votes.active).Count() - r.threshold; surplus > 0 && Caution(surplus) > votes.caution {
 		return false
 	}
-	if surplus := (supporters & votes.active).Count() - r.threshold; surplus > 0 && Caution(surplus) > votes.caution {
-		return true
+	if awaited := votes.awaited & votes.active; awaited != 0 {
+		return r.families.CountRepresented(awaited|candidate.getDissenters()&votes.active) >= 2
 	}
-	for _, group := range groups {
-		if r.families.CountRepresented((group&^supporters|votes.awaited)&votes.active) >= 2 {
-			return false
-		}
-	}
-	return true
+	return candidate.FindRivals(r.families, votes.active)&votes.active != 0
 }
 
 func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set) Result {
@@ -174,15 +145,15 @@ func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set) Result 
 	return Result{Outcome: claim.Abort, AbortReason: reason}
 }
 
-// findTierThreshold returns the number of supporters that the policy demands for payoutCents.
-func findTierThreshold(policy *checker.Policy, payoutCents int64) int {
-	threshold := 0
+// findTier returns the most demanding tier that applies to payoutCents, or the zero value.
+func findTier(policy *checker.Policy, payoutCents int64) claim.TierRequirement {
+	var strictest claim.TierRequirement
 	for _, tier := range policy.GetTiers() {
-		if payoutCents > tier.AboveCents {
-			threshold = max(threshold, tier.Supporters)
+		if payoutCents > tier.AboveCents && tier.Supporters > strictest.Supporters {
+			strictest = claim.TierRequirement{AboveCents: tier.AboveCents, Supporters: tier.Supporters}
 		}
 	}
-	return threshold
+	return strictest
 }
 
 func listReplicas(replicas replicaset.Set) []int {

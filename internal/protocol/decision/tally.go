@@ -7,6 +7,7 @@ import (
 
 // tally is an Input as sets of replicas. Excluded replicas are in no set.
 type tally struct {
+	// approving and denying hold last answers. An awaited replica has no last answer yet.
 	approving, denying replicaset.Set
 	active             replicaset.Set
 	// awaited can still vote; it is empty after expiry.
@@ -25,17 +26,24 @@ func newTally(input Input) tally {
 		}
 		switch {
 		case ballot.Standing == Excluded:
-		case ballot.Cast && ballot.Form.Verdict == claim.Approve:
+		case ballot.Awaited && !input.Expired:
+			votes.awaited = votes.awaited.With(replica)
+		case ballot.Cast && ballot.GetLastForm().Verdict == claim.Approve:
 			votes.approving = votes.approving.With(replica)
-		case ballot.Cast && ballot.Form.Verdict == claim.Deny:
+		case ballot.Cast && ballot.GetLastForm().Verdict == claim.Deny:
 			votes.denying = votes.denying.With(replica)
 		case !ballot.Cast && input.Expired:
 			votes.overdue = votes.overdue.With(replica)
-		case !ballot.Cast && ballot.Awaited:
-			votes.awaited = votes.awaited.With(replica)
 		}
 	}
 	return votes
 }
 
 func (t tally) getAnswered() replicaset.Set { return t.approving | t.denying }
+
+func (t tally) findLeadingVerdict() (verdict claim.Verdict, supporters replicaset.Set) {
+	if t.denying.Count() > t.approving.Count() {
+		return claim.Deny, t.denying
+	}
+	return claim.Approve, t.approving
+}

@@ -26,26 +26,21 @@ type ReplicaState struct {
 	VerifierKey string                 `protobuf:"bytes,1,opt,name=verifier_key,json=verifierKey,proto3" json:"verifier_key,omitempty"`
 	Address     string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Watermark   uint64                 `protobuf:"varint,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	// The round clock at the delivery of the replica's latest block.
-	LastBlockClock uint64 `protobuf:"varint,4,opt,name=last_block_clock,json=lastBlockClock,proto3" json:"last_block_clock,omitempty"`
-	// Since the replica's latest vote: the tallies that reached a quorum of votes without it, the
-	// round clock at the first of them, and the tallies that expired without it.
-	MissedQuorumCount uint64 `protobuf:"varint,5,opt,name=missed_quorum_count,json=missedQuorumCount,proto3" json:"missed_quorum_count,omitempty"`
-	FirstMissClock    uint64 `protobuf:"varint,6,opt,name=first_miss_clock,json=firstMissClock,proto3" json:"first_miss_clock,omitempty"`
+	// The tallies that have expired without a vote of the replica since its latest vote.
 	MissedExpiryCount uint64 `protobuf:"varint,7,opt,name=missed_expiry_count,json=missedExpiryCount,proto3" json:"missed_expiry_count,omitempty"`
 	Excluded          bool   `protobuf:"varint,8,opt,name=excluded,proto3" json:"excluded,omitempty"`
 	// Offenses below this round of the epoch precede a reinstatement.
 	FirstAccountableRound uint64 `protobuf:"varint,9,opt,name=first_accountable_round,json=firstAccountableRound,proto3" json:"first_accountable_round,omitempty"`
 	// The rounds of the offenses that have excluded the replica in this epoch.
 	UsedEvidenceRounds []uint64 `protobuf:"varint,10,rep,packed,name=used_evidence_rounds,json=usedEvidenceRounds,proto3" json:"used_evidence_rounds,omitempty"`
-	// The age in rounds of the replica's newest block, as of last_block_clock.
-	LastBlockAge uint64 `protobuf:"varint,11,opt,name=last_block_age,json=lastBlockAge,proto3" json:"last_block_age,omitempty"`
 	// The replica's newest report, and the round of the epoch and the incarnation of its block.
 	Report            *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
 	ReportRound       uint64  `protobuf:"varint,13,opt,name=report_round,json=reportRound,proto3" json:"report_round,omitempty"`
 	ReportIncarnation uint64  `protobuf:"fixed64,14,opt,name=report_incarnation,json=reportIncarnation,proto3" json:"report_incarnation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The estimated execution time of the replica's recent items that had no effect.
+	WastedMicroseconds uint64 `protobuf:"varint,15,opt,name=wasted_microseconds,json=wastedMicroseconds,proto3" json:"wasted_microseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -99,27 +94,6 @@ func (x *ReplicaState) GetWatermark() uint64 {
 	return 0
 }
 
-func (x *ReplicaState) GetLastBlockClock() uint64 {
-	if x != nil {
-		return x.LastBlockClock
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetMissedQuorumCount() uint64 {
-	if x != nil {
-		return x.MissedQuorumCount
-	}
-	return 0
-}
-
-func (x *ReplicaState) GetFirstMissClock() uint64 {
-	if x != nil {
-		return x.FirstMissClock
-	}
-	return 0
-}
-
 func (x *ReplicaState) GetMissedExpiryCount() uint64 {
 	if x != nil {
 		return x.MissedExpiryCount
@@ -148,13 +122,6 @@ func (x *ReplicaState) GetUsedEvidenceRounds() []uint64 {
 	return nil
 }
 
-func (x *ReplicaState) GetLastBlockAge() uint64 {
-	if x != nil {
-		return x.LastBlockAge
-	}
-	return 0
-}
-
 func (x *ReplicaState) GetReport() *Report {
 	if x != nil {
 		return x.Report
@@ -172,6 +139,13 @@ func (x *ReplicaState) GetReportRound() uint64 {
 func (x *ReplicaState) GetReportIncarnation() uint64 {
 	if x != nil {
 		return x.ReportIncarnation
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetWastedMicroseconds() uint64 {
+	if x != nil {
+		return x.WastedMicroseconds
 	}
 	return 0
 }
@@ -201,8 +175,13 @@ type Tally struct {
 	// The replicas that were asked for a second ballot, and those of them that have not replied.
 	RevoteMask        uint64 `protobuf:"varint,13,opt,name=revote_mask,json=revoteMask,proto3" json:"revote_mask,omitempty"`
 	PendingRevoteMask uint64 `protobuf:"varint,14,opt,name=pending_revote_mask,json=pendingRevoteMask,proto3" json:"pending_revote_mask,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The JSON of the claim.HistoryContext that the attempt pins; empty for an original claim.
+	HistoryContext []byte `protobuf:"bytes,15,opt,name=history_context,json=historyContext,proto3" json:"history_context,omitempty"`
+	// The submitter; absent once there is a record.
+	ClientKey     []byte `protobuf:"bytes,20,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	TokenName     string `protobuf:"bytes,21,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -333,6 +312,27 @@ func (x *Tally) GetPendingRevoteMask() uint64 {
 	return 0
 }
 
+func (x *Tally) GetHistoryContext() []byte {
+	if x != nil {
+		return x.HistoryContext
+	}
+	return nil
+}
+
+func (x *Tally) GetClientKey() []byte {
+	if x != nil {
+		return x.ClientKey
+	}
+	return nil
+}
+
+func (x *Tally) GetTokenName() string {
+	if x != nil {
+		return x.TokenName
+	}
+	return ""
+}
+
 // ItemLocation addresses a payload item in the archive.
 type ItemLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -398,6 +398,7 @@ type ClaimFacts struct {
 	EffectiveFrom   string                 `protobuf:"bytes,8,opt,name=effective_from,json=effectiveFrom,proto3" json:"effective_from,omitempty"`
 	EffectiveTo     string                 `protobuf:"bytes,9,opt,name=effective_to,json=effectiveTo,proto3" json:"effective_to,omitempty"`
 	NarrativeDigest []byte                 `protobuf:"bytes,10,opt,name=narrative_digest,json=narrativeDigest,proto3" json:"narrative_digest,omitempty"`
+	DeclaredFacts   string                 `protobuf:"bytes,11,opt,name=declared_facts,json=declaredFacts,proto3" json:"declared_facts,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -500,6 +501,13 @@ func (x *ClaimFacts) GetNarrativeDigest() []byte {
 		return x.NarrativeDigest
 	}
 	return nil
+}
+
+func (x *ClaimFacts) GetDeclaredFacts() string {
+	if x != nil {
+		return x.DeclaredFacts
+	}
+	return ""
 }
 
 type TallyVote struct {
@@ -825,23 +833,20 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xc7\x04\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xda\x03\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
-	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12(\n" +
-	"\x10last_block_clock\x18\x04 \x01(\x04R\x0elastBlockClock\x12.\n" +
-	"\x13missed_quorum_count\x18\x05 \x01(\x04R\x11missedQuorumCount\x12(\n" +
-	"\x10first_miss_clock\x18\x06 \x01(\x04R\x0efirstMissClock\x12.\n" +
+	"\twatermark\x18\x03 \x01(\x04R\twatermark\x12.\n" +
 	"\x13missed_expiry_count\x18\a \x01(\x04R\x11missedExpiryCount\x12\x1a\n" +
 	"\bexcluded\x18\b \x01(\bR\bexcluded\x126\n" +
 	"\x17first_accountable_round\x18\t \x01(\x04R\x15firstAccountableRound\x120\n" +
 	"\x14used_evidence_rounds\x18\n" +
-	" \x03(\x04R\x12usedEvidenceRounds\x12$\n" +
-	"\x0elast_block_age\x18\v \x01(\x04R\flastBlockAge\x12*\n" +
+	" \x03(\x04R\x12usedEvidenceRounds\x12*\n" +
 	"\x06report\x18\f \x01(\v2\x12.quorate.v1.ReportR\x06report\x12!\n" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
-	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\"\xfd\x04\n" +
+	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
+	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xe4\x05\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -858,12 +863,17 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\rrules_version\x18\f \x01(\rR\frulesVersion\x12\x1f\n" +
 	"\vrevote_mask\x18\r \x01(\x04R\n" +
 	"revoteMask\x12.\n" +
-	"\x13pending_revote_mask\x18\x0e \x01(\x04R\x11pendingRevoteMaskB\x0f\n" +
+	"\x13pending_revote_mask\x18\x0e \x01(\x04R\x11pendingRevoteMask\x12'\n" +
+	"\x0fhistory_context\x18\x0f \x01(\fR\x0ehistoryContext\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\x14 \x01(\fR\tclientKey\x12\x1d\n" +
+	"\n" +
+	"token_name\x18\x15 \x01(\tR\ttokenNameB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +
 	"\n" +
-	"item_index\x18\x02 \x01(\rR\titemIndex\"\xe9\x02\n" +
+	"item_index\x18\x02 \x01(\rR\titemIndex\"\x90\x03\n" +
 	"\n" +
 	"ClaimFacts\x12\x19\n" +
 	"\bclaim_id\x18\x01 \x01(\tR\aclaimId\x12\x18\n" +
@@ -877,7 +887,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x0eeffective_from\x18\b \x01(\tR\reffectiveFrom\x12!\n" +
 	"\feffective_to\x18\t \x01(\tR\veffectiveTo\x12)\n" +
 	"\x10narrative_digest\x18\n" +
-	" \x01(\fR\x0fnarrativeDigest\"\xca\x03\n" +
+	" \x01(\fR\x0fnarrativeDigest\x12%\n" +
+	"\x0edeclared_facts\x18\v \x01(\tR\rdeclaredFacts\"\xca\x03\n" +
 	"\tTallyVote\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x12#\n" +
 	"\rarchive_index\x18\x02 \x01(\x04R\farchiveIndex\x12\x1d\n" +

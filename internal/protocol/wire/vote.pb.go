@@ -207,8 +207,10 @@ type Report struct {
 	MaxRulesVersion  uint32 `protobuf:"varint,6,opt,name=max_rules_version,json=maxRulesVersion,proto3" json:"max_rules_version,omitempty"`
 	SoftwareVersion  string `protobuf:"bytes,7,opt,name=software_version,json=softwareVersion,proto3" json:"software_version,omitempty"`
 	ModelUnavailable bool   `protobuf:"varint,8,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The author's certified log has stopped following the log that it has executed.
+	CertificationStalled bool `protobuf:"varint,9,opt,name=certification_stalled,json=certificationStalled,proto3" json:"certification_stalled,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -297,6 +299,13 @@ func (x *Report) GetModelUnavailable() bool {
 	return false
 }
 
+func (x *Report) GetCertificationStalled() bool {
+	if x != nil {
+		return x.CertificationStalled
+	}
+	return false
+}
+
 var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_vote_proto_rawDesc = "" +
@@ -321,7 +330,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
 	"\vfailed_rule\x18\x0e \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError\"\xdb\x02\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError\"\x90\x03\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -331,7 +340,8 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x11unix_milliseconds\x18\x05 \x01(\x03R\x10unixMilliseconds\x12*\n" +
 	"\x11max_rules_version\x18\x06 \x01(\rR\x0fmaxRulesVersion\x12)\n" +
 	"\x10software_version\x18\a \x01(\tR\x0fsoftwareVersion\x12+\n" +
-	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailableB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailable\x123\n" +
+	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalledB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_vote_proto_rawDescOnce sync.Once

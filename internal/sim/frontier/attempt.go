@@ -130,6 +130,7 @@ func (r *run) sendVotes(open *attempt, forms []claim.Form, promptVersions []stri
 		}
 		if !open.silent.Contains(replica) {
 			r.driver.addVote(replica, &wire.Vote{
+				Ordinal: 1, RulesVersion: 2,
 				Subject: subject[:], Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents,
 				ReasonCodes: form.ReasonCodes, PromptVersion: promptVersions[replica],
 			}, latencies[replica])

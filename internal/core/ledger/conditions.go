@@ -1,0 +1,73 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// conditions is everything outside a tally that the evaluation of all tallies depends on.
+type conditions struct {
+	excludedMask, abstainingMask uint64
+	// reachableMask omits the replicas that are excluded or that a quorum reports as unreachable.
+	reachableMask uint64
+	// recentMask omits only those that are excluded or have been unreachable for a whole answer window.
+	recentMask uint64
+	caution    decision.Caution
+}
+
+// watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
+// More than f members of a quorum are honest, so Byzantine replicas cannot shorten a timer.
+type watermarks struct{ revote, window, expiry uint64 }
+
+func (l *Ledger) computeConditions() conditions {
+	current := conditions{caution: l.calibration.GetCaution()}
+	for index, replica := range l.state.Replicas {
+		bit := uint64(1) << index
+		if replica.Excluded {
+			current.excludedMask |= bit
+			continue
+		}
+		if l.calibration.IsAbstaining(index) {
+			current.abstainingMask |= bit
+		}
+		if !l.isReportedByQuorum(index, (*wire.Report).GetUnreachableMask) {
+			current.reachableMask |= bit
+		}
+		if !l.isReportedByQuorum(index, (*wire.Report).GetAbsentMask) {
+			current.recentMask |= bit
+		}
+	}
+	return current
+}
+
+func (l *Ledger) isReportedByQuorum(replica int, getMask func(*wire.Report) uint64) bool {
+	reportCount := 0
+	for _, author := range l.state.Replicas {
+		// The report of an excluded author is no longer updated.
+		if !author.Excluded && hasReplica(getMask(author.Report), replica) {
+			reportCount++
+		}
+	}
+	return reportCount >= l.membership.GetQuorum()
+}
+
+func (l *Ledger) computeWatermarks() watermarks {
+	return watermarks{
+		revote: l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Report.GetRevoteWatermark() }),
+		window: l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Report.GetWindowWatermark() }),
+		expiry: l.findQuorumWatermark((*wire.ReplicaState).GetWatermark),
+	}
+}
+
+// findQuorumWatermark returns the highest value that the watermarks of a quorum have reached.
+func (l *Ledger) findQuorumWatermark(getWatermark func(*wire.ReplicaState) uint64) uint64 {
+	values := make([]uint64, 0, cluster.MaxReplicaCount)
+	for _, author := range l.state.Replicas {
+		values = append(values, getWatermark(author))
+	}
+	slices.Sort(values)
+	return values[len(values)-l.membership.GetQuorum()]
+}

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"strings"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// MaxSoftwareVersionBytes bounds the prefix of a reported software version that the ledger keeps.
+const MaxSoftwareVersionBytes = 64
+
+// executeReport keeps the report of the author's highest round. The watermarks never decrease, and
+// cannot pass an attempt that has not been admitted yet.
+func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
+	author := e.state.Replicas[delivered.Author]
+	if delivered.Round <= author.ReportRound {
+		return
+	}
+	if delivered.Incarnation != author.ReportIncarnation {
+		// A restarted replica must not wait for the next claim to appear responsive again.
+		author.MissedExpiryCount = 0
+	}
+	author.ReportRound, author.ReportIncarnation = delivered.Round, delivered.Incarnation
+	version := report.SoftwareVersion[:min(len(report.SoftwareVersion), MaxSoftwareVersionBytes)]
+	// The copy drops unknown fields, and does not retain the block.
+	author.Report = &wire.Report{
+		WindowWatermark:      max(author.Report.GetWindowWatermark(), min(report.WindowWatermark, e.state.AdmissionCount)),
+		RevoteWatermark:      max(author.Report.GetRevoteWatermark(), min(report.RevoteWatermark, e.state.AdmissionCount)),
+		UnreachableMask:      report.UnreachableMask,
+		AbsentMask:           report.AbsentMask & report.UnreachableMask,
+		UnixMilliseconds:     report.UnixMilliseconds,
+		MaxRulesVersion:      report.MaxRulesVersion,
+		SoftwareVersion:      strings.Clone(strings.ToValidUTF8(version, "")),
+		ModelUnavailable:     report.ModelUnavailable,
+		CertificationStalled: report.CertificationStalled,
+	}
+}

@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+)
+
+// ListUnvoted returns, in admission order, the open attempts that need a first or a second ballot of
+// replica. Claim is nil if the node has not back-filled it.
+func (l *Ledger) ListUnvoted(replica int) ([]*Attempt, error) {
+	var attempts []*Attempt
+	reader := &claimReader{ledger: l}
+	for open := range l.iterateTallies {
+		if l.GetNeededOrdinal(open.subject, replica) == 0 {
+			continue
+		}
+		attempt, err := readAttempt(reader, open, replica)
+		if err != nil {
+			return nil, err
+		}
+		attempts = append(attempts, attempt)
+	}
+	return attempts, nil
+}
+
+// FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise
+// nil. Claim is nil if the node has not back-filled it.
+func (l *Ledger) FindRevote(subject claim.Digest, replica int) (*Attempt, error) {
+	if l.GetNeededOrdinal(subject, replica) != decision.SecondOrdinal {
+		return nil, nil
+	}
+	return readAttempt(&claimReader{ledger: l}, l.talliesBySubject[subject], replica)
+}
+
+func readAttempt(reader *claimReader, open *tally, replica int) (*Attempt, error) {
+	submitted, err := reader.readClaim(open.Tally)
+	if err != nil && !errors.Is(err, ErrNotArchived) {
+		return nil, err
+	}
+	attempt := open.buildAttempt(submitted)
+	if first := open.findVote(replica, false); first != nil {
+		attempt.Ordinal = decision.SecondOrdinal
+		attempt.FirstBallotDigest, attempt.FirstBallotIncarnation = slices.Clone(first.itemDigest[:]), first.incarnation
+	}
+	return attempt, nil
+}

@@ -1,0 +1,91 @@
+package decision
+
+import (
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// Candidate is a verdict or a full form that might commit, with the ballots for and against it.
+type Candidate struct {
+	// Supporters holds the replicas whose last answer is the candidate, and FirstSupporters holds
+	// those of them whose first ballot is the candidate too.
+	Supporters, FirstSupporters replicaset.Set
+
+	ballots []Ballot
+	// dissenters holds, for first and for second ballots, the replicas that gave another answer.
+	dissenters [2]replicaset.Set
+	// policy defines agreement between two dissents. It is nil for a verdict, whose dissents all agree.
+	policy *checker.Policy
+}
+
+// NewVerdictCandidate returns the candidate of verdict among the replicas in answered.
+func NewVerdictCandidate(ballots []Ballot, answered replicaset.Set, verdict claim.Verdict) Candidate {
+	return newCandidate(ballots, answered, nil, func(form *claim.Form) bool { return form.Verdict == verdict })
+}
+
+// NewFormCandidate returns the candidate of window, which is one of the windows that a Grouping
+// has built from ballots and answered.
+func NewFormCandidate(ballots []Ballot, answered, window replicaset.Set, policy *checker.Policy) Candidate {
+	var lowest *claim.Form
+	for replica := range window.All() {
+		if form := ballots[replica].GetLastForm(); lowest == nil || form.PayoutCents < lowest.PayoutCents {
+			lowest = form
+		}
+	}
+	widthCents := policy.GetWindowWidth(lowest.PayoutCents)
+	return newCandidate(ballots, answered, policy, func(form *claim.Form) bool {
+		return form.PayoutCents >= lowest.PayoutCents && isInWindow(lowest, widthCents, form)
+	})
+}
+
+func newCandidate(ballots []Ballot, answered replicaset.Set, policy *checker.Policy, isSupport func(*claim.Form) bool) Candidate {
+	candidate := Candidate{ballots: ballots, policy: policy}
+	for replica := range answered.All() {
+		for ballotIndex, form := range ballots[replica].getForms() {
+			if form.Verdict == claim.NoVerdict {
+				continue
+			}
+			supports := isSupport(form)
+			candidate.Supporters.SetMember(replica, supports)
+			candidate.dissenters[ballotIndex].SetMember(replica, !supports)
+			if supports && ballotIndex == 0 {
+				candidate.FirstSupporters.Add(replica)
+			}
+		}
+	}
+	candidate.FirstSupporters &= candidate.Supporters
+	return candidate
+}
+
+func (b *Ballot) getForms() [2]*claim.Form { return [2]*claim.Form{&b.Form, &b.SecondForm} }
+
+func (c *Candidate) getDissenters() replicaset.Set { return c.dissenters[0] | c.dissenters[1] }
+
+// FindRivals returns the replicas whose dissent, in either ballot, agrees with a dissent of an
+// active replica of another family. They contest the candidate, or would if they were active.
+func (c *Candidate) FindRivals(families Families, active replicaset.Set) replicaset.Set {
+	var rivals replicaset.Set
+	for _, members := range families {
+		for replica := range (c.getDissenters() & members).All() {
+			for other := range (c.getDissenters() & active &^ members).All() {
+				if c.haveCommonDissent(replica, other) {
+					rivals.Add(replica)
+				}
+			}
+		}
+	}
+	return rivals
+}
+
+func (c *Candidate) haveCommonDissent(replica, other int) bool {
+	for ballotIndex, form := range c.ballots[replica].getForms() {
+		for otherIndex, otherForm := range c.ballots[other].getForms() {
+			if c.dissenters[ballotIndex].Contains(replica) && c.dissenters[otherIndex].Contains(other) &&
+				(c.policy == nil || Agree(form, otherForm, c.policy)) {
+				return true
+			}
+		}
+	}
+	return false
+}
