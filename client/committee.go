@@ -11,6 +11,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 )
 
 const (
@@ -31,15 +32,14 @@ type committee struct {
 	session uint64
 	nodes   []*node
 
-	epochs atomic.Pointer[epochChain]
-	// epochsMutex serializes the changes of epochs and of connections, and guards isClosed.
-	epochsMutex sync.Mutex
-	isClosed    bool
+	epochs atomic.Pointer[epochchain.Chain]
+	// epochsMutex serializes the changes of epochs, witnessed and the connections, and guards the flags.
+	epochsMutex             sync.Mutex
+	isClosed, hasSaveFailed bool
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]
-	// verifiedSize is the largest tree size among the verified checkpoints.
-	verifiedSize atomic.Uint64
+	witnessed   atomic.Pointer[witnessedCheckpoint]
 
 	entryRanking, logRanking, readRanking, rationaleRanking *ranking
 
@@ -52,10 +52,11 @@ type committee struct {
 }
 
 func connectCommittee(client *Client, index int) (*committee, error) {
-	membership, err := client.config.NewMembership(index)
+	chain, err := epochchain.New(client.config, index)
 	if err != nil {
 		return nil, err
 	}
+	membership := chain.GetMembership()
 	c := &committee{
 		client:       client,
 		index:        index,
@@ -64,9 +65,9 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 		witnessCount: membership.GetFaultLimit() + 1,
 		session:      rand.Uint64(),
 	}
-	c.epochs.Store(newEpochChain(membership))
-	if client.options.EpochDirectory != "" {
-		c.loadEpochs(client.options.EpochDirectory)
+	c.epochs.Store(chain)
+	if err := c.loadWitness(client.options.EpochDirectory); err != nil {
+		return nil, err
 	}
 	if c.checkpoints, err = lru.New[string, checkpoint.Checkpoint](checkpointCacheSize); err != nil {
 		return nil, err
@@ -138,5 +139,5 @@ func (c *committee) getCertifiedSize() uint64 {
 		sizes[index] = node.certifiedSize.Load()
 	}
 	slices.Sort(sizes)
-	return max(sizes[len(sizes)-c.witnessCount], c.verifiedSize.Load())
+	return max(sizes[len(sizes)-c.witnessCount], c.witnessed.Load().Size)
 }

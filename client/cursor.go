@@ -128,7 +128,8 @@ func (c *Client) verifyCursor(ctx context.Context, format, cursor string) ([]log
 		if err != nil {
 			return logPosition{}, err
 		}
-		if asserted.root != "" && asserted != actual {
+		// A position without a root predates every accepted loss, and so may be on a void log.
+		if (asserted.root != "" || committee.getGeneration() > 0) && asserted != actual {
 			return logPosition{}, committee.newVoidCursorError(asserted.size)
 		}
 		return actual, nil

@@ -3,51 +3,62 @@ package client
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"slices"
+	"errors"
 	"time"
-
-	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/verify"
 )
 
-// epochChain is the verified sequence of a committee's memberships. It is immutable.
-type epochChain struct {
-	// memberships is indexed by epoch. certificates[e] proves the record that starts epoch e+1.
-	memberships  []*cluster.Membership
-	certificates []verify.Certificate
-}
+var errGenerationChanged = errors.New("the log generation has changed during the call")
 
-func newEpochChain(genesis *cluster.Membership) *epochChain {
-	return &epochChain{memberships: []*cluster.Membership{genesis}}
-}
-
-func (c *committee) getMembership() *cluster.Membership {
-	memberships := c.epochs.Load().memberships
-	return memberships[len(memberships)-1]
-}
+func (c *committee) getMembership() *cluster.Membership { return c.epochs.Load().GetMembership() }
 
 func (c *committee) getEpoch() uint32 { return c.getMembership().Epoch }
 
-// learnEpochs verifies the certificates of the epochs after knownEpoch, and reconnects to each
-// replica whose key they replace.
+func (c *committee) getGeneration() uint32 { return c.epochs.Load().GetGeneration() }
+
+// learnEpochs adopts the certificates of the epochs after knownEpoch, up to the first invalid one.
 func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte) error {
 	if len(encodedCertificates) == 0 {
 		return nil
 	}
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
-	previous := c.getMembership()
-	// A concurrent reply may have delivered some of the certificates since the request left.
-	learnedCount := min(int(previous.Epoch-knownEpoch), len(encodedCertificates))
-	err := c.appendEpochs(encodedCertificates[learnedCount:])
-	next := c.getMembership()
-	if next == previous || c.isClosed {
+	next, err := c.epochs.Load().Extend(knownEpoch, encodedCertificates)
+	c.adoptChainLocked(next)
+	return err
+}
+
+// learnGeneration adopts the generation that a loss acceptance starts, if it is a new one, and
+// forgets everything that the client has read of the earlier log.
+func (c *committee) learnGeneration(encodedAcceptance []byte) error {
+	c.epochsMutex.Lock()
+	defer c.epochsMutex.Unlock()
+	next, err := c.epochs.Load().AcceptLoss(encodedAcceptance, 0)
+	if next == c.epochs.Load() {
 		return err
+	}
+	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
+		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size)
+	c.adoptChainLocked(next)
+	c.storeWitnessedLocked(&witnessedCheckpoint{})
+	c.records.Purge()
+	for _, n := range c.nodes {
+		n.certifiedSize.Store(0)
+	}
+	c.follower.restartAt(next.Acceptance.Size)
+	return nil
+}
+
+// adoptChainLocked requires epochsMutex. It reconnects to each replica whose key has changed.
+func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
+	previous, next := c.getMembership(), chain.GetMembership()
+	c.epochs.Store(chain)
+	if next == previous || c.isClosed {
+		return
 	}
 	options := c.client.options
 	logger := options.Logger.With("committee", c.index, "epoch", next.Epoch)
@@ -65,51 +76,24 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 			logger.Warn("cannot save the epoch certificates", "error", err)
 		}
 	}
-	return err
-}
-
-// appendEpochs adopts the certificates that follow the current epoch, up to the first invalid one.
-func (c *committee) appendEpochs(encodedCertificates [][]byte) error {
-	for _, encoded := range encodedCertificates {
-		var certificate verify.Certificate
-		if err := json.Unmarshal(encoded, &certificate); err != nil {
-			return fmt.Errorf("certificate of epoch %d: %w", c.getEpoch()+1, err)
-		}
-		certificate.Epochs = nil
-		next, err := verify.AdvanceEpoch(c.getMembership(), &certificate)
-		if err != nil {
-			return fmt.Errorf("certificate of epoch %d: %w", c.getEpoch()+1, err)
-		}
-		chain := c.epochs.Load()
-		c.epochs.Store(&epochChain{
-			memberships:  append(slices.Clip(chain.memberships), next),
-			certificates: append(slices.Clip(chain.certificates), certificate),
-		})
-	}
-	return nil
 }
 
 // loadEpochs adopts the saved certificates. The nodes supply any that are missing or damaged.
 func (c *committee) loadEpochs(directory string) {
-	encodedCertificates, err := deployment.ReadEpochs(directory, c.index)
-	if err = cmp.Or(err, c.appendEpochs(encodedCertificates)); err != nil {
+	encodedCertificates, readErr := deployment.ReadEpochs(directory, c.index)
+	chain, err := c.epochs.Load().Extend(0, encodedCertificates)
+	c.epochs.Store(chain)
+	if err = cmp.Or(readErr, err); err != nil {
 		c.client.options.Logger.Warn("cannot load the epoch certificates", "committee", c.index, "error", err)
 	}
 }
 
 func (c *committee) saveEpochs(directory string) error {
-	var encodedCertificates [][]byte
-	for _, certificate := range c.epochs.Load().certificates {
-		encoded, err := json.Marshal(certificate)
-		if err != nil {
-			return err
-		}
-		encodedCertificates = append(encodedCertificates, encoded)
-	}
-	if len(encodedCertificates) == 0 {
+	chain := c.epochs.Load()
+	if len(chain.Certificates) == 0 && chain.GetGeneration() == 0 {
 		return nil
 	}
-	return deployment.WriteEpochs(directory, c.index, encodedCertificates)
+	return deployment.WriteEpochs(directory, c.index, chain.EncodedCertificates)
 }
 
 // ExportEpochs waits until the client has verified minEpoch of committee, and then writes the

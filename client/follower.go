@@ -23,6 +23,8 @@ type follower struct {
 	// below it, which also exposes a source that keeps answering with too few records.
 	targetSize uint64
 	targetTime time.Time
+	// cancelRead ends the running read.
+	cancelRead context.CancelFunc
 }
 
 // waiter is shared by the submissions of one claim digest.
@@ -35,7 +37,7 @@ type waiter struct {
 }
 
 func newFollower(committee *committee) *follower {
-	return &follower{committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}}
+	return &follower{committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}, cancelRead: func() {}}
 }
 
 // addWaiter returns a waiter that receives the decision on digest, provided that the decision is
@@ -88,27 +90,34 @@ func (f *follower) deliverRecords(records ...*provenRecord) {
 }
 
 func (f *follower) followLog() {
-	lifetime := f.committee.client.lifetime
-	for {
+	for lifetime := f.committee.client.lifetime; lifetime.Err() == nil; {
+		ctx, cancel := context.WithCancel(lifetime)
 		f.mutex.Lock()
 		position, isIdle := f.position, len(f.waiters) == 0
+		f.cancelRead = cancel
 		f.mutex.Unlock()
 		if isIdle {
 			select {
 			case <-f.wake:
-				continue
-			case <-lifetime.Done():
-				return
+			case <-ctx.Done():
 			}
+		} else {
+			f.readNextRecords(ctx, position)
 		}
-		if f.readNextRecords(lifetime, position) != nil {
-			return
-		}
+		cancel()
 	}
 }
 
-// readNextRecords delivers at least the record at position. It fails only when ctx ends.
-func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
+// restartAt makes the follower read the log again from logSize, where a new generation begins.
+func (f *follower) restartAt(logSize uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.position, f.targetSize = min(f.position, logSize), 0
+	f.cancelRead()
+}
+
+// readNextRecords delivers at least the record at position, unless ctx ends.
+func (f *follower) readNextRecords(ctx context.Context, position uint64) {
 	type reply struct {
 		source  *node
 		records []*provenRecord
@@ -129,13 +138,16 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
 		},
 	}.callNodes(ctx, c)
 	if err != nil {
-		return err
+		return
 	}
 	f.deliverRecords(received.records...)
 	end := position + uint64(len(received.records))
 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if ctx.Err() != nil {
+		return
+	}
 	// A source answers for the lateness that preceded its call only if its reply is short.
 	lateness := f.measureLatenessLocked(position)
 	if end >= f.targetSize || len(received.records) >= minFullReplyCount {
@@ -144,7 +156,6 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) error {
 	c.logRanking.recordLatency(received.source, lateness)
 	f.position = max(f.position, end)
 	f.updateTargetLocked()
-	return nil
 }
 
 // updateTarget must follow each change of a node's reported log size.

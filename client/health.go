@@ -84,6 +84,9 @@ func (n *node) getFailureCode() codes.Code { return codes.Code(n.failureCode.Loa
 
 // describeFailure says why the node is unresponsive. It quotes nothing that the node has sent.
 func (n *node) describeFailure() string {
+	if n.isHalted.Load() {
+		return "has halted, because its log lacks or contradicts certified records; its /readyz names the remedy"
+	}
 	switch n.getFailureCode() {
 	case codes.PermissionDenied:
 		return "refuses the client key"
@@ -143,7 +146,7 @@ func (c *committee) checkAccess() error {
 	if c.countNodes(func(n *node) bool { return n.getFailureCode() == codes.PermissionDenied }) >= c.quorum {
 		return ErrKeyRevoked
 	}
-	return nil
+	return c.getWitnessError()
 }
 
 // checkModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.

@@ -36,6 +36,12 @@ type node struct {
 	// headroom, while their admission still lacks a quorum.
 	unprovenCount atomic.Int64
 
+	// hasConfirmedLog holds from the success of confirmLog until the Watch stream ends. unconfirmed is
+	// the checkpoint that the node has seen and not yet reached.
+	hasConfirmedLog atomic.Bool
+	unconfirmed     atomic.Pointer[witnessedCheckpoint]
+	isHalted        atomic.Bool
+
 	isFetchingEpochs atomic.Bool
 	outstandingCalls atomic.Int32
 	recordRequests   *batcher[recordRequest]
@@ -57,7 +63,9 @@ func newNode(committee *committee, index int) *node {
 func (n *node) dialReplica(membership *cluster.Membership) error {
 	client := n.committee.client
 	address := membership.Replicas[n.index].Address
-	dialOptions := append([]grpc.DialOption{transport.WithGenesis(membership.GenesisDigest)}, client.dialOptions...)
+	dialOptions := append([]grpc.DialOption{
+		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall),
+	}, client.dialOptions...)
 	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
 	if err != nil {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
@@ -69,8 +77,8 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 	}
 	client.workers.Go(func() {
 		defer channel.Close()
-		for ctx.Err() == nil {
-			err := n.receiveNotifications(ctx, service)
+		for isRetry := false; ctx.Err() == nil; isRetry = true {
+			err := n.receiveNotifications(ctx, service, isRetry)
 			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
 			n.storeFailure(err)
 			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
@@ -80,8 +88,15 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 }
 
 // receiveNotifications consumes one Watch stream and returns the error that ended it.
-func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient) error {
+func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient, isRetry bool) error {
 	c := n.committee
+	defer n.hasConfirmedLog.Store(false)
+	// A client without a checkpoint asks only after a failure, to learn whether the node has halted.
+	if isRetry || c.witnessed.Load().Size > 0 {
+		if err := n.confirmLog(ctx); err != nil {
+			return err
+		}
+	}
 	stream, err := service.Watch(ctx, &wire.WatchRequest{Session: c.session})
 	if err != nil {
 		return err

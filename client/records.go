@@ -1,11 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
-	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -46,7 +47,7 @@ func (n *node) readLog(ctx context.Context, firstIndex uint64, maxCount int) ([]
 	if len(response.Ranges) != 1 || response.Ranges[0].FirstIndex != firstIndex || len(response.Ranges[0].Records) > maxCount {
 		return nil, n.reportInvalidReply(fmt.Errorf("the reply is not one range of at most %d records from index %d", maxCount, firstIndex))
 	}
-	records, err := n.committee.verifyRecords(request.KnownEpoch, response)
+	records, err := n.verifyRecords(ctx, request.KnownEpoch, response)
 	if err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
@@ -68,7 +69,7 @@ func (n *node) getRecords(ctx context.Context, indexes []uint64) ([]*provenRecor
 			return nil, n.reportInvalidReply(fmt.Errorf("range %d is not the record at index %d", position, indexes[position]))
 		}
 	}
-	records, err := n.committee.verifyRecords(request.KnownEpoch, response)
+	records, err := n.verifyRecords(ctx, request.KnownEpoch, response)
 	if err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
@@ -97,23 +98,19 @@ func (c *committee) fetchRecord(ctx context.Context, index uint64) (*provenRecor
 	return records[0], nil
 }
 
-// verifyRecords checks an untrusted response, and returns and caches its records.
-func (c *committee) verifyRecords(knownEpoch uint32, response *wire.CertifiedRecords) ([]*provenRecord, error) {
+// verifyRecords checks the node's untrusted response, and returns and caches its records.
+func (n *node) verifyRecords(ctx context.Context, knownEpoch uint32, response *wire.CertifiedRecords) ([]*provenRecord, error) {
+	c := n.committee
 	if err := c.learnEpochs(knownEpoch, response.EpochCertificates); err != nil {
 		return nil, err
 	}
-	signedNote := string(response.Checkpoint)
-	certified, err := c.verifyCheckpoint(signedNote)
+	chain := c.epochs.Load()
+	certified, ranges, err := n.verifyRanges(ctx, chain, response)
 	if err != nil {
 		return nil, err
 	}
-	epochs := c.epochs.Load().certificates[:certified.Epoch:certified.Epoch]
 	var records []*provenRecord
-	for _, logRange := range response.Ranges {
-		verified, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
-		if err != nil {
-			return nil, err
-		}
+	for _, verified := range ranges {
 		for offset, encoded := range verified.Records {
 			index := verified.FirstIndex + uint64(offset)
 			entry, err := record.Decode(encoded)
@@ -125,37 +122,51 @@ func (c *committee) verifyRecords(knownEpoch uint32, response *wire.CertifiedRec
 				Record:         encoded,
 				Index:          index,
 				InclusionProof: verified.ProveInclusion(index),
-				Checkpoint:     signedNote,
-				Epochs:         epochs,
+				Checkpoint:     certified.note,
+				Epochs:         chain.Certificates[:certified.Epoch:certified.Epoch],
 			}}
 			c.records.Add(index, proven)
 			records = append(records, proven)
 		}
 	}
+	if certified.Generation != c.getGeneration() {
+		c.records.Purge()
+		return nil, errGenerationChanged
+	}
 	return records, nil
 }
 
-func (c *committee) verifyCheckpoint(signedNote string) (checkpoint.Checkpoint, error) {
-	if cached, found := c.checkpoints.Get(signedNote); found {
-		return cached, nil
-	}
-	asserted, err := checkpoint.ParseUnverified([]byte(signedNote))
-	if err != nil {
-		return checkpoint.Checkpoint{}, err
-	}
-	memberships := c.epochs.Load().memberships
-	if int(asserted.Epoch) >= len(memberships) {
-		return checkpoint.Checkpoint{}, errors.New("the checkpoint is from an epoch that the reply does not prove")
-	}
-	certified, err := checkpoint.Verify([]byte(signedNote), memberships[asserted.Epoch])
-	if err != nil {
-		return checkpoint.Checkpoint{}, err
-	}
-	c.checkpoints.Add(signedNote, certified)
-	for {
-		size := c.verifiedSize.Load()
-		if size >= certified.Size || c.verifiedSize.CompareAndSwap(size, certified.Size) {
-			return certified, nil
+// verifyRanges checks the ranges of response against its checkpoint, and that against chain and the
+// witnessed checkpoint. The cache holds the notes that have passed both checks.
+func (n *node) verifyRanges(ctx context.Context, chain *epochchain.Chain, response *wire.CertifiedRecords) (*witnessedCheckpoint, []*merklelog.Range, error) {
+	var (
+		c         = n.committee
+		certified = &witnessedCheckpoint{note: string(response.Checkpoint)}
+		isCached  bool
+		err       error
+	)
+	if certified.Checkpoint, isCached = c.checkpoints.Get(certified.note); !isCached || certified.Generation != chain.GetGeneration() {
+		if certified.Checkpoint, err = chain.VerifyNote(response.Checkpoint); errors.Is(err, epochchain.ErrLaterGeneration) {
+			err = cmp.Or(n.confirmLog(ctx), err)
+		}
+		if err != nil {
+			return nil, nil, err
 		}
 	}
+	if chain.FindMembership(certified.Epoch) == nil {
+		return nil, nil, errors.New("the checkpoint is from an epoch that the reply does not prove")
+	}
+	ranges := make([]*merklelog.Range, len(response.Ranges))
+	for position, logRange := range response.Ranges {
+		if ranges[position], err = merklelog.VerifyRange(logRange, certified.Size, certified.Root); err != nil {
+			return nil, nil, err
+		}
+	}
+	if !isCached {
+		if err := n.witnessCheckpoint(ctx, certified, ranges); err != nil {
+			return nil, nil, err
+		}
+		c.checkpoints.Add(certified.note, certified.Checkpoint)
+	}
+	return certified, ranges, nil
 }

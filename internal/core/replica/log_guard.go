@@ -86,7 +86,7 @@ func (g *logGuard) checkReplay() (contradicted *checkpoint.Checkpoint, err error
 // checkLargest reports whether the log contradicts the largest certified checkpoint. It waits for
 // the end of the replay, so that a faulty replay is reported as such and halts no later start.
 func (g *logGuard) checkLargest() (isContradicted bool, err error) {
-	if !g.lacksLargest || g.unreplayed != nil || g.conflict != nil {
+	if g.getState() != logBehind || g.unreplayed != nil {
 		return false, nil
 	}
 	state, err := g.compareLog(g.largest.Checkpoint)

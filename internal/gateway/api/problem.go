@@ -29,6 +29,7 @@ const (
 	CodeClaimTooLarge     = "claim_too_large"
 	CodeOverloaded        = "overloaded"
 	CodeInternal          = "internal"
+	CodeLogConflict       = "log_conflict"
 	CodeUnavailable       = "unavailable"
 )
 
@@ -71,6 +72,7 @@ var sentinelProblems = []struct {
 	{client.ErrNotFound, http.StatusNotFound, CodeNotFound},
 	{claim.ErrTooLarge, http.StatusRequestEntityTooLarge, CodeClaimTooLarge},
 	{client.ErrOverloaded, http.StatusTooManyRequests, CodeOverloaded},
+	{client.ErrLogConflict, http.StatusServiceUnavailable, CodeLogConflict},
 	{client.ErrUnavailable, http.StatusServiceUnavailable, CodeUnavailable},
 }
 

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+)
+
+// ErrLogConflict means that the nodes have halted, because their log lacks or contradicts certified
+// records. It lasts until the operator supplies those records or the admin accepts their loss.
+// An error that matches it also matches ErrUnavailable.
+var ErrLogConflict = errors.New("the nodes' log lacks or contradicts certified records")
+
+var errLogUnconfirmed = status.Error(codes.Unavailable, "the node's log does not include the checkpoint that this client has verified")
+
+// getWitnessError returns ErrLogConflict if more than f nodes, and so an honest one, have halted.
+func (c *committee) getWitnessError() error {
+	haltedCount := c.countNodes(func(n *node) bool { return n.isHalted.Load() })
+	if haltedCount < c.witnessCount {
+		return nil
+	}
+	return newUnavailableError(fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
+		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.nodes), c.index))
+}
+
+// confirmLog shows the witnessed checkpoint to the node, and returns nil if the node's log includes
+// it. It must precede each Watch stream, because a node may come back with an older disk.
+func (n *node) confirmLog(ctx context.Context) error {
+	// A node that is catching up sees the same checkpoint until it has reached it.
+	shown := n.unconfirmed.Swap(nil)
+	if shown == nil {
+		shown = n.committee.witnessed.Load()
+	}
+	state, err := n.exchangeHistory(ctx, shown, n.committee.epochs.Load().EncodedAcceptance)
+	n.hasConfirmedLog.Store(state.GetIncludesCheckpoints())
+	if err == nil && !state.IncludesCheckpoints {
+		n.unconfirmed.Store(shown)
+		return errLogUnconfirmed
+	}
+	return err
+}
+
+// confirmLogBeforeCall is the interceptor of all unary calls. A restored node could otherwise count
+// towards the answer that a certified claim is unknown.
+func (n *node) confirmLogBeforeCall(
+	ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption,
+) error {
+	if method != rpc.ClientService_ExchangeHistory_FullMethodName && !n.hasConfirmedLog.Load() && n.committee.witnessed.Load().Size > 0 {
+		if err := n.confirmLog(ctx); err != nil {
+			return err
+		}
+	}
+	return invoke(ctx, method, request, reply, channel, options...)
+}
+
+// exchangeHistory returns the node's state after it has seen shown and encodedAcceptance, and
+// adopts a later log generation that the node proves.
+func (n *node) exchangeHistory(ctx context.Context, shown *witnessedCheckpoint, encodedAcceptance []byte) (*wire.HistoryState, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	report := &wire.HistoryReport{LossAcceptance: encodedAcceptance, EpochCertificates: n.committee.epochs.Load().EncodedCertificates}
+	if shown.note != "" {
+		report.Checkpoints = [][]byte{[]byte(shown.note)}
+	}
+	state, err := n.getService().ExchangeHistory(ctx, report)
+	n.isHalted.Store(state.GetProblem() != "")
+	if err == nil {
+		err = n.committee.learnGeneration(state.LossAcceptance)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return state, nil
+}

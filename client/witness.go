@@ -1,0 +1,150 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// witnessedCheckpoint is the largest checkpoint that the client has verified in the current log
+// generation. The client accepts records only from a log that is consistent with it, and saves it
+// before it returns them. It therefore never returns two certificates that contradict each other,
+// even if a quorum has lost its disks and signs both. The value is immutable.
+type witnessedCheckpoint struct {
+	checkpoint.Checkpoint
+	note string
+}
+
+var errInconsistentLog = errors.New("the log does not extend the checkpoint that this client has verified before")
+
+// loadWitness restores the epochs, the generation and the checkpoint that directory holds.
+func (c *committee) loadWitness(directory string) error {
+	c.witnessed.Store(&witnessedCheckpoint{})
+	if directory == "" {
+		return nil
+	}
+	saved, readErr := deployment.ReadWitness(directory, c.index)
+	chain, acceptanceErr := c.epochs.Load().AcceptLoss(saved.LossAcceptance, 0)
+	c.epochs.Store(chain)
+	c.loadEpochs(directory)
+	err := errors.Join(readErr, acceptanceErr)
+	if err == nil && saved.Checkpoint != "" {
+		witnessed := &witnessedCheckpoint{note: saved.Checkpoint}
+		// If the epoch certificates are lost, the nodes verify the signatures when they see the note.
+		if witnessed.Checkpoint, err = checkpoint.ParseUnverified([]byte(witnessed.note)); err == nil && witnessed.Epoch <= c.getEpoch() {
+			_, err = c.epochs.Load().VerifyNote([]byte(witnessed.note))
+		}
+		c.witnessed.Store(witnessed)
+	}
+	if err != nil {
+		return fmt.Errorf("%s holds no valid checkpoint of this cluster; copy that directory from another gateway, or delete it: %w",
+			deployment.GetWitnessDirectory(directory, c.index), err)
+	}
+	return nil
+}
+
+// storeWitnessedLocked requires epochsMutex. If the disk fails, the client keeps serving, and the
+// checkpoint binds it only until it restarts.
+func (c *committee) storeWitnessedLocked(witnessed *witnessedCheckpoint) {
+	if options, chain := c.client.options, c.epochs.Load(); options.EpochDirectory != "" && !c.isClosed {
+		saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
+		err := deployment.WriteWitness(options.EpochDirectory, c.index, chain.GetGeneration(), witnessed.Size, saved)
+		if err != nil && !c.hasSaveFailed {
+			options.Logger.Error("cannot save the verified checkpoint; after a restart this client would not detect a shorter log",
+				"committee", c.index, "error", err)
+		}
+		c.hasSaveFailed = err != nil
+	}
+	c.witnessed.Store(witnessed)
+}
+
+// witnessCheckpoint proves that a verified checkpoint from n is consistent with the witnessed one,
+// and replaces that if it is larger. ranges are verified against the new checkpoint.
+func (n *node) witnessCheckpoint(ctx context.Context, received *witnessedCheckpoint, ranges []*merklelog.Range) error {
+	c := n.committee
+	for {
+		previous := c.witnessed.Load()
+		if received.Generation != c.getGeneration() {
+			return errGenerationChanged
+		}
+		err := n.proveConsistency(ctx, previous.Checkpoint, received.Checkpoint, ranges)
+		if errors.Is(err, errInconsistentLog) {
+			// The next call shows the witnessed checkpoint to the node, which then halts.
+			n.hasConfirmedLog.Store(false)
+		}
+		if err != nil || received.Size <= previous.Size || c.replaceWitnessed(previous, received) {
+			return err
+		}
+	}
+}
+
+// replaceWitnessed reports false if a concurrent call has replaced previous.
+func (c *committee) replaceWitnessed(previous, next *witnessedCheckpoint) bool {
+	c.epochsMutex.Lock()
+	defer c.epochsMutex.Unlock()
+	if c.witnessed.Load() != previous {
+		return false
+	}
+	c.storeWitnessedLocked(next)
+	return true
+}
+
+// proveConsistency returns nil if the shorter log of two checkpoints is a prefix of the longer one.
+// A client that follows the log finds the proof in the ranges that it has just read.
+func (n *node) proveConsistency(ctx context.Context, witnessed, received checkpoint.Checkpoint, ranges []*merklelog.Range) error {
+	if witnessed.Size == 0 || received.Size == 0 {
+		return nil
+	}
+	if witnessed.Size == received.Size {
+		return compareRoots(witnessed.Root, received.Root)
+	}
+	for _, verified := range ranges {
+		if root, found := verified.FindPrefixRoot(witnessed.Size); found {
+			return compareRoots(witnessed.Root, root)
+		}
+	}
+	return n.fetchConsistencyProof(ctx, witnessed, received)
+}
+
+// fetchConsistencyProof fetches the last record of each checkpoint's log. Their proofs yield the
+// roots of two prefixes of one tree, so the signatures on that tree do not matter.
+func (n *node) fetchConsistencyProof(ctx context.Context, checkpoints ...checkpoint.Checkpoint) error {
+	request := &wire.RecordsRequest{KnownEpoch: n.committee.getEpoch()}
+	for _, prefix := range checkpoints {
+		request.Indexes = append(request.Indexes, prefix.Size-1)
+	}
+	response, err := n.getService().GetRecords(ctx, request)
+	if err != nil {
+		// The status code is dropped, because a NOT_FOUND says nothing about the caller's records.
+		return errors.New("the node has supplied no consistency proof: " + err.Error())
+	}
+	tree, err := checkpoint.ParseUnverified(response.Checkpoint)
+	if err != nil {
+		return err
+	}
+	if len(response.Ranges) != len(checkpoints) {
+		return fmt.Errorf("the consistency proof has %d ranges for %d indexes", len(response.Ranges), len(checkpoints))
+	}
+	for position, prefix := range checkpoints {
+		verified, err := merklelog.VerifyRange(response.Ranges[position], tree.Size, tree.Root)
+		if err != nil {
+			return err
+		}
+		if root, _ := verified.FindPrefixRoot(prefix.Size); root != prefix.Root {
+			return errInconsistentLog
+		}
+	}
+	return nil
+}
+
+func compareRoots(expected, actual [32]byte) error {
+	if expected != actual {
+		return errInconsistentLog
+	}
+	return nil
+}

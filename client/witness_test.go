@@ -1,0 +1,104 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// ExchangeHistory confirms any checkpoint, so the tests exercise the client's own checks.
+func (*fakeNode) ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error) {
+	return &wire.HistoryState{IncludesCheckpoints: true}, nil
+}
+
+// newFixtureWithLog returns a committee that has decided claimIDs for a client on directory. All
+// fixtures have the same keys, so two of them are a fork.
+func newFixtureWithLog(t *testing.T, directory string, claimIDs ...string) *fixture {
+	f := newFixture(t)
+	c := f.newClient(clientKey, Options{EpochDirectory: directory})
+	for _, claimID := range claimIDs {
+		f.decideClaim(c, newClaim(claimID))
+	}
+	require.NoError(t, c.Close())
+	return f
+}
+
+func TestRestartedClientAcceptsOnlyAnExtensionOfItsLog(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		directory := t.TempDir()
+		newFixtureWithLog(t, directory, "a", "b")
+		for _, claimIDs := range [][]string{{"x"}, {"a", "x"}, {"a", "y", "x"}, {"a", "y", "z", "w", "x"}} {
+			fork := newFixtureWithLog(t, "", claimIDs...)
+			c := fork.newClient(clientKey, Options{EpochDirectory: directory})
+			_, err := c.committees[0].nodes[0].getRecords(fork.ctx, []uint64{uint64(len(claimIDs) - 1)})
+			if len(claimIDs) > 1 {
+				require.ErrorIs(t, err, errInconsistentLog, claimIDs)
+			} else {
+				require.ErrorContains(t, err, "no consistency proof")
+			}
+			require.Zero(t, c.committees[0].records.Len())
+		}
+
+		extension := newFixtureWithLog(t, "", "a", "b", "c", "d", "x")
+		extension.decideClaim(extension.newClient(clientKey, Options{EpochDirectory: directory}), newClaim("x"))
+		saved := mustGet(deployment.ReadWitness(directory, 0))
+		require.Equal(t, string(extension.signedNote), saved.Checkpoint)
+		require.Len(t, mustGet(os.ReadDir(deployment.GetWitnessDirectory(directory, 0))), 1)
+	})
+}
+
+func TestNodeThatLacksTheWitnessedLogAnswersNoRead(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		directory := t.TempDir()
+		newFixtureWithLog(t, directory, "a")
+		restored := newFixture(t)
+		c := restored.newClient(clientKey, Options{EpochDirectory: directory})
+		restored.setScript(0, replicaCount, editReplies(func(state *wire.HistoryState) { state.IncludesCheckpoints = false }))
+		for _, n := range restored.nodes {
+			n.stopServer()
+			n.startServer()
+		}
+		_, err := c.Get(restored.ctx, "a")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.NotErrorIs(t, err, ErrLogConflict)
+	})
+}
+
+func TestFaultyNodesNeitherHaltTheClientNorStartAGeneration(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		forged := checkpoint.LossAcceptance{Origin: f.config.GetOrigin(0), Generation: 1}
+		forged.AddSignature(clientKey)
+		for _, haltedCount := range []int{faultLimit, faultLimit + 1} {
+			f.setScript(0, haltedCount, editReplies(func(state *wire.HistoryState) { state.Problem, state.LossAcceptance = "halted", forged.Encode() }))
+			c.committees[0].collectStates(f.ctx, nil)
+			require.Zero(t, c.committees[0].getGeneration())
+			if err := c.CheckReady(); haltedCount == faultLimit {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, ErrLogConflict)
+				require.ErrorContains(t, err, fmt.Sprint(haltedCount, " of the 7 nodes"))
+			}
+		}
+	})
+}
+
+func TestDamagedWitnessIsReported(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		directory := t.TempDir()
+		f := newFixtureWithLog(t, directory, "a")
+		witnessDirectory := deployment.GetWitnessDirectory(directory, 0)
+		require.NoError(t, os.WriteFile(filepath.Join(witnessDirectory, "9.json"), []byte(`{"checkpoint":"x"}`), 0o600))
+		_, err := New(f.config, clientKey, Options{EpochDirectory: directory})
+		require.ErrorContains(t, err, witnessDirectory+" holds no valid checkpoint")
+	})
+}

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/cli/admin"
+)
+
+func newAcceptLossCommand() *cobra.Command {
+	var (
+		timeout      time.Duration
+		proposalPath string
+	)
+	command := &cobra.Command{
+		Use:   "accept-loss DIR/admin",
+		Short: "Let a halted cluster continue from a log that lacks certified records",
+		Long: `Start a new log generation from the log at which a quorum of nodes has halted. This cannot be undone:
+the certificates and cursors beyond that log become void, and their claims can be decided again.
+Follow "Restore the whole cluster" in docs/runbooks.md first. A committee that is serving is not changed.
+
+If admin_threshold is above 1, each admin runs this command with the same --proposal file.`,
+		Args: cobra.ExactArgs(1),
+	}
+	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time limit of the whole command")
+	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		session, err := admin.Open(arguments[0], slog.Default())
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), timeout)
+		defer cancel()
+		losses, isDelivered, err := session.AcceptLoss(ctx, proposalPath)
+		if err == nil && len(losses) == 0 {
+			slog.Info("no committee has halted, so no change is needed")
+		}
+		for _, loss := range losses {
+			progress := "has started"
+			if !isDelivered {
+				progress = "awaits further signatures in " + proposalPath
+			}
+			_, printErr := fmt.Fprintf(command.OutOrStdout(), "committee %d: log generation %d keeps the first %d records and %s\n",
+				loss.Committee, loss.Acceptance.Generation, loss.Acceptance.Size, progress)
+			err = errors.Join(err, printErr)
+		}
+		return err
+	}
+	return command
+}

@@ -1,0 +1,87 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/google/renameio/v2"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+)
+
+// AcceptedLoss is the loss acceptance of one committee.
+type AcceptedLoss struct {
+	Committee  int                       `json:"committee"`
+	Acceptance checkpoint.LossAcceptance `json:"acceptance"`
+}
+
+// AcceptLoss signs a loss acceptance for each halted committee, and delivers them once they have
+// enough signatures. If the cluster requires several admins, the acceptances pass between them in
+// the file at proposalPath: the first call creates it, and each call adds one signature.
+func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses []AcceptedLoss, isDelivered bool, err error) {
+	threshold := s.config.Cluster.GetAdminThreshold()
+	if threshold > 1 && proposalPath == "" {
+		return nil, false, fmt.Errorf("--proposal is required, because admin_threshold in cluster.json is %d", threshold)
+	}
+	if losses, err = readLosses(proposalPath); errors.Is(err, fs.ErrNotExist) {
+		losses, err = s.draftLosses(ctx)
+	}
+	if err != nil || len(losses) == 0 {
+		return nil, false, err
+	}
+	isDelivered = true
+	for index := range losses {
+		losses[index].Acceptance.AddSignature(s.config.Key)
+		isDelivered = isDelivered && len(losses[index].Acceptance.Signatures) >= threshold
+	}
+	if !isDelivered {
+		return losses, false, writeLosses(proposalPath, losses)
+	}
+	for index, loss := range losses {
+		if err := s.client.DeliverLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode()); err != nil {
+			return losses[:index], true, fmt.Errorf("committee %d: %w", loss.Committee, err)
+		}
+	}
+	return losses, true, nil
+}
+
+func (s *Session) draftLosses(ctx context.Context) (losses []AcceptedLoss, err error) {
+	for committee := range s.config.Cluster.Committees {
+		encoded, err := s.client.DraftLossAcceptance(ctx, committee)
+		if err != nil {
+			return nil, fmt.Errorf("committee %d: %w", committee, err)
+		}
+		if encoded != nil {
+			draft, err := checkpoint.ParseLossAcceptance(encoded)
+			if err != nil {
+				return nil, err
+			}
+			losses = append(losses, AcceptedLoss{Committee: committee, Acceptance: *draft})
+		}
+	}
+	return losses, nil
+}
+
+func readLosses(path string) (losses []AcceptedLoss, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, &losses, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%s is not a proposal of accept-loss: %w", path, err)
+	}
+	return losses, nil
+}
+
+func writeLosses(path string, losses []AcceptedLoss) error {
+	content, err := json.Marshal(losses, jsontext.WithIndent("  "))
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(content, '\n'), 0o644)
+}

@@ -1,0 +1,90 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/google/renameio/v2"
+)
+
+// Witness is the newest state of a committee's log that a client has verified. Readers verify it again.
+type Witness struct {
+	// Checkpoint is a quorum-signed note. It is empty at the start of a log generation.
+	Checkpoint string `json:"checkpoint"`
+	// LossAcceptance started the generation. It is absent in generation 0.
+	LossAcceptance jsontext.Value `json:"loss_acceptance,omitzero"`
+}
+
+// GetWitnessDirectory returns the directory that holds the Witness of a committee. Each version is
+// a file whose name sorts by generation and log size, so that processes that share the directory
+// never replace a newer version with an older one.
+func GetWitnessDirectory(directory string, committee int) string {
+	return filepath.Join(directory, fmt.Sprintf("checkpoints-%d", committee))
+}
+
+// listWitnessFiles returns the paths of the versions, oldest first.
+func listWitnessFiles(witnessDirectory string) (paths []string, err error) {
+	entries, err := os.ReadDir(witnessDirectory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), ".json") {
+			paths = append(paths, filepath.Join(witnessDirectory, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// ReadWitness returns the newest Witness in a gateway or admin directory, or the zero value.
+func ReadWitness(directory string, committee int) (witness Witness, err error) {
+	for missingPath := ""; ; {
+		paths, err := listWitnessFiles(GetWitnessDirectory(directory, committee))
+		if err != nil || len(paths) == 0 {
+			return witness, err
+		}
+		path := paths[len(paths)-1]
+		content, err := os.ReadFile(path)
+		if errors.Is(err, fs.ErrNotExist) && path != missingPath {
+			// Another process has written a newer version since the listing.
+			missingPath = path
+			continue
+		}
+		if err == nil {
+			err = json.Unmarshal(content, &witness)
+		}
+		return witness, err
+	}
+}
+
+// WriteWitness durably adds the version of generation and logSize, and deletes the older ones.
+func WriteWitness(directory string, committee int, generation uint32, logSize uint64, witness Witness) error {
+	content, err := json.Marshal(witness)
+	if err != nil {
+		return err
+	}
+	witnessDirectory := GetWitnessDirectory(directory, committee)
+	if err := os.MkdirAll(witnessDirectory, privateDirectoryMode); err != nil {
+		return err
+	}
+	path := filepath.Join(witnessDirectory, fmt.Sprintf("%04d-%020d.json", generation, logSize))
+	if err := renameio.WriteFile(path, content, publicFileMode, renameio.WithTempDir(witnessDirectory)); err != nil {
+		return err
+	}
+	if err := syncDirectory(witnessDirectory); err != nil {
+		return err
+	}
+	paths, err := listWitnessFiles(witnessDirectory)
+	for _, older := range paths {
+		if older < path {
+			err = errors.Join(err, os.RemoveAll(older))
+		}
+	}
+	return err
+}
