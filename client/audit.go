@@ -18,7 +18,7 @@ import (
 )
 
 // GetAudit returns the verified audit bundle of the result that Get returns. A rationale is absent
-// only if a quorum of nodes report it as withheld; see verify.AuditBundle.ListMissingRationales.
+// only if a quorum of nodes report it as withheld or dropped; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
@@ -110,6 +110,9 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)
+			if status.Code(err) == codes.OutOfRange {
+				return nil, status.Error(codes.NotFound, "the rationale was dropped at the retention horizon")
+			}
 			if err != nil {
 				return nil, err
 			}

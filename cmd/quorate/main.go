@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newQueueCommand(),
 		newResolveCommand(),
 		newPaymentsCommand(),
+		newExportCommand(),
 		newTokenCommand(),
 		newAdminCommand(),
 		newVersionCommand(),

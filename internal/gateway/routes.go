@@ -60,6 +60,7 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
 		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "cause"}, serve: h.readQueue},
+		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
