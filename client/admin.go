@@ -2,15 +2,11 @@ package client
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -21,20 +17,47 @@ const adminResendInterval = time.Second
 // ErrCommandRejected means that the ledger executed an admin command and changed nothing.
 var ErrCommandRejected = errors.New("the committee rejected the command")
 
-// Administer signs command with the client's key, which must be the admin key, and returns the
-// certified record of its execution. It sets command.Sequence to the committee's next number.
-// After ErrUnavailable the command may still take effect, unless another one takes its number.
+// Administer executes command in a cluster whose admin threshold is 1, and returns its certified
+// record. The client's key must be an admin key.
 func (c *Client) Administer(ctx context.Context, committee int, command record.AdminCommand) (*verify.Event, error) {
-	if err := c.checkCommittee(committee); err != nil {
+	approved, err := c.ProposeCommand(ctx, committee, command)
+	if err != nil {
 		return nil, err
 	}
-	if !c.config.AdminKey.Equal(signing.GetPublicKey(c.key)) {
-		return nil, errors.New("the key of this client is not the admin_key of the cluster")
-	}
-	return c.committees[committee].executeCommand(ctx, command)
+	return c.ExecuteApproved(ctx, approved)
 }
 
-func (c *committee) executeCommand(ctx context.Context, command record.AdminCommand) (*verify.Event, error) {
+// ProposeCommand gives command the committee's next sequence number, and signs it with the
+// client's key. Other admins then call AddSignature.
+func (c *Client) ProposeCommand(ctx context.Context, committee int, command record.AdminCommand) (ApprovedCommand, error) {
+	status, err := c.GetCommitteeStatus(ctx, committee)
+	if err != nil {
+		return ApprovedCommand{}, err
+	}
+	command.Sequence = status.AdminSequence + 1
+	approved := ApprovedCommand{Committee: committee, Command: command}
+	err = approved.AddSignature(c.config, c.key)
+	return approved, err
+}
+
+// ExecuteApproved submits a command that enough admins have signed, and returns the certified
+// record of its execution. After ErrUnavailable the command may still take effect, unless another
+// one takes its sequence number.
+func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) (*verify.Event, error) {
+	if err := c.checkCommittee(approved.Committee); err != nil {
+		return nil, err
+	}
+	signed, err := approved.encodeVerified(c.config)
+	if err != nil {
+		return nil, err
+	}
+	if len(signed.Approvals) < c.config.GetAdminThreshold() {
+		return nil, fmt.Errorf("the command has %d of the %d admin signatures that admin_threshold requires", len(signed.Approvals), c.config.GetAdminThreshold())
+	}
+	return c.committees[approved.Committee].executeCommand(ctx, approved.Command, &wire.Item{Kind: &wire.Item_Admin{Admin: signed}})
+}
+
+func (c *committee) executeCommand(ctx context.Context, command record.AdminCommand, item *wire.Item) (*verify.Event, error) {
 	if err := c.waitForQuorum(ctx); err != nil {
 		return nil, err
 	}
@@ -43,20 +66,12 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 	if err != nil {
 		return nil, err
 	}
-	command.Sequence = status.AdminSequence + 1
-	encoded, err := json.Marshal(command)
-	if err != nil {
-		return nil, fmt.Errorf("admin command: %w", err)
-	}
-	signature := signing.Sign(c.client.key, signing.DomainAdmin, c.origin, sha256.Sum256(encoded))
-	item := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: encoded, Signature: signature}}}
-
 	c.broadcastItem(item)
 	for sendTime, isSequenceTaken := time.Now(), false; ; {
 		if time.Since(sendTime) >= adminResendInterval {
 			// A status from before the previous command yields a number that the ledger ignores.
 			if isSequenceTaken && position >= status.LogSize {
-				return nil, newUnavailableError(fmt.Errorf("sequence number %d is already used; repeat the command", command.Sequence))
+				return nil, newUnavailableError(fmt.Errorf("sequence number %d is already used; repeat the command, with new signatures", command.Sequence))
 			}
 			c.broadcastItem(item)
 			if current, err := c.readStatus(ctx); err == nil && !isSequenceTaken {

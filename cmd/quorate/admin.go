@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"log/slog"
 	"os"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -21,11 +23,15 @@ func newAdminCommand() *cobra.Command {
 		Use:   "admin",
 		Short: "Replace or reinstate a replica, change the policy, or manage client keys",
 		Long: `Change a running cluster with the key in DIR/admin. These commands connect to the nodes, not to
-a gateway. Each returns once its change is certified, and can be repeated after an interruption.`,
+a gateway. Each returns once its change is certified, and can be repeated after an interruption.
+
+If the cluster needs several admin keys, run a command with --proposal FILE, have the other admins
+approve that file, and then apply it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
+	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newApproveCommand(), newApplyCommand())
 	return command
 }
 
@@ -48,6 +54,8 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 		outcomes, operationError := operation(ctx, session, arguments[1:])
 		for _, outcome := range outcomes {
 			switch {
+			case outcome.IsProposed:
+				slog.Info("the proposal needs quorate admin approve from other admins, and then quorate admin apply", "committee", outcome.Committee)
 			case outcome.Event == nil:
 				slog.Info("no change is needed", "committee", outcome.Committee)
 			case isJSON:
@@ -81,14 +89,14 @@ func newReplaceReplicaCommand() *cobra.Command {
 		replacement admin.Replacement
 		modelPath   string
 	)
-	command := newAdminSubcommand("replace-replica DIR/admin --replica N --output NODE_DIR", "Give a replica a new key and write its node directory", 1,
+	command := newProposingSubcommand("replace-replica DIR/admin --replica N --output NODE_DIR", "Give a replica a new key and write its node directory", 1,
 		func(ctx context.Context, session *admin.Session, _ []string) (outcomes []admin.Outcome, err error) {
 			if modelPath != "" {
 				if replacement.ModelSettings, err = os.ReadFile(modelPath); err != nil {
 					return nil, fmt.Errorf("--model: %w", err)
 				}
 			}
-			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil {
+			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil && !session.NeedsApprovals() {
 				slog.Info("stop the old node and run quorate node on the new directory", "directory", replacement.OutputDirectory)
 			}
 			return outcomes, err
@@ -98,13 +106,14 @@ func newReplaceReplicaCommand() *cobra.Command {
 	command.Flags().StringVar(&replacement.Address, "address", "", "`HOST:PORT` at which peers reach the new node (default: the replica's current address)")
 	command.Flags().StringVar(&replacement.ListenAddress, "listen", "", "`address` on which the new node listens (default: the port of --address)")
 	command.Flags().StringVar(&replacement.MetricsAddress, "metrics-address", "", "loopback `address` of the new node's metrics (default: the one from init)")
+	addPublicKeyFlag(command, &replacement.PublicKey, "public-key", "public key `file` from quorate keygen (default: generate the key here)")
 	command.Flags().StringVar(&modelPath, "model", "", "model.json `file` of the new node (required unless the cluster is simulated)")
 	return command
 }
 
 func newReinstateReplicaCommand() *cobra.Command {
 	var committee, replica int
-	command := newAdminSubcommand("reinstate-replica DIR/admin --replica N", "End the exclusion of a replica", 1,
+	command := newProposingSubcommand("reinstate-replica DIR/admin --replica N", "End the exclusion of a replica", 1,
 		func(ctx context.Context, session *admin.Session, _ []string) ([]admin.Outcome, error) {
 			return session.ReinstateReplica(ctx, committee, replica)
 		})
@@ -113,7 +122,7 @@ func newReinstateReplicaCommand() *cobra.Command {
 }
 
 func newSetPolicyCommand() *cobra.Command {
-	return newAdminSubcommand("set-policy DIR/admin POLICY_FILE", "Change the policy for claims admitted from now on", 2,
+	return newProposingSubcommand("set-policy DIR/admin POLICY_FILE", "Change the policy for claims admitted from now on", 2,
 		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
 			document, err := os.ReadFile(arguments[0])
 			if err != nil {
@@ -125,17 +134,41 @@ func newSetPolicyCommand() *cobra.Command {
 
 func newAddClientKeyCommand() *cobra.Command {
 	var outputDirectory string
-	command := newAdminSubcommand("add-client-key DIR/admin NAME --output GATEWAY_DIR", "Authorize a new client key and write its gateway directory", 2,
+	var publicKey ed25519.PublicKey
+	command := newProposingSubcommand("add-client-key DIR/admin NAME --output GATEWAY_DIR", "Authorize a new client key and write its gateway directory", 2,
 		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
-			return session.AddClientKey(ctx, arguments[0], outputDirectory)
+			return session.AddClientKey(ctx, arguments[0], outputDirectory, publicKey)
 		})
+	addPublicKeyFlag(command, &publicKey, "public-key", "public key `file` from quorate keygen (default: generate the key here)")
 	addOutputFlag(command, &outputDirectory, "gateway `directory` to create")
 	return command
 }
 
 func newRevokeClientKeyCommand() *cobra.Command {
-	return newAdminSubcommand("revoke-client-key DIR/admin NAME", "Revoke a client key", 2,
+	return newProposingSubcommand("revoke-client-key DIR/admin NAME", "Revoke a client key", 2,
 		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
 			return session.RevokeClientKey(ctx, arguments[0])
+		})
+}
+
+func newSetRetentionCommand() *cobra.Command {
+	return newProposingSubcommand("set-retention DIR/admin TIME", "Drop the narratives and rationales from before an RFC 3339 time, permanently", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			horizon, err := time.Parse(time.RFC3339, arguments[0])
+			if err != nil {
+				return nil, fmt.Errorf("TIME %q is not an RFC 3339 time such as 2020-01-01T00:00:00Z", arguments[0])
+			}
+			return session.SetRetention(ctx, horizon)
+		})
+}
+
+func newActivateRulesCommand() *cobra.Command {
+	return newProposingSubcommand("activate-rules DIR/admin VERSION", "Activate a rules version, which stops the nodes that do not support it", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			version, err := strconv.ParseUint(arguments[0], 10, 32)
+			if err != nil {
+				return nil, fmt.Errorf("VERSION %q is not a positive integer", arguments[0])
+			}
+			return session.ActivateRules(ctx, uint32(version))
 		})
 }

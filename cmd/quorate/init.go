@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"os"
 
@@ -17,6 +18,9 @@ type initFlags struct {
 	basePort, committeeCount             int
 	hosts                                []string
 	scenarioPath, policyPath, modelsPath string
+	nodeKeys, adminKeys                  []ed25519.PublicKey
+	gatewayKey                           ed25519.PublicKey
+	adminThreshold                       int
 }
 
 func newInitCommand() *cobra.Command {
@@ -26,6 +30,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create the keys and configuration of a cluster",
 		Long: `Create DIR/cluster.json and a directory for each role: node-N, gateway and admin. Each can be
 moved to its machine alone, and has no secret of another role. No file is ever overwritten.
+A role whose public key comes from quorate keygen gets a directory without a private key.
 
 Without --models the cluster runs simulated models and marks its decisions as simulated.`,
 		Args: cobra.ExactArgs(1),
@@ -43,6 +48,10 @@ Without --models the cluster runs simulated models and marks its decisions as si
 	command.Flags().StringVar(&flags.scenarioPath, "scenario", "", "scenario file whose families define the replicas")
 	command.Flags().StringVar(&flags.policyPath, "policy", "", "policy file (default: the built-in policy)")
 	command.Flags().StringVar(&flags.modelsPath, "models", "", "JSON file with the families and their endpoints")
+	addPublicKeyListFlag(command, &flags.nodeKeys, "node-keys", "comma-separated public key `files` of all nodes, in order (default: generate the keys here)")
+	addPublicKeyFlag(command, &flags.gatewayKey, "gateway-key", "public key `file` of the gateway (default: generate the key here)")
+	addPublicKeyListFlag(command, &flags.adminKeys, "admin-keys", "comma-separated public key `files` of the admins (default: generate one key here)")
+	command.Flags().IntVar(&flags.adminThreshold, "admin-threshold", 0, "number of admin keys that must sign a command (default: a majority)")
 	command.MarkFlagsMutuallyExclusive("scenario", "models")
 	return command
 }
@@ -56,6 +65,7 @@ func (f *initFlags) createCluster(directory string) (err error) {
 	}
 	options := launch.NewInitOptions(s)
 	options.BasePort, options.Hosts = f.basePort, f.hosts
+	options.NodeKeys, options.GatewayKey, options.AdminKeys, options.AdminThreshold = f.nodeKeys, f.gatewayKey, f.adminKeys, f.adminThreshold
 	if f.committeeCount != 0 {
 		options.CommitteeCount = f.committeeCount
 	}

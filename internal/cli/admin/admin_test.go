@@ -245,9 +245,9 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	f.waitForResult(func(decision claim.Decision) bool { return decision.PolicyDigest == policy.GetDigest() })
 
 	directory := filepath.Join(t.TempDir(), "gateway")
-	_, err = f.session.AddClientKey(f.ctx, f.Config.ClientKeys[0].Name, directory)
+	_, err = f.session.AddClientKey(f.ctx, f.Config.ClientKeys[0].Name, directory, nil)
 	require.ErrorContains(t, err, "already named")
-	require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "branch", directory)))
+	require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "branch", directory)), nil)
 	branchClient, err := client.Open(directory, client.Options{})
 	require.NoError(t, err)
 	defer branchClient.Close()
@@ -263,7 +263,7 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	defer cancel()
 	// finishLoad fails if this claim enters the log.
 	_, err = branchClient.Submit(ctx, testcluster.NewClaim(1<<30))
-	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorIs(t, err, client.ErrKeyRevoked)
 	require.False(t, branchClient.IsReady())
 
 	f.finishLoad()

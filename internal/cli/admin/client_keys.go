@@ -17,8 +17,8 @@ import (
 
 // AddClientKey writes a gateway directory with a new key and token, and authorizes the key under
 // name on every committee. If an interrupted call has already created outputDirectory, its key
-// is used.
-func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string) ([]Outcome, error) {
+// is used. With a suppliedKey from the gateway's own machine, the directory gets no secret.
+func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string, suppliedKey ed25519.PublicKey) ([]Outcome, error) {
 	if name == "" {
 		return nil, errors.New("the name of the client key is empty")
 	}
@@ -26,7 +26,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
-	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, statuses)
+	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, suppliedKey, statuses)
 	if err != nil {
 		return nil, err
 	}
@@ -36,7 +36,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 		}
 	}
 	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: publicKey}
-	return s.applyToAll(ctx, command, func(status record.Status) bool { return findClientKey(status, name).Equal(publicKey) })
+	return s.applyToAll(ctx, command)
 }
 
 // RevokeClientKey removes the key that has name from every committee.
@@ -50,15 +50,21 @@ func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, 
 		return nil, fmt.Errorf("no client key is named %q; quorate status lists the names", name)
 	}
 	command := record.AdminCommand{Action: record.ActionRevokeClientKey, Name: name}
-	return s.applyToAll(ctx, command, func(status record.Status) bool { return findClientKey(status, name) == nil })
+	return s.applyToAll(ctx, command)
 }
 
-func (s *Session) prepareGatewayDirectory(directory, name string, statuses []record.Status) (ed25519.PublicKey, error) {
+func (s *Session) prepareGatewayDirectory(directory, name string, suppliedKey ed25519.PublicKey, statuses []record.Status) (ed25519.PublicKey, error) {
 	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
 		if hasClientKey(statuses, name) {
 			return nil, fmt.Errorf("a client key is already named %q", name)
 		}
+		if suppliedKey != nil {
+			return suppliedKey, deployment.CreateGatewayWithoutSecrets(directory, s.config.Cluster)
+		}
 		return deployment.CreateGateway(directory, s.config.Cluster)
+	}
+	if suppliedKey != nil {
+		return suppliedKey, deployment.CheckKeylessDirectory(directory, s.config.Cluster)
 	}
 	gateway, err := deployment.LoadGateway(directory)
 	if err != nil {

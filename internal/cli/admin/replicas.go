@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -35,6 +36,8 @@ type Replacement struct {
 	MetricsAddress string
 	// ModelSettings is the content of model.json. A simulated cluster needs none.
 	ModelSettings []byte
+	// PublicKey is a key made on the new node's own machine. With it, the directory gets no key.
+	PublicKey ed25519.PublicKey
 }
 
 // ReinstateReplica ends the exclusion of a replica, which keeps its key.
@@ -43,9 +46,7 @@ func (s *Session) ReinstateReplica(ctx context.Context, committee, replica int) 
 		return nil, err
 	}
 	command := record.AdminCommand{Action: record.ActionReinstateReplica, Replica: replica}
-	outcome, err := s.applyCommand(ctx, committee, command, func(status record.Status) bool {
-		return status.Replicas[replica].Standing != record.Excluded
-	})
+	outcome, err := s.applyCommand(ctx, committee, command)
 	if err != nil {
 		return nil, err
 	}
@@ -70,9 +71,7 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	command := record.AdminCommand{
 		Action: record.ActionReplaceReplica, Replica: replacement.Replica, VerifierKey: verifierKey, Address: replacement.Address,
 	}
-	outcome, err := s.applyCommand(ctx, replacement.Committee, command, func(status record.Status) bool {
-		return status.Replicas[replacement.Replica].VerifierKey == verifierKey
-	})
+	outcome, err := s.applyCommand(ctx, replacement.Committee, command)
 	if err != nil {
 		return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
 	}
@@ -129,10 +128,17 @@ func (s *Session) prepareNodeDirectory(replacement Replacement) (string, error) 
 		ListenAddress:  cmp.Or(replacement.ListenAddress, net.JoinHostPort(host, port)),
 		MetricsAddress: cmp.Or(replacement.MetricsAddress, s.getInitialMetricsAddress(replacement)),
 		ModelSettings:  replacement.ModelSettings,
+		PublicKey:      replacement.PublicKey,
 	})
 }
 
 func (s *Session) readPreparedKey(replacement Replacement) (string, error) {
+	if replacement.PublicKey != nil {
+		if err := deployment.CheckKeylessDirectory(replacement.OutputDirectory, s.config.Cluster); err != nil {
+			return "", err
+		}
+		return cluster.FormatVerifierKey(replacement.Replica, replacement.PublicKey)
+	}
 	node, err := deployment.LoadNode(replacement.OutputDirectory)
 	if err != nil {
 		return "", fmt.Errorf("output directory %s already exists: %w", replacement.OutputDirectory, err)

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/lorvane/quorate/internal/cli/admin"
+)
+
+func newApproveCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "approve DIR/admin PROPOSAL_FILE",
+		Short: "Add this admin's signature to a proposal, without a connection",
+		Long:  "Sign every command in PROPOSAL_FILE. Read the file first: it shows exactly what is signed.",
+		Args:  cobra.ExactArgs(2),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			commands, err := admin.ApproveProposal(arguments[0], arguments[1])
+			for index := 0; err == nil && index < len(commands); index++ {
+				_, err = fmt.Fprintf(command.OutOrStdout(), "committee %d: %q has %d signatures\n",
+					commands[index].Committee, commands[index].Command.Action, len(commands[index].Signatures))
+			}
+			return err
+		},
+	}
+}
+
+func newApplyCommand() *cobra.Command {
+	return newAdminSubcommand("apply DIR/admin PROPOSAL_FILE", "Execute a proposal that enough admins have approved", 2,
+		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+			return session.ApplyProposal(ctx, arguments[0])
+		})
+}
+
+// newProposingSubcommand is newAdminSubcommand for an operation that may need further approvals.
+func newProposingSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
+	var proposalPath string
+	command := newAdminSubcommand(use, short, argumentCount, func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
+		if session.NeedsApprovals() != (proposalPath != "") {
+			return nil, fmt.Errorf("--proposal is %q; it is required if admin_threshold in cluster.json is above 1, and is not allowed otherwise", proposalPath)
+		}
+		outcomes, err := operation(ctx, session, arguments)
+		if proposalPath == "" {
+			return outcomes, err
+		}
+		if err == nil {
+			err = session.WriteProposal(proposalPath)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return outcomes, nil
+	})
+	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that receives the signed command, if more admins must approve it")
+	return command
+}

@@ -1,0 +1,99 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/google/renameio/v2"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/config/deployment"
+)
+
+const proposalVersion = 1
+
+// proposal is the file that passes between the admins of a cluster whose threshold is above 1.
+type proposal struct {
+	Version   int                      `json:"version"`
+	ClusterID string                   `json:"cluster_id"`
+	Commands  []client.ApprovedCommand `json:"commands"`
+}
+
+// NeedsApprovals reports whether the session's operations only sign their commands, which
+// WriteProposal then saves for the other admins.
+func (s *Session) NeedsApprovals() bool { return s.config.Cluster.GetAdminThreshold() > 1 }
+
+// WriteProposal saves the commands that the session's operations have signed.
+func (s *Session) WriteProposal(path string) error {
+	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed}).writeFile(path)
+}
+
+// ApproveProposal adds the signature of the admin in directory to each command in the file at path,
+// and returns the commands. It opens no connection, so the key can stay on an offline machine.
+func ApproveProposal(directory, path string) ([]client.ApprovedCommand, error) {
+	config, err := deployment.LoadAdmin(directory)
+	if err != nil {
+		return nil, err
+	}
+	proposed, err := readProposal(path, config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	for index := range proposed.Commands {
+		if err := proposed.Commands[index].AddSignature(config.Cluster, config.Key); err != nil {
+			return nil, fmt.Errorf("%s: commands[%d]: %w", path, index, err)
+		}
+	}
+	return proposed.Commands, proposed.writeFile(path)
+}
+
+// ApplyProposal executes the commands in the file at path that have not yet taken effect.
+func (s *Session) ApplyProposal(ctx context.Context, path string) (outcomes []Outcome, err error) {
+	proposed, err := readProposal(path, s.config.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	for _, approved := range proposed.Commands {
+		outcome := Outcome{Committee: approved.Committee}
+		isNeeded, err := s.checkCommand(ctx, approved.Committee, approved.Command)
+		if isNeeded {
+			outcome.Event, err = s.client.ExecuteApproved(ctx, approved)
+		}
+		if err != nil {
+			return outcomes, fmt.Errorf("%s on committee %d: %w", approved.Command.Action, approved.Committee, err)
+		}
+		outcomes = append(outcomes, outcome)
+	}
+	return outcomes, nil
+}
+
+func readProposal(path string, config *cluster.Config) (*proposal, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var proposed proposal
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &proposed, json.RejectUnknownMembers(true)); err != nil {
+		return nil, fmt.Errorf("%s is not a proposal: %w", path, err)
+	}
+	if proposed.Version != proposalVersion {
+		return nil, fmt.Errorf("%s has version %d; this release reads version %d", path, proposed.Version, proposalVersion)
+	}
+	if proposed.ClusterID != config.ID {
+		return nil, fmt.Errorf("%s is for cluster %q, not cluster %s", path, proposed.ClusterID, config.ID)
+	}
+	return &proposed, nil
+}
+
+func (p *proposal) writeFile(path string) error {
+	content, err := json.Marshal(p, jsontext.WithIndent("  "))
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(content, '\n'), 0o644)
+}
