@@ -60,7 +60,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	exported := c.committees[index]
 	// A cursor with no records left stands for the start of its committee.
 	if next == end {
-		start := &verify.ExportStart{Committee: index}
+		start := verify.NewExportStart(c.config, index)
 		if start.Previous, next, end, err = exported.findExportBounds(ctx, request.Period); err != nil {
 			return ExportPage{}, err
 		}

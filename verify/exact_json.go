@@ -2,15 +2,12 @@ package verify
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-
-	"github.com/lorvane/quorate/claim"
 )
 
 // decodeExactly decodes data into a T only if no information is lost, so that checking the T
@@ -59,14 +56,4 @@ func findDifference(first, second jsontext.Value) string {
 		}
 	}
 	return ""
-}
-
-// hashPolicy returns the digest of a policy in the form that checker.Policy.GetDocument returns,
-// whatever its member order and whitespace, without compiling it.
-func hashPolicy(document jsontext.Value) (claim.Digest, error) {
-	canonical := document.Clone()
-	if err := canonical.Canonicalize(); err != nil {
-		return claim.Digest{}, fmt.Errorf("policy: %w", err)
-	}
-	return sha256.Sum256(canonical), nil
 }

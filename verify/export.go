@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -45,8 +46,19 @@ type ExportHeader struct {
 // ExportStart begins the records of one committee.
 type ExportStart struct {
 	Committee int `json:"committee"`
+	// Families holds the family of each replica, so that the votes can be evaluated without cluster.json.
+	Families []string `json:"families"`
 	// Previous certifies the last record before the period, if there is one.
 	Previous *Certificate `json:"previous,omitzero"`
+}
+
+// NewExportStart returns the start of a committee of config, without Previous.
+func NewExportStart(config *cluster.Config, committee int) *ExportStart {
+	start := &ExportStart{Committee: committee}
+	for _, replica := range config.Committees[committee].Replicas {
+		start.Families = append(start.Families, replica.Family)
+	}
+	return start
 }
 
 // ExportEnd proves the records of one committee.
@@ -66,6 +78,8 @@ type ExportRecord struct {
 	Entry record.Entry
 	// Audit is nil unless the record is a decision and the export has its claim and votes.
 	Audit *AuditBundle
+	// Families holds the family of each replica of the record's committee.
+	Families []string
 }
 
 // ReadExport yields the records of an export, each committee's in log order. It checks no proof;
@@ -73,12 +87,16 @@ type ExportRecord struct {
 func ReadExport(input io.Reader) iter.Seq2[ExportRecord, error] {
 	return func(yield func(ExportRecord, error) bool) {
 		errStopped := errors.New("the caller has stopped")
+		var families []string
 		err := visitExportLines(newDecoder(input), nil, func(line *ExportLine) error {
+			if line.Start != nil {
+				families = line.Start.Families
+			}
 			if line.Record == nil {
 				return nil
 			}
 			entry, err := record.Decode(line.Record)
-			if err == nil && !yield(ExportRecord{Entry: entry, Audit: line.Audit}, nil) {
+			if err == nil && !yield(ExportRecord{Entry: entry, Audit: line.Audit, Families: families}, nil) {
 				return errStopped
 			}
 			return err

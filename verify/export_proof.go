@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -99,6 +100,9 @@ func countTrue(values ...bool) (count int) {
 func (p *exportProof) startSection(start *ExportStart) error {
 	if start.Committee != len(p.summaries) || start.Committee >= len(p.config.Committees) {
 		return fmt.Errorf("start.committee is %d, after %d of the cluster's %d committees", start.Committee, len(p.summaries), len(p.config.Committees))
+	}
+	if !slices.Equal(start.Families, NewExportStart(p.config, start.Committee).Families) {
+		return errors.New("start.families differs from the families in cluster.json")
 	}
 	p.section = &exportSection{origin: p.config.GetOrigin(start.Committee), prefix: merklelog.NewEmptyPrefix()}
 	p.observePrefix(p.section.prefix)

@@ -14,7 +14,7 @@ import (
 
 // buildExport returns the export of the records [first, end).
 func (l *exampleLog) buildExport(first, end int) []ExportLine {
-	size, start := len(l.entries), &ExportStart{}
+	size, start := len(l.entries), NewExportStart(l.verifier.config, 0)
 	if first > 0 {
 		start.Previous = &l.certifyRecord(first-1, first).Certificate
 	}
@@ -75,6 +75,7 @@ func TestExportCannotClaimMoreThanItHolds(t *testing.T) {
 		{"the claim of record 3 is missing", func(lines []ExportLine) { lines[0].Export.Claims = true }},
 		{"audit belongs to another record", func(lines []ExportLine) { lines[2].Audit = log.newAudit() }},
 		{"claim does not match", func(lines []ExportLine) { lines[2].Claim = exampleClaim }},
+		{"start.families differs", func(lines []ExportLine) { lines[1].Start.Families[0] = "b" }},
 		{"malformed", func(lines []ExportLine) { lines[5].Record = lines[4].Record }},
 		{"export version is 9", func(lines []ExportLine) { lines[0].Export.Version = 9 }},
 	} {
@@ -85,7 +86,7 @@ func TestExportCannotClaimMoreThanItHolds(t *testing.T) {
 	require.ErrorContains(t, log.verifyExportLines(nil), "not an export")
 
 	log = newFixture(t, 2).newExampleLog(0)
-	require.ErrorContains(t, log.verifyExportLines([]ExportLine{{Export: &ExportHeader{Version: 1}}, {Start: &ExportStart{}}, {End: &ExportEnd{}}}), "lacks committee 1")
+	require.ErrorContains(t, log.verifyExportLines([]ExportLine{{Export: &ExportHeader{Version: 1}}, {Start: NewExportStart(log.verifier.config, 0)}, {End: &ExportEnd{}}}), "lacks committee 1")
 }
 
 func TestExportExtendsOnlyCheckpointsOfItsOwnLog(t *testing.T) {

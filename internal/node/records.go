@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 const (
@@ -61,17 +63,44 @@ func (s *clientService) GetRecords(ctx context.Context, request *wire.RecordsReq
 	})
 }
 
+func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueRequest) (response *wire.QueueResponse, err error) {
+	if err := checkCount("causes", len(request.Causes), len(record.ListQueueCauses())); err != nil {
+		return nil, err
+	}
+	if request.LogSize > 0 {
+		if err := s.waitUntilCertified(ctx, request.LogSize-1); err != nil {
+			return nil, err
+		}
+	}
+	request.MaxCount = min(request.MaxCount, maxLogReadCount)
+	err = s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
+		if response, err = state.ListQueue(request); errors.Is(err, ledger.ErrQueueUnavailable) {
+			return status.Error(codes.Unavailable, err.Error())
+		}
+		return err
+	})
+	return response, err
+}
+
+// waitUntilCertified returns once the record at index is certified or the node is not ready.
+func (s *clientService) waitUntilCertified(ctx context.Context, index uint64) error {
+	for current := s.node.view.Load(); current.ready && current.certifiedSize <= index; current = s.node.view.Load() {
+		select {
+		case <-current.certifiedChanged:
+		case <-ctx.Done():
+			return status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return nil
+}
+
 // readCertified waits until the record at index is certified, and then reads ranges under the
 // newest certified checkpoint.
 func (s *clientService) readCertified(
 	ctx context.Context, index uint64, knownEpoch uint32, read func(state *ledger.Ledger, treeSize uint64) ([]*wire.LogRange, error),
 ) (*wire.CertifiedRecords, error) {
-	for current := s.node.view.Load(); current.ready && current.certifiedSize <= index; current = s.node.view.Load() {
-		select {
-		case <-current.certifiedChanged:
-		case <-ctx.Done():
-			return nil, status.FromContextError(ctx.Err()).Err()
-		}
+	if err := s.waitUntilCertified(ctx, index); err != nil {
+		return nil, err
 	}
 	response := &wire.CertifiedRecords{}
 	return response, s.readStore(ctx, func(state *ledger.Ledger) (err error) {

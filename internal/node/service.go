@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/verify"
 )
 
 const (
@@ -31,7 +32,7 @@ const (
 
 var (
 	errNotReady  = status.Error(codes.Unavailable, "the node is recovering")
-	errNotClient = status.Error(codes.PermissionDenied, "the TLS key is neither a client key nor the admin key")
+	errNotClient = status.Error(codes.PermissionDenied, "the TLS key is neither a client key nor an admin key")
 )
 
 // clientService implements rpc.ClientServiceServer.
@@ -109,8 +110,8 @@ func checkCount(field string, count, limit int) error {
 }
 
 func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
-	if item.GetAdmin() != nil && !s.node.config.Cluster.AdminKey.Equal(transport.GetCallerKey(ctx)) {
-		return nil, status.Error(codes.PermissionDenied, "an admin command needs the admin key as the TLS key")
+	if item.GetAdmin() != nil && !s.node.config.Cluster.IsAdminKey(transport.GetCallerKey(ctx)) {
+		return nil, status.Error(codes.PermissionDenied, "an admin command needs an admin key as the TLS key")
 	}
 	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
@@ -164,18 +165,45 @@ func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*
 	})
 }
 
+func (s *clientService) GetPolicy(ctx context.Context, _ *wire.PolicyRequest) (*wire.PolicyResponse, error) {
+	response := &wire.PolicyResponse{}
+	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
+		response.Document = state.GetPolicy().GetDocument()
+		return nil
+	})
+}
+
 func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
 	response := &wire.AuditResponse{}
 	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
-		bundle, err := state.BuildAudit(request.RecordIndex)
-		if errors.Is(err, ledger.ErrNoDecision) || errors.Is(err, ledger.ErrNotArchived) {
+		bundle, err := buildAudit(state, request.RecordIndex)
+		switch {
+		case errors.Is(err, ledger.ErrDropped):
+			return status.Error(codes.OutOfRange, err.Error())
+		case errors.Is(err, ledger.ErrNoDecision) || errors.Is(err, ledger.ErrNotArchived):
 			return status.Error(codes.NotFound, err.Error())
-		} else if err != nil {
+		case err != nil:
 			return err
 		}
 		response.Bundle, err = json.Marshal(bundle, jsontext.AllowInvalidUTF8(true))
 		return err
 	})
+}
+
+func buildAudit(state *ledger.Ledger, recordIndex uint64) (*verify.AuditBundle, error) {
+	if err := state.CheckRetention(recordIndex); err != nil {
+		return nil, err
+	}
+	audit, err := state.ReadAudit(recordIndex)
+	if errors.Is(err, ledger.ErrNoDecision) {
+		if carried, err := state.ReadOverturnClaim(recordIndex); carried != nil || err != nil {
+			return &verify.AuditBundle{Claim: carried}, err
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return verify.NewAuditBundle(audit), nil
 }
 
 func (s *clientService) GetRationale(ctx context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {
@@ -191,6 +219,8 @@ func (s *clientService) GetRationale(ctx context.Context, request *wire.Rational
 	switch {
 	case err == nil:
 		return &wire.RationaleResponse{Text: text}, nil
+	case errors.Is(err, rationale.ErrDropped):
+		return nil, status.Error(codes.OutOfRange, err.Error())
 	case errors.Is(err, rationale.ErrUnavailable) && !errors.Is(err, rationale.ErrNoQuorum):
 		return nil, status.Error(codes.NotFound, err.Error())
 	default:

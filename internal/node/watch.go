@@ -111,11 +111,14 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	var receipts []*wire.BatchReceipt
 	for {
 		current := s.node.view.Load()
-		err := stream.Send(&wire.Notification{
+		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
 			Headroom: new(s.node.getHeadroom()),
-		})
-		if err != nil {
+		}
+		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
+			notification.ShardRebuildProgress = &progress
+		}
+		if err := stream.Send(notification); err != nil {
 			return err
 		}
 		receipts = nil

@@ -47,16 +47,15 @@ func (l *Ledger) applyReports() error {
 	return checkRulesVersion(l.state.RulesVersion)
 }
 
-// overrideRules activates version at the admin's command. It still requires a quorum of supporters,
+// checkRulesOverride returns nil if the admin may activate version. That needs a quorum of supporters,
 // because the other replicas stop, and fewer could not certify any record.
-func (l *Ledger) overrideRules(version uint32) error {
+func (l *Ledger) checkRulesOverride(version uint32) error {
 	if !l.isNewRulesVersion(version) {
 		return fmt.Errorf("rules_version %d is not above the active version %d", version, max(l.state.RulesVersion, rules.InitialVersion))
 	}
 	if count, quorum := l.countRulesSupporters(version), l.membership.GetQuorum(); count < quorum {
 		return fmt.Errorf("rules_version %d is supported by %d replicas; %d are required", version, count, quorum)
 	}
-	l.state.RulesVersion = version
 	return nil
 }
 

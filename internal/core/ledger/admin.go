@@ -7,7 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -23,12 +23,11 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 		command.Sequence != e.state.AdminSequence+1 {
 		return
 	}
-	e.state.ReplayMicroseconds += signatureMicroseconds
-	if !signing.Verify(e.config.AdminKey, signing.DomainAdmin, e.membership.Origin, sha256.Sum256(signed.Command), signed.Signature) {
-		e.wastedCheckCount++
+	signers, isAuthentic := e.verifyAdminSignatures(signed)
+	if !isAuthentic {
 		return
 	}
-	result := &record.Admin{Command: command, Applied: true}
+	result := &record.Admin{Command: command, Applied: true, Signers: signers}
 	// A policy at the nesting limit of JSON decodes in a command and exceeds the limit in a record.
 	if _, err := (record.Entry{Kind: record.KindAdmin, Admin: result}).MarshalJSON(); err != nil {
 		return
@@ -38,6 +37,9 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 		result.Applied, result.Error = false, err.Error()
 	}
 	e.appendRecord(record.Entry{Kind: record.KindAdmin, Admin: result})
+	if result.Applied && command.Action == record.ActionActivateRules {
+		e.activateRules(command.RulesVersion)
+	}
 	if next := e.nextMembership; next != nil {
 		replaced := next.Replicas[command.Replica]
 		e.replacedReplica = command.Replica
@@ -49,6 +51,29 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: command.Address,
 		}}))
 	}
+}
+
+// verifyAdminSignatures reports whether enough admin keys have signed, and returns those keys.
+func (e *execution) verifyAdminSignatures(signed *wire.SignedAdminCommand) (signers [][]byte, isAuthentic bool) {
+	if len(signed.Approvals) > cluster.MaxAdminKeyCount {
+		return nil, false
+	}
+	var signatures []cluster.AdminSignature
+	if len(signed.Signature) > 0 {
+		signatures = append(signatures, cluster.AdminSignature{PublicKey: e.config.AdminKey, Signature: signed.Signature})
+	}
+	for _, approval := range signed.Approvals {
+		signatures = append(signatures, cluster.AdminSignature{PublicKey: approval.PublicKey, Signature: approval.Signature})
+	}
+	e.state.ReplayMicroseconds += e.GetRules().Ledger.SignatureMicroseconds * uint64(len(signatures))
+	message := signing.BuildMessage(signing.DomainAdmin, e.membership.Origin, sha256.Sum256(signed.Command))
+	if e.config.VerifyAdminSignatures(message, signatures) != nil {
+		return nil, false
+	}
+	for _, signature := range signatures {
+		signers = append(signers, signature.PublicKey)
+	}
+	return signers, true
 }
 
 // applyAdminCommand changes nothing if it returns an error. The error's text enters the log, so it
@@ -74,6 +99,10 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 		return e.addClientKey(command.Name, command.PublicKey)
 	case record.ActionRevokeClientKey:
 		return e.revokeClientKey(command.Name, command.PublicKey)
+	case record.ActionActivateRules:
+		return e.checkRulesOverride(command.RulesVersion)
+	case record.ActionSetRetention:
+		return e.setRetentionHorizon(command.Horizon)
 	}
 	return errors.New("action is unknown")
 }
@@ -106,25 +135,4 @@ func (e *execution) startEpoch() {
 	e.observeVote(e.replacedReplica)
 	e.calibration.ResetReplica(e.replacedReplica)
 	e.effects.EpochEnded = true
-}
-
-func (l *Ledger) setPolicy(document []byte) error {
-	policy, err := l.parsePolicy(document)
-	if err != nil {
-		return errors.New("policy is not a valid policy document")
-	}
-	for index, tier := range policy.GetTiers() {
-		if tier.Supporters > l.membership.GetSize() {
-			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetSize())
-		}
-	}
-	l.policy = policy
-	l.storePolicy(policy)
-	return nil
-}
-
-// storePolicy keeps the document for the audits of the decisions that pin it.
-func (l *Ledger) storePolicy(policy *checker.Policy) {
-	digest := policy.GetDigest()
-	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
 }

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/ed25519"
+	"crypto/sha256"
 	"strings"
 	"testing"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
@@ -28,11 +31,35 @@ func TestAdminCommandNeedsSignatureAndSequence(t *testing.T) {
 	require.Zero(t, f.GetLogSize())
 
 	f.executeRound([]int{0, 1}, f.encodeCommand(adminKey, command))
-	require.Equal(t, []record.Entry{{Kind: record.KindAdmin, Admin: &record.Admin{Command: command, Applied: true}}}, f.listEntries())
+	require.Equal(t, []record.Entry{{Kind: record.KindAdmin, Admin: &record.Admin{Command: command, Applied: true, Signers: [][]byte{signing.GetPublicKey(adminKey)}}}}, f.listEntries())
 	require.Equal(t, "UNAUTHORIZED", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("A", 1)))))
 
 	f.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "again", PublicKey: signing.GetPublicKey(clientKey)})
 	f.admitClaim("A", 1)
+}
+
+func TestAdminCommandNeedsTheThresholdOfDistinctKeys(t *testing.T) {
+	f := newFixture(t, Options{})
+	second, third := simkeys.DeriveKey("second admin"), simkeys.DeriveKey("third admin")
+	f.config.AdditionalAdminKeys, f.config.AdminThreshold = []ed25519.PublicKey{signing.GetPublicKey(second), signing.GetPublicKey(third)}, 2
+	executeSigned := func(keys ...ed25519.PrivateKey) {
+		signed := &wire.SignedAdminCommand{Command: []byte(`{"sequence":1,"action":"revoke_client_key","name":"gateway"}`)}
+		for _, key := range keys {
+			signature := signing.Sign(key, signing.DomainAdmin, f.GetMembership().Origin, sha256.Sum256(signed.Command))
+			signed.Approvals = append(signed.Approvals, &wire.AdminApproval{PublicKey: signing.GetPublicKey(key), Signature: signature})
+			if key.Equal(adminKey) {
+				signed.Signature = signature
+			}
+		}
+		f.executeRound([]int{0}, wire.Encode(&wire.Item{Kind: &wire.Item_Admin{Admin: signed}}))
+	}
+	executeSigned(adminKey)
+	executeSigned(second, second)
+	executeSigned(second, clientKey)
+	require.Zero(t, f.GetLogSize())
+	executeSigned(second, third)
+	require.Equal(t, [][]byte{signing.GetPublicKey(second), signing.GetPublicKey(third)}, f.getLastEntry().Admin.Signers)
+	require.Empty(t, f.GetClients())
 }
 
 func TestRevocationDoesNotModifyAnEarlierClientSet(t *testing.T) {

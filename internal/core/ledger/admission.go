@@ -3,11 +3,21 @@ package ledger
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
+	"strings"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// submissionSource is a submission with its authenticated batch and its position in the archive.
+type submissionSource struct {
+	*wire.Submission
+	batch    *wire.SubmissionBatch
+	location *wire.ItemLocation
+	index    uint32
+}
 
 // executeSubmissions judges each submission of a batch, and reports whether any was admitted.
 // A batch without a valid signature gets no receipt: otherwise any replica could make every
@@ -16,13 +26,15 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 	if len(batch.GetSubmissions()) == 0 || len(batch.ClientKey) != ed25519.PublicKeySize {
 		return false, nil
 	}
-	e.state.ReplayMicroseconds += signatureMicroseconds
+	e.state.ReplayMicroseconds += e.GetRules().Ledger.SignatureMicroseconds
 	digest := signing.HashSubmissionBatch(batch)
 	if !signing.Verify(batch.ClientKey, signing.DomainSubmission, e.membership.Origin, digest, batch.Signature) {
-		e.wastedCheckCount++
 		return false, nil
 	}
-	admissionCount := e.state.AdmissionCount
+	// The decoded key aliases the block, which an open tally must not keep in memory.
+	batch.ClientKey = bytes.Clone(batch.ClientKey)
+	location := &wire.ItemLocation{ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(itemIndex)}
+	hasAdmission := false
 	receipts := make([]*wire.Receipt, len(batch.Submissions))
 	unauthorized := &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED}
 	isAuthorized := e.GetClients().ContainsKey(batch.ClientKey)
@@ -30,59 +42,68 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 		receipts[index] = unauthorized
 		if isAuthorized {
 			var err error
-			if receipts[index], err = e.executeSubmission(submission, itemIndex, index); err != nil {
+			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index)}); err != nil {
 				return false, err
 			}
+			hasAdmission = hasAdmission || receipts[index].Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED
 		}
 	}
 	e.effects.Receipts = append(e.effects.Receipts, ClientReceipt{
-		ClientKey: bytes.Clone(batch.ClientKey),
+		ClientKey: batch.ClientKey,
 		BatchReceipt: &wire.BatchReceipt{
 			Session: batch.Session, BatchNumber: batch.BatchNumber, CommitIndex: e.state.CommitIndex, Receipts: receipts,
 		},
 	})
-	if e.state.AdmissionCount == admissionCount {
-		e.wastedCheckCount++
-		return false, nil
-	}
-	return true, nil
+	return hasAdmission, nil
 }
 
-func (e *execution) executeSubmission(submission *wire.Submission, itemIndex, submissionIndex int) (*wire.Receipt, error) {
-	e.state.ReplayMicroseconds += submissionMicroseconds
-	submitted, err := claim.Parse(submission.GetClaim())
+func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, error) {
+	e.state.ReplayMicroseconds += e.GetRules().Ledger.SubmissionMicroseconds
+	if source.TokenName != "" {
+		if err := claim.ValidateTokenName(source.TokenName); err != nil {
+			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err), nil
+		}
+	}
+	if len(source.Resolution) > 0 {
+		return e.executeResolution(source)
+	}
+	submitted, err := claim.Parse(source.Claim)
 	if err != nil {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM}, nil //nolint:nilerr // The receipt reports it.
 	}
 	if e.config.FindCommittee(submitted.ID) != e.committee {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}, nil
 	}
-	state, lastClaimDigest, err := e.readClaimState(submitted.ID)
+	state, err := e.readClaimState(submitted.ID)
 	if err != nil {
 		return nil, err
 	}
-	candidate := newTally(&wire.Tally{
-		AdmissionIndex:  e.state.AdmissionCount,
-		ClaimLocation:   &wire.ItemLocation{ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(itemIndex)},
-		SubmissionIndex: uint32(submissionIndex),
-	}, submitted.GetFacts(), e.policy)
-	receipt := e.judgeAdmission(candidate, submission.Predecessor, state, lastClaimDigest)
-	if receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED {
-		head := signing.AdvanceHistoryHead(state.HeadDigest, candidate.claimDigest)
-		candidate.HistoryHead = head[:]
-		candidate.isFirstInHistory = state.AdmittedCount == 0
-		e.state.AdmissionCount++
-		e.addTally(candidate)
-		e.effects.Admitted = append(e.effects.Admitted, candidate.buildAttempt(submitted))
+	facts := submitted.GetFacts()
+	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
+		return refusal, nil
 	}
-	return receipt, nil
+	if facts.History, err = e.readHistoryContext(submitted.ID, state); err != nil {
+		return nil, err
+	}
+	submitted.History = facts.History
+	opened := newTally(&wire.Tally{
+		AdmissionIndex: e.state.AdmissionCount, ClaimLocation: source.location, SubmissionIndex: source.index,
+		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(source.TokenName),
+	}, facts, e.policy)
+	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
+	opened.HistoryHead = head[:]
+	opened.isFirstInHistory = state.AdmittedCount == 0
+	e.state.AdmissionCount++
+	e.addTally(opened)
+	e.effects.Admitted = append(e.effects.Admitted, opened.buildAttempt(submitted))
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, nil
 }
 
-// judgeAdmission applies the admission rules. Permanent refusals come before the predecessor, so
-// a client that repeats a submission needs no current head to learn its result.
-func (l *Ledger) judgeAdmission(candidate *tally, predecessor []byte, state *wire.ClaimState, lastClaimDigest []byte) *wire.Receipt {
-	attempt, attemptCount := candidate.facts.Attempt, len(state.Attempts)
-	receipt := &wire.Receipt{}
+// judgeAdmission returns nil if the attempt is admissible. Permanent refusals come before the
+// predecessor, so a client that repeats a submission needs no current head to learn its result.
+func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, state claimState) *wire.Receipt {
+	attempt, attemptCount := facts.Attempt, len(state.Attempts)
+	receipt := wire.Receipt{}
 	var last *wire.AttemptState
 	if attemptCount > 0 {
 		if last = state.Attempts[attemptCount-1]; last.Committed {
@@ -90,28 +111,50 @@ func (l *Ledger) judgeAdmission(candidate *tally, predecessor []byte, state *wir
 		}
 	}
 	switch {
-	case attempt <= attemptCount && bytes.Equal(state.Attempts[attempt-1].ClaimDigest, candidate.claimDigest[:]):
+	case attempt <= attemptCount && claim.Digest(state.Attempts[attempt-1].ClaimDigest) == facts.ComputeDigest():
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE
 		receipt.RecordIndex = state.Attempts[attempt-1].RecordIndex
 	case attempt <= attemptCount:
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT
+	case state.ResolutionRecordIndex != nil:
+		receipt.Status, receipt.RecordIndex = wire.AdmissionStatus_ADMISSION_STATUS_RESOLVED, state.ResolutionRecordIndex
 	case last.GetCommitted():
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_ALREADY_COMMITTED
-	case state.AdmittedCount == 0 && candidate.getOriginalID() != candidate.facts.ID:
+	case state.AdmittedCount == 0 && facts.IsAmendment():
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL
-	case attempt > l.policy.GetMaxAttempts():
+	case int(state.row.GetDisagreementCount()) >= l.policy.GetMaxAttempts():
+		// claim.MaxAttempt bounds the other aborts, and with them the size of the row.
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_ATTEMPT_LIMIT
 	case attempt > attemptCount+1 || last != nil && last.RecordIndex == nil:
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_PREVIOUS_ATTEMPT_NOT_ABORTED
-	case last != nil && !bytes.Equal(last.ClaimDigest, lastClaimDigest):
+	case last != nil && !bytes.Equal(last.ClaimDigest, state.lastClaimDigest):
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_SUPERSEDED
-	case !bytes.Equal(predecessor, state.HeadDigest):
-		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH
-		receipt.HeadDigest = state.HeadDigest
-	case l.openTallies.Len() >= l.options.MaxOpenTallies:
-		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
 	default:
-		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED
+		if err := l.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
+			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
+		}
+		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || l.openTallies.Len() < l.options.MaxOpenTallies {
+			return refusal
+		}
+		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
 	}
-	return receipt
+	return &receipt
+}
+
+// checkPredecessor returns nil if the client signed with the current head of the history, and knew a
+// log of minLogSize records that holds the current policy. A client signs again after this refusal,
+// but a node that has kept a submission that an earlier policy refused cannot.
+func (l *Ledger) checkPredecessor(source submissionSource, state claimState, minLogSize uint64) *wire.Receipt {
+	if bytes.Equal(source.Predecessor, state.HeadDigest) && source.batch.LogSize >= max(minLogSize, l.state.PolicyLogSize) {
+		return nil
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH, HeadDigest: state.HeadDigest}
+}
+
+// newFieldRefusal requires an error whose text is the same on every node.
+func newFieldRefusal(status wire.AdmissionStatus, err error) *wire.Receipt {
+	if invalid, isFieldError := errors.AsType[*claim.FieldError](err); isFieldError {
+		return &wire.Receipt{Status: status, Field: invalid.Field, Detail: invalid.Problem}
+	}
+	return &wire.Receipt{Status: status, Detail: err.Error()}
 }

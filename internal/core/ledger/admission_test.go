@@ -1,14 +1,15 @@
 package ledger
 
 import (
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/record"
 )
 
 func getReceipt(t *testing.T, effects Effects) *wire.Receipt {
@@ -32,10 +33,11 @@ func TestAdmission(t *testing.T) {
 	f.decideClaim("amended", 1, abstention)
 	f.decideClaim("amended~1", 1, abstention)
 	f.decideClaim("amending", 1, abstention)
-	f.admitClaim("amending~1", 1)
 	for attempt := 1; attempt <= 3; attempt++ {
-		f.decideClaim("exhausted", attempt, abstention)
+		f.decideByHalves("exhausted", attempt, approval, denial)
+		f.decideClaim("unanswered", attempt, abstention)
 	}
+	f.admitClaim("amending~1", 1)
 	f.admitClaim("pending", 1)
 
 	for _, test := range []struct {
@@ -60,6 +62,7 @@ func TestAdmission(t *testing.T) {
 		{claimID: "pending", attempt: 2, expectedStatus: "PREVIOUS_ATTEMPT_NOT_ABORTED"},
 		{claimID: "aborted", attempt: 3, expectedStatus: "PREVIOUS_ATTEMPT_NOT_ABORTED"},
 		{claimID: "new", attempt: 2, expectedStatus: "PREVIOUS_ATTEMPT_NOT_ABORTED"},
+		{claimID: "unanswered", attempt: 4, expectedStatus: "ADMITTED"},
 		{claimID: "exhausted", attempt: 4, expectedStatus: "ATTEMPT_LIMIT"},
 		{claimID: "amended", attempt: 2, expectedStatus: "SUPERSEDED"},
 		{claimID: "amending", attempt: 2, expectedStatus: "SUPERSEDED"},
@@ -97,6 +100,28 @@ func TestAdmission(t *testing.T) {
 	}
 }
 
+func TestRefusedAttemptCannotBeReplayedAfterTheLimitIsRaised(t *testing.T) {
+	f := newFixture(t, Options{})
+	for attempt := 1; attempt <= 3; attempt++ {
+		f.decideByHalves("A", attempt, approval, denial)
+	}
+	kept := encodeBatch(f.signBatch(clientKey, f.newSubmission(newClaim("A", 4))))
+	require.Equal(t, "ATTEMPT_LIMIT", getStatusName(t, f.executeRound([]int{0}, kept)))
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"max_attempts":3`, `"max_attempts":4`)})
+	require.Equal(t, "PREDECESSOR_MISMATCH", getStatusName(t, f.executeRound([]int{0}, kept)))
+	f.admitClaim("A", 4)
+}
+
+func TestDecisionNamesItsSubmitterAfterARestart(t *testing.T) {
+	f := newFixture(t, Options{SnapshotInterval: 1})
+	submission := f.newSubmission(newClaim("A", 1))
+	submission.TokenName = "intake"
+	subject := f.executeSubmissions(submission).Admitted[0].Subject
+	f.restartLedger()
+	f.executeRound(listRange(0, replicaCount), encodeVote(subject, approval))
+	require.Equal(t, claim.Submitter{ClientKey: signing.GetPublicKey(clientKey), TokenName: "intake"}, f.getLastEntry().Decision.Submitter)
+}
+
 func TestBatchAuthentication(t *testing.T) {
 	f := newFixture(t, Options{})
 	submission := f.newSubmission(newClaim("A", 1))
@@ -107,16 +132,6 @@ func TestBatchAuthentication(t *testing.T) {
 	forged.BatchNumber++
 	require.Empty(t, f.executeCommit(f.signBlock(0, encodeBatch(forged))).Receipts)
 	require.Zero(t, f.GetAdmissionCount())
-}
-
-func TestWastedChecksAreBoundedPerBlock(t *testing.T) {
-	f := newFixture(t, Options{})
-	replayed := encodeBatch(f.signBatch(clientKey, f.newSubmission(newClaim("A", 1))))
-	subject := f.executeCommit(f.signBlock(0, replayed)).Admitted[0].Subject
-	items := append(slices.Repeat([][]byte{replayed}, 2*maxWastedChecks), encodeVote(subject, approval))
-	effects := f.executeCommit(f.signBlock(1, items...), f.signBlock(2, replayed))
-	require.Len(t, effects.Receipts, maxWastedChecks+1)
-	require.False(t, f.NeedsVote(subject, 1))
 }
 
 func TestWrongCommittee(t *testing.T) {

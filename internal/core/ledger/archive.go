@@ -7,12 +7,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // ErrNotArchived means that the node skipped the entry in a state transfer and has not yet
-// back-filled it.
-var ErrNotArchived = errors.New("the archive entry has not been back-filled on this node")
+// back-filled it, or that the entry is older than the retention horizon.
+var ErrNotArchived = errors.New("this node does not hold the archive entry")
 
 // maxResponseBytes ends a log range or an archive response; its last element may exceed it.
 const maxResponseBytes = 1 << 20
@@ -20,6 +21,7 @@ const maxResponseBytes = 1 << 20
 // chainArchiveEntry appends entry to the hash chain. The next call overwrites the encoding.
 func (l *Ledger) chainArchiveEntry(entry *wire.ArchiveEntry) (index uint64, encoded []byte) {
 	entry.PreviousDigest = l.state.ArchiveDigest
+	entry.PreviousTimeMs, l.state.ArchiveTimeMs = l.state.ArchiveTimeMs, l.state.TimeMs
 	l.entryBuffer = wire.Append(l.entryBuffer[:0], entry)
 	digest := sha256.Sum256(l.entryBuffer)
 	l.state.ArchiveDigest = digest[:]
@@ -38,12 +40,65 @@ func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Arc
 func (l *Ledger) archiveTally(closed *tally) {
 	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
 	closed.Facts, closed.PolicyDigest = nil, nil
-	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed.Tally}}
+	l.appendTallyEntry(closed.Tally)
+}
+
+func (l *Ledger) appendTallyEntry(closed *wire.Tally) {
+	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Tally{Tally: closed}}
 	index, encoded := l.chainArchiveEntry(entry)
 	l.writeArchiveEntry(index, encoded, entry)
 }
 
+// readArchivedTally returns the closed tally of the record at recordIndex.
+func (l *Ledger) readArchivedTally(recordIndex uint64) (*wire.Tally, error) {
+	value, err := l.store.Get(buildIndexKey(prefixTally, recordIndex))
+	if err != nil {
+		return nil, err
+	}
+	if value == nil {
+		return nil, fmt.Errorf("tally of record %d: %w", recordIndex, ErrNotArchived)
+	}
+	archiveIndex, err := decodeIndex(value)
+	if err != nil {
+		return nil, err
+	}
+	entry, err := l.readArchiveEntry(archiveIndex)
+	if err == nil && entry.GetTally() == nil {
+		err = fmt.Errorf("archive entry %d is not a closed tally", archiveIndex)
+	}
+	return entry.GetTally(), err
+}
+
+// ReadOverturnClaim returns the claim that the overturning resolution at recordIndex carried. It
+// returns nil if the log has no such record there, and ErrNotArchived if the node lacks the claim.
+func (l *Ledger) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
+	if recordIndex >= l.GetLogSize() {
+		return nil, nil
+	}
+	if entry, err := l.readEntry(recordIndex); err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
+		return nil, err
+	}
+	stored, err := l.readArchivedTally(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	return (&claimReader{ledger: l}).readClaim(stored)
+}
+
+// readArchiveEntry returns the entry as the hash chain covers it.
 func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
+	entry, err := l.readStoredEntry(index)
+	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
+		return entry, l.restoreItems(archived)
+	}
+	return entry, err
+}
+
+// readStoredEntry returns the entry as it is stored, in which a shared block has no items.
+func (l *Ledger) readStoredEntry(index uint64) (*wire.ArchiveEntry, error) {
+	if index < l.manifest.FirstRetainedIndex {
+		return nil, ErrDropped
+	}
 	encoded, err := l.store.Get(buildIndexKey(prefixArchive, index))
 	if err != nil {
 		return nil, err
@@ -54,9 +109,6 @@ func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
 	entry := &wire.ArchiveEntry{}
 	if err := entry.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode archive entry %d: %w", index, err)
-	}
-	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
-		return entry, l.restoreItems(archived)
 	}
 	return entry, nil
 }
@@ -108,6 +160,13 @@ func (l *Ledger) ImportArchive(response *wire.ArchiveResponse) (accepted bool, e
 		gap.EndIndex--
 		gap.Digest = bytes.Clone(entry.PreviousDigest)
 		l.writeArchiveEntry(gap.EndIndex, encoded, &entry)
+		if gap.EndIndex > 0 && entry.PreviousTimeMs < l.state.RetentionHorizonMs {
+			// The peers have deleted all earlier entries, or will.
+			if err := l.dropArchivePrefix(gap.EndIndex); err != nil {
+				return false, err
+			}
+			break
+		}
 		if gap.EndIndex == gap.FirstIndex {
 			l.manifest.Gaps = slices.Delete(l.manifest.Gaps, gapIndex, gapIndex+1)
 			break

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -29,7 +30,9 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 	if nodeIDs := listOmittedNodes(archived); nodeIDs != nil {
 		tree := payloadTree{}
 		for index, item := range delivered.Items {
-			tree.addItem(uint64(index), item)
+			if _, isRetained := slices.BinarySearch(retainedIndexes, uint32(index)); !isRetained {
+				tree.addItem(uint64(index), item)
+			}
 		}
 		for _, nodeID := range nodeIDs {
 			archived.OmittedHashes = append(archived.OmittedHashes, tree.computeHash(nodeID))
@@ -37,12 +40,17 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 	}
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
 	archiveIndex, encoded := l.chainArchiveEntry(entry)
-	l.shared.addCredit(delivered.Author, archived.Items)
+	l.shared.raiseQuota(delivered.Author, archived.Items)
 	if blockID := block.BuildID(delivered.Epoch, delivered.Reference); l.shared.knownIDs.Contains(string(blockID)) {
 		archived.Items, archived.SharedBlockId = nil, blockID
 		encoded = wire.Encode(entry)
 	}
 	l.writeArchiveEntry(archiveIndex, encoded, entry)
+	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
+	for _, overturn := range l.overturns {
+		l.appendTallyEntry(overturn)
+	}
+	l.overturns = nil
 }
 
 func selectItems(items [][]byte, indexes []uint32) [][]byte {
@@ -119,7 +127,7 @@ func (l *Ledger) proveArchivedVote(vote *wire.TallyVote) (record.VoteProof, erro
 		return record.VoteProof{}, err
 	}
 	archived.Header.PayloadRoot, err = proof.RootFromInclusionProof(hasher, index, itemCount, hasher.HashLeaf(item), hashes)
-	return record.VoteProof{Header: record.NewBlockHeader(archived.Header), Item: item, Index: int(index), Proof: hashes}, err
+	return record.VoteProof{Header: evidence.NewBlockHeader(archived.Header), Item: item, Index: int(index), Proof: hashes}, err
 }
 
 // claimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.

@@ -1,13 +1,7 @@
 package ledger
 
 import (
-	"bytes"
-	"fmt"
-	"maps"
-	"slices"
-
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -21,27 +15,35 @@ type pendingHistory struct {
 // Lookup returns the executed state of claimID and of its history. It reads at most two rows,
 // whatever the length of the history.
 func (l *Ledger) Lookup(claimID string) (*wire.ClaimState, error) {
-	state, _, err := l.readClaimState(claimID)
-	return state, err
+	state, err := l.readClaimState(claimID)
+	return state.ClaimState, err
 }
 
-// readClaimState also returns the claim digest of the history's last admitted submission.
-func (l *Ledger) readClaimState(claimID string) (state *wire.ClaimState, lastClaimDigest []byte, err error) {
+// claimState adds what only admission needs to the result of Lookup.
+type claimState struct {
+	*wire.ClaimState
+	// row belongs to the claim ID and history to its original. Each is nil before its first record.
+	row, history *wire.ClaimRow
+	// lastClaimDigest belongs to the history's last admitted submission.
+	lastClaimDigest []byte
+}
+
+func (l *Ledger) readClaimState(claimID string) (state claimState, err error) {
 	originalID := claim.GetOriginalID(claimID)
 	queue := l.pendingHistories[originalID]
 	var history *wire.ClaimRow
 	if queue == nil || !queue.first.isFirstInHistory {
 		if history, err = l.readRow(originalID); err != nil {
-			return nil, nil, err
+			return claimState{}, err
 		}
 	}
 	row := history
 	if history != nil && claimID != originalID {
 		if row, err = l.readRow(claimID); err != nil {
-			return nil, nil, err
+			return claimState{}, err
 		}
 	}
-	state = &wire.ClaimState{}
+	state = claimState{ClaimState: &wire.ClaimState{}, row: row, history: history}
 	for index, attempt := range row.GetAttempts() {
 		state.Attempts = append(state.Attempts, &wire.AttemptState{
 			ClaimDigest: attempt.ClaimDigest,
@@ -49,13 +51,17 @@ func (l *Ledger) readClaimState(claimID string) (state *wire.ClaimState, lastCla
 			Committed:   row.Committed && index == len(row.Attempts)-1,
 		})
 	}
+	if row != nil {
+		state.ResolutionRecordIndex = row.ResolutionRecordIndex
+	}
 	if history != nil {
+		state.LatestResolutionRecordIndex = history.LatestResolutionRecordIndex
 		state.AdmittedCount, state.DecidedCount = history.DecidedCount, history.DecidedCount
 		state.LatestRecordIndex = new(history.LatestRecordIndex)
 		state.LatestCommitRecordIndex = history.LatestCommitRecordIndex
 		state.HeadDigest = history.Head
-		if lastClaimDigest = history.AmendmentDigest; lastClaimDigest == nil {
-			lastClaimDigest = history.Attempts[len(history.Attempts)-1].ClaimDigest
+		if state.lastClaimDigest = history.AmendmentDigest; state.lastClaimDigest == nil {
+			state.lastClaimDigest = history.Attempts[len(history.Attempts)-1].ClaimDigest
 		}
 	}
 	if pending := l.pendingByClaimID[claimID]; pending != nil {
@@ -63,13 +69,13 @@ func (l *Ledger) readClaimState(claimID string) (state *wire.ClaimState, lastCla
 	}
 	if queue != nil {
 		state.AdmittedCount += queue.length
-		state.HeadDigest, lastClaimDigest = queue.last.HistoryHead, queue.last.claimDigest[:]
+		state.HeadDigest, state.lastClaimDigest = queue.last.HistoryHead, queue.last.claimDigest[:]
 	}
-	return state, lastClaimDigest, nil
+	return state, nil
 }
 
-// ListHistory returns the record indexes of up to maxCount decisions of a history, from
-// firstSequence. Sequences start at 1.
+// ListHistory returns the record indexes of up to maxCount decisions and resolutions of a history,
+// from firstSequence. Sequences start at 1.
 func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount int) ([]uint64, error) {
 	history, err := l.readRow(originalID)
 	firstSequence = max(firstSequence, 1)
@@ -94,89 +100,33 @@ func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount i
 	return indexes, decodeError
 }
 
-// readRow returns nil if claimID has no decision.
-func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
-	if row := l.changedRows[claimID]; row != nil {
-		return row, nil
+// findHistoryRecord returns the index of the record that has sequence in a history, which must exist.
+func (l *Ledger) findHistoryRecord(originalID string, sequence uint64) (uint64, error) {
+	if err := l.commitBatch(); err != nil {
+		return 0, err
 	}
-	value, err := l.readStoredRow(claimID)
-	if err != nil || value == nil {
-		return nil, err
+	indexes, err := l.ListHistory(originalID, sequence, 1)
+	if err != nil {
+		return 0, err
 	}
-	row := &wire.ClaimRow{}
-	if err := row.UnmarshalVTUnsafe(value); err != nil || len(row.Attempts) == 0 {
-		return nil, fmt.Errorf("the stored row of claim %q is corrupt", claimID)
-	}
-	return row, nil
-}
-
-// editRow returns the row of claimID, and schedules it to be written with the next snapshot. The
-// caller sets isAbsent to skip the read when it knows that there is no row.
-func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err error) {
-	if !isAbsent {
-		if row, err = l.readRow(claimID); err != nil {
-			return nil, err
-		}
-	}
-	if row == nil {
-		row = &wire.ClaimRow{}
-	}
-	l.changedRows[claimID] = row
-	return row, nil
+	return indexes[0], nil
 }
 
 // appendDecision completes the decision of open, which is the first pending tally of its history,
 // appends it to the log and returns its index.
 func (l *Ledger) appendDecision(open *tally, decided *claim.Decision) (uint64, error) {
-	history, err := l.editRow(open.getOriginalID(), open.isFirstInHistory)
-	if err != nil {
-		return 0, err
-	}
-	decided.Sequence, decided.Terms = history.DecidedCount+1, open.facts.GetSummary()
-	recordIndex := l.appendRecord(record.Entry{Kind: record.KindDecision, Decision: decided})
-	return recordIndex, l.indexDecision(history, decided, recordIndex)
-}
-
-// indexDecision adds the decision at recordIndex to history, the row from editRow of its
-// original claim ID.
-func (l *Ledger) indexDecision(history *wire.ClaimRow, decided *claim.Decision, recordIndex uint64) error {
-	originalID := claim.GetOriginalID(decided.ClaimID)
-	claimDigest := bytes.Clone(decided.ClaimDigest[:])
-	row := history
-	if decided.ClaimID != originalID {
-		var err error
-		if row, err = l.editRow(decided.ClaimID, decided.Attempt == 1); err != nil {
-			return err
+	decided.Sequence = 1
+	if !open.isFirstInHistory {
+		history, err := l.readRow(open.getOriginalID())
+		if err != nil {
+			return 0, err
 		}
-		history.AmendmentDigest = claimDigest
+		decided.Sequence += history.GetDecidedCount()
 	}
-	row.Attempts = append(row.Attempts, &wire.DecidedAttempt{ClaimDigest: claimDigest, RecordIndex: recordIndex})
-	row.Committed = decided.IsCommit()
-	// A decision gets its sequence row only once it is not the latest, so that a history of one
-	// decision costs one row.
-	if history.DecidedCount > 0 {
-		l.getBatch().Put(buildSequenceKey(originalID, history.DecidedCount), encodeIndex(history.LatestRecordIndex))
-	}
-	head := signing.AdvanceHistoryHead(history.Head, decided.ClaimDigest)
-	history.Head = head[:]
-	history.DecidedCount++
-	history.LatestRecordIndex = recordIndex
-	if row.Committed {
-		history.LatestCommitRecordIndex = new(recordIndex)
-	}
-	return nil
-}
-
-// commitChangedRows stores the changed rows together with the manifest, which must name the
-// current log size.
-func (l *Ledger) commitChangedRows() error {
-	claimIDs := slices.Sorted(maps.Keys(l.changedRows))
-	values := make([][]byte, len(claimIDs))
-	for index, claimID := range claimIDs {
-		values[index] = wire.Encode(l.changedRows[claimID])
-		l.getBatch().Put(buildNameKey(prefixClaim, claimID), values[index])
-	}
-	clear(l.changedRows)
-	defer l.rowCache.updateRows(claimIDs, values)
-	return l.commitWithManifest()
+	decided.RulesVersion, decided.Terms = open.RulesVersion, open.facts.GetSummary()
+	decided.Submitter = claim.Submitter{ClientKey: open.ClientKey, TokenName: open.TokenName}
+	open.ClientKey, open.TokenName = nil, ""
+	entry := record.Entry{Kind: record.KindDecision, Decision: decided}
+	recordIndex := l.appendRecord(entry)
+	return recordIndex, l.indexRecord(entry, recordIndex)
 }

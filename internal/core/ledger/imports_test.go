@@ -16,6 +16,6 @@ func TestCheckerLedgerAndVerifierImportNoModelOrSimulator(t *testing.T) {
 	packages := strings.Fields(string(output))
 	require.Contains(t, packages, module+"claim")
 	for _, path := range packages {
-		require.NotRegexp(t, "^"+module+"internal/(model|sim|scenario)(/|$)", path)
+		require.NotRegexp(t, "^"+module+"internal/(node|sim)(/|$)", path)
 	}
 }

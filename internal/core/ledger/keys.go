@@ -9,7 +9,7 @@ import (
 )
 
 // formatVersion covers every row of the ledger and the snapshot.
-const formatVersion = 1
+const formatVersion = 2
 
 // The first byte of each key. docs/stored-formats.md describes the rows.
 const (
@@ -23,6 +23,7 @@ const (
 	prefixRecord      = 'r'
 	prefixSnapshot    = 's'
 	prefixTally       = 't'
+	prefixQueue       = 'u'
 )
 
 func buildIndexKey(prefix byte, index uint64) []byte {
@@ -77,7 +78,7 @@ func (l *Ledger) loadManifest() error {
 		return err
 	}
 	if value == nil {
-		l.manifest.Version = formatVersion
+		l.manifest.Version, l.manifest.QueueLengths = formatVersion, make([]uint64, len(queueCauses))
 		return nil
 	}
 	if err := l.manifest.UnmarshalVT(value); err != nil {
@@ -86,6 +87,7 @@ func (l *Ledger) loadManifest() error {
 	if l.manifest.Version != formatVersion {
 		return fmt.Errorf("the ledger has format version %d; this release reads version %d", l.manifest.Version, formatVersion)
 	}
+	l.manifest.QueueLengths = append(l.manifest.QueueLengths, make([]uint64, len(queueCauses))...)[:len(queueCauses)]
 	return nil
 }
 

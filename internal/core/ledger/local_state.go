@@ -1,16 +1,30 @@
 package ledger
 
-import "github.com/lorvane/quorate/internal/protocol/wire"
+import (
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const cachedPolicyCount = 16
 
 // localState holds the write buffers and caches of one node. It may differ between nodes that have
 // executed the same commits, and it affects no record, receipt or snapshot.
 type localState struct {
 	// changedRows holds the claim rows that have changed since the last snapshot.
-	changedRows map[string]*wire.ClaimRow
-	rowCache    *rowCache
-	shared      sharedBlocks
+	changedRows  map[string]*wire.ClaimRow
+	queueJournal queueJournal
+	rowCache     *rowCache
+	shared       sharedBlocks
+	// earlierPolicies saves compiling a policy for each resolution of a claim that pinned it.
+	earlierPolicies *simplelru.LRU[claim.Digest, *checker.Policy]
+	// overturns holds the locations of the claims that resolutions in the running block have carried.
+	overturns []*wire.Tally
 }
 
 func newLocalState(replicaCount int) localState {
-	return localState{changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), shared: newSharedBlocks(replicaCount)}
+	policies, _ := simplelru.NewLRU[claim.Digest, *checker.Policy](cachedPolicyCount, nil) // It fails only on a size below 1.
+	return localState{changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), shared: newSharedBlocks(replicaCount), earlierPolicies: policies}
 }

@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -89,11 +88,7 @@ func (l *Ledger) IsImporting() bool { return l.manifest.ImportedLogSize != nil }
 // indexes them as their execution would have.
 func (l *Ledger) ImportRecords(records [][]byte) error {
 	for _, encoded := range records {
-		entry, err := record.Decode(encoded)
-		if err != nil {
-			return fmt.Errorf("record %d: %w", l.GetLogSize(), err)
-		}
-		if err := l.indexImportedRecord(entry, l.appendEncodedRecord(encoded)); err != nil {
+		if err := l.indexEncodedRecord(encoded, l.appendEncodedRecord(encoded)); err != nil {
 			return err
 		}
 	}
@@ -101,20 +96,14 @@ func (l *Ledger) ImportRecords(records [][]byte) error {
 	return l.commitChangedRows()
 }
 
-func (l *Ledger) indexImportedRecord(entry record.Entry, recordIndex uint64) error {
-	switch {
-	case entry.Decision != nil:
-		history, err := l.editRow(claim.GetOriginalID(entry.Decision.ClaimID), entry.Decision.Sequence == 1)
-		if err != nil {
-			return err
-		}
-		return l.indexDecision(history, entry.Decision, recordIndex)
-	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action == record.ActionSetPolicy:
-		policy, err := l.parsePolicy(entry.Admin.Command.Policy)
-		if err != nil {
-			return fmt.Errorf("record %d: %w", recordIndex, err)
-		}
-		l.storePolicy(policy)
+// readEntry returns the record at recordIndex, which may have been appended by the running method.
+func (l *Ledger) readEntry(recordIndex uint64) (record.Entry, error) {
+	if err := l.commitBatch(); err != nil {
+		return record.Entry{}, err
 	}
-	return nil
+	records, err := l.readRecords(recordIndex, 1)
+	if err != nil {
+		return record.Entry{}, err
+	}
+	return record.Decode(records[0])
 }

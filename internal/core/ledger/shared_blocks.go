@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -14,50 +15,52 @@ import (
 // commit, and the archive, which then need not copy the items. Sharing is local to a node and
 // changes no replicated byte.
 //
-// The row is written before anyone knows whether its items take effect. An author therefore earns
-// credit for its archived items, and each shared block uses up its size. Padding, or blocks that
-// are never delivered, can thus add at most 1+1/sharingSurplusDivisor times an author's archived
-// bytes, because copied items also earn credit.
+// The row is written before anyone knows whether its items take effect, so each author has a quota
+// of bytes. Its archived items raise the quota, and each shared block lowers it by its size. Padding,
+// or blocks that are never delivered, can thus add at most 1+1/sharingSurplusDivisor times an
+// author's archived bytes, because copied items also raise the quota.
 const (
 	sharingSurplusDivisor = 7
-	maxSharingCredit      = 16 * block.MaxEncodedBytes
+	maxSharingQuota       = 16 * block.MaxEncodedBytes
 	// rememberedBlockCount covers the blocks between a snapshot and the newest round.
 	rememberedBlockCount = 4096
+	// maxDeliveryLagRounds is at least the garbage depth of consensus, below which no block is delivered or served.
+	maxDeliveryLagRounds = 256
 )
 
 type sharedBlocks struct {
-	// credits holds bytes, by author.
-	credits []int
+	// quotas holds bytes, by author.
+	quotas []int
 	// knownIDs holds recent block IDs whose rows exist.
 	knownIDs *simplelru.LRU[string, struct{}]
 }
 
 func newSharedBlocks(replicaCount int) sharedBlocks {
 	knownIDs, _ := simplelru.NewLRU[string, struct{}](rememberedBlockCount, nil) // It fails only on a size below 1.
-	return sharedBlocks{credits: make([]int, replicaCount), knownIDs: knownIDs}
+	return sharedBlocks{quotas: make([]int, replicaCount), knownIDs: knownIDs}
 }
 
-func computeSharingCredit(items [][]byte) (credit int) {
+func computeSharingQuota(items [][]byte) (quota int) {
 	for _, item := range items {
-		credit += len(item)
+		quota += len(item)
 	}
-	return credit + credit/sharingSurplusDivisor
+	return quota + quota/sharingSurplusDivisor
 }
 
-func (s *sharedBlocks) addCredit(author int, archivedItems [][]byte) {
-	s.credits[author] = min(s.credits[author]+computeSharingCredit(archivedItems), maxSharingCredit)
+func (s *sharedBlocks) raiseQuota(author int, archivedItems [][]byte) {
+	s.quotas[author] = min(s.quotas[author]+computeSharingQuota(archivedItems), maxSharingQuota)
 }
 
 // ShareBlock adds accepted to batch, and reports true, if the archive is likely to need nearly all
 // of its bytes. The caller must commit batch before the next Execute.
 func (l *Ledger) ShareBlock(batch kv.Batch, accepted *block.Block) bool {
 	size := len(accepted.Encoded)
-	if size > min(l.shared.credits[accepted.Author], computeSharingCredit(accepted.Items)) {
+	if size > min(l.shared.quotas[accepted.Author], computeSharingQuota(accepted.Items)) {
 		return false
 	}
 	blockID := block.BuildID(accepted.Epoch, accepted.Reference)
 	batch.Put(buildNameKey(prefixSharedBlock, blockID), accepted.Encoded)
-	l.shared.credits[accepted.Author] -= size
+	l.shared.quotas[accepted.Author] -= size
 	l.shared.knownIDs.Add(string(blockID), struct{}{})
 	return true
 }
@@ -88,4 +91,11 @@ func (l *Ledger) restoreItems(archived *wire.ArchivedBlock) error {
 	}
 	archived.Items, archived.SharedBlockId = selectItems(stored.Items, archived.ItemIndexes), nil
 	return nil
+}
+
+// dropSharedBlocks deletes the shared blocks that cannot have been delivered after lastDropped.
+func (l *Ledger) dropSharedBlocks(lastDropped *wire.BlockHeader) {
+	end := binary.BigEndian.AppendUint32([]byte{prefixSharedBlock}, lastDropped.Epoch)
+	end = binary.BigEndian.AppendUint64(end, lastDropped.Round-min(lastDropped.Round, maxDeliveryLagRounds))
+	l.getBatch().DeleteRange([]byte{prefixSharedBlock}, end)
 }

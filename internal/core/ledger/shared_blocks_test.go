@@ -126,7 +126,7 @@ func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
 	batch := node.store.NewBatch()
 	batch.DeleteRange([]byte{prefixSharedBlock}, []byte{prefixSharedBlock + 1})
 	require.NoError(t, batch.Commit())
-	_, err := node.BuildAudit(1)
+	_, err := node.ReadAudit(1)
 	require.ErrorContains(t, err, "lacks shared block")
 	require.NotErrorIs(t, err, ErrNotArchived)
 }

@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/record"
 )
 
 var groupOrder, _ = new(big.Int).SetString("1000000000000000000000000000000014def9dea2f79cd65812631a5cf5d3ed", 16)
@@ -69,7 +69,7 @@ func TestSecondSignatureMakesAnotherBlock(t *testing.T) {
 	require.NotEqual(t, f.GetLogRoot(), other.GetLogRoot(), "the exclusion record holds the signature")
 	require.NotEqual(t, first.Reference, second.Reference)
 
-	accuser.executeRound([]int{0}, encodeAccusation(record.NewBlockEquivocation(first.Header, second.Header)))
+	accuser.executeRound([]int{0}, encodeAccusation(evidence.NewBlockEquivocation(first.Header, second.Header)))
 	require.True(t, accuser.IsExcluded(3))
 }
 

@@ -78,10 +78,14 @@ func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
 	return l.store.Get(buildChunkKey(commitIndex, offset/SnapshotChunkBytes))
 }
 
-// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one.
+// PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one, and the archive
+// entries before the retention horizon.
 func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
 	if end := min(belowCommitIndex, l.manifest.SnapshotCommitIndex); end > 0 {
 		l.getBatch().DeleteRange(buildChunkKey(0, 0), buildChunkKey(end, 0))
+	}
+	if err := l.applyRetention(belowCommitIndex); err != nil {
+		return err
 	}
 	return l.commitBatch()
 }
@@ -90,6 +94,7 @@ func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
 func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	info := l.GetSnapshotInfo()
 	if info.Length == 0 {
+		l.queueJournal.firstRecordIndex = l.manifest.GetImportedLogSize()
 		return l.buildGenesis(), nil
 	}
 	var body []byte
@@ -106,7 +111,12 @@ func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 	if sha256.Sum256(body) != info.Digest {
 		return nil, fmt.Errorf("the stored snapshot of commit %d does not match its digest", info.CommitIndex)
 	}
-	return decodeSnapshot(body)
+	snapshot, err := decodeSnapshot(body)
+	if err != nil {
+		return nil, err
+	}
+	l.queueJournal.firstRecordIndex = max(snapshot.LogSize, l.manifest.GetImportedLogSize())
+	return snapshot, checkRulesVersion(snapshot.State.RulesVersion)
 }
 
 // InstallSnapshot replaces the state with a body that the caller has checked against a certified

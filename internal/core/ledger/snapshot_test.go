@@ -117,7 +117,7 @@ func TestStateTransferAndBackfillRebuildEveryRow(t *testing.T) {
 		unvoted, err := node.ListUnvoted(12)
 		require.NoError(t, err)
 		require.Nil(t, unvoted[0].Claim)
-		_, err = node.BuildAudit(node.getState("C0").GetLatestRecordIndex())
+		_, err = node.ReadAudit(node.getState("C0").GetLatestRecordIndex())
 		require.ErrorIs(t, err, ErrNotArchived)
 		node.catchUp(reference, workloadCommitCount)
 		require.Equal(t, reference.GetSnapshotInfo(), node.GetSnapshotInfo())

@@ -4,10 +4,6 @@ package rules
 type Ledger struct {
 	// MaxOpenTallies is the number of open tallies at which admission stops.
 	MaxOpenTallies int
-	// MaxWastedChecks is the number of signature checks without effect after which only the votes
-	// of a block are executed. A false accusation counts as FalseAccusationWeight checks.
-	MaxWastedChecks       int
-	FalseAccusationWeight int
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -27,9 +23,7 @@ type Ledger struct {
 }
 
 var ledgerVersion2 = Ledger{
-	MaxOpenTallies:        200_000,
-	MaxWastedChecks:       128,
-	FalseAccusationWeight: 16,
+	MaxOpenTallies: 200_000,
 
 	SnapshotInterval:      600,
 	MaxReplayMicroseconds: 2_000_000,

@@ -1,21 +1,41 @@
 package preload
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/record"
 )
 
 // ClaimIDPrefix begins every ID that FormatClaimID returns.
 const ClaimIDPrefix = "CLM-"
 
+// AbortInterval is the number of records for each abort, so that a preloaded log has a long queue.
+const AbortInterval = 20
+
 var policyDigest = sync.OnceValue(func() claim.Digest { return checker.GetDefaultPolicy().GetDigest() })
+
+// Every record has these terms and this submitter.
+var (
+	terms = claim.Summary{LossDate: "2020-01-01", ClaimedCents: 1_050_000, Coverage: claim.Coverage{
+		Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2019-06-01", EffectiveTo: "2020-05-31",
+	}}
+	submitter = claim.Submitter{ClientKey: make([]byte, ed25519.PublicKeySize), TokenName: "preload"}
+)
+
+// ComputeTime returns the time of the record at index. Records are 90 ms apart, which is 40,000 an
+// hour, and begin in 2020, so that they precede the records that the cluster adds.
+func ComputeTime(index uint64) time.Time {
+	return time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC).Add(time.Duration(index) * 90 * time.Millisecond)
+}
 
 // FormatClaimID returns a distinct ID for each index. Consecutive indexes are far apart in key
 // order, like random IDs, which is the most expensive case for the claim index.
@@ -24,7 +44,7 @@ func FormatClaimID(index uint64) string {
 	return fmt.Sprintf("%s%016x", ClaimIDPrefix, index*oddMultiplier)
 }
 
-// GenerateRecord returns the record at index of every preloaded log: a semantic commit of the
+// GenerateRecord returns the record at index of every preloaded log: a decision of the
 // claim FormatClaimID(index), with digests as incompressible as real ones.
 func GenerateRecord(index uint64) []byte {
 	claimDigest := sha256.Sum256(binary.BigEndian.AppendUint64(nil, index))
@@ -32,11 +52,16 @@ func GenerateRecord(index uint64) []byte {
 		ClaimID: FormatClaimID(index), Attempt: 1, Sequence: 1, Outcome: claim.SemanticCommit, Verdict: claim.Approve,
 		PayoutCents: new(int64(binary.BigEndian.Uint32(claimDigest[:]) % 1_000_000)), ReasonCodes: []string{"COVERED_LOSS"},
 		ClaimDigest: claimDigest, VotesDigest: sha256.Sum256(claimDigest[:]), PolicyDigest: policyDigest(), Simulated: true,
+		RulesVersion: rules.InitialVersion, Terms: terms, Submitter: submitter, Time: ComputeTime(index),
 	}
 	for replica := range 13 {
 		if (replica+int(claimDigest[4]))%13 < 10 {
 			decision.Supporters = append(decision.Supporters, replica)
 		}
+	}
+	if index%AbortInterval == AbortInterval-1 {
+		decision.Outcome, decision.AbortReason = claim.Abort, claim.SplitVerdict
+		decision.Verdict, decision.PayoutCents, decision.ReasonCodes, decision.Supporters = claim.NoVerdict, nil, nil, nil
 	}
 	return record.Encode(record.Entry{Decision: decision})
 }

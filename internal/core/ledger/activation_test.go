@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+const nextRulesVersion = rules.LatestVersion + 1
+
+var startTime = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
+
+func encodeClockReport(clock time.Time, maxRulesVersion uint32) []byte {
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{UnixMilliseconds: clock.UnixMilli(), MaxRulesVersion: maxRulesVersion}}})
+}
+
+func (f *fixture) reportClocks(authors []int, clock time.Time) {
+	f.executeRound(authors, encodeClockReport(clock, rules.LatestVersion))
+}
+
+func TestTimeFollowsTheHonestClocksAndNeverDecreases(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.reportClocks(listRange(0, 4), startTime.AddDate(9000, 0, 0))
+	f.reportClocks(listRange(4, 8), startTime)
+	require.Zero(t, f.GetTime(), "8 replicas are no quorum")
+	f.reportClocks(listRange(8, 13), startTime)
+	require.Equal(t, startTime, f.GetTime())
+
+	later := startTime.Add(time.Hour)
+	f.reportClocks(listRange(0, 4), startTime.AddDate(-50, 0, 0))
+	f.reportClocks(listRange(4, 9), later)
+	f.reportClocks(listRange(0, 13), startTime)
+	f.decideClaim("A", 1, approval)
+	f.executeCommand(record.AdminCommand{Action: "reboot"})
+	require.Len(t, f.listEntries(), 2)
+	for _, entry := range f.listEntries() {
+		require.Equal(t, later, entry.GetTime())
+	}
+}
+
+// requireStop executes a commit that must activate a version that this release lacks.
+func (f *fixture) requireStop(blocks ...*block.Block) {
+	_, err := f.Execute(blocks)
+	require.ErrorIs(f.t, err, ErrUnsupportedRules)
+	require.NoError(f.t, f.commitBatch())
+	require.Equal(f.t, &record.RulesActivation{Version: nextRulesVersion}, f.getLastEntry().Rules)
+	records, err := f.readRecords(0, f.GetLogSize())
+	require.NoError(f.t, err)
+	require.ErrorIs(f.t, newFixture(f.t, Options{}).ImportRecords(records), ErrUnsupportedRules)
+}
+
+func TestRulesActivateOnceEveryReplicaThatIsNotExcludedSupportsThem(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
+	f.executeRound(listRange(0, 11), encodeClockReport(startTime, nextRulesVersion+1))
+	require.Nil(t, f.getLastEntry().Rules)
+	f.requireStop(f.signBlock(11, encodeClockReport(startTime, nextRulesVersion)))
+}
+
+func TestAdminActivatesRulesThatAQuorumSupports(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeRound(listRange(0, 8), encodeClockReport(startTime, nextRulesVersion))
+	f.executeCommand(record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: rules.InitialVersion})
+	require.Contains(t, f.getLastEntry().Admin.Error, "not above the active version")
+	command := record.AdminCommand{Sequence: 3, Action: record.ActionActivateRules, RulesVersion: nextRulesVersion}
+	f.executeCommand(command)
+	require.Contains(t, f.getLastEntry().Admin.Error, "supported by 8 replicas; 9 are required")
+	f.executeRound([]int{8}, encodeClockReport(startTime, nextRulesVersion))
+	f.requireStop(f.signBlock(0, f.encodeCommand(adminKey, command)))
+}
+
+func TestMigratedLogRecordsItsRulesVersionOnce(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.state.RulesVersion = 1
+	f.executeRound([]int{0})
+	f.executeRound([]int{0})
+	require.Equal(t, []record.Entry{{Kind: record.KindRules, Rules: &record.RulesActivation{Version: 2}}}, f.listEntries())
+}

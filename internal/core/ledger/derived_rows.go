@@ -1,0 +1,163 @@
+package ledger
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// indexRecord updates every row that is derived from the log. Execution, state transfer and
+// RebuildRows all call it, for each record in order, so the rows follow from the records alone.
+func (l *Ledger) indexRecord(entry record.Entry, recordIndex uint64) error {
+	switch {
+	case entry.Decision != nil || entry.Resolution != nil:
+		return l.indexHistoryRecord(entry, recordIndex)
+	case entry.Rules != nil:
+		return checkRulesVersion(entry.Rules.Version)
+	case entry.Admin != nil && entry.Admin.Applied && entry.Admin.Command.Action == record.ActionSetPolicy:
+		policy, err := l.parsePolicy(entry.Admin.Command.Policy)
+		if err != nil {
+			return fmt.Errorf("record %d: %w", recordIndex, err)
+		}
+		l.storePolicy(policy)
+	}
+	return nil
+}
+
+func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) error {
+	claimID, sequence, _ := entry.GetHistoryPosition()
+	originalID := claim.GetOriginalID(claimID)
+	history, err := l.editRow(originalID, sequence == 1)
+	if err != nil {
+		return err
+	}
+	row := history
+	if claimID != originalID {
+		if row, err = l.editRow(claimID, entry.Decision != nil && entry.Decision.Attempt == 1); err != nil {
+			return err
+		}
+	}
+	// A record gets its sequence row only once it is not the newest, so that a history of one
+	// decision costs one row.
+	if history.DecidedCount > 0 {
+		l.getBatch().Put(buildSequenceKey(originalID, history.DecidedCount), encodeIndex(getNewestIndex(history)))
+		l.queueJournal.addChange(history.QueueCause, getNewestIndex(history), recordIndex)
+	}
+	var claimDigest claim.Digest
+	if decided := entry.Decision; decided != nil {
+		claimDigest = decided.ClaimDigest
+		row.Attempts = append(row.Attempts, &wire.DecidedAttempt{ClaimDigest: bytes.Clone(claimDigest[:]), RecordIndex: recordIndex})
+		if decided.IsDisagreement() {
+			row.DisagreementCount++
+		}
+		history.LatestRecordIndex = recordIndex
+		if row.Committed = decided.IsCommit(); row.Committed {
+			history.LatestCommitRecordIndex = new(recordIndex)
+		}
+	} else {
+		claimDigest = entry.Resolution.ClaimDigest
+		row.ResolutionRecordIndex, history.LatestResolutionRecordIndex = new(recordIndex), new(recordIndex)
+	}
+	if claimID != originalID {
+		history.AmendmentDigest = bytes.Clone(claimDigest[:])
+	}
+	head := signing.AdvanceHistoryHead(history.Head, claimDigest)
+	history.Head = head[:]
+	history.DecidedCount++
+	if cents, isSet := entry.GetAwardedCents(); isSet {
+		history.AwardedCents = cents
+	}
+	history.QueueCause = entry.GetQueueCause()
+	l.queueJournal.addChange(history.QueueCause, recordIndex, recordIndex)
+	return nil
+}
+
+// getNewestIndex returns the index of the history's newest decision or resolution.
+func getNewestIndex(history *wire.ClaimRow) uint64 {
+	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex())
+}
+
+// RebuildRows deletes the claim, sequence and queue rows and derives them again from the log. It
+// does not sync. After an interruption the store is usable only once RebuildRows has run again.
+func (l *Ledger) RebuildRows() error {
+	for _, prefix := range []byte{prefixClaim, prefixSequence, prefixQueue} {
+		l.getBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
+	}
+	l.localState = newLocalState(l.membership.GetSize())
+	clear(l.manifest.QueueLengths)
+	for recordIndex := uint64(0); ; {
+		if err := l.commitChangedRows(); err != nil || recordIndex == l.GetLogSize() {
+			return err
+		}
+		records, err := l.readRecords(recordIndex, l.GetLogSize()-recordIndex)
+		if err != nil {
+			return err
+		}
+		for _, encoded := range records {
+			if err := l.indexEncodedRecord(encoded, recordIndex); err != nil {
+				return err
+			}
+			recordIndex++
+		}
+	}
+}
+
+func (l *Ledger) indexEncodedRecord(encoded []byte, recordIndex uint64) error {
+	entry, err := record.Decode(encoded)
+	if err != nil {
+		return fmt.Errorf("record %d: %w", recordIndex, err)
+	}
+	return l.indexRecord(entry, recordIndex)
+}
+
+// readRow returns nil if claimID has no decision.
+func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
+	if row := l.changedRows[claimID]; row != nil {
+		return row, nil
+	}
+	value, err := l.readStoredRow(claimID)
+	if err != nil || value == nil {
+		return nil, err
+	}
+	row := &wire.ClaimRow{}
+	if err := row.UnmarshalVTUnsafe(value); err != nil || len(row.Attempts) == 0 {
+		return nil, fmt.Errorf("the stored row of claim %q is corrupt", claimID)
+	}
+	return row, nil
+}
+
+// editRow returns the row of claimID, and schedules it to be written with the next snapshot. The
+// caller sets isAbsent to skip the read when it knows that there is no row.
+func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err error) {
+	if !isAbsent {
+		if row, err = l.readRow(claimID); err != nil {
+			return nil, err
+		}
+	}
+	if row == nil {
+		row = &wire.ClaimRow{}
+	}
+	l.changedRows[claimID] = row
+	return row, nil
+}
+
+// commitChangedRows stores the changed rows together with the manifest, which must name the
+// current log size.
+func (l *Ledger) commitChangedRows() error {
+	claimIDs := slices.Sorted(maps.Keys(l.changedRows))
+	values := make([][]byte, len(claimIDs))
+	for index, claimID := range claimIDs {
+		values[index] = wire.Encode(l.changedRows[claimID])
+		l.getBatch().Put(buildNameKey(prefixClaim, claimID), values[index])
+	}
+	clear(l.changedRows)
+	l.writeQueueChanges()
+	defer l.rowCache.updateRows(claimIDs, values)
+	return l.commitWithManifest()
+}

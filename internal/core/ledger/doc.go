@@ -1,0 +1,22 @@
+// Package ledger is the replicated state machine: it turns the ordered blocks into admissions,
+// tallies, decisions, exclusions and a Merkle log of records.
+//
+// It maintains these invariants:
+//
+//   - The replicated state is a function of the commit sequence alone. The package reads no clock,
+//     iterates over no map where order matters, and puts no local library's error text into a record.
+//   - A decision stops waiting for a replica's ballot only on the reports of a quorum: that the answer
+//     window has passed, that the attempt has expired, or that the replica is unreachable. It never
+//     counts rounds or other replicas' votes for that purpose, because Byzantine replicas influence both.
+//   - The decisions of one history reach the log in admission order. A resolution is appended only
+//     while its history has no pending attempt, and it changes no decision.
+//   - The claim, sequence, queue and policy rows follow from the records alone; see indexRecord.
+//     Execution depends on those rows and on records, but never on the archive, which can have gaps.
+//   - The time of the records never decreases.
+//   - A replica is excluded only with evidence that an offline verifier accepts.
+//   - Rows that never change (records, tree nodes, the archive) are written by each Execute, and a
+//     replay writes the same rows again. All other state reaches the store only together with a
+//     snapshot, so Open returns the state of the last snapshot and the caller replays from there.
+//
+// A Ledger is not safe for concurrent use, except for the methods that say so.
+package ledger

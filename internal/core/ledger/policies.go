@@ -1,0 +1,50 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+)
+
+func (l *Ledger) setPolicy(document []byte) error {
+	policy, err := checker.ParsePolicy(document)
+	if err != nil {
+		return errors.New("policy is not a valid policy document")
+	}
+	for index, tier := range policy.GetTiers() {
+		if tier.Supporters > l.membership.GetSize() {
+			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetSize())
+		}
+	}
+	// The record of this command is the next one.
+	l.policy, l.state.PolicyLogSize = policy, l.GetLogSize()+1
+	l.storePolicy(policy)
+	return nil
+}
+
+// storePolicy keeps the document for the audits of the decisions that pin it.
+func (l *Ledger) storePolicy(policy *checker.Policy) {
+	digest := policy.GetDigest()
+	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
+}
+
+// loadPolicy returns a policy that the log has adopted.
+func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
+	if digest == l.policy.GetDigest() {
+		return l.policy, nil
+	}
+	if cached, found := l.earlierPolicies.Get(digest); found {
+		return cached, nil
+	}
+	document, err := l.readPolicyDocument(digest)
+	if err != nil {
+		return nil, err
+	}
+	policy, err := l.parsePolicy(document)
+	if err == nil {
+		l.earlierPolicies.Add(digest, policy)
+	}
+	return policy, err
+}

@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// retainedQueueChanges is the number of stored changes that stay in memory, so that the queue can
+// be evaluated at a certified log size that is behind the executed one.
+const retainedQueueChanges = 16384
+
+// ErrQueueUnavailable means that the node cannot evaluate the queue at the requested log size.
+var ErrQueueUnavailable = errors.New("the node does not know the queue at this log size")
+
+var queueCauses = record.ListQueueCauses()
+
+// queueChange is one history's entry into the queue, or its removal.
+type queueChange struct {
+	// itemIndex is the record that needs a person. recordIndex is the record that made the change:
+	// the same one for an entry, and the history's next one for a removal.
+	itemIndex, recordIndex uint64
+	// cause is an index into queueCauses.
+	cause int
+}
+
+func (c queueChange) isRemoval() bool { return c.recordIndex != c.itemIndex }
+
+// queueJournal holds the recent changes of the queue in log order. It is local to the node. The
+// store has one row for each history that was queued at the last snapshot.
+type queueJournal struct {
+	changes []queueChange
+	// The first storedCount changes have reached the store.
+	storedCount int
+	// changes is complete from this record on.
+	firstRecordIndex uint64
+}
+
+func (j *queueJournal) addChange(cause string, itemIndex, recordIndex uint64) {
+	if index := slices.Index(queueCauses, cause); index >= 0 {
+		j.changes = append(j.changes, queueChange{itemIndex: itemIndex, recordIndex: recordIndex, cause: index})
+	}
+}
+
+func buildQueueKey(cause int, itemIndex uint64) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixQueue, byte(cause)}, itemIndex)
+}
+
+// writeQueueChanges adds the new changes to the batch and to the manifest.
+func (l *Ledger) writeQueueChanges() {
+	journal := &l.queueJournal
+	for _, change := range journal.changes[journal.storedCount:] {
+		if key := buildQueueKey(change.cause, change.itemIndex); change.isRemoval() {
+			l.getBatch().Delete(key)
+			l.manifest.QueueLengths[change.cause]--
+		} else {
+			l.getBatch().Put(key, nil)
+			l.manifest.QueueLengths[change.cause]++
+		}
+	}
+	if surplus := len(journal.changes) - retainedQueueChanges; surplus > 0 {
+		journal.firstRecordIndex = journal.changes[surplus-1].recordIndex + 1
+		journal.changes = slices.Delete(journal.changes, 0, surplus)
+	}
+	journal.storedCount = len(journal.changes)
+}
+
+// ListQueue returns one page of the histories that needed a person when the log had
+// request.LogSize records. Its cost does not depend on the length of the queue.
+func (l *Ledger) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	if request.LogSize < l.queueJournal.firstRecordIndex || request.LogSize > l.GetLogSize() {
+		return nil, fmt.Errorf("log_size %d is outside [%d, %d]: %w", request.LogSize, l.queueJournal.firstRecordIndex, l.GetLogSize(), ErrQueueUnavailable)
+	}
+	response := &wire.QueueResponse{}
+	for cause, name := range queueCauses {
+		if len(request.Causes) > 0 && !slices.Contains(request.Causes, name) {
+			continue
+		}
+		indexes, length, err := l.listQueueCause(cause, request)
+		if err != nil {
+			return nil, err
+		}
+		response.RecordIndexes = append(response.RecordIndexes, indexes...)
+		response.Total += length
+	}
+	slices.Sort(response.RecordIndexes)
+	response.RecordIndexes = response.RecordIndexes[:min(len(response.RecordIndexes), int(request.MaxCount))]
+	return response, nil
+}
+
+// listQueueCause returns the number of items of one cause, and an unordered superset of the requested page.
+func (l *Ledger) listQueueCause(cause int, request *wire.QueueRequest) (indexes []uint64, length uint64, err error) {
+	// differences is +1 for an item that lacks its row, and -1 for a row that is not an item.
+	differences := map[uint64]int{}
+	for position, change := range l.queueJournal.changes {
+		isStored, isIncluded := position < l.queueJournal.storedCount, change.recordIndex < request.LogSize
+		switch {
+		case change.cause != cause || isStored == isIncluded:
+		case change.isRemoval() == isStored:
+			differences[change.itemIndex]++
+		default:
+			differences[change.itemIndex]--
+		}
+	}
+	length = l.manifest.QueueLengths[cause]
+	for index, difference := range differences {
+		length += uint64(difference)
+		if difference > 0 && index >= request.FirstIndex {
+			indexes = append(indexes, index)
+		}
+	}
+	if request.FirstIndex >= request.LogSize {
+		return nil, length, nil
+	}
+	maxCount := len(indexes) + int(request.MaxCount)
+	err = l.store.Scan(buildQueueKey(cause, request.FirstIndex), buildQueueKey(cause, request.LogSize), func(key, _ []byte) bool {
+		if index := binary.BigEndian.Uint64(key[2:]); differences[index] == 0 {
+			indexes = append(indexes, index)
+		}
+		return len(indexes) < maxCount
+	})
+	return indexes, length, err
+}

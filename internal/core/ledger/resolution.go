@@ -1,0 +1,200 @@
+package ledger
+
+import (
+	"fmt"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// maxResolutionBytes allows a note of the maximum length in which every byte is escaped.
+const maxResolutionBytes = 8 * record.MaxNoteBytes
+
+// resolutionCandidate is a valid request, with the state that it is judged against.
+type resolutionCandidate struct {
+	record.ResolutionRequest
+	state claimState
+	// carried holds the claim that came with the request, or nil.
+	carried *claim.Facts
+	// decided is the last decision of the claim ID, or nil if the request overturns.
+	decided *claim.Decision
+	// policy is the one that decided pinned, so that a later change of the declared facts leaves the
+	// claim resolvable. An overturn is a new claim, and has the current policy.
+	policy *checker.Policy
+}
+
+// executeResolution appends a person's answer to the log, unless it refuses it.
+func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, error) {
+	e.state.ReplayMicroseconds += e.GetRules().Ledger.ResolutionMicroseconds
+	candidate, refusal := e.parseResolution(source.Submission)
+	if refusal != nil {
+		return refusal, nil
+	}
+	var err error
+	if candidate.state, err = e.readClaimState(candidate.ClaimID); err != nil {
+		return nil, err
+	}
+	state := candidate.state
+	if receipt, err := e.findRepeatedResolution(candidate); receipt != nil || err != nil {
+		return receipt, err
+	}
+	if refusal := candidate.checkSequence(); refusal != nil {
+		return refusal, nil
+	}
+	if len(state.Attempts) > 0 {
+		entry, err := e.readEntry(state.Attempts[len(state.Attempts)-1].GetRecordIndex())
+		if err != nil {
+			return nil, err
+		}
+		candidate.decided = entry.Decision
+		if candidate.policy, err = e.loadPolicy(entry.Decision.PolicyDigest); err != nil {
+			return nil, err
+		}
+	}
+	if refusal := candidate.checkTarget(); refusal != nil {
+		return refusal, nil
+	}
+	facts, claimDigest := candidate.getClaim()
+	if facts.History, err = e.readHistoryContext(candidate.ClaimID, state); err != nil {
+		return nil, err
+	}
+	if refusal := candidate.checkForm(&facts); refusal != nil {
+		return refusal, nil
+	}
+	// The client must also have seen the newest record. Otherwise a request that was refused because
+	// an attempt was pending could be replayed once that attempt is decided.
+	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
+		return refusal, nil
+	}
+	form := candidate.GetForm()
+	entry := record.Entry{Kind: record.KindResolution, Resolution: &record.Resolution{
+		ClaimID: candidate.ClaimID, Sequence: state.DecidedCount + 1,
+		Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: candidate.Note,
+		Overturns: candidate.decided == nil, ClaimDigest: claimDigest, PolicyDigest: candidate.policy.GetDigest(),
+		Simulated: e.config.Simulated, RulesVersion: e.GetRules().Version, Terms: facts.GetSummary(),
+		Submitter: claim.Submitter{ClientKey: source.batch.ClientKey, TokenName: source.TokenName},
+	}}
+	recordIndex := e.appendRecord(entry)
+	if entry.Resolution.Overturns {
+		e.overturns = append(e.overturns, &wire.Tally{ClaimLocation: source.location, SubmissionIndex: source.index, RecordIndex: &recordIndex})
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, RecordIndex: &recordIndex}, e.indexRecord(entry, recordIndex)
+}
+
+func (l *Ledger) parseResolution(submission *wire.Submission) (*resolutionCandidate, *wire.Receipt) {
+	candidate := &resolutionCandidate{policy: l.policy}
+	if len(submission.Resolution) > maxResolutionBytes ||
+		json.Unmarshal(submission.Resolution, &candidate.ResolutionRequest, json.RejectUnknownMembers(true)) != nil {
+		return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, &claim.FieldError{Field: "resolution", Problem: "is malformed"})
+	}
+	if err := candidate.Validate(); err != nil {
+		return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, err)
+	}
+	if l.config.FindCommittee(candidate.ClaimID) != l.committee {
+		return nil, &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}
+	}
+	if len(submission.Claim) > 0 {
+		carried, err := claim.Parse(submission.Claim)
+		if err != nil || carried.ID != candidate.ClaimID {
+			return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM,
+				&claim.FieldError{Field: "claim", Problem: "must be a valid claim with the claim_id " + candidate.ClaimID})
+		}
+		candidate.carried = new(carried.GetFacts())
+	}
+	return candidate, nil
+}
+
+// findRepeatedResolution returns the receipt of a duplicate if the record after the expected
+// sequence is the requested resolution, and otherwise nil.
+func (l *Ledger) findRepeatedResolution(candidate *resolutionCandidate) (*wire.Receipt, error) {
+	recordIndex := candidate.state.ResolutionRecordIndex
+	if recordIndex == nil {
+		return nil, nil
+	}
+	entry, err := l.readEntry(*recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	existing := entry.Resolution
+	if existing.Sequence != candidate.ExpectedSequence+1 || !existing.GetForm().Equal(candidate.GetForm()) || existing.Note != candidate.Note ||
+		candidate.carried != nil && candidate.carried.ComputeDigest() != existing.ClaimDigest {
+		return nil, nil
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE, RecordIndex: recordIndex}, nil
+}
+
+func newStaleRefusal(format string, values ...any) *wire.Receipt {
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE, Detail: fmt.Sprintf(format, values...)}
+}
+
+// checkSequence returns nil if the person has seen the whole history.
+func (c *resolutionCandidate) checkSequence() *wire.Receipt {
+	switch {
+	case c.state.AdmittedCount == 0:
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL}
+	case c.state.AdmittedCount > c.state.DecidedCount:
+		return newStaleRefusal("the history has a pending attempt")
+	case c.ExpectedSequence != c.state.DecidedCount:
+		return newStaleRefusal("expected_sequence is %d, but the newest record of the history has sequence %d", c.ExpectedSequence, c.state.DecidedCount)
+	}
+	return nil
+}
+
+// checkTarget returns nil if the claim ID can take a resolution and the checker's input is known.
+func (c *resolutionCandidate) checkTarget() *wire.Receipt {
+	refuseField := func(field, problem string) *wire.Receipt {
+		return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, &claim.FieldError{Field: field, Problem: problem})
+	}
+	isOverturn := c.decided == nil
+	switch {
+	case c.state.ResolutionRecordIndex != nil || !isOverturn && c.decided.Outcome == claim.SemanticCommit:
+		return newStaleRefusal("%s has a semantic commit or a resolution; to overturn it, resolve a new amendment ID and include its claim", c.ClaimID)
+	case isOverturn && c.state.LatestCommitRecordIndex == nil && c.state.LatestResolutionRecordIndex == nil:
+		return refuseField("claim_id", "is a new amendment ID, but the history has no commit or resolution to overturn")
+	case isOverturn && c.carried == nil:
+		return refuseField("claim", "is required with a new amendment ID")
+	case isOverturn && c.carried.Attempt != 1:
+		return refuseField("claim.attempt", "must be 1 with a new amendment ID")
+	case isOverturn:
+	case c.decided.Sequence != c.state.DecidedCount:
+		return newStaleRefusal("a later amendment has superseded %s", c.ClaimID)
+	case c.carried != nil && c.carried.ComputeDigest() != c.decided.ClaimDigest:
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, Detail: "claim differs from the claim of the last attempt"}
+	case c.carried == nil && (len(c.policy.GetFacts()) > 0 || c.decided.Terms == claim.Summary{}):
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED, RecordIndex: c.state.LatestRecordIndex}
+	}
+	return nil
+}
+
+// getClaim returns the checker's input, apart from the history context, and the claim digest.
+func (c *resolutionCandidate) getClaim() (claim.Facts, claim.Digest) {
+	if c.carried != nil {
+		return *c.carried, c.carried.ComputeDigest()
+	}
+	terms := c.decided.Terms
+	return claim.Facts{Terms: claim.Terms{
+		ID: c.ClaimID, Attempt: c.decided.Attempt, LossDate: terms.LossDate, ClaimedCents: terms.ClaimedCents, Coverage: terms.Coverage,
+	}}, c.decided.ClaimDigest
+}
+
+// checkForm returns nil if the answer keeps a committed verdict and passes the policy.
+func (c *resolutionCandidate) checkForm(facts *claim.Facts) *wire.Receipt {
+	if decided := c.decided; decided == nil {
+		if err := c.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
+			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
+		}
+	} else if decided.IsCommit() && decided.Verdict != c.Verdict {
+		return &wire.Receipt{
+			Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK,
+			Detail: fmt.Sprintf("verdict must be the committed verdict %q; to overturn it, resolve a new amendment ID and include its claim", decided.Verdict),
+		}
+	}
+	if err := c.policy.Check(facts, c.GetForm()); err != nil {
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK, Detail: err.Error()}
+	}
+	return nil
+}

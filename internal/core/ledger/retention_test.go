@@ -1,0 +1,97 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/record"
+)
+
+// decideNarratedClaim decides a claim with a narrative that holdsNarrative finds. It offers the block
+// for sharing, as a replica does.
+func (f *fixture) decideNarratedClaim(claimID string) (isShared bool) {
+	submitted := newClaim(claimID, 1)
+	submitted.Narrative = strings.Repeat("Narrative of "+claimID+". ", 100)
+	signed, batch := f.signBlock(0, encodeBatch(f.signBatch(clientKey, f.newSubmission(submitted)))), f.store.NewBatch()
+	isShared = f.ShareBlock(batch, signed)
+	require.NoError(f.t, batch.Commit())
+	f.executeRound(listRange(0, replicaCount), encodeVote(f.executeCommit(signed).Admitted[0].Subject, approval))
+	return isShared
+}
+
+func (f *fixture) holdsNarrative(claimID string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(f.listRows())), func(value string) bool { return strings.Contains(value, "Narrative of "+claimID+".") })
+}
+
+func (f *fixture) setHorizon(horizon time.Time) (refusal string) {
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon})
+	return f.getLastEntry().Admin.Error
+}
+
+func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
+	f, all := newFixture(t, Options{SnapshotInterval: 1}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	require.False(t, f.decideNarratedClaim("A"))
+	require.True(t, f.decideNarratedClaim("B"))
+	f.round += maxDeliveryLagRounds
+	f.decideClaim("C", 1, abstention)
+	f.reportClocks(all, startTime.Add(2*time.Hour))
+	f.decideNarratedClaim("D")
+	require.True(t, f.holdsNarrative("A"), "nothing is dropped by default")
+
+	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))
+	require.ErrorIs(t, f.CheckRetention(0), ErrDropped)
+	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()-1))
+	require.Zero(t, f.manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
+	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
+
+	joined := newFixture(t, f.options)
+	joined.catchUp(f, 3)
+	joined.transferState(f, f.GetCommitIndex())
+	response, err := f.ServeArchive(joined.NextArchiveRequest())
+	require.NoError(t, err)
+	_, err = joined.ImportArchive(response)
+	require.NoError(t, err)
+
+	for _, node := range []*fixture{f, joined} {
+		node.restartLedger()
+		require.Nil(t, node.NextArchiveRequest())
+		require.Equal(t, []bool{false, false, true}, []bool{node.holdsNarrative("A"), node.holdsNarrative("B"), node.holdsNarrative("D")})
+		_, err := node.ReadAudit(0)
+		require.ErrorIs(t, err, ErrDropped)
+		require.NoError(t, node.CheckRetention(3))
+		require.Equal(t, "D", node.verifyAudit(3).Claim.ID)
+		require.Equal(t, "ALREADY_COMMITTED", getStatusName(t, node.executeSubmissions(node.newSubmission(newClaim("A", 2)))))
+		require.Equal(t, "ADMITTED", getStatusName(t, node.executeSubmissions(node.newResolution("C", 1, approval, nil))))
+	}
+}
+
+func TestRetentionWaitsForOpenTallies(t *testing.T) {
+	f, all := newFixture(t, Options{SnapshotInterval: 1}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	subject := f.admitClaim("A", 1)
+	f.reportClocks(all, startTime.Add(time.Second))
+	require.Empty(t, f.setHorizon(startTime.Add(time.Second)))
+	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
+	require.Zero(t, f.manifest.FirstRetainedIndex)
+	f.executeRound(all, encodeVote(subject, approval))
+	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
+	require.EqualValues(t, 1, f.manifest.FirstRetainedIndex)
+}
+
+func TestHorizonStaysWithinTheCertifiedTimes(t *testing.T) {
+	f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.reportClocks(all, startTime.Add(time.Hour))
+	require.Equal(t, "horizon is required", f.setHorizon(time.Time{}))
+	require.Equal(t, "horizon is before the first certified time, 2027-01-04T00:00:00Z", f.setHorizon(startTime.Add(-time.Second)))
+	require.Equal(t, "horizon is after the certified time, 2027-01-04T01:00:00Z", f.setHorizon(startTime.Add(2*time.Hour)))
+	require.Zero(t, f.GetRetentionHorizon())
+	require.Empty(t, f.setHorizon(startTime.Add(time.Minute)))
+	require.Equal(t, "horizon is before the current horizon, 2027-01-04T00:01:00Z", f.setHorizon(startTime))
+}
