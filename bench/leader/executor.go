@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // maxItemsPerAdvance bounds the time for which a backlog of commits holds the node's lock.
@@ -24,6 +25,7 @@ type executor struct {
 	certifier *certifier
 	// connectedPeers holds the peers that have ever been connected.
 	connectedPeers map[int]bool
+	host           replica.HostState
 }
 
 func openExecutor(config replica.Config, store kv.Store, o *orderer) (*executor, error) {
@@ -39,6 +41,7 @@ func openExecutor(config replica.Config, store kv.Store, o *orderer) (*executor,
 
 func (e *executor) Advance(now time.Duration) (replica.Output, error) {
 	var output replica.Output
+	e.proposer.advanceTimers(now, e.host)
 	for itemCount := 0; len(e.orderer.commits) > 0 && itemCount < maxItemsPerAdvance; {
 		blocks := <-e.orderer.commits
 		if err := e.executeCommit(now, blocks, &output); err != nil {
@@ -61,12 +64,13 @@ func (e *executor) executeCommit(now time.Duration, blocks []*block.Block, outpu
 		return err
 	}
 	e.proposer.observeCommit(now, blocks)
-	for _, attempt := range effects.Admitted {
-		if e.ledger.NeedsVote(attempt.Subject, e.orderer.self) {
-			output.Attempts = append(output.Attempts, attempt)
-		}
+	requests, err := e.proposer.participant.ApplyEffects(effects, true)
+	if err != nil {
+		return err
 	}
-	output.Closed = append(output.Closed, effects.Closed...)
+	output.Attempts = append(output.Attempts, requests.Attempts...)
+	output.Decided = append(output.Decided, requests.Decided...)
+	output.Closed = append(output.Closed, requests.Closed...)
 	output.Receipts = append(output.Receipts, effects.Receipts...)
 	if e.ledger.GetLogSize() > logSize {
 		output.Sync = true
@@ -96,9 +100,9 @@ func (e *executor) Submit(item *wire.Item) error {
 	return e.proposer.addSubmissions(wire.Encode(&wire.Item{Kind: item.Kind}))
 }
 
-func (e *executor) AddVote(vote *wire.Vote) {
-	e.proposer.addVote(wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
-}
+func (e *executor) AddVote(vote *wire.Vote) { e.proposer.participant.AddVote(vote) }
+
+func (e *executor) SetHostState(state replica.HostState) { e.host = state }
 
 func (e *executor) Decode(content *wire.PeerMessage) (replica.Inbound, bool) {
 	return replica.Inbound{Content: content}, true
@@ -119,6 +123,7 @@ func (e *executor) SetConnected(peer int, _ bool) {
 
 func (e *executor) IsReady() bool                      { return e.proposer.hasDeliveredBlock }
 func (e *executor) HasLostState() bool                 { return false }
+func (e *executor) GetStatus() record.Status           { return e.ledger.GetStatus() }
 func (e *executor) GetLedger() *ledger.Ledger          { return e.ledger }
 func (e *executor) GetMembership() *cluster.Membership { return e.orderer.membership }
 func (e *executor) GetCertified() replica.Certified    { return e.certifier.latest }

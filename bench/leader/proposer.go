@@ -7,24 +7,26 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
 const (
 	maxQueuedBytes = 16 << 20
-	// idleInterval is the period of Advance without input, and so the resolution of expiry.
+	// idleInterval is the period of Advance without input.
 	idleInterval = 250 * time.Millisecond
-	// A semantic commit does not wait for the vote of a replica that has no block in 40 rounds. A
-	// round lasts roundInterval, and a replica that is maxRoundLag behind sends an empty block.
-	roundInterval = 20 * time.Millisecond
-	maxRoundLag   = 16
+	// A replica signs a block at least once in each heartbeatInterval. Its peers hear from it through
+	// the delivery of these blocks, because an idle follower sends nothing else to the other followers.
+	heartbeatInterval = 500 * time.Millisecond
+	// stallTimeout is the age of an undelivered own block at which ordering counts as interrupted.
+	stallTimeout = time.Second
 )
 
 // proposer signs this replica's votes and submissions into blocks and submits them as requests.
 type proposer struct {
-	config  replica.Config
-	orderer *orderer
-	ledger  *ledger.Ledger
+	config      replica.Config
+	orderer     *orderer
+	participant *voting.Participant
 
 	votes, submissions [][]byte
 	queuedBytes        int
@@ -32,29 +34,40 @@ type proposer struct {
 	undelivered       []*undeliveredBlock
 	hasDeliveredBlock bool
 
-	ownRound, highestRound uint64
-	// signedAt is the time of the last own block, and roundRaisedAt that of highestRound.
-	signedAt, roundRaisedAt time.Duration
-	// drainedAt is the last time at which every finished vote was in a block.
-	drainedAt time.Duration
-	// admissions holds the admission counts that have not expired, in increasing order.
-	admissions              []admissionCount
-	expiredCount, watermark uint64
+	ownRound uint64
+	// signedAt is the time of the last own block, and now that of the last Advance.
+	signedAt, now time.Duration
+	// deliveredAt holds the time of the last delivered block of each author.
+	deliveredAt []time.Duration
 }
 
 type undeliveredBlock struct {
 	*block.Block
-	// Each vote of the block finished after votedAfter.
-	votedAfter, broadcastAt time.Duration
-}
-
-type admissionCount struct {
-	count     uint64
-	expiresAt time.Duration
+	signedAt, broadcastAt time.Duration
 }
 
 func newProposer(config replica.Config, o *orderer, state *ledger.Ledger) *proposer {
-	return &proposer{config: config, orderer: o, ledger: state}
+	p := &proposer{config: config, orderer: o, deliveredAt: make([]time.Duration, o.membership.GetSize())}
+	p.participant = voting.NewParticipant(voting.Config{
+		Self: o.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
+		QueueItem: p.addVote, GetSilenceDuration: p.getSilenceDuration,
+	}, state)
+	return p
+}
+
+func (p *proposer) getSilenceDuration(peer int) time.Duration {
+	if peer == p.orderer.self {
+		return 0
+	}
+	return p.now - p.deliveredAt[peer]
+}
+
+// advanceTimers stops the timers while an own block is overdue. A leader may reorder blocks, and could
+// otherwise end an answer window ahead of the votes that it holds back.
+func (p *proposer) advanceTimers(now time.Duration, host replica.HostState) {
+	p.now = now
+	isOverdue := len(p.undelivered) > 0 && now-p.undelivered[0].signedAt > stallTimeout
+	p.participant.AdvanceTimers(now, voting.State{HostState: host, CanOrder: p.hasDeliveredBlock && !isOverdue})
 }
 
 func (p *proposer) addVote(item []byte) {
@@ -74,25 +87,17 @@ func (p *proposer) addSubmissions(item []byte) error {
 
 func (p *proposer) observeCommit(now time.Duration, blocks []*block.Block) {
 	for _, delivered := range blocks {
-		if delivered.Round > p.highestRound {
-			p.highestRound, p.roundRaisedAt = delivered.Round, now
-		}
+		p.deliveredAt[delivered.Author] = now
 		if delivered.Author == p.orderer.self {
 			p.hasDeliveredBlock = true
 			p.undelivered = slices.DeleteFunc(p.undelivered, func(own *undeliveredBlock) bool { return own.Reference == delivered.Reference })
 		}
 	}
-	if count := p.ledger.GetAdmissionCount(); len(p.admissions) == 0 || count > p.admissions[len(p.admissions)-1].count {
-		p.admissions = append(p.admissions, admissionCount{count, now + p.config.Expiry})
-	}
 }
 
 // submitDueBlocks signs and submits what is due, and returns the time of the next call.
 func (p *proposer) submitDueBlocks(now time.Duration) (deadline time.Duration) {
-	deadline = now + idleInterval
-	if len(p.votes) == 0 {
-		p.drainedAt = now
-	}
+	deadline = min(now+idleInterval, p.participant.GetReportDeadline())
 	settings := p.orderer.settings
 	if p.isBlockNeeded() && now >= p.signedAt+settings.BlockInterval && p.orderer.isRunning() {
 		p.submitBlock(now)
@@ -111,41 +116,20 @@ func (p *proposer) submitDueBlocks(now time.Duration) (deadline time.Duration) {
 }
 
 func (p *proposer) isBlockNeeded() bool {
-	isLagging := len(p.undelivered) == 0 && p.highestRound >= p.ownRound+maxRoundLag
-	return p.queuedBytes > 0 || p.ownRound == 0 || isLagging || p.computeWatermark() > p.watermark
-}
-
-// computeWatermark counts only the time before the oldest vote that is not yet delivered. A leader
-// may reorder blocks, and could otherwise expire a tally ahead of the votes that it holds back.
-func (p *proposer) computeWatermark() uint64 {
-	safeTime := p.drainedAt
-	if len(p.undelivered) > 0 {
-		safeTime = p.undelivered[0].votedAfter
-	}
-	for len(p.admissions) > 0 && p.admissions[0].expiresAt <= safeTime {
-		p.expiredCount, p.admissions = p.admissions[0].count, p.admissions[1:]
-	}
-	if oldest, found := p.ledger.GetOldestOpenIndex(); found && oldest < p.expiredCount {
-		return p.expiredCount
-	}
-	return p.watermark
+	isHeartbeatDue := len(p.undelivered) == 0 && p.now >= p.signedAt+heartbeatInterval
+	return p.queuedBytes > 0 || p.ownRound == 0 || isHeartbeatDue || p.participant.IsReportUrgent()
 }
 
 func (p *proposer) submitBlock(now time.Duration) {
-	round := p.highestRound
-	if p.queuedBytes > 0 && now >= p.roundRaisedAt+roundInterval {
-		round++
-	}
-	p.ownRound, p.watermark, p.signedAt = max(round, p.ownRound+1), p.computeWatermark(), now
+	p.ownRound, p.signedAt = p.ownRound+1, now
+	items := p.takeItems()
+	report, watermark := p.participant.BuildReport(len(p.votes) == 0)
 	signed := block.Sign(block.Draft{
-		Round: p.ownRound, Author: p.orderer.self, Incarnation: p.config.Incarnation, Watermark: p.watermark, Items: p.takeItems(),
+		Round: p.ownRound, Author: p.orderer.self, Incarnation: p.config.Incarnation, Watermark: watermark, Items: append(items, report),
 	}, p.orderer.membership, p.config.Key)
 	p.orderer.verifier.addVerifiedBlock(signed)
 	delay := p.orderer.settings.getBroadcastDelay()
-	p.undelivered = append(p.undelivered, &undeliveredBlock{signed, p.drainedAt, now + delay})
-	if len(p.votes) == 0 {
-		p.drainedAt = now
-	}
+	p.undelivered = append(p.undelivered, &undeliveredBlock{signed, now, now + delay})
 	if delay > 0 {
 		p.orderer.sendToLeader(signed)
 	}
@@ -155,7 +139,7 @@ func (p *proposer) submitBlock(now time.Duration) {
 func (p *proposer) takeItems() (items [][]byte) {
 	byteCount := 0
 	for _, queue := range []*[][]byte{&p.votes, &p.submissions} {
-		for len(*queue) > 0 && len(items) < block.MaxItemCount && byteCount+len((*queue)[0]) <= block.MaxPayloadBytes {
+		for len(*queue) > 0 && len(items) < block.MaxItemCount-1 && byteCount+len((*queue)[0]) <= block.MaxPayloadBytes {
 			byteCount += len((*queue)[0])
 			items, *queue = append(items, (*queue)[0]), (*queue)[1:]
 		}

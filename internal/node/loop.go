@@ -58,6 +58,7 @@ func (n *node) advanceReplica() (replica.Output, *view, error) {
 			_ = n.replica.Submit(item)
 		}
 	}
+	n.replica.SetHostState(n.getHostState())
 	output, err := n.replica.Advance(n.getTime())
 	n.updateLimiter()
 	return output, n.captureView(n.view.Load()), err

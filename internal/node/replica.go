@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // Replica is the state machine that a node hosts. replica.Replica documents each method and the
@@ -19,11 +20,13 @@ type Replica interface {
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
+	SetHostState(state replica.HostState)
 	Advance(now time.Duration) (replica.Output, error)
 
 	IsReady() bool
 	HasLostState() bool
 	GetLogProblem() error
+	GetStatus() record.Status
 	GetLedger() *ledger.Ledger
 	GetMembership() *cluster.Membership
 	GetCertified() replica.Certified

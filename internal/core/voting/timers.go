@@ -1,10 +1,10 @@
-package replica
+package voting
 
 import "time"
 
-// pauseThreshold is the gap between two calls of Advance from which the process counts as having been
-// paused. A running host calls it at least once in each tickInterval.
-const pauseThreshold = 3 * tickInterval
+// pauseThreshold is the gap between two calls of AdvanceTimers from which the process counts as having
+// been paused. It is three times the longest gap on a running host.
+const pauseThreshold = 1500 * time.Millisecond
 
 // votingClock measures the time during which a vote of this replica could have been ordered. It stops
 // during an interruption: a pause of the process, or a failure of ordering or dispersal.

@@ -1,0 +1,193 @@
+package voting
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// Every vote enters a block through AddVote or RequeueVote, and both consult Participant.ballots. An
+// incarnation therefore never signs two different votes of one subject and ordinal, which would be evidence.
+
+// abstentionStateLost is the reason given for a ballot that the replica lacks the state to cast.
+const abstentionStateLost = "state_lost"
+
+// ownBallots holds this incarnation's first and second ballot on one subject.
+type ownBallots struct{ first, second ownBallot }
+
+type ownBallot struct {
+	// request is the attempt, without its claim, while the host owes the ballot.
+	request     *ledger.Attempt
+	requestedAt time.Duration
+	// item is the encoded vote, once there is one.
+	item []byte
+}
+
+func (b *ownBallots) isRequested() bool {
+	return b != nil && (b.first.request != nil || b.second.request != nil)
+}
+
+func (b *ownBallots) getBallot(ordinal uint32) *ownBallot {
+	if ordinal == decision.SecondOrdinal {
+		return &b.second
+	}
+	return &b.first
+}
+
+func (p *Participant) getOrAddBallots(subject claim.Digest) *ownBallots {
+	ballots := p.ballots[subject]
+	if ballots == nil {
+		ballots = &ownBallots{}
+		p.ballots[subject] = ballots
+	}
+	return ballots
+}
+
+// findOldestUnansweredIndex returns the lowest admission index on which the host owes a first ballot.
+func (p *Participant) findOldestUnansweredIndex() uint64 {
+	for len(p.unanswered) > 0 {
+		if request := p.unanswered[0].first.request; request != nil {
+			return request.AdmissionIndex
+		}
+		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
+	}
+	return math.MaxUint64
+}
+
+// AddVote queues the ballot for an attempt from Requests.Attempts, and sets the fields of vote that the
+// attempt determines. It ignores a ballot that is not requested, or no longer is.
+func (p *Participant) AddVote(vote *wire.Vote) {
+	ballots := p.ballots[claim.Digest(vote.Subject)]
+	if ballots == nil || ballots.getBallot(vote.Ordinal).request == nil {
+		return
+	}
+	ballot := ballots.getBallot(vote.Ordinal)
+	vote.Ordinal, vote.RulesVersion, vote.FirstBallotDigest = ballot.request.Ordinal, ballot.request.RulesVersion, ballot.request.FirstBallotDigest
+	// An abstention after a timeout says nothing about the time that an answer takes.
+	if vote.Verdict != uint32(claim.NoVerdict) {
+		p.answerDelays.addSample(p.clock.elapsed - ballot.requestedAt)
+	}
+	p.queueVote(ballot, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
+}
+
+// RequeueVote queues a vote from an undelivered block of this or an earlier incarnation.
+func (p *Participant) RequeueVote(vote *wire.Vote, item []byte) {
+	if len(vote.GetSubject()) != len(claim.Digest{}) || vote.Ordinal == 0 {
+		return
+	}
+	subject := claim.Digest(vote.Subject)
+	if p.ledger.GetNeededOrdinal(subject, p.config.Self) != vote.Ordinal {
+		return
+	}
+	if ballot := p.getOrAddBallots(subject).getBallot(vote.Ordinal); ballot.item == nil || bytes.Equal(ballot.item, item) {
+		p.queueVote(ballot, item)
+	}
+}
+
+func (p *Participant) queueVote(ballot *ownBallot, item []byte) {
+	ballot.request, ballot.item = nil, item
+	p.config.QueueItem(item)
+}
+
+// requestBallot asks the host for the ballot that attempt needs, at most once. The replica abstains by
+// itself if it cannot answer, so that the tally need not wait for it: it lacks the claim, or the first
+// ballot is that of an earlier incarnation, or it may have answered before it lost its state.
+func (p *Participant) requestBallot(attempt *ledger.Attempt, mayHaveLostVotes bool, requests *Requests) {
+	if p.ledger.GetNeededOrdinal(attempt.Subject, p.config.Self) != attempt.Ordinal {
+		return
+	}
+	ballots := p.getOrAddBallots(attempt.Subject)
+	ballot := ballots.getBallot(attempt.Ordinal)
+	if ballot.request != nil || ballot.item != nil {
+		return
+	}
+	request := *attempt
+	request.Claim = nil
+	ballot.request, ballot.requestedAt = &request, p.clock.elapsed
+
+	isSecond := attempt.Ordinal == decision.SecondOrdinal
+	if attempt.Claim == nil || mayHaveLostVotes || isSecond && attempt.FirstBallotIncarnation != p.config.Incarnation {
+		p.AddVote(&wire.Vote{Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, AbstentionReason: abstentionStateLost})
+		return
+	}
+	if !isSecond {
+		p.unanswered = append(p.unanswered, ballots)
+	}
+	requests.Attempts = append(requests.Attempts, attempt)
+}
+
+// ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
+// that is not ready only cancels ballots, and calls Resume once it is.
+func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
+	var requests Requests
+	for _, subject := range effects.Decided {
+		if ballots := p.ballots[subject]; ballots.isRequested() {
+			ballots.second.request = nil
+			requests.Decided = append(requests.Decided, subject)
+		}
+	}
+	for _, subject := range effects.Closed {
+		p.closeSubject(subject, &requests)
+	}
+	if !isReady {
+		return requests, nil
+	}
+	var window time.Duration
+	for _, attempt := range effects.Admitted {
+		window = max(window, attempt.Policy.GetAnswerWindow())
+		p.requestBallot(attempt, false, &requests)
+	}
+	p.addAdmissions(p.ledger.GetAdmissionCount(), window)
+	for _, subject := range effects.Revotes {
+		attempt, err := p.ledger.FindRevote(subject, p.config.Self)
+		if err != nil {
+			return Requests{}, err
+		}
+		if attempt != nil {
+			p.requestBallot(attempt, false, &requests)
+		}
+	}
+	return requests, nil
+}
+
+func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
+	if ballots := p.ballots[subject]; ballots.isRequested() {
+		*ballots = ownBallots{}
+		requests.Closed = append(requests.Closed, subject)
+	}
+	delete(p.ballots, subject)
+}
+
+// CloseSkippedSubjects closes the subjects whose tallies ended in commits that a snapshot skipped.
+func (p *Participant) CloseSkippedSubjects() Requests {
+	var requests Requests
+	compareSubjects := func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) }
+	for _, subject := range slices.SortedFunc(maps.Keys(p.ballots), compareSubjects) {
+		if !p.ledger.IsOpen(subject) {
+			p.closeSubject(subject, &requests)
+		}
+	}
+	return requests
+}
+
+// Resume starts the timers of the attempts that were admitted while the replica was not ready, and
+// requests the ballots that they need.
+func (p *Participant) Resume(mayHaveLostVotes bool) (Requests, error) {
+	attempts, err := p.ledger.ListUnvoted(p.config.Self)
+	if err != nil {
+		return Requests{}, err
+	}
+	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.GetPolicy().GetAnswerWindow())
+	var requests Requests
+	for _, attempt := range attempts {
+		p.requestBallot(attempt, mayHaveLostVotes, &requests)
+	}
+	return requests, nil
+}

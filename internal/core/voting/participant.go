@@ -1,0 +1,76 @@
+package voting
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+)
+
+// Config is fixed for the lifetime of a Participant.
+type Config struct {
+	Self        int
+	Incarnation uint64
+	// Expiry is the time on the voting clock for which an attempt may wait for a quorum of answers.
+	Expiry time.Duration
+	// QueueItem adds an encoded vote to the items of the replica's next blocks.
+	QueueItem func(item []byte)
+	// GetSilenceDuration returns the time since the last message of peer, and 0 for Self.
+	GetSilenceDuration func(peer int) time.Duration
+}
+
+// HostState is what a report or a timer depends on, and only the process around the replica knows.
+type HostState struct {
+	// WallClock may be zero. The replica then does not contribute to the time of records.
+	WallClock       time.Time
+	SoftwareVersion string
+	// IsDispersalStalled and IsModelBacklogged stop the timers, because votes cannot be made in time.
+	IsDispersalStalled, IsModelBacklogged bool
+	IsModelUnavailable                    bool
+}
+
+// State adds what the replica knows to the state of its host.
+type State struct {
+	HostState
+	// CanOrder is true if an item that the replica queues now would be ordered without delay.
+	CanOrder               bool
+	IsCertificationStalled bool
+}
+
+// Requests is the work that a Participant hands to the host's voter.
+type Requests struct {
+	// Attempts need one AddVote each.
+	Attempts []*ledger.Attempt
+	// Decided lists the subjects that need no second ballot any more, and Closed those that need no ballot.
+	Decided, Closed []claim.Digest
+}
+
+// Participant holds one replica's own ballots and timers. It is not safe for concurrent use.
+type Participant struct {
+	config Config
+	ledger *ledger.Ledger
+	state  State
+
+	// ballots has an entry for each open subject on which this incarnation has requested or signed a ballot.
+	ballots map[claim.Digest]*ownBallots
+	// unanswered holds the requests for first ballots in admission order, from the oldest unanswered one.
+	unanswered   []*ownBallots
+	answerDelays delayTracker
+
+	clock                                 votingClock
+	revoteTimer, windowTimer, expiryTimer watermarkTimer
+	// silences holds the time on the voting clock since the last message of each peer.
+	silences []time.Duration
+	// nextDeadline is the time on the voting clock at which the next timer runs out.
+	nextDeadline time.Duration
+	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
+	observed, reported observations
+}
+
+// NewParticipant returns a Participant that reads state and never changes it.
+func NewParticipant(config Config, state *ledger.Ledger) *Participant {
+	return &Participant{
+		config: config, ledger: state, ballots: map[claim.Digest]*ownBallots{},
+		silences: make([]time.Duration, state.GetMembership().GetSize()),
+	}
+}

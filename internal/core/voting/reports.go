@@ -1,0 +1,129 @@
+package voting
+
+import (
+	"math"
+	"time"
+
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
+	UnreachableTimeout = 2 * time.Second
+	// windowMargin is the time after the answer window in which a vote is dispersed and ordered.
+	windowMargin = time.Second
+	noDeadline   = time.Duration(math.MaxInt64)
+)
+
+// observations is the part of a report whose change can affect a decision or the status.
+type observations struct {
+	revoteWatermark, windowWatermark, expiryWatermark uint64
+	health                                            health
+}
+
+type health struct {
+	unreachable, absent                        replicaset.Set
+	isModelUnavailable, isCertificationStalled bool
+}
+
+// AdvanceTimers moves the timers to the host's time now. The host calls it at least twice a second.
+func (p *Participant) AdvanceTimers(now time.Duration, state State) {
+	p.state = state
+	step := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsModelBacklogged)
+	p.advanceWatermarks()
+	p.advanceSilences(step)
+	p.observed.health.isModelUnavailable = state.IsModelUnavailable
+	p.observed.health.isCertificationStalled = state.IsCertificationStalled
+}
+
+func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration) {
+	for _, timer := range []*watermarkTimer{&p.revoteTimer, &p.windowTimer, &p.expiryTimer} {
+		timer.addMark(admissionMark{admissionCount: admissionCount, admittedAt: p.clock.elapsed, window: window})
+	}
+}
+
+// advanceWatermarks starts every answer window again after an interruption. The replica detects an
+// interruption late, and its peers may recover from it later still.
+func (p *Participant) advanceWatermarks() {
+	unansweredIndex := p.findOldestUnansweredIndex()
+	p.nextDeadline = min(
+		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
+			return mark.admittedAt + p.answerDelays.lengthenWindow(mark.window)/2
+		}),
+		p.windowTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
+			// A replica whose own model is still working has no reason to expect answers of the others.
+			if mark.admissionCount > unansweredIndex {
+				return noDeadline
+			}
+			return max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window) + windowMargin
+		}),
+		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.admittedAt + p.config.Expiry }),
+	)
+	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
+		p.revoteTimer.watermark, p.windowTimer.watermark, p.expiryTimer.watermark
+}
+
+// advanceSilences adds step to the silence of each peer that has sent nothing meanwhile.
+func (p *Participant) advanceSilences(step time.Duration) {
+	window := p.ledger.GetPolicy().GetAnswerWindow()
+	var current health
+	for peer := range p.silences {
+		silence := min(p.silences[peer]+step, p.config.GetSilenceDuration(peer))
+		switch {
+		case silence >= UnreachableTimeout+window:
+			current.absent.Add(peer)
+			current.unreachable.Add(peer)
+		case !p.clock.isRunning:
+			// The interruption may be the cause of this silence.
+			silence = 0
+		case silence >= UnreachableTimeout:
+			current.unreachable.Add(peer)
+		default:
+			p.nextDeadline = min(p.nextDeadline, p.clock.elapsed+UnreachableTimeout-silence)
+		}
+		p.silences[peer] = silence
+	}
+	p.observed.health = current
+}
+
+// GetReportDeadline returns the host's time at which the next timer runs out.
+func (p *Participant) GetReportDeadline() time.Duration {
+	if !p.clock.isRunning || p.nextDeadline == noDeadline || p.ledger.GetUndecidedCount() == 0 {
+		return noDeadline
+	}
+	return p.clock.lastAdvance + p.nextDeadline - p.clock.elapsed
+}
+
+// IsReportUrgent reports whether the next report must not wait for the heartbeat of an idle committee.
+func (p *Participant) IsReportUrgent() bool {
+	observed, reported := &p.observed, &p.reported
+	undecidedIndex := p.ledger.GetFirstUndecidedIndex()
+	openIndex, hasOpenTally := p.ledger.GetOldestOpenIndex()
+	return observed.health != reported.health ||
+		observed.revoteWatermark > max(reported.revoteWatermark, undecidedIndex) ||
+		observed.windowWatermark > max(reported.windowWatermark, undecidedIndex) ||
+		hasOpenTally && observed.expiryWatermark > max(reported.expiryWatermark, openIndex)
+}
+
+// BuildReport returns the last item of the next block, and the expiry watermark for its header.
+func (p *Participant) BuildReport(areAllVotesIncluded bool) (item []byte, expiryWatermark uint64) {
+	// Finished votes must precede the watermark that ends their window.
+	if areAllVotesIncluded {
+		p.reported = p.observed
+	}
+	p.reported.health = p.observed.health
+	report := &wire.Report{
+		WindowWatermark: p.reported.windowWatermark, RevoteWatermark: p.reported.revoteWatermark,
+		UnreachableMask: uint64(p.reported.health.unreachable), AbsentMask: uint64(p.reported.health.absent),
+		ModelUnavailable: p.reported.health.isModelUnavailable, CertificationStalled: p.reported.health.isCertificationStalled,
+		MaxRulesVersion: rules.LatestVersion,
+		SoftwareVersion: p.state.SoftwareVersion[:min(len(p.state.SoftwareVersion), ledger.MaxSoftwareVersionBytes)],
+	}
+	if !p.state.WallClock.IsZero() {
+		report.UnixMilliseconds = p.state.WallClock.UnixMilli()
+	}
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}}), p.reported.expiryWatermark
+}
