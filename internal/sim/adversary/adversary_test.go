@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/record"
@@ -62,11 +63,11 @@ func TestEquivocationStartsAtFrom(t *testing.T) {
 	require.Equal(t, original.Encoded, recorder.messages[1].GetBlock())
 	variant, err := block.Parse(recorder.messages[2].GetBlock(), membership)
 	require.NoError(t, err)
-	for _, evidence := range []*record.Evidence{
-		record.NewBlockEquivocation(original.Header, variant.Header),
-		record.NewVoteEquivocation(record.NewVoteProof(original.Header, original.Items, 0), record.NewVoteProof(variant.Header, variant.Items, 0)),
+	for _, accusation := range []*record.Evidence{
+		evidence.NewBlockEquivocation(original.Header, variant.Header),
+		evidence.NewVoteEquivocation(evidence.NewVoteProof(original.Header, original.Items, 0), evidence.NewVoteProof(variant.Header, variant.Items, 0)),
 	} {
-		_, err := verify.CheckEvidence(evidence, membership)
+		_, err := verify.CheckEvidence(accusation, membership)
 		require.NoError(t, err)
 	}
 }
@@ -82,16 +83,16 @@ func TestForgerDeliversEveryFalseAccusation(t *testing.T) {
 	for forger.forgeryCount = range 14 {
 		carrier, err := block.Parse(forger.buildForgeries(own)[0].GetBlock(), membership)
 		require.NoError(t, err)
-		_, err = verify.CheckEvidence(record.NewBlockEquivocation(own.Header, carrier.Header), membership)
+		_, err = verify.CheckEvidence(evidence.NewBlockEquivocation(own.Header, carrier.Header), membership)
 		require.Error(t, err, "the carrier must not be evidence against the forger")
 
-		accusation := decodeItem(carrier.Items[len(carrier.Items)-1]).GetAccusation()
-		evidence, err := record.DecodeEvidence(accusation)
+		encoded := decodeItem(carrier.Items[len(carrier.Items)-1]).GetAccusation()
+		accusation, err := record.DecodeEvidence(encoded)
 		require.NoError(t, err)
-		require.Equal(t, honest.Replica, evidence.Replica)
-		_, err = verify.CheckEvidence(evidence, membership)
+		require.Equal(t, honest.Replica, accusation.Replica)
+		_, err = verify.CheckEvidence(accusation, membership)
 		require.Error(t, err)
-		accusations[string(accusation)] = true
+		accusations[string(encoded)] = true
 	}
 	require.Len(t, accusations, 14)
 }

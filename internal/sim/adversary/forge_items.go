@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -41,24 +42,24 @@ func (f *peerForger) buildForgedItems() (items [][]byte) {
 func buildFalseAccusations(victim *block.Block, captured []*block.Block) []*record.Evidence {
 	altered := proto.CloneOf(victim.Header)
 	altered.Watermark++
-	vote := record.NewVoteProof(victim.Header, victim.Items, 0)
+	vote := evidence.NewVoteProof(victim.Header, victim.Items, 0)
 	alteredVote := vote
 	alteredVote.Item = corruptBytes(vote.Item)
 	// No approval passes the checker on a claim of 1 cent, but the vote is not on this claim.
 	facts := claim.Facts{Terms: simmodel.GenerateClaim(0, 0, 1).Terms}
 	facts.ClaimedCents = 1
 	accusations := []*record.Evidence{
-		record.NewBlockEquivocation(victim.Header, victim.Header),
-		record.NewBlockEquivocation(victim.Header, altered),
-		record.NewVoteEquivocation(vote, vote),
-		record.NewVoteEquivocation(vote, alteredVote),
-		record.NewFailedCheck(vote, facts, checker.GetDefaultPolicy().GetDocument()),
+		evidence.NewBlockEquivocation(victim.Header, victim.Header),
+		evidence.NewBlockEquivocation(victim.Header, altered),
+		evidence.NewVoteEquivocation(vote, vote),
+		evidence.NewVoteEquivocation(vote, alteredVote),
+		evidence.NewFailedCheck(vote, facts, checker.GetDefaultPolicy().GetDocument()),
 	}
 	for _, other := range captured {
 		// An honest replica never signs two blocks of one round, or two votes on one subject.
 		if other.Author == victim.Author && other.Round != victim.Round {
-			return append(accusations, record.NewBlockEquivocation(victim.Header, other.Header),
-				record.NewVoteEquivocation(vote, record.NewVoteProof(other.Header, other.Items, 0)))
+			return append(accusations, evidence.NewBlockEquivocation(victim.Header, other.Header),
+				evidence.NewVoteEquivocation(vote, evidence.NewVoteProof(other.Header, other.Items, 0)))
 		}
 	}
 	return accusations

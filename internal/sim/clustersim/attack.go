@@ -11,10 +11,10 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
 )
 
 // An attack ends when it has signed maxForgedBytes or injected maxInjectedCount messages, which
@@ -244,8 +244,8 @@ func (c *coalition) forgeFailedCheck(author int) []byte {
 	}
 	vote := buildVote(attempt, claim.Approve, initialMaxPayoutCents)
 	signed := c.signDraft(block.Draft{Round: 1, Author: author, Items: [][]byte{wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})}})
-	evidence := record.NewFailedCheck(record.NewVoteProof(signed.Header, signed.Items, 0), attempt.Claim.GetFacts(), attempt.Policy.GetDocument())
-	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence.Encode()}})
+	accusation := evidence.NewFailedCheck(evidence.NewVoteProof(signed.Header, signed.Items, 0), attempt.Claim.GetFacts(), attempt.Policy.GetDocument())
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: accusation.Encode()}})
 }
 
 // falsifyFields changes about half of the integer and Boolean fields of message, at any depth. The

@@ -85,8 +85,9 @@ func (s *simulation) checkAudits() {
 		if s.log.entries[index].Decision == nil {
 			continue
 		}
-		bundle, err := m.process.GetLedger().BuildAudit(index)
+		audit, err := m.process.GetLedger().ReadAudit(index)
 		if err == nil {
+			bundle := verify.NewAuditBundle(audit)
 			bundle.Result.Certificate = buildCertificate(m.process, index)
 			err = verifier.VerifyAudit(bundle)
 		}

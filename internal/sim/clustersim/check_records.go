@@ -57,10 +57,15 @@ func (s *simulation) checkCommitValidity(decided *submission, decision *claim.De
 		// The first machine of an index shows whether it was ever Byzantine.
 		if s.machines[index].adversary == nil {
 			honestCount++
-			if replies[0].Verdict == decision.Verdict {
+			if replies[0].Verdict == decision.Verdict || decided.requestTimes[index][1] != 0 && replies[1].Verdict == decision.Verdict {
 				agreeingCount++
 			}
 		}
+	}
+	if slices.ContainsFunc(decision.Supporters, func(index int) bool {
+		return s.machines[index].adversary == nil && decided.replies[index][0].Verdict != decision.Verdict
+	}) {
+		s.countCoverage(CoverageCommitByRevote, 1)
 	}
 	if 2*agreeingCount <= honestCount {
 		s.failCheck(CheckValidity, "%s commits %v, the verdict of %d of %d honest replicas", decision.ClaimID, decision.Verdict, agreeingCount, honestCount)

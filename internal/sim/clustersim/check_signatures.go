@@ -51,6 +51,7 @@ type modelAnswer struct {
 type signedVote struct {
 	process *process
 	subject string
+	ordinal uint32
 }
 
 type signedBlock struct {
@@ -107,14 +108,17 @@ func (s *simulation) checkVotes(p *process, sent *block.Block) {
 		if item.UnmarshalVT(encoded) != nil || item.GetVote() == nil {
 			continue
 		}
-		vote, key := string(wire.Encode(item.GetVote())), signedVote{p, string(item.GetVote().Subject)}
+		vote, key := string(wire.Encode(item.GetVote())), signedVote{p, string(item.GetVote().Subject), item.GetVote().Ordinal}
 		if item.GetVote().Verdict != 0 && !s.signed.answers[modelAnswer{p.machine, vote}] {
 			s.failCheck(CheckVote, "%v signs a vote that its model did not give: %v", p.machine, item.GetVote())
 		}
 		if first, found := s.signed.votes[key]; found && first != vote {
-			s.failCheck(CheckVote, "%v signs two votes on subject %x", p.machine, key.subject)
+			s.failCheck(CheckVote, "%v signs two votes of ordinal %d on subject %x", p.machine, key.ordinal, key.subject)
 		}
 		s.signed.votes[key] = vote
+		if key.ordinal == 2 {
+			s.countCoverage(CoverageSecondBallot, 1)
+		}
 	}
 }
 

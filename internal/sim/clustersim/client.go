@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"cmp"
 	"fmt"
 	"math/bits"
 	"strings"
@@ -24,6 +25,8 @@ type client struct {
 	// activeCount is the number of histories that are being extended.
 	activeCount int
 	isStopping  bool
+	// narrative, unless empty, replaces the narrative of new claims.
+	narrative string
 }
 
 type history struct {
@@ -40,8 +43,9 @@ type submission struct {
 	claim   *claim.Claim
 	// order is the index in history.submissions.
 	order int
-	// replies is indexed by replica.
-	replies []ballotReplies
+	// replies and requestTimes are indexed by replica and ballot.
+	replies      []ballotReplies
+	requestTimes [productionReplicaCount][2]time.Duration
 	// isOrdered is set by the first receipt of an honest replica, and isAdmitted by a quorum of receipts.
 	isOrdered   bool
 	isAdmitted  bool
@@ -86,7 +90,7 @@ func (s *simulation) addSubmission(h *history, claimID string, attempt int) *sub
 			Coverage: claim.Coverage{Type: "property", LimitCents: initialMaxPayoutCents, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31"},
 		},
 		// A long narrative makes its block large enough for the ledger to share it.
-		Narrative: strings.Repeat("Water damage.", 1+len(s.client.submissions)%2*400),
+		Narrative: cmp.Or(s.client.narrative, strings.Repeat("Water damage.", 1+len(s.client.submissions)%2*400)),
 	}}
 	facts := added.claim.GetFacts()
 	h.submissions, s.client.submissions[facts.ComputeDigest()] = append(h.submissions, added), added

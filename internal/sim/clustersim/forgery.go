@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
 )
 
 // isForging draws whether a block is replaced. Every adversary tries to use an honest conflict.
@@ -75,5 +75,5 @@ func (s *simulation) forgeAccusation(accuser *block.Block) []byte {
 	}
 	s.countCoverage(CoverageFalseAccusation, 1)
 	pair := drawElement(s.random, pairs)
-	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: record.NewBlockEquivocation(pair[0], pair[1]).Encode()}})
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence.NewBlockEquivocation(pair[0], pair[1]).Encode()}})
 }

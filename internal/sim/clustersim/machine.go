@@ -33,6 +33,7 @@ type machine struct {
 	lossTime      time.Duration
 	highestSigned epochRound
 
+	dispersalOutage dispersalOutage
 	egress, ingress networkInterface
 	// cpuTime is the total of the CPU model, and maxStepTime is that of the longest Advance.
 	cpuTime, maxStepTime time.Duration
@@ -47,6 +48,8 @@ type process struct {
 	// clockOffset makes the monotonic clocks of processes unrelated.
 	clockOffset time.Duration
 	resumeTime  time.Duration
+	// firstAnswerTime is the earliest time at which the model answers.
+	firstAnswerTime time.Duration
 	// hasTimedOut holds while the peers of a paused process consider it disconnected.
 	hasTimedOut bool
 	connected   []bool
@@ -195,6 +198,7 @@ func (s *simulation) notifyInput(p *process) {
 
 func (s *simulation) advanceProcess(p *process) {
 	p.timerTime = 0
+	p.SetHostState(s.buildHostState(p))
 	var output replica.Output
 	var err error
 	cost := p.inputCost + s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })

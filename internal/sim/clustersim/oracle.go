@@ -4,39 +4,51 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
+const (
+	answerWindow = 8500 * time.Millisecond
+	// revoteRequestLimit is how long after its cause the request for a second ballot may take.
+	revoteRequestLimit = time.Second
+)
+
 var verdictsByName = map[string]claim.Verdict{"approve": claim.Approve, "deny": claim.Deny}
+
+// ballotPair holds one replica's first and second verdict. An absent ballot equals an abstention.
+type ballotPair [2]claim.Verdict
+
+func (p ballotPair) String() string { return fmt.Sprintf("%c%c", "-AD"[p[0]], "-AD"[p[1]]) }
 
 // compareWithOracle describes each decision that would differ if it had counted every honest ballot
 // that a model gave, or would have given, within the answer window. Byzantine ballots count as the
 // audit bundle shows them, since their authors choose whether they are in time.
 func (r *timedRun) compareWithOracle() (mismatches []string) {
-	source := slices.MaxFunc(r.listMachines(func(m *machine) bool { return isHonestMember(m) && isRunning(m) }), func(left, right *machine) int {
-		return cmp.Compare(left.process.observed.logSize, right.process.observed.logSize)
+	sources := r.listMachines(func(m *machine) bool {
+		return isHonestMember(m) && isRunning(m) && m.process.GetLedger().NextArchiveRequest() == nil
 	})
-	for index, entry := range r.log.entries[:source.process.observed.logSize] {
+	source := slices.MaxFunc(sources, func(left, right *machine) int {
+		return cmp.Compare(left.process.observed.logSize, right.process.observed.logSize)
+	}).process
+	for index, entry := range r.log.entries[:source.observed.logSize] {
 		if entry.Decision == nil {
 			continue
 		}
-		bundle := requireValue(source.process.GetLedger().BuildAudit(uint64(index)))
-		counted := make([]claim.Verdict, r.parameters.replicaCount)
-		for _, vote := range bundle.Votes {
-			if !vote.Late {
-				counted[vote.Replica] = verdictsByName[vote.Answer.Verdict]
+		bundle := verify.NewAuditBundle(requireValue(source.GetLedger().ReadAudit(uint64(index))))
+		counted := make([]ballotPair, r.parameters.replicaCount)
+		for ballot, votes := range [][]verify.AuditVote{bundle.Votes, bundle.SecondVotes} {
+			for _, vote := range votes {
+				if !vote.Late {
+					counted[vote.Replica][ballot] = verdictsByName[vote.Answer.Verdict]
+				}
 			}
 		}
-		complete := slices.Clone(counted)
-		for replica, replies := range r.client.submissions[entry.Decision.ClaimDigest].replies {
-			if !(r.byzantine | r.impaired).Contains(replica) && replies[0].Latency <= maxModelLatency {
-				complete[replica] = replies[0].Verdict
-			}
-		}
-		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict {
+		complete := r.addTimelyBallots(slices.Clone(counted), r.client.submissions[entry.Decision.ClaimDigest])
+		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s %s on the ballots %v, although the ballots were %v",
 				entry.Decision.ClaimID, entry.Decision.Outcome, entry.Decision.AbortReason, counted, complete))
 		}
@@ -44,24 +56,56 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 	return mismatches
 }
 
+func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) []ballotPair {
+	timely := allReplicas &^ r.byzantine &^ r.impaired
+	// The revote is due once half the window has passed and more than f honest replicas approve,
+	// whether or not the ledger has asked for it by then.
+	approvalTimes := slices.Repeat([]time.Duration{infiniteLatency}, len(ballots))
+	for replica := range timely.All() {
+		if first := decided.replies[replica][0]; first.Verdict == claim.Approve {
+			approvalTimes[replica] = first.Latency
+		}
+	}
+	slices.Sort(approvalTimes)
+	revoteTime := max(answerWindow/2, approvalTimes[r.getFaultLimit()])
+
+	for replica := range timely.All() {
+		first, second := decided.replies[replica][0], decided.replies[replica][1]
+		if first.Latency <= answerWindow {
+			ballots[replica][0] = first.Verdict
+		}
+		requestTime := infiniteLatency
+		if times := decided.requestTimes[replica]; times[1] != 0 {
+			requestTime = times[1] - times[0]
+		}
+		if first.Verdict != claim.Approve {
+			requestTime = min(requestTime, max(revoteTime, first.Latency)+revoteRequestLimit)
+		}
+		if requestTime+second.Latency <= answerWindow {
+			ballots[replica][1] = second.Verdict
+		}
+	}
+	return ballots
+}
+
 // computeCommittedVerdict returns claim.NoVerdict for an abort. It restates the decision rule for
 // the simulated ballots, which agree in meaning whenever they agree on the verdict.
-func (s *simulation) computeCommittedVerdict(ballots []claim.Verdict, inputs verify.AuditInputs) claim.Verdict {
-	for _, candidate := range []claim.Verdict{claim.Approve, claim.Deny} {
-		var supporterCount, activeCount int
+func (s *simulation) computeCommittedVerdict(ballots []ballotPair, inputs verify.AuditInputs) claim.Verdict {
+	for candidate, rival := range map[claim.Verdict]claim.Verdict{claim.Approve: claim.Deny, claim.Deny: claim.Approve} {
+		var supporterCount, settlingCount int
 		rivalFamilies := map[int]bool{}
-		for replica, verdict := range ballots {
-			switch standing := inputs.Standings[replica]; {
-			case standing == record.Excluded || verdict == claim.NoVerdict:
-			case verdict == candidate && standing == record.Active:
-				supporterCount, activeCount = supporterCount+1, activeCount+1
-			case verdict == candidate:
+		for replica, pair := range ballots {
+			standing := inputs.Standings[replica]
+			if standing != record.Excluded && cmp.Or(pair[1], pair[0]) == candidate {
 				supporterCount++
-			case standing == record.Active:
+			}
+			if standing == record.Active && slices.Contains(pair[:], rival) {
 				rivalFamilies[replica%familyCount] = true
+			} else if standing == record.Active && pair[0] == candidate {
+				settlingCount++
 			}
 		}
-		if supporterCount >= s.getQuorum() && (len(rivalFamilies) < 2 || activeCount > s.getQuorum()+int(inputs.Caution)) {
+		if supporterCount >= s.getQuorum() && (len(rivalFamilies) < 2 || settlingCount > s.getQuorum()+int(inputs.Caution)) {
 			return candidate
 		}
 	}

@@ -18,7 +18,7 @@ const (
 	// a disk loss, and at most one block of a slot can get a certificate.
 	CheckAcknowledgement Check = "acknowledgement"
 	// CheckVote: an honest key signs only abstentions and its own model's answers, and one
-	// incarnation signs one vote on an attempt.
+	// incarnation signs one vote of each ordinal on an attempt.
 	CheckVote Check = "vote"
 	// CheckExclusion: only Byzantine replicas are excluded, and with valid evidence.
 	CheckExclusion Check = "exclusion"
@@ -46,6 +46,8 @@ const (
 	CoverageCommit                CoveragePoint = "commit"
 	CoverageAbort                 CoveragePoint = "abort"
 	CoverageExpiry                CoveragePoint = "expiry"
+	CoverageSecondBallot          CoveragePoint = "second-ballot"
+	CoverageCommitByRevote        CoveragePoint = "commit-by-revote"
 	CoverageAmendment             CoveragePoint = "amendment"
 	CoverageRetriedAttempt        CoveragePoint = "retried-attempt"
 	CoveragePredecessorMismatch   CoveragePoint = "predecessor-mismatch"

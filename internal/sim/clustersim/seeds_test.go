@@ -90,7 +90,7 @@ func TestSeeds(t *testing.T) {
 			CoverageStorageFailure, CoverageCrashInTransfer, CoverageFullRestart, CoverageWipe, CoverageRollback,
 			CoverageDetectedLoss, CoverageHonestConflict, CoverageIncarnationConflict, CoverageStateTransfer,
 			CoverageSharedBlock, CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
-			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot)
+			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot, CoverageCommitByRevote)
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -15,6 +15,8 @@ const (
 	// infiniteLatency is the latency of a ballot that is never cast.
 	infiniteLatency = 1000 * time.Hour
 )
+
+var startOfSimulation = time.Date(2026, time.April, 1, 0, 0, 0, 0, time.UTC)
 
 // votingStrategy is how a Byzantine replica deviates from its model's replies.
 type votingStrategy int
@@ -82,7 +84,8 @@ func (s *submission) hasDenial() bool {
 func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	facts := attempt.Claim.GetFacts()
 	submitted := s.client.submissions[facts.ComputeDigest()]
-	reply := submitted.replies[p.machine.index][0]
+	reply := submitted.replies[p.machine.index][attempt.Ordinal-1]
+	submitted.requestTimes[p.machine.index][attempt.Ordinal-1] = s.now
 	payoutCents := s.admin.maxPayoutsByPolicy[attempt.Policy.GetDigest()] - s.random.Int64N(100)
 	if a := p.machine.adversary; a != nil {
 		switch {
@@ -96,15 +99,39 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	}
 	s.lastAttempt = attempt
 	vote := buildVote(attempt, reply.Verdict, payoutCents)
-	s.scheduleOnProcess(p, reply.Latency, func() {
-		s.signed.answers[modelAnswer{p.machine, string(wire.Encode(vote))}] = true
-		p.AddVote(vote)
-		s.notifyInput(p)
-	})
+	s.scheduleOnProcess(p, reply.Latency, func() { s.disperseAndVote(p, vote) })
+}
+
+// disperseAndVote holds the vote for as long as its rationale cannot be dispersed.
+func (s *simulation) disperseAndVote(p *process, vote *wire.Vote) {
+	readyTime := p.firstAnswerTime
+	if outage := p.machine.dispersalOutage; outage.startTime <= s.now {
+		readyTime = max(readyTime, outage.endTime)
+	}
+	if s.now < readyTime {
+		s.scheduleOnProcess(p, readyTime-s.now, func() { s.disperseAndVote(p, vote) })
+		return
+	}
+	// AddVote completes the vote.
+	p.AddVote(vote)
+	s.signed.answers[modelAnswer{p.machine, string(wire.Encode(vote))}] = true
+	s.notifyInput(p)
+}
+
+// dispersalOutage is a period in which no quorum stores a machine's shards.
+type dispersalOutage struct{ startTime, endTime time.Duration }
+
+// buildHostState reports an outage of dispersal a second late, as a node does. The wall clocks of the
+// processes differ by up to an hour.
+func (s *simulation) buildHostState(p *process) replica.HostState {
+	outage := p.machine.dispersalOutage
+	return replica.HostState{
+		WallClock: startOfSimulation.Add(s.getClock(p)), IsDispersalStalled: outage.startTime+time.Second <= s.now && s.now < outage.endTime,
+	}
 }
 
 func buildVote(attempt *ledger.Attempt, verdict claim.Verdict, payoutCents int64) *wire.Vote {
-	vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: uint32(attempt.Ordinal), RulesVersion: rules.LatestVersion, Verdict: uint32(verdict), PromptVersion: "v1"}
+	vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, RulesVersion: attempt.RulesVersion, Verdict: uint32(verdict), PromptVersion: "v1"}
 	switch verdict {
 	case claim.Approve:
 		vote.PayoutCents, vote.ReasonCodes = payoutCents, []string{"COVERED"}
