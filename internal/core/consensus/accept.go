@@ -19,14 +19,17 @@ func (c *Core) openRound(epoch uint32, round uint64) *roundState {
 }
 
 // AddBlock offers a verified block that peer sender sent, or that this replica has just signed.
-// A block without a certificate is held only if it comes from its author, within the budget.
+// A block without a certificate is held only if it comes from its author.
 func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
 	state := c.openRound(b.Epoch, b.Round)
 	if state == nil || len(b.Parents) == 0 && b.Round != c.genesisRound+1 {
 		return
 	}
 	c.CompareHeader(b.Header)
-	if state.certified.Contains(b.Author) || sender == b.Author && (sender == c.config.Self || c.fitsBudget(b)) {
+	if sender == c.config.Self {
+		c.budgets[sender].ReserveN(getLimiterTime(now), c.config.computePayloadCost(b.Items))
+	}
+	if state.certified.Contains(b.Author) || sender == b.Author && (sender == c.config.Self || c.mayHoldUncertified(b)) {
 		c.holdBlock(now, state, b, false)
 	}
 }
@@ -38,10 +41,7 @@ func (c *Core) RestoreRound(now time.Duration, certificate block.RoundCertificat
 		c.applyCertificate(now, c.dag.extendTo(certificate[0].Round), certificate, true)
 	}
 	for _, b := range blocks {
-		state := c.dag.extendTo(b.Round)
-		// A delivered block is not held again, but it still counts against the budget of its window.
-		state.slots[b.Author].cost = c.config.computePayloadCost(b.Items)
-		c.holdBlock(now, state, b, true)
+		c.holdBlock(now, c.dag.extendTo(b.Round), b, true)
 	}
 }
 

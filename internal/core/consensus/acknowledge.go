@@ -29,6 +29,15 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		if authors == 0 || state.round < c.firstAcknowledgedRound || state.certified == 0 && state.held.Count() < c.quorum {
 			continue
 		}
+		for author := range authors.All() {
+			if budgetTime := c.computeBudgetTime(now, state, author); budgetTime > now {
+				authors.Remove(author)
+				c.acknowledgementDeadline = min(c.acknowledgementDeadline, budgetTime)
+			}
+		}
+		if authors == 0 {
+			continue
+		}
 		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+acknowledgementDelay)
 		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
 		if awaited != 0 && now < state.acknowledgementDeadline {
@@ -38,6 +47,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		state.acknowledgementDeadline = NoDeadline
 		draft := &block.Acknowledgement{Epoch: c.membership.Epoch, Round: state.round, Signer: c.config.Self, Authors: authors}
 		for author := range authors.All() {
+			c.budgets[author].ReserveN(getLimiterTime(now), c.getUnpaidCost(state, author))
 			c.storeBlock(state, author)
 			draft.Digests = append(draft.Digests, state.slots[author].block.Digest[:]...)
 		}

@@ -1,6 +1,9 @@
 package consensus
 
 import (
+	"time"
+
+	"golang.org/x/time/rate"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -33,26 +36,67 @@ func (c Config) computePayloadCost(items [][]byte) (cost int) {
 	return cost
 }
 
-// computeBudget returns the highest cost that the block of author in round may have.
-//
-// A receiver holds a subset of the blocks that an honest author has signed, so it never computes a
-// lower budget than the author did. A block above the budget gets no honest acknowledgement, and
-// so the budget bounds the bytes, the memory and the execution time of a Byzantine author.
-func (c *Core) computeBudget(author int, round uint64) int {
-	if c.excluded.Contains(author) && round > c.exclusionRounds[author] {
-		return 0
+const (
+	// maxUnacceptedCost bounds the held blocks of one author that are not accepted. It thereby also
+	// bounds what the author can withhold and then have delivered in a single commit.
+	maxUnacceptedCost = 16 << 20
+	// exclusionDelayRounds covers the blocks that a replica signs before it executes its own exclusion.
+	exclusionDelayRounds = 8
+)
+
+// newBudgets returns a token bucket for each author. A replica acknowledges a block only when the
+// bucket of its author covers the cost, which bounds the bytes and the execution time that a
+// Byzantine author gets certified. The own bucket is smaller and slower, so that an honest block
+// finds tokens at its receivers in spite of jitter.
+func newBudgets(config Config) []*rate.Limiter {
+	budgets := make([]*rate.Limiter, config.ReplicaCount)
+	for author := range budgets {
+		budgets[author] = rate.NewLimiter(rate.Limit(config.CostPerSecond), 2*config.MaxBlockCost)
 	}
-	remaining, firstRound := c.config.WindowBudget, round-round%c.config.WindowRounds
-	for offset := range c.config.WindowRounds {
-		if slots := c.dag.getRound(firstRound + offset).slots; slots != nil {
-			remaining -= max(0, slots[author].cost-c.config.BlockAllowance)
-		}
-	}
-	return c.config.BlockAllowance + max(0, remaining)
+	budgets[config.Self] = rate.NewLimiter(rate.Limit(config.CostPerSecond)*0.95, config.MaxBlockCost)
+	return budgets
 }
 
-func (c *Core) fitsBudget(b *block.Block) bool {
-	return c.config.computePayloadCost(b.Items) <= c.computeBudget(b.Author, b.Round)
+func getLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
+
+// computeBudgetTime returns when the budget of author covers its held block. A block that is already
+// certified, or is this replica's own, needs no tokens.
+func (c *Core) computeBudgetTime(now time.Duration, state *roundState, author int) time.Duration {
+	deficit := float64(c.getUnpaidCost(state, author)) - c.budgets[author].TokensAt(getLimiterTime(now))
+	if author == c.config.Self || deficit < 1 {
+		return now
+	}
+	return now + time.Duration(deficit*float64(time.Second)/float64(c.config.CostPerSecond))
+}
+
+func (c *Core) getUnpaidCost(state *roundState, author int) int {
+	if state.certified.Contains(author) || author == c.config.Self {
+		return 0
+	}
+	return state.slots[author].cost
+}
+
+// mayHoldUncertified reports whether b, which has no certificate, is within the memory of its author.
+func (c *Core) mayHoldUncertified(b *block.Block) bool {
+	if c.excluded.Contains(b.Author) && b.Round > c.exclusionRounds[b.Author] || len(b.Items) == 0 {
+		return len(b.Items) == 0
+	}
+	cost, heldCost := c.config.computePayloadCost(b.Items), 0
+	for _, state := range c.dag.rounds {
+		if (state.held &^ state.accepted).Contains(b.Author) {
+			heldCost += state.slots[b.Author].cost
+		}
+	}
+	return cost <= c.config.MaxBlockCost && heldCost+cost <= maxUnacceptedCost
+}
+
+// computeOwnBudget leaves half of maxUnacceptedCost unused, for receivers that are slightly behind.
+func (c *Core) computeOwnBudget(now time.Duration) int {
+	remainingCost := maxUnacceptedCost / 2
+	for _, own := range c.ListOwnBlocks() {
+		remainingCost -= c.dag.getRound(own.Round).slots[own.Author].cost
+	}
+	return min(remainingCost, int(c.budgets[c.config.Self].TokensAt(getLimiterTime(now))))
 }
 
 // SetExcluded records whether the ledger excludes replica. An excluded replica has no budget, is
@@ -61,7 +105,7 @@ func (c *Core) fitsBudget(b *block.Block) bool {
 func (c *Core) SetExcluded(replica int, isExcluded bool) {
 	if isExcluded && !c.excluded.Contains(replica) && replica != c.config.Self {
 		// The replica signs a few more blocks before it executes its own exclusion.
-		c.exclusionRounds[replica] = c.quorumRound + c.config.WindowRounds
+		c.exclusionRounds[replica] = c.quorumRound + exclusionDelayRounds
 	}
 	c.excluded.SetMember(replica, isExcluded)
 }

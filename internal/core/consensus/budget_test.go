@@ -16,17 +16,44 @@ func (f *fixture) offerPayload(round uint64, author int, items ...[]byte) (isHel
 	return f.isHeld(b)
 }
 
-func TestBudgetBoundsEachAuthorSeparately(t *testing.T) {
+func TestUnacceptedBlocksAreBoundedForEachAuthor(t *testing.T) {
 	f, large := newFixture(4, nil), make([]byte, block.MaxPayloadBytes)
-	first := f.config.WindowRounds
-	require.True(t, f.offerPayload(first+3, 1, large))
-	require.False(t, f.offerPayload(first, 1, large))
-	require.True(t, f.offerPayload(first, 2, large), "another author")
-	require.True(t, f.offerPayload(2*first, 1, large), "the next window")
+	require.False(t, f.offerPayload(2, 1, make([]byte, f.config.MaxBlockCost)))
+	round := uint64(2)
+	for f.offerPayload(round, 1, large) {
+		round++
+	}
+	require.EqualValues(t, maxUnacceptedCost/f.config.ComputeItemCost(large), round-2)
+	require.True(t, f.offerPayload(round, 2, large))
+}
 
-	require.True(t, f.offerPayload(first+1, 1, make([]byte, f.computeBudget(1, first+1)-f.config.ItemCost)))
-	require.False(t, f.offerPayload(first+2, 1, make([]byte, f.config.BlockAllowance)))
-	require.True(t, f.offerPayload(first+2, 1, make([]byte, f.config.BlockAllowance-f.config.ItemCost)))
+// Replica 1 sends a full block in every round. Replica 2 sends as much as the own budget allows.
+func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
+	f := newFixture(7, nil)
+	acknowledgedCosts := make([]int, 7)
+	for range 25 {
+		f.now += f.config.MinLeaderTimeout
+		proposal, found := f.NextProposal(f.now, true)
+		require.True(t, found)
+		honest := make([]byte, proposal.Budget-f.config.ItemCost)
+		for author, item := range [][]byte{honest, make([]byte, block.MaxPayloadBytes), honest} {
+			f.AddBlock(f.now, author, f.signBlock(proposal.Round, author, proposal.Parents, item))
+		}
+		f.addRound(proposal.Round, 0b1111000, proposal.Parents...)
+		for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
+			f.AddAcknowledgement(f.now, signed)
+			for author := range signed.Authors.All() {
+				acknowledgedCosts[author] += f.dag.getRound(signed.Round).slots[author].cost
+			}
+		}
+		state := f.dag.getRound(proposal.Round)
+		require.True(t, state.acknowledged[0].Contains(2), "round %d", proposal.Round)
+		f.addCertified(state.slots[2].block)
+		f.takeCommits()
+	}
+	sustainedCost := float64(f.config.CostPerSecond) * f.now.Seconds()
+	require.InDelta(t, sustainedCost, acknowledgedCosts[1], float64(2*f.config.MaxBlockCost))
+	require.Greater(t, float64(acknowledgedCosts[2]), 0.9*sustainedCost)
 }
 
 func TestSignatureChecksCountAgainstTheBudget(t *testing.T) {
@@ -44,8 +71,8 @@ func TestSignatureChecksCountAgainstTheBudget(t *testing.T) {
 func TestExcludedReplicaCostsNothing(t *testing.T) {
 	f := newFixture(4, nil)
 	f.SetExcluded(1, true)
-	require.False(t, f.offerPayload(f.config.WindowRounds+1, 1, []byte{}))
-	require.True(t, f.offerPayload(f.config.WindowRounds+1, 1))
+	require.False(t, f.offerPayload(exclusionDelayRounds+1, 1, []byte{}))
+	require.True(t, f.offerPayload(exclusionDelayRounds+1, 1))
 	blockedRound, _ := f.FindBlockedRound(SyncDelay, 1)
 	require.Zero(t, blockedRound)
 

@@ -4,6 +4,8 @@ import (
 	"math"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -43,6 +45,8 @@ type Core struct {
 	dag       dag
 	pacemaker pacemaker
 	effects   Effects
+	// budgets is indexed by author.
+	budgets []*rate.Limiter
 
 	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.
@@ -73,7 +77,7 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 		config: config, membership: membership, quorum: membership.GetQuorum(),
 		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
 		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
-		exclusionRounds:  make([]uint64, config.ReplicaCount),
+		budgets: newBudgets(config), exclusionRounds: make([]uint64, config.ReplicaCount),
 		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
 	// No later commit reads a delivered block, so a replica that installs a snapshot need not fetch it.

@@ -6,8 +6,8 @@
 //
 // Each author has one slot in each round. A slot moves through these states:
 //
-//   - held: the core has a block for it. It keeps the first block that the author sends within
-//     its budget, and that is the only block of the slot that this replica acknowledges.
+//   - held: the core has a block for it. It keeps the first block that the author sends, and
+//     that is the only block of the slot that this replica acknowledges.
 //   - certified: a quorum has acknowledged one digest. Two quorums share an honest replica, so no
 //     other digest can be certified, and more than f honest replicas have stored the block.
 //   - accepted: the certified block is held, and its parents above the garbage round are accepted.

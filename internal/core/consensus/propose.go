@@ -39,7 +39,8 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	}
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now
 	return Proposal{
-		Round: round, Parents: c.selectParents(round), Budget: c.computeBudget(c.config.Self, round), IsBackfill: round < c.quorumRound,
+		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound,
+		Budget: c.computeOwnBudget(now),
 	}, true
 }
 

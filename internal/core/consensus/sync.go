@@ -13,6 +13,7 @@ import (
 const SyncDelay = 20 * time.Millisecond
 
 const (
+	spacingRounds  = 32
 	maxSyncSpacing = 50 * time.Millisecond
 	// syncTimePerByte corresponds to 250 Mbit/s.
 	syncTimePerByte = 32 * time.Nanosecond
@@ -23,7 +24,7 @@ const (
 // parents, and without spacing each author would send a copy of them.
 func (c *Core) ComputeSyncSpacing() time.Duration {
 	maxRoundCost := 0
-	for depth := range 2 * c.config.WindowRounds {
+	for depth := range uint64(spacingRounds) {
 		slots, roundCost := c.dag.getRound(c.quorumRound-depth).slots, 0
 		for author := range slots {
 			roundCost += slots[author].cost

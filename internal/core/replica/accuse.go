@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
 )
 
 // accusationInterval keeps a replica that equivocates in every round from filling honest blocks.
@@ -23,8 +23,8 @@ func (r *Replica) handleConflict(conflict consensus.Conflict) {
 		return
 	}
 	r.accusedAt[author] = r.now
-	evidence := record.NewBlockEquivocation(conflict.First, conflict.Second)
-	r.queueAccusation(evidence.Encode())
+	accusation := evidence.NewBlockEquivocation(conflict.First, conflict.Second)
+	r.queueAccusation(accusation.Encode())
 }
 
 func (r *Replica) queueAccusation(evidence []byte) {

@@ -128,5 +128,5 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	require.Greater(t, r.GetQueuedBytes(), maxClientQueueBytes-100)
 	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
 	require.NoError(t, r.Submit(command))
-	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.config.Consensus, r.config.Consensus.WindowBudget)[0])
+	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.config.Consensus, r.config.Consensus.MaxBlockCost)[0])
 }

@@ -9,10 +9,8 @@ type Ordering struct {
 	// check a signature adds SignatureCost, and an accusation or admin command adds DocumentCost.
 	// One unit stands for about 10 ns of execution.
 	ItemCost, SignatureCost, DocumentCost int
-	// Every block may cost BlockAllowance. What the blocks of one author cost beyond that may add
-	// up to WindowBudget in each aligned window of WindowRounds rounds.
-	BlockAllowance, WindowBudget int
-	WindowRounds                 uint64
+	// MaxBlockCost bounds the cost of one block, and CostPerSecond the sustained rate of one author.
+	MaxBlockCost, CostPerSecond int
 }
 
 var orderingVersion2 = Ordering{
@@ -22,7 +20,6 @@ var orderingVersion2 = Ordering{
 	SignatureCost: 4 << 10,
 	DocumentCost:  64 << 10,
 
-	BlockAllowance: 32 << 10,
-	WindowBudget:   1280 << 10,
-	WindowRounds:   8,
+	MaxBlockCost:  1152 << 10,
+	CostPerSecond: 4 << 20,
 }

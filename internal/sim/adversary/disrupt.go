@@ -25,11 +25,11 @@ func newDisrupter(self identity, s *scenario.Scenario) behavior {
 		ClientKey: self.Cluster.ClientKeys[0].PublicKey, Submissions: []*wire.Submission{{}}, Signature: ed25519.Sign(self.Key, nil),
 	})
 	items := append(
-		slices.Repeat([]*wire.Item{forged}, config.WindowBudget/2/config.ComputeItemCost(wire.Encode(forged))),
-		wrapBatch(&wire.SubmissionBatch{Signature: make([]byte, config.WindowBudget/2)}),
+		slices.Repeat([]*wire.Item{forged}, config.MaxBlockCost/3/config.ComputeItemCost(wire.Encode(forged))),
+		wrapBatch(&wire.SubmissionBatch{Signature: make([]byte, config.MaxBlockCost/3)}),
 	)
 	return behavior{
-		takeItems: repeatItems(time.Duration(config.WindowRounds)*config.MinRoundInterval, items...),
+		takeItems: repeatItems(time.Second*time.Duration(config.MaxBlockCost)/time.Duration(config.CostPerSecond)*3/4, items...),
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
 			switch message.GetKind().(type) {
 			case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement:
