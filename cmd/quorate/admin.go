@@ -31,7 +31,7 @@ approve that file, and then apply it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
-	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newApproveCommand(), newApplyCommand())
+	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
 	return command
 }
 
