@@ -95,7 +95,7 @@ func (m *mutator) listWorkloadSetters() []func() {
 		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 40}) },
 		func() { plan.LoadDuration = m.drawMilliseconds(1000, 2000, 4000, 7000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },
-		func() { plan.SlowLatency = m.drawMilliseconds(1000, 3000, 6000, 8000) },
+		func() { plan.SlowLatency = m.drawMilliseconds(1000, 3000, 6000, 8000, 8500) },
 		func() { plan.FastLatency = m.drawMilliseconds(500, 500, 1000) },
 	}
 }

@@ -59,7 +59,7 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) []ballotPair {
 	timely := allReplicas &^ r.byzantine &^ r.impaired
 	// The revote is due once half the window has passed and more than f honest replicas approve,
-	// whether or not the ledger has asked for it by then.
+	// whether or not the ledger has asked for it by then, unless two families have denied.
 	approvalTimes := slices.Repeat([]time.Duration{infiniteLatency}, len(ballots))
 	for replica := range timely.All() {
 		if first := decided.replies[replica][0]; first.Verdict == claim.Approve {
@@ -68,6 +68,12 @@ func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) [
 	}
 	slices.Sort(approvalTimes)
 	revoteTime := max(answerWindow/2, approvalTimes[r.getFaultLimit()])
+	denyingFamilies := map[int]bool{}
+	for replica, pair := range ballots {
+		if slices.Contains(pair[:], claim.Deny) {
+			denyingFamilies[replica%familyCount] = true
+		}
+	}
 
 	for replica := range timely.All() {
 		first, second := decided.replies[replica][0], decided.replies[replica][1]
@@ -78,7 +84,7 @@ func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) [
 		if times := decided.requestTimes[replica]; times[1] != 0 {
 			requestTime = times[1] - times[0]
 		}
-		if first.Verdict != claim.Approve {
+		if first.Verdict != claim.Approve && len(denyingFamilies) < 2 {
 			requestTime = min(requestTime, max(revoteTime, first.Latency)+revoteRequestLimit)
 		}
 		if requestTime+second.Latency <= answerWindow {

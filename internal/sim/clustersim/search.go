@@ -20,7 +20,7 @@ import (
 // objectives are the quantities that the search maximizes. The admission delay, the traffic and the
 // CPU time have no bound of their own, but they rise before a bound is exceeded.
 var objectives = map[string]func(planResult) float64{
-	"wait":      func(r planResult) float64 { return r.MaxWait.Seconds() },
+	"wait":      func(r planResult) float64 { return (r.MaxWait - r.NetworkAllowance).Seconds() },
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
 	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches)) },
