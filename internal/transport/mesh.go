@@ -53,10 +53,11 @@ type MeshConfig struct {
 
 // Mesh keeps one outbound and one inbound message stream with each peer.
 type Mesh struct {
-	config MeshConfig
-	links  *Links
-	queues [cluster.MaxReplicaCount]*sendQueue
-	slots  [cluster.MaxReplicaCount]InboundSlot
+	config  MeshConfig
+	links   *Links
+	queues  [cluster.MaxReplicaCount]*sendQueue
+	slots   [cluster.MaxReplicaCount]InboundSlot
+	budgets [cluster.MaxReplicaCount]inboundBudget
 	// receiveMutex is read-locked during each call of Receive.
 	receiveMutex sync.RWMutex
 }
@@ -69,6 +70,7 @@ func NewMesh(config MeshConfig) *Mesh {
 	})
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
+		mesh.budgets[peer] = newInboundBudget()
 	}
 	return mesh
 }
@@ -94,6 +96,9 @@ func (m *Mesh) Close() {
 }
 
 func (m *Mesh) deliverEnvelope(link *Link, envelope *wire.Envelope) error {
+	if err := m.budgets[link.Peer].waitForEnvelope(link.Context, envelope); err != nil {
+		return err
+	}
 	m.receiveMutex.RLock()
 	defer m.receiveMutex.RUnlock()
 	if err := link.Context.Err(); err != nil {

@@ -228,11 +228,6 @@ func (s *Service) SetLedgerState(state LedgerState) {
 	}
 }
 
-// SetAdmissionCount is SetLedgerState for a ledger without exclusions or retention.
-func (s *Service) SetAdmissionCount(count uint64) {
-	s.SetLedgerState(LedgerState{AdmissionCount: count})
-}
-
 func (s *Service) isExcluded(replica int) bool {
 	return s.ledgerState.Load().Excluded.Contains(replica)
 }
