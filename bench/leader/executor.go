@@ -142,3 +142,5 @@ func (*executor) ExchangeHistory(*wire.HistoryReport) (*wire.HistoryState, error
 }
 
 func (*executor) GetLogProblem() error { return nil }
+
+func (*executor) IsInColdStartWait() bool { return false }

@@ -67,13 +67,15 @@ func newMetrics(n *node) *metrics {
 	addCounter("quorate_state_transfers_total", "Snapshots installed from peers.", func(v *view) uint64 { return v.counters.StateTransfers })
 	addCounter("quorate_rejected_responses_total", "Responses to fetches that were empty or failed verification.",
 		func(v *view) uint64 { return v.counters.RejectedResponses })
-	return &metrics{
+	m := &metrics{
 		registry:  registry,
 		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_sent_bytes_total", Help: "Bytes sent to peers."}, []string{"channel"}),
 		votes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quorate_votes_total", Help: "Votes of this replica, by result: answer, or the reason of an abstention.",
 		}, []string{"result"}),
 	}
+	m.votes.WithLabelValues("answer")
+	return m
 }
 
 func (m *metrics) countVote(vote *wire.Vote) {
@@ -95,6 +97,8 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
 		if current := n.view.Load(); current.logProblem != nil {
 			http.Error(writer, "halted: "+current.logProblem.Error(), http.StatusServiceUnavailable)
+		} else if current.isInColdStartWait {
+			http.Error(writer, "waiting for the last nodes to start, for up to "+n.config.ColdStartWait.String(), http.StatusServiceUnavailable)
 		} else if !current.ready {
 			http.Error(writer, "recovering", http.StatusServiceUnavailable)
 		}

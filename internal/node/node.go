@@ -155,7 +155,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 	replicaCount := len(n.config.Cluster.Committees[n.config.Committee].Replicas)
 	n.replica, err = open(replica.Config{
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
-		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry,
+		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
 	}, n.store, n.wakeLoop)
 	if err != nil {

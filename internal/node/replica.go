@@ -25,6 +25,7 @@ type Replica interface {
 
 	IsReady() bool
 	HasLostState() bool
+	IsInColdStartWait() bool
 	GetLogProblem() error
 	GetStatus() record.Status
 	GetLedger() *ledger.Ledger

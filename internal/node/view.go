@@ -12,21 +12,22 @@ import (
 
 // view is an immutable summary of the replica.
 type view struct {
-	ready          bool
-	hasLostState   bool
-	logProblem     error
-	generation     uint32
-	hasArchiveGap  bool
-	membership     *cluster.Membership
-	clients        ledger.ClientSet
-	round          uint64
-	logSize        uint64
-	certifiedSize  uint64
-	admissionCount uint64
-	undecidedCount int
-	rationaleState rationale.LedgerState
-	queuedBytes    int
-	counters       replica.Counters
+	ready             bool
+	hasLostState      bool
+	isInColdStartWait bool
+	logProblem        error
+	generation        uint32
+	hasArchiveGap     bool
+	membership        *cluster.Membership
+	clients           ledger.ClientSet
+	round             uint64
+	logSize           uint64
+	certifiedSize     uint64
+	admissionCount    uint64
+	undecidedCount    int
+	rationaleState    rationale.LedgerState
+	queuedBytes       int
+	counters          replica.Counters
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
 	certifiedNote     []byte
 	epochCertificates [][]byte
@@ -40,6 +41,7 @@ func (n *node) captureView(previous *view) *view {
 	current := &view{
 		ready:             n.replica.IsReady(),
 		hasLostState:      n.replica.HasLostState(),
+		isInColdStartWait: n.replica.IsInColdStartWait(),
 		logProblem:        n.replica.GetLogProblem(),
 		generation:        n.replica.GetCertified().Generation,
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
@@ -56,7 +58,7 @@ func (n *node) captureView(previous *view) *view {
 		epochCertificates: n.replica.GetEpochCertificates(),
 		certifiedChanged:  previous.certifiedChanged,
 	}
-	current.rationaleState = rationale.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime()}
+	current.rationaleState = rationale.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime(), RetentionHorizon: state.GetRetentionHorizon()}
 	for index := range current.membership.GetSize() {
 		if state.IsExcluded(index) {
 			current.rationaleState.Excluded.Add(index)

@@ -9,6 +9,7 @@ import (
 
 // roundsPerGeneration separates the DAGs of two log generations. The blocks and acknowledgements
 // of the lost rounds still have valid signatures, so a new generation must not reuse those rounds.
+// Generation 0 has two ranges, because the migration from format 1 also starts a new DAG.
 const roundsPerGeneration = 1 << 40
 
 // acceptLoss adopts the generation that an encoded loss acceptance starts, if it is a new one. That
@@ -67,5 +68,5 @@ func (r *Replica) enterGeneration() {
 	}
 	r.leaveConsensus()
 	r.ledger.SkipCommit()
-	r.saveSnapshot(&wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation) * roundsPerGeneration})
+	r.saveSnapshot(&wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * roundsPerGeneration})
 }

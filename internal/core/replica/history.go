@@ -67,6 +67,9 @@ func (r *Replica) loadHistory() error {
 // reached every checkpoint that anyone has shown to it. Recovery completes only afterwards.
 func (r *Replica) hasCompletedColdStart() bool { return r.coldStart.state == coldStartComplete }
 
+// IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
+func (r *Replica) IsInColdStartWait() bool { return r.coldStart.state == coldStartAwaitingAll }
+
 // maySign reports whether the replica may sign blocks and acknowledgements.
 func (r *Replica) maySign() bool {
 	return r.hasCompletedColdStart() && r.hasRecovered() && r.GetLogProblem() == nil && !r.isBeforeGeneration()

@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxGeneration leaves each generation its own range of 2^40 rounds below 2^53.
-	MaxGeneration = 1<<13 - 1
+	MaxGeneration = 1<<13 - 2
 	// maxLossAcceptanceBytes has space for all admin signatures and a thousand epochs.
 	maxLossAcceptanceBytes = 64 << 10
 )

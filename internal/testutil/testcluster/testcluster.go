@@ -42,6 +42,8 @@ type Options struct {
 	ConfigureNode func(nodeIndex int, options *node.Options)
 	Policy        *checker.Policy
 	Expiry        time.Duration
+	// ColdStartWait replaces the value in each node.json. The default is 1 s.
+	ColdStartWait time.Duration
 	// IsReal clears the simulated flag of cluster.json, so that decisions owe money. Simulated
 	// models still answer.
 	IsReal bool
@@ -152,6 +154,7 @@ func (c *Cluster) EditClusterFiles(edit func(*cluster.Config)) {
 func (c *Cluster) StartNode(nodeIndex int) {
 	c.t.Helper()
 	require.Nil(c.t, c.nodes[nodeIndex], "node %d is running", nodeIndex)
+	c.Nodes[nodeIndex].ColdStartWait = cmp.Or(c.options.ColdStartWait, time.Second)
 	// Only a simulated cluster gets simulated models, so they are selected for a simulated copy.
 	simulatedNode, simulatedCluster := *c.Nodes[nodeIndex], *c.Nodes[nodeIndex].Cluster
 	simulatedNode.Cluster, simulatedCluster.Simulated = &simulatedCluster, true
