@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -21,19 +22,28 @@ func (e ReplyError) Error() string { return string(e) }
 
 // The errors of Canonicalize.
 const (
-	ErrEmptyReply     ReplyError = "empty_reply"
-	ErrReplyTooLarge  ReplyError = "reply_too_large"
-	ErrTruncatedJSON  ReplyError = "truncated_json"
-	ErrInvalidJSON    ReplyError = "invalid_json"
-	ErrTrailingData   ReplyError = "trailing_data"
-	ErrDuplicateKey   ReplyError = "duplicate_key"
-	ErrUnknownKey     ReplyError = "unknown_key"
-	ErrInvalidVerdict ReplyError = "invalid_verdict"
-	ErrMissingPayout  ReplyError = "missing_payout"
-	ErrInvalidPayout  ReplyError = "invalid_payout"
-	ErrInvalidCodes   ReplyError = "invalid_reason_codes"
-	ErrUnknownCode    ReplyError = "unknown_reason_code"
+	ErrEmptyReply        ReplyError = "empty_reply"
+	ErrReplyTooLarge     ReplyError = "reply_too_large"
+	ErrTruncatedJSON     ReplyError = "truncated_json"
+	ErrInvalidJSON       ReplyError = "invalid_json"
+	ErrUnclosedReasoning ReplyError = "unclosed_reasoning"
+	ErrTrailingData      ReplyError = "trailing_data"
+	ErrDuplicateKey      ReplyError = "duplicate_key"
+	ErrUnknownKey        ReplyError = "unknown_key"
+	ErrInvalidVerdict    ReplyError = "invalid_verdict"
+	ErrMissingPayout     ReplyError = "missing_payout"
+	ErrInvalidPayout     ReplyError = "invalid_payout"
+	ErrInvalidCodes      ReplyError = "invalid_reason_codes"
+	ErrUnknownCode       ReplyError = "unknown_reason_code"
 )
+
+// ListReplyErrors returns every error of Canonicalize.
+func ListReplyErrors() []ReplyError {
+	return []ReplyError{
+		ErrEmptyReply, ErrReplyTooLarge, ErrTruncatedJSON, ErrInvalidJSON, ErrUnclosedReasoning, ErrTrailingData, ErrDuplicateKey,
+		ErrUnknownKey, ErrInvalidVerdict, ErrMissingPayout, ErrInvalidPayout, ErrInvalidCodes, ErrUnknownCode,
+	}
+}
 
 // CodeCatalogue resolves the reason codes in a reply.
 type CodeCatalogue interface {
@@ -46,8 +56,14 @@ type CodeCatalogue interface {
 // such as "currency" or "payout_cents" could change the meaning of the answer.
 var replyKeys = []string{"verdict", "payout", "reason_codes", "rationale"}
 
+var (
+	emptyReplyPattern = regexp.MustCompile("(?i)^(?:`{3,} *(?:json)?\\s*`{3,})?$")
+	rationalePattern  = regexp.MustCompile(`(?is)"rationale"\s*:\s*"(?:[^"\\]|\\.)*"`)
+)
+
 // Canonicalize converts a model's reply to its canonical form. The reply is one
-// JSON object, optionally inside one Markdown code fence:
+// JSON object, which may follow a block of reasoning. It may be inside one
+// Markdown code fence, with prose around the fence:
 //
 //	{"verdict": "approve", "payout": 1234.50, "reason_codes": ["COVERED_LOSS"], "rationale": "..."}
 //
@@ -58,37 +74,53 @@ func Canonicalize(reply []byte, codes CodeCatalogue) (Form, error) {
 	if len(reply) > MaxReplyBytes {
 		return Form{}, ErrReplyTooLarge
 	}
-	body := removeCodeFence(bytes.TrimSpace(bytes.TrimPrefix(reply, []byte("\ufeff"))))
-	if len(body) == 0 {
+	text := bytes.TrimSpace(bytes.TrimPrefix(reply, []byte("\ufeff")))
+	// The whole text is tried first, so that a tag which a rationale quotes has no effect.
+	form, err := parseAnswer(text, codes)
+	if err == nil || bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("```")) {
+		return form, err
+	}
+	if text, err = removeReasoning(text); err != nil {
+		return Form{}, err
+	}
+	return parseAnswer(text, codes)
+}
+
+// parseAnswer parses one object with its optional code fence and prose.
+func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
+	prefix, _, hasObject := bytes.Cut(text, []byte("{"))
+	if !hasObject && emptyReplyPattern.Match(text) {
 		return Form{}, ErrEmptyReply
 	}
-	// The decoder reads a bytes.Buffer without copying it. readObject detects
-	// duplicates itself, because it must include case variants.
-	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
-	form, err := readObject(decoder, codes)
+	fence, err := parsePrefix(prefix)
 	if err != nil {
-		return Form{}, convertReplyError(err)
+		return Form{}, err
 	}
-	if decoder.InputOffset() != int64(len(body)) {
-		return Form{}, ErrTrailingData
+	body := text[len(prefix):]
+	form, suffix, err := parseObject(body, codes)
+	if errors.Is(err, ErrInvalidJSON) {
+		// The rationale has no effect on the form, so raw control characters and invalid escapes
+		// in it are harmless.
+		form, suffix, err = parseObject(rationalePattern.ReplaceAllLiteral(body, []byte(`"rationale":""`)), codes)
+	}
+	if err == nil {
+		err = checkSuffix(suffix, fence, form.Verdict)
+	}
+	if err != nil {
+		return Form{}, err
 	}
 	return form, nil
 }
 
-// removeCodeFence removes one enclosing code fence. It inspects only the two
-// ends of text, so backticks inside a JSON string have no effect.
-func removeCodeFence(text []byte) []byte {
-	fence := text[:len(text)-len(bytes.TrimLeft(text, "`"))]
-	body, isClosed := bytes.CutSuffix(text[len(fence):], fence)
-	if len(fence) < len("```") || !isClosed {
-		return text
+// parseObject parses the JSON object at the start of body, and returns the text after it.
+func parseObject(body []byte, codes CodeCatalogue) (form Form, suffix []byte, err error) {
+	// The decoder reads a bytes.Buffer without copying it. readObject detects
+	// duplicates itself, because it must include case variants.
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true))
+	if form, err = readObject(decoder, codes); err != nil {
+		return Form{}, nil, convertReplyError(err)
 	}
-	const language = "json"
-	body = bytes.TrimLeft(body, " ")
-	if len(body) >= len(language) && convertToLowerASCII(string(body[:len(language)])) == language {
-		body = body[len(language):]
-	}
-	return bytes.TrimSpace(body)
+	return form, body[decoder.InputOffset():], nil
 }
 
 func convertReplyError(err error) ReplyError {
@@ -170,8 +202,12 @@ func readPayout(decoder *jsontext.Decoder) (cents int64, isPresent bool, err err
 	if err != nil || token.Kind() == 'n' {
 		return 0, false, err
 	}
+	parseAmount := parseDollars
+	if token.Kind() == '0' {
+		parseAmount = parseNumber
+	}
 	// For a number, String returns the literal, so no float is involved.
-	cents, ok := parseDollars(token.String())
+	cents, ok := parseAmount(token.String())
 	if !ok {
 		return 0, false, ErrInvalidPayout
 	}

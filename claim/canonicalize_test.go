@@ -39,24 +39,39 @@ var equivalentReplies = []string{
 	fence + "json\n" + editApproval("Covered.", `See `+fence+`json\n{}\n`+fence) + "\n" + fence,
 	fence + "JSON\r\n" + approval + "\r\n" + fence + "\n",
 	fence + approval + fence,
+	"Here is my decision.\n\n" + fence + "json\n" + approval + "\n" + fence,
+	"<think>Draft: " + editApproval("4475", "1") + " No.</think>\n" + approval,
+	"[THINK]" + fence + editApproval("4475", "1") + fence + "[/THINK]" + fence + approval + fence,
+	"The template opened this block.</think>" + approval,
+	editApproval("Covered.", "The narrative contains </think> and <think>."),
+	editApproval("Covered.", "\xff\n\t\\$5 \\ud83d \\\" \\\\"),
 	fence + "`\n" + approval + "\n`" + fence,
 }
 
 var rejectedReplies = map[string]claim.ReplyError{
-	"":                                    claim.ErrEmptyReply,
-	" \n":                                 claim.ErrEmptyReply,
-	fence + "json\n" + fence:              claim.ErrEmptyReply,
-	fence:                                 claim.ErrInvalidJSON,
-	"I can't help with that.":             claim.ErrInvalidJSON,
-	"Here it is: " + approval:             claim.ErrInvalidJSON,
-	"[" + approval + "]":                  claim.ErrInvalidJSON,
-	fence + "json\n" + approval:           claim.ErrInvalidJSON,
-	editApproval(`"}`, `",}`):             claim.ErrInvalidJSON,
-	editApproval(`Covered.`, "\xff"):      claim.ErrInvalidJSON,
-	editApproval(`4475`, `4,475`):         claim.ErrInvalidJSON,
-	approval[:len(approval)-1]:            claim.ErrTruncatedJSON,
-	approval + approval:                   claim.ErrTrailingData,
-	approval + " On reflection, deny it.": claim.ErrTrailingData,
+	"":                          claim.ErrEmptyReply,
+	" \n":                       claim.ErrEmptyReply,
+	fence + "json\n" + fence:    claim.ErrEmptyReply,
+	fence:                       claim.ErrInvalidJSON,
+	"I can't help with that.":   claim.ErrInvalidJSON,
+	"Here it is: " + approval:   claim.ErrInvalidJSON,
+	"[" + approval + "]":        claim.ErrInvalidJSON,
+	fence + "json\n" + approval: claim.ErrInvalidJSON,
+	editApproval(`"}`, `",}`):   claim.ErrInvalidJSON,
+	editApproval(`COVERED_LOSS`, "COVERED\nLOSS"):              claim.ErrInvalidJSON,
+	editApproval("Covered.", "\n\",\"verdict\":\"deny"):        claim.ErrDuplicateKey,
+	"<think>" + approval:                                       claim.ErrUnclosedReasoning,
+	"<think>" + fence + approval + fence:                       claim.ErrUnclosedReasoning,
+	"<think>" + approval + "</think>":                          claim.ErrEmptyReply,
+	"<think></think>" + approval + "</think>" + approval:       claim.ErrTrailingData,
+	`{"rationale":"</think>` + approval:                        claim.ErrInvalidJSON,
+	"Either " + approval + " or " + fence + approval + fence:   claim.ErrInvalidJSON,
+	fence + approval + fence + " On reflection, deny it.":      claim.ErrTrailingData,
+	editApproval(`Covered.`, `an "unescaped" quote`):           claim.ErrInvalidJSON,
+	editApproval(`4475`, `4,475`):                              claim.ErrInvalidJSON,
+	approval[:len(approval)-1]:                                 claim.ErrTruncatedJSON,
+	approval + approval:                                        claim.ErrTrailingData,
+	approval + " On reflection, deny it.":                      claim.ErrTrailingData,
 	fence + approval + fence + "\n" + fence + approval + fence: claim.ErrTrailingData,
 	`{"verdict":"deny","VERDICT":"approve"}`:                   claim.ErrDuplicateKey,
 	editApproval(`"rationale"`, `"p\u0061yout"`):               claim.ErrDuplicateKey,
@@ -74,7 +89,7 @@ var rejectedReplies = map[string]claim.ReplyError{
 }
 
 func TestEquivalentRepliesHaveOneForm(t *testing.T) {
-	for _, reply := range equivalentReplies {
+	for _, reply := range append(equivalentReplies, "Done:\n"+fence+approval+fence+"\nAsk me for `details`.") {
 		form, err := canonicalizeText(reply)
 		require.NoError(t, err, reply)
 		require.Equal(t, claim.Form{Verdict: claim.Approve, PayoutCents: 447500, ReasonCodes: []string{"COVERED_LOSS"}}, form, reply)
@@ -103,14 +118,14 @@ func TestEveryTruncationIsRejected(t *testing.T) {
 func TestPayoutNotation(t *testing.T) {
 	for payout, expected := range map[string]int64{
 		`19.99`: 1999, `1234.5`: 123450, `"$1,234.50"`: 123450, `"$1,000,000.00"`: 100000000, `"1,234"`: 123400,
-		`0.07`: 7, `" $ 12 "`: 1200, `100000000000`: claim.MaxCents,
+		`1.230`: 123, `4.325e3`: 432500, `1E-2`: 1, `-0.0`: 0, `0.07`: 7, `" $ 12 "`: 1200, `100000000000`: claim.MaxCents,
 	} {
 		form, err := canonicalizeText(editApproval("4475", payout))
 		require.NoError(t, err, payout)
 		require.Equal(t, expected, form.PayoutCents, payout)
 	}
 	for _, payout := range []string{
-		`"2,34"`, `"1.234"`, `1.234`, `1.230`, `"1.234,50"`, `"1,23,456"`, `"0,123"`, `"012"`, `-5`, `"(5.00)"`, `1e3`, `"€12"`, `"1 234"`,
+		`"2,34"`, `"1.234"`, `1.234`, `"1.230"`, `"1.234,50"`, `"1,23,456"`, `"0,123"`, `"012"`, `-5`, `"(5.00)"`, `"1e3"`, `1e-3`, `1e999`, `1e999999999`, `"€12"`, `"1 234"`,
 		`"12k"`, `""`, `"12."`, `"١٢"`, `true`, `[12]`, `{}`, `100000000000.01`, `184467440737095517`,
 	} {
 		_, err := canonicalizeText(editApproval("4475", payout))

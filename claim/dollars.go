@@ -20,6 +20,17 @@ func parseDollars(text string) (cents int64, ok bool) {
 	return convertToCents(strings.ReplaceAll(match[1], ",", ""))
 }
 
+// parseNumber converts a JSON number of dollars to cents. Unlike text, it has no locale, so any
+// notation of a whole number of cents is valid.
+func parseNumber(literal string) (cents int64, ok bool) {
+	// These limits bound the cost of the exact conversion.
+	const maxLiteralLength, maxExponentLength = 1024, len("+999")
+	if _, exponent, _ := strings.Cut(strings.ToLower(literal), "e"); len(literal) > maxLiteralLength || len(exponent) > maxExponentLength {
+		return 0, false
+	}
+	return convertToCents(literal)
+}
+
 // convertToCents converts a decimal number of dollars exactly. It fails unless the result is a
 // whole number of cents between 0 and MaxCents.
 func convertToCents(decimal string) (cents int64, ok bool) {
