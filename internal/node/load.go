@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/voter"
 )
 
@@ -39,10 +37,7 @@ func (n *node) getHeadroom() uint32 {
 	if n.getLoad() >= overloadLoad {
 		return 0
 	}
-	headroom := min(n.limiter.GetHeadroom(), undecidedCountLimit-n.view.Load().undecidedCount)
-	if limited, ok := n.model.(model.ConcurrencyLimited); ok {
-		headroom = min(headroom, limited.GetHeadroom())
-	}
+	headroom := min(n.limiter.GetHeadroom(), n.voter.getModelState().Headroom, undecidedCountLimit-n.view.Load().undecidedCount)
 	return uint32(max(0, headroom))
 }
 
@@ -58,19 +53,19 @@ type measuredEvaluator struct {
 	node  *node
 }
 
-func (a measuredEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
-	subject, policy := attempt.Claim, attempt.Policy
-	limiter, start := &a.node.limiter, a.node.getTime()
+func (m measuredEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
+	// The limiter counts claims, so it ignores second ballots.
+	if attempt.Ordinal > 1 {
+		return m.inner.EvaluateAttempt(ctx, attempt)
+	}
+	limiter, start := &m.node.limiter, m.node.getTime()
 	limiter.StartCall()
-	evaluation := a.inner.EvaluateAttempt(ctx, attempt)
-	latency := a.node.getTime() - start
-	if errors.Is(ctx.Err(), context.Canceled) {
+	evaluation := m.inner.EvaluateAttempt(ctx, attempt)
+	if ctx.Err() != nil {
 		limiter.AbandonCall()
 		return evaluation
 	}
-	limiter.FinishCall(a.node.getTime(), latency, len(evaluation.Reply), func() claim.Digest {
-		facts := subject.GetFacts()
-		return claim.ComputeSubject(facts.ComputeDigest(), facts.Attempt, policy.GetDigest())
-	})
+	now := m.node.getTime()
+	limiter.FinishCall(now, now-start, len(evaluation.Reply), attempt.Subject)
 	return evaluation
 }

@@ -105,8 +105,8 @@ func (l *Limiter) AbandonCall() {
 	l.callCount--
 }
 
-// FinishCall ends a call that leads to a vote. It calls computeSubject for a sample of the calls.
-func (l *Limiter) FinishCall(now, latency time.Duration, replyBytes int, computeSubject func() claim.Digest) {
+// FinishCall ends a call that leads to a vote on subject.
+func (l *Limiter) FinishCall(now, latency time.Duration, replyBytes int, subject claim.Digest) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.callCount--
@@ -117,7 +117,7 @@ func (l *Limiter) FinishCall(now, latency time.Duration, replyBytes int, compute
 	l.meanReplyBytes += (float64(replyBytes) - l.meanReplyBytes) / l.replyWeight
 	if now >= l.nextProbeTime {
 		l.nextProbeTime = now + probeInterval
-		l.probes = append(l.probes, probe{computeSubject(), now, l.replyCount - l.probedCount})
+		l.probes = append(l.probes, probe{subject, now, l.replyCount - l.probedCount})
 		l.probedCount = l.replyCount
 	}
 }

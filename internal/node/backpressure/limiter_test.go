@@ -71,10 +71,9 @@ func (w workload) simulateLoad() (result outcome) {
 			result.admittedCounts[now/time.Second]++
 		}
 		for _, latency := range latenciesByReplyTime[now] {
-			limiter.FinishCall(now, latency, cmp.Or(w.replyBytes, 20_000), func() (subject claim.Digest) {
-				binary.BigEndian.PutUint64(subject[:], uint64(len(replyTimes)))
-				return subject
-			})
+			var subject claim.Digest
+			binary.BigEndian.PutUint64(subject[:], uint64(len(replyTimes)))
+			limiter.FinishCall(now, latency, cmp.Or(w.replyBytes, 20_000), subject)
 			replyTimes = append(replyTimes, now)
 		}
 		delete(latenciesByReplyTime, now)

@@ -8,154 +8,154 @@ import (
 	"io"
 	"net/http"
 	"net/url"
-	"regexp"
-	"strings"
+	"sync/atomic"
 	"text/template"
-	"time"
 
-	"github.com/openai/openai-go/v3"
-	"github.com/openai/openai-go/v3/option"
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/claim"
 )
 
-// SimulatorFingerprint is the system_fingerprint of every reply of `quorate sim serve`.
-const SimulatorFingerprint = "quorate-simulator"
-
-// maxResponseBytes leaves room for JSON escapes and for reasoning text beside the reply.
-const maxResponseBytes = 16 * claim.MaxReplyBytes
-
-// The errors of a call whose HTTP request succeeded.
-var (
-	ErrRefused         = errors.New("model refused to answer")
-	ErrEmptyResponse   = errors.New("model response has no content")
-	ErrIncomplete      = errors.New(`model response has a finish_reason other than "stop"`)
-	ErrInvalidResponse = fmt.Errorf("model response is not a JSON chat completion of at most %d bytes", maxResponseBytes)
-	ErrSimulator       = errors.New("model endpoint is the simulator, but cluster.json does not mark the cluster as simulated")
-)
+type object = map[string]any
 
 // endpoint calls a chat-completions endpoint with one immutable configuration.
 type endpoint struct {
 	config         *configuration
-	prompt         *template.Template
-	service        openai.ChatCompletionService
+	template       *template.Template
+	client         *http.Client
 	allowSimulator bool
+	url            string
+	header         http.Header
+	// lastPrompt caches the prompt of the policy that the last call used.
+	lastPrompt atomic.Pointer[prompt]
 }
 
 func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
-	prompt, err := parsePrompt(config.promptTemplate)
+	parsed, err := parsePromptTemplate(config.promptTemplate)
 	if err != nil {
 		return nil, err
 	}
-	// Unlike openai.NewClient, a service ignores the OPENAI_* environment
-	// variables, so one provider's key is never sent to another.
-	service := openai.NewChatCompletionService(
-		option.WithBaseURL(config.BaseURL), option.WithAPIKey(config.apiKey), option.WithHTTPClient(client),
-		option.WithMaxRetries(*config.MaxRetries), option.WithMiddleware(bufferResponse))
-	return &endpoint{config: config, prompt: prompt, service: service, allowSimulator: allowSimulator}, nil
+	address, err := url.Parse(config.BaseURL)
+	if err != nil {
+		return nil, err
+	}
+	query := url.Values{}
+	for name, value := range config.Query {
+		query.Set(name, value)
+	}
+	address.RawQuery = query.Encode()
+	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}}
+	for name, value := range config.Headers {
+		header.Set(name, value)
+	}
+	if config.APIKeyHeader != "" {
+		header.Set(config.APIKeyHeader, config.apiKey)
+	} else if config.apiKey != "" {
+		header.Set("Authorization", "Bearer "+config.apiKey)
+	}
+	return &endpoint{
+		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
+		url: address.JoinPath("chat/completions").String(), header: header,
+	}, nil
 }
 
-// bufferResponse reads up to maxResponseBytes inside the SDK's retry loop, so that
-// a connection that fails during the body is retried like any other.
-func bufferResponse(request *http.Request, next option.MiddlewareNext) (*http.Response, error) {
-	response, err := next(request)
+// requestCompletion makes one request. Beside an error, the reply holds any refusal or partial
+// text, which is stored for the audit.
+func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, error) {
+	reply := Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
+	instructions, err := e.getPrompt(call.Policy)
 	if err != nil {
-		return response, err
+		return reply, err
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	reply.PromptDigest = instructions.digest[:]
+	quotedClaim := quoteClaim(call.Claim)
+	body, err := e.encodeRequest(instructions, quotedClaim)
 	if err != nil {
-		return nil, &url.Error{Op: "Read", URL: request.URL.String(), Err: err}
+		return reply, err
 	}
-	response.Body = io.NopCloser(bytes.NewReader(body))
-	return response, nil
+	response, err := e.postRequest(ctx, body)
+	if err != nil {
+		return reply, err
+	}
+	reply.PromptTokenCount, reply.CompletionTokenCount = max(0, response.Usage.PromptTokens), max(0, response.Usage.CompletionTokens)
+	if reply.Text, err = response.extractText(e.allowSimulator); err != nil {
+		return reply, err
+	}
+	return reply, checkPromptFits(instructions.text+quotedClaim, reply, e.config.ContextTokens)
 }
 
-// requestCompletion returns the reply's text. Beside an error it returns any
-// refusal or partial text, which is stored for the audit.
-func (e *endpoint) requestCompletion(ctx context.Context, subject *claim.Claim, policy *checker.Policy) (string, error) {
-	instructions, err := renderPrompt(e.prompt, policy)
-	if err != nil {
-		return "", err
+func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
+	if last := e.lastPrompt.Load(); last != nil && last.policy == policy {
+		return last, nil
 	}
-	request := openai.ChatCompletionNewParams{
-		Model:    e.config.Model,
-		Messages: []openai.ChatCompletionMessageParamUnion{openai.SystemMessage(instructions), openai.UserMessage(quoteClaim(subject))},
-		ResponseFormat: openai.ChatCompletionNewParamsResponseFormatUnion{OfJSONSchema: &openai.ResponseFormatJSONSchemaParam{
-			JSONSchema: openai.ResponseFormatJSONSchemaJSONSchemaParam{Name: "claim_decision", Strict: openai.Bool(true), Schema: buildReplySchema(policy)},
-		}},
+	rendered, err := renderPrompt(e.template, policy)
+	e.lastPrompt.Store(rendered)
+	return rendered, err
+}
+
+func (e *endpoint) encodeRequest(instructions *prompt, quotedClaim string) ([]byte, error) {
+	body := object{
+		"model":    e.config.Model,
+		"messages": []object{{"role": "system", "content": instructions.text}, {"role": "user", "content": quotedClaim}},
+	}
+	for name, value := range e.config.ExtraBody {
+		body[name] = value
 	}
 	if e.config.Temperature != nil {
-		request.Temperature = openai.Float(*e.config.Temperature)
+		body["temperature"] = *e.config.Temperature
 	}
 	if e.config.MaxCompletionTokens > 0 {
-		request.MaxCompletionTokens = openai.Int(e.config.MaxCompletionTokens)
+		body["max_completion_tokens"] = e.config.MaxCompletionTokens
 	}
-	var response *http.Response
-	options := []option.RequestOption{option.WithResponseInto(&response)}
-	if deadline, ok := ctx.Deadline(); ok {
-		// A Retry-After beyond the deadline fails the call immediately, so the
-		// other replicas do not wait for this abstention.
-		options = append(options, option.WithMaxRetryDelay(max(time.Until(deadline), time.Millisecond)))
+	switch format := e.config.ResponseFormat; format {
+	case formatStrictSchema, formatSchema:
+		schema := object{"name": "claim_decision", "schema": instructions.replySchema}
+		if format == formatStrictSchema {
+			schema["strict"] = true
+		}
+		body["response_format"] = object{"type": "json_schema", "json_schema": schema}
+	case formatObject:
+		body["response_format"] = object{"type": "json_object"}
 	}
-	completion, err := e.service.New(ctx, request, options...)
-	if err != nil {
-		return "", e.sanitizeError(ctx, response, err)
-	}
-	return e.extractText(completion)
+	return json.Marshal(body, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
 }
 
-// markupEscaper applies JSON escapes to the characters that start a chat
-// template's control tokens, such as <|im_start|> and [INST]. The encoding of
-// a claim has no array, so these characters occur only inside strings.
-var markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`)
-
-func quoteClaim(subject *claim.Claim) string { return markupEscaper.Replace(string(subject.Encode())) }
-
-// errorIdentifierPattern matches values such as context_length_exceeded, and no sentence or number.
-var errorIdentifierPattern = regexp.MustCompile(`^[A-Za-z_.]{1,48}$`)
-
-// sanitizeError omits the provider's message, which may repeat the key or the
-// claim, because the caller logs the error. response may be nil.
-func (e *endpoint) sanitizeError(ctx context.Context, response *http.Response, err error) error {
-	if response != nil && response.StatusCode >= http.StatusBadRequest {
-		details := []string{http.StatusText(response.StatusCode)}
-		if body, ok := errors.AsType[*openai.Error](err); ok {
-			for _, field := range []struct{ name, value string }{{"type", body.Type}, {"code", body.Code}, {"param", body.Param}} {
-				containsKey := e.config.apiKey != "" && strings.Contains(field.value, e.config.apiKey)
-				if errorIdentifierPattern.MatchString(field.value) && !containsKey {
-					details = append(details, field.name+"="+field.value)
-				}
-			}
-		}
-		return fmt.Errorf("model endpoint returned HTTP %d %s", response.StatusCode, strings.Join(details, " "))
+// postRequest returns a completion with at least one choice, an *EndpointError, or the error of ctx.
+func (e *endpoint) postRequest(ctx context.Context, body []byte) (*completion, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
+	if err != nil {
+		return nil, convertTransportError(ctx, err)
 	}
+	request.Header = e.header.Clone()
+	response, err := e.client.Do(request)
+	if err != nil {
+		return nil, convertTransportError(ctx, err)
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	if err != nil {
+		return nil, convertTransportError(ctx, err)
+	}
+	return e.decodeResponse(response, content)
+}
+
+// convertTransportError omits the URL, because a query parameter may be a credential.
+func convertTransportError(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if transportError, ok := errors.AsType[*url.Error](err); ok {
-		return fmt.Errorf("model request failed: %w", transportError)
+	if withURL, ok := errors.AsType[*url.Error](err); ok {
+		err = withURL.Err
 	}
-	return ErrInvalidResponse
+	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", err), IsTransient: true}
 }
 
-func (e *endpoint) extractText(completion *openai.ChatCompletion) (string, error) {
-	if completion == nil || len(completion.Choices) == 0 {
-		return "", ErrEmptyResponse
+// refuseForeignRedirect keeps the claim and the key's header at the origin of base_url.
+func refuseForeignRedirect(next *http.Request, previous []*http.Request) error {
+	const maxRedirectCount = 10
+	if first := previous[0].URL; next.URL.Scheme != first.Scheme || next.URL.Host != first.Host || len(previous) > maxRedirectCount {
+		return http.ErrUseLastResponse
 	}
-	//nolint:staticcheck // The field is deprecated for hosted models; the simulator always sets it.
-	if completion.SystemFingerprint == SimulatorFingerprint && !e.allowSimulator {
-		return "", ErrSimulator
-	}
-	choice := &completion.Choices[0]
-	switch {
-	case choice.Message.Refusal != "":
-		return choice.Message.Refusal, ErrRefused
-	case choice.FinishReason != "stop":
-		return choice.Message.Content, fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
-	case strings.TrimSpace(choice.Message.Content) == "":
-		return "", ErrEmptyResponse
-	}
-	return choice.Message.Content, nil
+	return nil
 }

@@ -1,9 +1,13 @@
-// Package model defines the interface to a language model, and implements it
-// for OpenAI-compatible chat-completions endpoints.
+// Package model defines the interface to a language model, and implements it for
+// OpenAI-compatible chat-completions endpoints. One call is one request: retries, hedges and the
+// concurrency limit belong to package voter.
 package model
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -23,18 +27,90 @@ type Reply struct {
 	// Text is the input of claim.Canonicalize, and is stored as the rationale.
 	Text          []byte
 	PromptVersion string
+	ModelName     string
+	// PromptDigest is the SHA-256 of the system message.
+	PromptDigest []byte
+	// The token counts are 0 if the endpoint reports none.
+	PromptTokenCount, CompletionTokenCount int
 }
 
 // Model answers claims. Implementations are safe for concurrent use.
 type Model interface {
-	// Ask returns when the model has answered or ctx is done. An error becomes
-	// an abstention; the fields of Reply may be set beside it.
+	// Ask returns when the model has answered or ctx is done. The fields of Reply may be set
+	// beside an error.
 	Ask(ctx context.Context, call Call) (Reply, error)
 }
 
-// ConcurrencyLimited is implemented by a Model that queues the calls beyond a limit. A queued call
-// consumes its claim's timeout, so a node asks clients to stay within the limit.
-type ConcurrencyLimited interface {
-	// GetHeadroom returns the number of further calls that would start without queuing.
-	GetHeadroom() int
+// EndpointError is the error of a call that the endpoint did not serve. Any other error of
+// Model.Ask concerns one reply, and shows that the endpoint works.
+type EndpointError struct {
+	Cause error
+	// IsTransient is true if the same request may succeed later.
+	IsTransient bool
+	// IsRateLimited is true if the endpoint asks for fewer requests.
+	IsRateLimited bool
+	// RetryAfter is the delay that the endpoint asks for, or 0.
+	RetryAfter time.Duration
+}
+
+func (e *EndpointError) Error() string { return e.Cause.Error() }
+func (e *EndpointError) Unwrap() error { return e.Cause }
+
+// Hedging selects the schedule on which a node repeats a slow call.
+type Hedging string
+
+// The values of CallSettings.Hedging.
+const (
+	HedgingOff      Hedging = "off"
+	HedgingBalanced Hedging = "balanced"
+	// HedgingFast cuts the p99 by a further quarter, and implies StopAtDecision. It is not the
+	// default because it nearly doubles the calls. Select it when waiting costs more than model
+	// time does (journal/hedging.md).
+	HedgingFast Hedging = "fast"
+)
+
+// HighestMaxConcurrency is the maximum of CallSettings.MaxConcurrency.
+const HighestMaxConcurrency = 1 << 16
+
+const (
+	// defaultMaxConcurrency admits the 2,000 claims in flight at peak load, with their hedges.
+	defaultMaxConcurrency = 8192
+	defaultMaxRetries     = 4
+	highestMaxRetries     = 100
+)
+
+// CallSettings is the part of a model's settings that governs when a node calls it.
+type CallSettings struct {
+	// MaxConcurrency is the ceiling of the adaptive limit on the calls in flight.
+	MaxConcurrency int     `json:"max_concurrency,omitzero" yaml:"max_concurrency"`
+	MaxRetries     *int    `json:"max_retries,omitzero" yaml:"max_retries"`
+	Hedging        Hedging `json:"hedging,omitzero" yaml:"hedging"`
+	// StopAtDecision cancels a first call when its attempt is decided, which saves about a tenth
+	// of the model time. It is off by default because the audit and the calibration then lack the
+	// slowest answers. Turn it on when model time is scarce (journal/hedging.md).
+	StopAtDecision bool `json:"stop_at_decision,omitzero" yaml:"stop_at_decision"`
+}
+
+// NewCallSettings returns the default settings with the given ceiling.
+func NewCallSettings(maxConcurrency int) CallSettings {
+	return CallSettings{MaxConcurrency: maxConcurrency, MaxRetries: new(defaultMaxRetries), Hedging: HedgingBalanced}
+}
+
+// Validate returns an error that names the first invalid key.
+func (s *CallSettings) Validate() error {
+	modes := []Hedging{HedgingOff, HedgingBalanced, HedgingFast}
+	switch {
+	case s.MaxConcurrency < 1 || s.MaxConcurrency > HighestMaxConcurrency:
+		return fmt.Errorf("max_concurrency must be between 1 and %d, got %d", HighestMaxConcurrency, s.MaxConcurrency)
+	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:
+		return fmt.Errorf("max_retries must be between 0 and %d", highestMaxRetries)
+	case !slices.Contains(modes, s.Hedging):
+		return fmt.Errorf("hedging must be one of %q, got %q", modes, s.Hedging)
+	}
+	return nil
+}
+
+// Configured is implemented by a Model that has its own CallSettings, which may change at any time.
+type Configured interface {
+	GetCallSettings() CallSettings
 }

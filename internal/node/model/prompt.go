@@ -1,13 +1,19 @@
 package model
 
 import (
+	"bytes"
+	"crypto/sha256"
 	_ "embed"
-	"encoding/json"
 	"fmt"
+	"regexp"
 	"strings"
 	"text/template"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
 )
 
 //go:embed default_prompt.tmpl
@@ -19,28 +25,57 @@ var defaultPromptTemplate string
 type promptData struct {
 	Rules []checker.Rule
 	Codes []checker.Code
+	// Facts holds the policy's declarations, and none of a claim's values.
+	Facts []checker.Fact
 }
 
-// parsePrompt also renders the template once, so that a reference to an unknown
-// field fails when the settings load and not on every claim.
-func parsePrompt(text string) (*template.Template, error) {
-	prompt, err := template.New("prompt_file").Parse(text)
+// prompt is the part of a request that depends only on the policy.
+type prompt struct {
+	policy *checker.Policy
+	// text is the system message, and digest its SHA-256.
+	text        string
+	digest      [sha256.Size]byte
+	replySchema jsontext.Value
+}
+
+// parsePromptTemplate also renders the template once, so that a reference to an
+// unknown field fails when the settings load and not on every claim.
+func parsePromptTemplate(text string) (*template.Template, error) {
+	parsed, err := template.New("prompt_file").Parse(text)
 	if err != nil {
 		return nil, err
 	}
-	_, err = renderPrompt(prompt, checker.GetDefaultPolicy())
-	return prompt, err
+	_, err = renderPrompt(parsed, checker.GetDefaultPolicy())
+	return parsed, err
 }
 
-func renderPrompt(prompt *template.Template, policy *checker.Policy) (string, error) {
-	var text strings.Builder
-	if err := prompt.Execute(&text, promptData{Rules: policy.GetRules(), Codes: policy.GetCodes()}); err != nil {
-		return "", err
+func renderPrompt(source *template.Template, policy *checker.Policy) (*prompt, error) {
+	var text bytes.Buffer
+	if err := source.Execute(&text, promptData{Rules: policy.GetRules(), Codes: policy.GetCodes(), Facts: policy.GetFacts()}); err != nil {
+		return nil, err
 	}
-	if strings.TrimSpace(text.String()) == "" {
-		return "", fmt.Errorf("template: %s renders an empty prompt", prompt.Name())
+	if len(bytes.TrimSpace(text.Bytes())) == 0 {
+		return nil, fmt.Errorf("template: %s renders an empty prompt", source.Name())
 	}
-	return text.String(), nil
+	return &prompt{policy: policy, text: text.String(), digest: sha256.Sum256(text.Bytes()), replySchema: buildReplySchema(policy)}, nil
+}
+
+var (
+	jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
+	// markupEscaper applies JSON escapes to the characters that start a chat
+	// template's control tokens, such as <|im_start|> and [INST].
+	markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`)
+)
+
+// quoteClaim returns the user message: the claim as one JSON object, with the
+// additional member "history" for an amendment.
+func quoteClaim(subject *claim.Claim) string {
+	encoded := string(subject.Encode())
+	if subject.History != (claim.HistoryContext{}) {
+		history, _ := json.Marshal(subject.History, jsontext.AllowInvalidUTF8(true)) // Strings and integers always encode.
+		encoded = fmt.Sprintf(`%s,"history":%s}`, strings.TrimSuffix(encoded, "}"), history)
+	}
+	return jsonStringPattern.ReplaceAllStringFunc(encoded, markupEscaper.Replace)
 }
 
 // replySchemaFormat stays within the subset of JSON Schema that strict mode
@@ -55,9 +90,9 @@ const replySchemaFormat = `{"type":"object","additionalProperties":false,
 "payout":{"type":"number","description":"Dollars, with at most two decimals."},
 "reason_codes":{"type":"array","items":{"type":"string","enum":["%s"]}}}}`
 
-// buildReplySchema returns a json.RawMessage, which the SDK serializes with its
+// buildReplySchema returns raw JSON, which is serialized with its
 // key order intact. A reason code never needs JSON escaping.
-func buildReplySchema(policy *checker.Policy) json.RawMessage {
+func buildReplySchema(policy *checker.Policy) jsontext.Value {
 	var codes []string
 	for _, code := range policy.GetCodes() {
 		codes = append(codes, code.Code)

@@ -7,28 +7,15 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-
-	"github.com/lorvane/quorate/claim"
 )
 
-const (
-	reloadInterval = time.Second
-	// A call acquires limiterCapacity/max_concurrency units of one semaphore, so
-	// a reload changes the limit and still counts the calls in flight.
-	limiterCapacity = 1 << 40
-)
+const reloadInterval = time.Second
 
 type reloadable struct {
 	path           string
 	allowSimulator bool
 	client         *http.Client
-	limiter        *semaphore.Weighted
-	// callCount includes the queued calls.
-	callCount atomic.Int64
 
 	mutex        sync.Mutex
 	current      *endpoint
@@ -45,7 +32,7 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = defaultMaxConcurrency, defaultMaxConcurrency
 	model := &reloadable{
 		path: path, allowSimulator: allowSimulator,
-		client: &http.Client{Transport: transport}, limiter: semaphore.NewWeighted(limiterCapacity),
+		client: &http.Client{Transport: transport, CheckRedirect: refuseForeignRedirect},
 	}
 	if _, err := model.loadEndpointLocked(); err != nil {
 		return nil, fmt.Errorf("model settings %s: %w", path, err)
@@ -54,27 +41,10 @@ func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 }
 
 func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
-	subject, policy := call.Claim, call.Policy
-	r.callCount.Add(1)
-	defer r.callCount.Add(-1)
-	current := r.getEndpoint()
-	reply := Reply{PromptVersion: current.config.PromptVersion}
-	weight := limiterCapacity / current.config.MaxConcurrency
-	if err := r.limiter.Acquire(ctx, weight); err != nil {
-		return reply, err
-	}
-	defer r.limiter.Release(weight)
-	text, err := current.requestCompletion(ctx, subject, policy)
-	if len(text) > claim.MaxReplyBytes {
-		return reply, claim.ErrReplyTooLarge
-	}
-	reply.Text = []byte(text)
-	return reply, err
+	return r.getEndpoint().requestCompletion(ctx, call)
 }
 
-func (r *reloadable) GetHeadroom() int {
-	return int(max(0, r.getEndpoint().config.MaxConcurrency-r.callCount.Load()))
-}
+func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
 func (r *reloadable) getEndpoint() *endpoint {
 	r.mutex.Lock()

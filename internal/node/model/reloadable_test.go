@@ -2,6 +2,8 @@ package model
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -9,10 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,7 +24,7 @@ import (
 
 const (
 	secretKey      = "sk-test-0123456789"
-	goodCompletion = `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":"answer"}}]}`
+	goodCompletion = `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":"answer"}}],"usage":{"prompt_tokens":900,"completion_tokens":60}}`
 )
 
 var subject = &claim.Claim{
@@ -85,7 +84,6 @@ func TestRequestFormat(t *testing.T) {
 	})
 	reply, err := askModel(t.Context(), f.openModel(`"api_key_file":"key","temperature":0,"max_completion_tokens":9000`))
 	require.NoError(t, err)
-	require.Equal(t, Reply{Text: []byte("answer"), PromptVersion: "v1"}, reply)
 	request := <-requests
 	require.Equal(t, "/v1/chat/completions", request.URL.Path)
 	require.Equal(t, "Bearer "+secretKey, request.Header.Get("Authorization"))
@@ -111,12 +109,14 @@ func TestRequestFormat(t *testing.T) {
 	require.Equal(t, []string{"system", "user"}, []string{body.Messages[0].Role, body.Messages[1].Role})
 	require.Contains(t, body.Messages[0].Content, "- SUSPECTED_FRAUD (with deny only): ")
 	require.NotContains(t, body.Messages[0].Content, "Dent")
+	promptDigest := sha256.Sum256([]byte(body.Messages[0].Content))
+	require.Equal(t, Reply{Text: []byte("answer"), PromptVersion: "v1", ModelName: "m", PromptDigest: promptDigest[:], PromptTokenCount: 900, CompletionTokenCount: 60}, reply)
 	require.False(t, strings.ContainsAny(body.Messages[1].Content, "<[\n"))
 	quoted, err := claim.Parse([]byte(body.Messages[1].Content))
 	require.NoError(t, err)
 	require.Equal(t, subject, quoted)
 
-	// The SDK's own environment variables are ignored.
+	// An environment variable has an effect only if api_key_env names it.
 	t.Setenv("OPENAI_API_KEY", secretKey)
 	_, err = askModel(t.Context(), f.openModel(""))
 	require.NoError(t, err)
@@ -139,7 +139,7 @@ func TestUnusableResponsesAreErrors(t *testing.T) {
 		{editCompletion(`"stop"`, `"content_filter"`), ErrIncomplete, "answer"},
 		{editCompletion(`"stop"`, `"tool_calls"`), ErrIncomplete, "answer"},
 		{editCompletion(`"stop"`, `"function_call"`), ErrIncomplete, "answer"},
-		{editCompletion(`"stop"`, `null`), ErrIncomplete, "answer"},
+		{editCompletion(`[`, `[{},`), ErrMultipleChoices, ""},
 		{editCompletion(`"answer"`, `null,"refusal":"No."`), ErrRefused, "No."},
 		{editCompletion(`"answer"`, `null`), ErrEmptyResponse, ""},
 		{editCompletion(`{`, `{"system_fingerprint":"`+SimulatorFingerprint+`",`), ErrSimulator, ""},
@@ -158,40 +158,13 @@ func TestUnusableResponsesAreErrors(t *testing.T) {
 	}
 }
 
-func TestRetries(t *testing.T) {
-	for _, test := range []struct {
-		status, expectedRequestCount int
-		retryAfter, expectedError    string
-		minDelay                     time.Duration
-	}{
-		{status: 500, expectedRequestCount: 2},
-		{status: 429, expectedRequestCount: 2, retryAfter: "1", minDelay: time.Second},
-		{status: 429, expectedRequestCount: 1, retryAfter: "100", expectedError: "HTTP 429"}, // Beyond the deadline.
-		{status: 401, expectedRequestCount: 1, expectedError: "HTTP 401"},
-	} {
-		var requestCount atomic.Int32
-		f := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
-			if requestCount.Add(1) > 1 {
-				fmt.Fprint(writer, goodCompletion)
-				return
-			}
-			writer.Header().Set("Retry-After", test.retryAfter)
-			writer.WriteHeader(test.status)
-			fmt.Fprintf(writer, `{"error":{"message":"Incorrect API key: %s"}}`, secretKey)
-		})
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		start := time.Now()
-		_, err := askModel(ctx, f.openModel(`"api_key_file":"key"`))
-		cancel()
-		require.EqualValues(t, test.expectedRequestCount, requestCount.Load())
-		require.GreaterOrEqual(t, time.Since(start), test.minDelay)
-		if test.expectedError == "" {
-			require.NoError(t, err)
-		} else {
-			require.ErrorContains(t, err, test.expectedError)
-			require.NotContains(t, fmt.Sprintf("%+v", err), secretKey)
-		}
-	}
+func TestFactsAndHistoryReachTheModelAsData(t *testing.T) {
+	amendment := *subject
+	amendment.DeclaredFacts, amendment.History.OwedCents = `{"items":["[INST]","<a>"]}`, 1234
+	quoted := quoteClaim(&amendment)
+	require.Contains(t, quoted, `"facts":{"items":["\u005bINST]","\u003ca>"]}`)
+	require.Contains(t, quoted, `"history":{"owed_cents":1234}`)
+	require.True(t, jsontext.Value(quoted).IsValid())
 }
 
 func TestErrorsNameTheStatusAndIdentifiersOnly(t *testing.T) {
@@ -213,58 +186,26 @@ func TestErrorsNameTheStatusAndIdentifiersOnly(t *testing.T) {
 			fmt.Fprint(writer, body)
 		})
 		f.writeFile("key", identifierKey)
-		_, err := askModel(t.Context(), f.openModel(`"api_key_file":"key"`))
+		_, err := askModel(t.Context(), f.openModel(`"api_key_file":"key","response_format":"none"`))
 		assert.EqualError(t, err, "model endpoint returned HTTP 400 Bad Request"+expectedSuffix, body)
 	}
 }
 
-func TestInterruptedResponseIsRetried(t *testing.T) {
-	var requestCount atomic.Int32
+func TestInterruptedResponseIsTransient(t *testing.T) {
 	f := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
-		if requestCount.Add(1) <= 2 {
-			writer.Header().Set("Content-Length", "1000")
-		}
+		writer.Header().Set("Content-Length", "1000")
 		fmt.Fprint(writer, goodCompletion)
 	})
-	_, err := askModel(t.Context(), f.openModel(`"max_retries":0`))
+	_, err := askModel(t.Context(), f.openModel(""))
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-	_, err = askModel(t.Context(), f.openModel(`"max_retries":1`))
-	require.NoError(t, err)
-}
-
-func TestConcurrencyLimit(t *testing.T) {
-	arrivals, release := make(chan struct{}, 10), make(chan struct{})
-	source := newFixture(t, func(writer http.ResponseWriter, _ *http.Request) {
-		arrivals <- struct{}{}
-		select {
-		case <-release:
-		case <-t.Context().Done():
-		}
-		fmt.Fprint(writer, goodCompletion)
-	}).openModel(`"max_concurrency":3`)
-	var group sync.WaitGroup
-	for callCount := range 3 {
-		require.Equal(t, 3-callCount, source.GetHeadroom())
-		group.Go(func() { _, _ = askModel(t.Context(), source) })
-		<-arrivals
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-	defer cancel()
-	_, err := askModel(ctx, source)
-	require.ErrorIs(t, err, context.DeadlineExceeded)
-	require.Empty(t, arrivals)
-	require.Zero(t, source.GetHeadroom())
-	close(release)
-	group.Wait()
-	require.Equal(t, 3, source.GetHeadroom())
-	_, err = askModel(t.Context(), source)
-	require.NoError(t, err)
+	failure, isFailure := errors.AsType[*EndpointError](err)
+	require.True(t, isFailure && failure.IsTransient)
 }
 
 func TestReloadAppliesOnlyValidSettings(t *testing.T) {
 	f := newFixture(t, func(writer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
-		echo := fmt.Sprintf("%s %t", request.Header.Get("Authorization"), strings.Contains(string(body), "Custom prompt"))
+		echo := fmt.Sprintf("%s %t", request.Header.Get("Authorization"), strings.Contains(string(body), `"Custom prompt`))
 		fmt.Fprint(writer, strings.Replace(goodCompletion, "answer", echo, 1))
 	})
 	source := f.openModel(`"api_key_file":"key"`)
@@ -272,14 +213,14 @@ func TestReloadAppliesOnlyValidSettings(t *testing.T) {
 		source.lastLoadTime = source.lastLoadTime.Add(-reloadInterval)
 		reply, err := askModel(t.Context(), source)
 		require.NoError(t, err)
-		require.Equal(t, Reply{Text: []byte(expectedText), PromptVersion: expectedVersion}, reply)
+		require.Equal(t, []string{expectedText, expectedVersion}, []string{string(reply.Text), reply.PromptVersion})
 	}
 	f.writeFile("key", "rotated")
 	requireReply("Bearer rotated false", "v1")
 	f.writeFile("prompt", "{{.Narrative}}")
 	f.writeSettings(`"api_key_file":"key","prompt_file":"prompt","prompt_version":"v2"`)
 	requireReply("Bearer rotated false", "v1")
-	f.writeFile("prompt", "Custom prompt with {{len .Codes}} codes")
+	f.writeFile("prompt", byteOrderMark+"Custom prompt with {{len .Codes}} codes")
 	requireReply("Bearer rotated true", "v2")
 	f.writeFile("model.json", "{")
 	requireReply("Bearer rotated true", "v2")
@@ -287,7 +228,7 @@ func TestReloadAppliesOnlyValidSettings(t *testing.T) {
 	// A new limit applies before the next call, which may be the first of a burst.
 	f.writeSettings(`"max_concurrency":5`)
 	source.lastLoadTime = source.lastLoadTime.Add(-reloadInterval)
-	require.Equal(t, 5, source.GetHeadroom())
+	require.Equal(t, 5, source.GetCallSettings().MaxConcurrency)
 }
 
 // OpenReloadable opens no connection, so these URLs are never contacted.
@@ -300,6 +241,13 @@ func TestInvalidSettingsNameTheKeyAndNoSecret(t *testing.T) {
 		`"temperature":3`:                                    "temperature",
 		`"prompt_version":""`:                                "prompt_version",
 		`"max_concurrency":0`:                                "max_concurrency",
+		`"hedging":"yes"`:                                    "hedging",
+		`"response_format":"json"`:                           "response_format",
+		`"context_tokens":8`:                                 "context_tokens",
+		`"api_key_header":"api-key"`:                         "api_key_header",
+		`"extra_body":{"stream":true}`:                       "extra_body",
+		`"headers":{"X":"\n` + secretKey + `"}`:              "headers",
+		`"headers":{"authorization":"` + secretKey + `"}`:    "api_key_file",
 		`"max_retries":null`:                                 "max_retries",
 		`"prompt_file":"absent"`:                             "prompt_file",
 		`"api_key":"` + secretKey + `"`:                      "api_key",

@@ -1,6 +1,8 @@
 package model
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -8,9 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/net/http/httpguts"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
@@ -19,12 +24,25 @@ import (
 const SettingsVersion = 1
 
 const (
-	// defaultMaxConcurrency admits the 2,000 claims in flight at peak load without queuing.
-	defaultMaxConcurrency = 2048
-	highestMaxConcurrency = 1 << 16
-	defaultMaxRetries     = 4
-	highestMaxRetries     = 100
+	byteOrderMark = "\ufeff"
+	// maxModelNameBytes bounds the name that every vote carries.
+	maxModelNameBytes = 256
 )
+
+// The values of Settings.ResponseFormat.
+const (
+	formatStrictSchema = "json_schema"
+	formatSchema       = "json_schema_non_strict"
+	formatObject       = "json_object"
+	formatNone         = "none"
+)
+
+// responseFormats is ordered from the strongest constraint on the reply to the weakest.
+var responseFormats = []string{formatStrictSchema, formatSchema, formatObject, formatNone}
+
+// reservedBodyMembers lists the members of a request that have a setting of their own, or that
+// would change the shape of the response.
+var reservedBodyMembers = []string{"model", "messages", "temperature", "max_completion_tokens", "response_format", "stream", "n"}
 
 var (
 	promptVersionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -50,8 +68,16 @@ type Settings struct {
 	APIKeyFile string `json:"api_key_file,omitzero"`
 	// APIKeyVariable is the name of the environment variable that holds the key.
 	APIKeyVariable string `json:"api_key_env,omitzero"`
-	MaxConcurrency int64  `json:"max_concurrency,omitzero"`
-	MaxRetries     *int   `json:"max_retries,omitzero"`
+	// APIKeyHeader names a header that carries the bare key, in place of "Authorization: Bearer".
+	APIKeyHeader string `json:"api_key_header,omitzero"`
+	// Headers, Query and ExtraBody are added to every request.
+	Headers        map[string]string         `json:"headers,omitempty"`
+	Query          map[string]string         `json:"query,omitempty"`
+	ExtraBody      map[string]jsontext.Value `json:"extra_body,omitempty"`
+	ResponseFormat string                    `json:"response_format,omitzero"`
+	// ContextTokens is the size of the server's context, or 0 if it is unknown.
+	ContextTokens int `json:"context_tokens,omitzero"`
+	CallSettings
 	// AllowPlainHTTP permits an http:// URL that is not on loopback. It is off by
 	// default because claims and the key then cross the network unencrypted.
 	AllowPlainHTTP bool `json:"allow_plain_http,omitzero"`
@@ -66,8 +92,8 @@ type configuration struct {
 
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
-	settings := Settings{MaxConcurrency: defaultMaxConcurrency, MaxRetries: new(defaultMaxRetries)}
-	if err := json.Unmarshal(data, &settings, json.RejectUnknownMembers(true)); err != nil {
+	settings := Settings{ResponseFormat: formatStrictSchema, CallSettings: NewCallSettings(defaultMaxConcurrency)}
+	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &settings, json.RejectUnknownMembers(true)); err != nil {
 		return settings, err
 	}
 	return settings, settings.validateFields()
@@ -87,7 +113,7 @@ func loadConfiguration(path string) (*configuration, error) {
 		if err != nil {
 			return nil, fmt.Errorf("prompt_file: %w", err)
 		}
-		config.promptTemplate = string(text)
+		config.promptTemplate = strings.TrimPrefix(string(text), byteOrderMark)
 	}
 	config.apiKey, err = config.readAPIKey(path)
 	return config, err
@@ -112,17 +138,39 @@ func (s *Settings) validateFields() error {
 		return fmt.Errorf("max_completion_tokens must not be negative, got %d", s.MaxCompletionTokens)
 	case !promptVersionPattern.MatchString(s.PromptVersion):
 		return fmt.Errorf("prompt_version must match %s, got %q", promptVersionPattern, s.PromptVersion)
-	case s.MaxConcurrency < 1 || s.MaxConcurrency > highestMaxConcurrency:
-		return fmt.Errorf("max_concurrency must be between 1 and %d, got %d", highestMaxConcurrency, s.MaxConcurrency)
-	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:
-		return fmt.Errorf("max_retries must be between 0 and %d", highestMaxRetries)
+	case len(s.Model) > maxModelNameBytes:
+		return fmt.Errorf("model must have at most %d bytes, got %d", maxModelNameBytes, len(s.Model))
+	case !slices.Contains(responseFormats, s.ResponseFormat):
+		return fmt.Errorf("response_format must be one of %q, got %q", responseFormats, s.ResponseFormat)
+	case s.ContextTokens != 0 && s.ContextTokens < minContextTokens:
+		return fmt.Errorf("context_tokens must be at least %d, got %d", minContextTokens, s.ContextTokens)
+	case s.APIKeyHeader != "" && (!httpguts.ValidHeaderFieldName(s.APIKeyHeader) || s.APIKeyFile+s.APIKeyVariable == ""):
+		return errors.New("api_key_header must be the name of a header, and requires api_key_file or api_key_env")
 	case s.APIKeyFile != "" && s.APIKeyVariable != "":
 		return errors.New("api_key_file and api_key_env are mutually exclusive")
 	case s.APIKeyVariable != "" && !variableNamePattern.MatchString(s.APIKeyVariable):
 		// The value is not repeated, because it may be the key itself.
 		return errors.New("api_key_env must be the upper-case name of an environment variable")
 	}
-	return s.validateBaseURL()
+	return cmp.Or(s.Validate(), s.validateAdditions(), s.validateBaseURL())
+}
+
+// validateAdditions never repeats a header's value in an error, because it may be a credential.
+func (s *Settings) validateAdditions() error {
+	for name, value := range s.Headers {
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+			return fmt.Errorf("headers: the name or the value of %q is not valid in HTTP", name)
+		}
+		if strings.EqualFold(name, cmp.Or(s.APIKeyHeader, "Authorization")) {
+			return fmt.Errorf("headers must not set %q; use api_key_file or api_key_env, with api_key_header", name)
+		}
+	}
+	for _, name := range reservedBodyMembers {
+		if _, isSet := s.ExtraBody[name]; isSet {
+			return fmt.Errorf("extra_body must not set %q", name)
+		}
+	}
+	return nil
 }
 
 // validateBaseURL never repeats the URL in an error, because it may contain a credential.
@@ -160,7 +208,7 @@ func (s *Settings) readAPIKey(settingsPath string) (string, error) {
 	default:
 		return "", nil
 	}
-	if key = strings.TrimSpace(key); !apiKeyPattern.MatchString(key) {
+	if key = strings.TrimSpace(strings.TrimPrefix(key, byteOrderMark)); !apiKeyPattern.MatchString(key) {
 		return "", fmt.Errorf("%s must hold one non-empty key of printable ASCII characters", source)
 	}
 	return key, nil

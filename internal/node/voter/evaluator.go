@@ -2,78 +2,159 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
-	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
-// The reasons that a signed abstention gives, besides the values of claim.ReplyError.
 const (
-	ReasonModelTimeout    = "model_timeout"
-	ReasonModelFailed     = "model_failed"
-	ReasonFailedCheck     = "failed_check"
-	ReasonDispersalFailed = "dispersal_failed"
+	updateInterval = 250 * time.Millisecond
+	// The clock is read every updateInterval, so a gap above maxClockStep is a pause of the process.
+	maxClockStep = time.Second
+	// logInterval is the minimum time between two log lines for one abstention reason.
+	logInterval = 10 * time.Second
 )
 
-// Evaluation is what a replica intends to sign on one attempt.
-type Evaluation struct {
-	// Form is the zero value for an abstention.
-	Form             claim.Form
-	AbstentionReason string
-	PromptVersion    string
-	// Reply is the model's raw text, which is kept as the rationale.
-	Reply []byte
-}
-
-// Evaluator produces the evaluation on a claim.
+// Evaluator produces the content of a ballot.
 type Evaluator interface {
 	EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation
 }
 
-// NewEvaluator returns the honest evaluator. Whatever the model does, the evaluation is a form that
-// passes the checker or an abstention, so an honest replica never signs evidence against itself.
-func NewEvaluator(source model.Model, logger *slog.Logger) Evaluator {
-	return &modelEvaluator{source: source, logger: logger, logSampler: rate.Sometimes{Interval: 10 * time.Second}}
+// EvaluatorConfig wires a ModelEvaluator.
+type EvaluatorConfig struct {
+	Model model.Model
+	// Timeout bounds the calls for one ballot.
+	Timeout time.Duration
+	// GetProgress returns the state of an attempt's tally. It is called from many goroutines.
+	GetProgress func(attempt *Attempt) Progress
+	Logger      *slog.Logger
+	// Registerer receives the metrics; it may be nil.
+	Registerer prometheus.Registerer
 }
 
-type modelEvaluator struct {
-	source     model.Model
-	logger     *slog.Logger
-	logSampler rate.Sometimes
+// ModelEvaluator is the honest Evaluator. It is safe for concurrent use.
+type ModelEvaluator struct {
+	config      EvaluatorConfig
+	metrics     *metrics
+	logSamplers map[string]*rate.Sometimes
+	stopWorkers context.CancelFunc
+	workers     sync.WaitGroup
+
+	mutex    sync.Mutex
+	settings model.CallSettings
+	// now excludes the pauses of the process, and timeoutTime also those in which the limiter had
+	// a backlog. Both were last advanced at lastReadTime.
+	now, timeoutTime time.Duration
+	lastReadTime     time.Time
+	limiter          concurrencyLimiter
+	hedging          hedgingState
+	outage           outageDetector
 }
 
-func (a *modelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
-	subject, policy := attempt.Claim, attempt.Policy
-	reply, err := a.source.Ask(ctx, model.Call{Claim: subject, Policy: policy})
-	evaluation := Evaluation{PromptVersion: reply.PromptVersion, Reply: reply.Text}
-	if err != nil && ctx.Err() != nil {
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			a.logSampler.Do(func() {
-				a.logger.Warn("model call timed out; lower max_concurrency in model.json or raise expiry in node.json")
-			})
+// NewModelEvaluator returns an evaluator, which the caller must Close.
+func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
+	ctx, cancel := context.WithCancel(context.Background())
+	e := &ModelEvaluator{
+		config: config, logSamplers: map[string]*rate.Sometimes{}, stopWorkers: cancel,
+		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
+	}
+	for _, reason := range ListAbstentionReasons() {
+		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}
+	}
+	e.metrics = newMetrics(e)
+	e.updateState(ctx)
+	e.workers.Go(func() {
+		for delay.Sleep(ctx, delay.GetTimeToMultiple(updateInterval)) {
+			e.updateState(ctx)
 		}
-		evaluation.AbstentionReason = ReasonModelTimeout
-		return evaluation
+	})
+	return e
+}
+
+// Close waits for the evaluator's goroutines. Every call of EvaluateAttempt must have returned.
+func (e *ModelEvaluator) Close() {
+	e.stopWorkers()
+	e.workers.Wait()
+}
+
+// lockState locks e.mutex and advances the two clocks.
+func (e *ModelEvaluator) lockState() {
+	e.mutex.Lock()
+	readTime := time.Now()
+	step := min(readTime.Sub(e.lastReadTime), maxClockStep)
+	e.lastReadTime = readTime
+	e.now += step
+	if !e.limiter.isBacklogged(e.now) {
+		e.timeoutTime += step
 	}
-	if err != nil {
-		a.logSampler.Do(func() { a.logger.Warn("model call failed", "error", err) })
-		evaluation.AbstentionReason = ReasonModelFailed
-		return evaluation
+}
+
+// updateState does the work that depends on the passage of time.
+func (e *ModelEvaluator) updateState(ctx context.Context) {
+	settings := model.NewCallSettings(model.HighestMaxConcurrency)
+	if configured, ok := e.config.Model.(model.Configured); ok {
+		settings = configured.GetCallSettings()
 	}
-	form, err := claim.Canonicalize(reply.Text, policy)
-	if err != nil {
-		evaluation.AbstentionReason = err.Error()
-		return evaluation
+	e.lockState()
+	defer e.mutex.Unlock()
+	e.settings = settings
+	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
+	e.hedging.latency.consumeSamples(e.now)
+	if e.limiter.isSilent(e.now) {
+		e.outage.raiseSuspicion(e.now)
 	}
-	if facts := subject.GetFacts(); policy.Check(&facts, form) != nil {
-		evaluation.AbstentionReason = ReasonFailedCheck
-		return evaluation
+	if e.outage.startProbe(e.now) {
+		e.workers.Go(func() { e.probeEndpoint(ctx) })
 	}
-	evaluation.Form = form
+}
+
+// EvaluateAttempt implements Evaluator.
+func (e *ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
+	if !e.GetState().IsAvailable {
+		return Evaluation{AbstentionReason: ReasonModelUnavailable}
+	}
+	evaluation := e.raceCalls(ctx, attempt)
+	if evaluation.Cause != nil && ctx.Err() == nil {
+		e.logSamplers[evaluation.AbstentionReason].Do(func() {
+			e.config.Logger.Warn("the replica abstains", "claim_id", attempt.Claim.ID, "reason", evaluation.AbstentionReason, "error", evaluation.Cause)
+		})
+	}
 	return evaluation
+}
+
+// ModelState is what a node tells its peers and clients about its model.
+type ModelState struct {
+	// IsAvailable is false during an outage of the endpoint.
+	IsAvailable bool
+	// IsBacklogged is true while the endpoint works off a burst that the node accepted before it
+	// knew the endpoint's capacity. The timers of the attempts do not run meanwhile.
+	IsBacklogged bool
+	// Headroom is the number of further first ballots whose calls would start without queuing.
+	Headroom         int
+	ConcurrencyLimit int
+	MedianLatency    time.Duration
+}
+
+// GetState returns the current state.
+func (e *ModelEvaluator) GetState() ModelState {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	limit := e.limiter.getLimit()
+	return ModelState{
+		IsAvailable: !e.outage.isConfirmed, IsBacklogged: e.limiter.isBacklogged(e.now),
+		Headroom: max(0, limit-e.limiter.ballotCount), ConcurrencyLimit: limit, MedianLatency: e.hedging.latency.median,
+	}
+}
+
+// getTimeUntil returns the time that remains until deadline, which is a value of e.timeoutTime.
+func (e *ModelEvaluator) getTimeUntil(deadline time.Duration) time.Duration {
+	e.lockState()
+	defer e.mutex.Unlock()
+	return deadline - e.timeoutTime
 }

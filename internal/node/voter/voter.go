@@ -1,17 +1,23 @@
-// Package voter turns admitted attempts into votes: it asks the model, canonicalizes and checks
-// the reply, and makes the rationale durable at a quorum before it releases the vote.
 package voter
 
 import (
+	"bytes"
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	firstOrdinal  = 1
+	secondOrdinal = 2
+	// maxRuleErrorBytes bounds the text that an abstention carries.
+	maxRuleErrorBytes = 256
 )
 
 // Attempt asks for one ballot of this replica on an admitted attempt.
@@ -21,7 +27,11 @@ type Attempt struct {
 	Ordinal int
 	Claim   *claim.Claim
 	Policy  *checker.Policy
+	// Decided is closed when the ledger has decided the attempt. Voter.Start sets it.
+	Decided <-chan struct{}
 }
+
+func (a *Attempt) isSecondBallot() bool { return a.Ordinal == secondOrdinal }
 
 // Disperser stores a rationale durably at a quorum of the committee.
 type Disperser interface {
@@ -32,79 +42,93 @@ type Disperser interface {
 type Config struct {
 	Evaluator Evaluator
 	Disperser Disperser
-	// ModelTimeout bounds one call of the evaluator.
-	ModelTimeout time.Duration
 	// Deliver receives each finished vote, from many goroutines.
 	Deliver func(*wire.Vote)
 }
 
-// Voter runs one goroutine for each attempt that awaits this replica's vote.
+// Voter runs one goroutine for each ballot that the ledger has requested.
 type Voter struct {
 	config Config
 	group  sync.WaitGroup
 
 	mutex sync.Mutex
 	// tasks is nil after Close.
-	tasks map[claim.Digest]*task
+	tasks map[taskKey]*task
 
 	claimBytes atomic.Int64
 	replyBytes atomic.Int64
 }
 
+type taskKey struct {
+	subject claim.Digest
+	ordinal int
+}
+
 type task struct {
-	cancel, cancelEvaluation context.CancelFunc
+	cancel context.CancelFunc
+	// markDecided closes Attempt.Decided.
+	markDecided context.CancelFunc
 }
 
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
-	return &Voter{config: config, tasks: map[claim.Digest]*task{}}
+	return &Voter{config: config, tasks: map[taskKey]*task{}}
 }
 
-// Cancel abandons the vote on subject, if one is under way.
-func (v *Voter) Cancel(subject claim.Digest) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if running := v.tasks[subject]; running != nil {
-		v.removeTask(subject, running)
-	}
-}
-
-// Start begins the vote on an admitted attempt.
+// Start begins a ballot, unless it is already under way.
 func (v *Voter) Start(attempt *Attempt) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.tasks == nil || v.tasks[attempt.Subject] != nil {
+	key := taskKey{attempt.Subject, attempt.Ordinal}
+	if v.tasks == nil || v.tasks[key] != nil {
 		return
 	}
-	started := &task{}
-	// The contexts have no parent, whose lock and map of children would cost more than they do.
-	var ctx, evaluationContext context.Context
-	ctx, started.cancel = context.WithCancel(context.Background())
-	evaluationContext, started.cancelEvaluation = context.WithTimeout(context.Background(), v.config.ModelTimeout)
-	v.tasks[attempt.Subject] = started
-	subject := attempt.Subject
+	// The contexts share no parent, because every task would contend for the parent's mutex.
+	ctx, cancel := context.WithCancel(context.Background())
+	undecided, markDecided := context.WithCancel(context.Background())
+	started := &task{cancel: cancel, markDecided: markDecided}
+	v.tasks[key], attempt.Decided = started, undecided.Done()
 	v.group.Go(func() {
 		defer func() {
 			v.mutex.Lock()
 			defer v.mutex.Unlock()
-			v.removeTask(subject, started)
+			if v.tasks[key] == started {
+				v.removeTask(key)
+			}
 		}()
-		evaluation := v.requestEvaluation(evaluationContext, attempt)
+		evaluation := v.requestEvaluation(ctx, attempt)
 		if ctx.Err() == nil {
-			if vote := v.buildVote(ctx, subject, evaluation); ctx.Err() == nil {
+			if vote := v.buildVote(ctx, attempt, evaluation); ctx.Err() == nil {
 				v.config.Deliver(vote)
 			}
 		}
 	})
 }
 
+// MarkDecided ends the extra calls for subject. The first ballot continues, because the audit and
+// the calibration use it.
+func (v *Voter) MarkDecided(subject claim.Digest) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.removeTask(taskKey{subject, secondOrdinal})
+	if running := v.tasks[taskKey{subject, firstOrdinal}]; running != nil {
+		running.markDecided()
+	}
+}
+
+// Cancel abandons the ballots on subject that are under way.
+func (v *Voter) Cancel(subject claim.Digest) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.removeTask(taskKey{subject, firstOrdinal})
+	v.removeTask(taskKey{subject, secondOrdinal})
+}
+
 // removeTask requires v.mutex.
-func (v *Voter) removeTask(subject claim.Digest, removed *task) {
-	// In this order, evaluation that was canceled never becomes a vote.
-	removed.cancel()
-	removed.cancelEvaluation()
-	if v.tasks[subject] == removed {
-		delete(v.tasks, subject)
+func (v *Voter) removeTask(key taskKey) {
+	if running := v.tasks[key]; running != nil {
+		running.cancel()
+		delete(v.tasks, key)
 	}
 }
 
@@ -117,8 +141,8 @@ func (v *Voter) GetBacklog() (claimBytes, replyBytes int64) {
 // Close abandons all votes and waits for their goroutines.
 func (v *Voter) Close() {
 	v.mutex.Lock()
-	for subject, running := range v.tasks {
-		v.removeTask(subject, running)
+	for key := range v.tasks {
+		v.removeTask(key)
 	}
 	v.tasks = nil
 	v.mutex.Unlock()
@@ -132,8 +156,11 @@ func (v *Voter) requestEvaluation(ctx context.Context, attempt *Attempt) Evaluat
 	return v.config.Evaluator.EvaluateAttempt(ctx, attempt)
 }
 
-func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, evaluation Evaluation) *wire.Vote {
-	vote := &wire.Vote{Subject: subject[:], PromptVersion: evaluation.PromptVersion}
+func (v *Voter) buildVote(ctx context.Context, attempt *Attempt, evaluation Evaluation) *wire.Vote {
+	vote := &wire.Vote{
+		Subject: bytes.Clone(attempt.Subject[:]), Ordinal: uint32(attempt.Ordinal),
+		PromptVersion: evaluation.PromptVersion, ModelName: evaluation.ModelName, PromptDigest: evaluation.PromptDigest,
+	}
 	if size := int64(len(evaluation.Reply)); size > 0 {
 		v.replyBytes.Add(size)
 		defer v.replyBytes.Add(-size)
@@ -146,5 +173,7 @@ func (v *Voter) buildVote(ctx context.Context, subject claim.Digest, evaluation 
 	}
 	vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(evaluation.Form.Verdict), evaluation.Form.PayoutCents, evaluation.Form.ReasonCodes
 	vote.AbstentionReason = evaluation.AbstentionReason
+	rule, ruleError := evaluation.describeFailedCheck()
+	vote.FailedRule, vote.FailedRuleError = rule, strings.ToValidUTF8(ruleError[:min(len(ruleError), maxRuleErrorBytes)], "")
 	return vote
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -29,6 +30,7 @@ type fixture struct {
 	modelError    error
 	callCount     atomic.Int32
 	dispersedText atomic.Value
+	log           strings.Builder
 	votes         chan *wire.Vote
 }
 
@@ -36,7 +38,7 @@ func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 	f.callCount.Add(1)
 	select {
 	case <-time.After(time.Second):
-		return model.Reply{Text: []byte(f.reply)}, f.modelError
+		return model.Reply{Text: []byte(f.reply), ModelName: "m", PromptDigest: []byte{9}}, f.modelError
 	case <-ctx.Done():
 		return model.Reply{}, ctx.Err()
 	}
@@ -52,9 +54,11 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 	subject := &claim.Claim{Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482500, Coverage: claim.Coverage{
 		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
 	}}}
-	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Claim: subject, Policy: checker.GetDefaultPolicy()}}
+	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Ordinal: firstOrdinal, Claim: subject, Policy: checker.GetDefaultPolicy()}}
+	evaluator := NewModelEvaluator(EvaluatorConfig{Model: f, Timeout: modelTimeout, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
+	t.Cleanup(evaluator.Close)
 	f.voter = New(Config{
-		Evaluator: NewEvaluator(f, slog.New(slog.DiscardHandler)), Disperser: f, ModelTimeout: modelTimeout,
+		Evaluator: evaluator, Disperser: f,
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
@@ -71,6 +75,8 @@ func TestVoteFollowsDispersal(t *testing.T) {
 		require.EqualValues(t, claim.Approve, vote.Verdict)
 		require.EqualValues(t, 432500, vote.PayoutCents)
 		require.EqualValues(t, 7, vote.RationaleSegment)
+		require.Equal(t, "m", vote.ModelName)
+		require.Equal(t, []byte{9}, vote.PromptDigest)
 	})
 }
 
@@ -92,24 +98,48 @@ func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 			f.voter.Start(f.attempt)
 			vote := <-f.votes
 			require.Equal(t, test.expectedReason, vote.AbstentionReason)
+			require.Contains(t, f.log.String(), "reason="+test.expectedReason)
 			require.Zero(t, vote.Verdict)
 			require.Zero(t, vote.PayoutCents)
 		})
 	}
 }
 
-func TestTimeoutIsLoggedAndCancellationIsNot(t *testing.T) {
-	var output strings.Builder
-	f := newFixture(t, validReply, time.Minute)
-	evaluator := NewEvaluator(f, slog.New(slog.NewTextHandler(&output, nil)))
-	ctx, cancel := context.WithCancel(t.Context())
-	cancel()
-	evaluator.EvaluateAttempt(ctx, f.attempt)
-	require.Empty(t, output.String())
-	ctx, cancel = context.WithTimeout(t.Context(), 0)
-	defer cancel()
-	evaluator.EvaluateAttempt(ctx, f.attempt)
-	require.Contains(t, output.String(), "model call timed out")
+func TestFailedCheckNamesTheRuleAndTheError(t *testing.T) {
+	for expression, expectedError := range map[string]string{"payout_cents < 5": "", "payout_cents / (payout_cents - payout_cents) == 1": "division by zero"} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, validReply, time.Minute)
+			document := regexp.MustCompile(`"rules":\s*\[`).ReplaceAll(f.attempt.Policy.GetDocument(), []byte(`"rules":[{"name":"local_rule","expression":"`+expression+`"},`))
+			var err error
+			f.attempt.Policy, err = checker.ParsePolicy(document)
+			require.NoError(t, err)
+			f.voter.Start(f.attempt)
+			vote := <-f.votes
+			require.Equal(t, []string{ReasonFailedCheck, "local_rule", expectedError}, []string{vote.AbstentionReason, vote.FailedRule, vote.FailedRuleError})
+			require.Regexp(t, "rule local_rule.*"+expectedError, f.log.String())
+		})
+	}
+}
+
+func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, validReply, time.Minute)
+		second := *f.attempt
+		second.Ordinal = secondOrdinal
+		f.voter.Start(new(second))
+		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
+		require.EqualValues(t, revoteCallCount, f.callCount.Load())
+		synctest.Wait()
+
+		f.voter.Start(f.attempt)
+		f.voter.Start(new(second))
+		f.voter.MarkDecided(f.attempt.Subject)
+		time.Sleep(time.Minute)
+		require.Len(t, f.votes, 1)
+		vote := <-f.votes
+		require.EqualValues(t, firstOrdinal, vote.Ordinal)
+		require.EqualValues(t, claim.Approve, vote.Verdict)
+	})
 }
 
 func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
@@ -125,6 +155,7 @@ func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
 			require.Zero(t, time.Since(start))
 			time.Sleep(time.Hour)
 			require.Empty(t, f.votes)
+			require.Empty(t, f.log.String())
 			require.EqualValues(t, 1, f.callCount.Load())
 		})
 	}

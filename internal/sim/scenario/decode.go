@@ -2,9 +2,10 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
-	"reflect"
+	"regexp"
 	"strings"
 	"time"
 
@@ -23,125 +24,103 @@ type KeyError struct {
 
 func (e *KeyError) Error() string { return fmt.Sprintf("line %d: %s: %s", e.Line, e.Key, e.Problem) }
 
-// keyLines maps the path of every key and list element in a file to its line.
-type keyLines map[string]int
+// The YAML library truncates 1.5 to an integer, and reports an invalid duration without its
+// position. checkValue therefore examines the keys of these two types first.
+var (
+	durationKeyPattern = regexp.MustCompile(`\b(duration|at|from|until|ramp|rollout|min|median|p99|max|delay|jitter)$`)
+	integerKeyPattern  = regexp.MustCompile(`\b(seed|committees|slots|burst|max_\w+|\w+_bytes|(replicas|kill|wipe|start|backup|restore|pause|resume|partition)\[.*)$`)
+)
+
+// document lists the keys and values of a file in order, so that an error can name its line.
+type document []ast.Node
+
+// Visit implements ast.Visitor.
+func (d *document) Visit(node ast.Node) ast.Visitor {
+	*d = append(*d, node)
+	return d
+}
+
+func getKey(node ast.Node) string { return strings.TrimLeft(node.GetPath(), "$.") }
+
+// findLine returns 0 if the file lacks key.
+func (d document) findLine(key string) int {
+	for _, node := range d {
+		if getKey(node) == key {
+			return node.GetToken().Position.Line
+		}
+	}
+	return 0
+}
 
 // newError returns an error at the line of key or, if key has its default
 // value, at the line of its nearest ancestor in the file.
-func (lines keyLines) newError(key, format string, arguments ...any) *KeyError {
+func (d document) newError(key, format string, arguments ...any) *KeyError {
 	ancestor := key
-	for lines[ancestor] == 0 && ancestor != "" {
+	for d.findLine(ancestor) == 0 && ancestor != "" {
 		ancestor = ancestor[:max(0, strings.LastIndexAny(ancestor, ".["))]
 	}
-	if key == "" {
-		key = "document"
-	}
-	return &KeyError{Key: key, Line: max(1, lines[ancestor]), Problem: fmt.Sprintf(format, arguments...)}
+	return &KeyError{Key: cmp.Or(key, "document"), Line: max(1, d.findLine(ancestor)), Problem: fmt.Sprintf(format, arguments...)}
 }
 
-// decodeDocument decodes data over the defaults in target. It walks the syntax
-// tree because yaml.Unmarshal truncates 1.5 to an integer, reads null as a zero
-// value, and reports an invalid duration without its key or line.
-func decodeDocument(data []byte, target *Scenario) (keyLines, error) {
+// decodeDocument decodes data over the defaults in target.
+func decodeDocument(data []byte, target *Scenario) (nodes document, err error) {
 	file, err := parser.ParseBytes(bytes.TrimPrefix(data, []byte("\ufeff")), 0)
-	if err != nil {
-		if positioned, ok := errors.AsType[yaml.Error](err); ok {
-			return nil, fmt.Errorf("line %d: %s", positioned.GetToken().Position.Line, positioned.GetMessage())
-		}
-		return nil, err
-	}
-	if len(file.Docs) > 1 {
+	switch {
+	case err != nil:
+		return nil, nodes.locateError(err)
+	case len(file.Docs) > 1:
 		return nil, fmt.Errorf("file has %d YAML documents; expected 1", len(file.Docs))
+	case len(file.Docs) == 0 || file.Docs[0].Body == nil:
+		return nil, nil
 	}
-	lines := keyLines{}
-	if len(file.Docs) == 0 || file.Docs[0].Body == nil {
-		return lines, nil
-	}
-	return lines, lines.decodeNode(file.Docs[0].Body, "", reflect.ValueOf(target).Elem())
-}
-
-func (lines keyLines) decodeNode(node ast.Node, key string, target reflect.Value) error {
-	switch node.Type() {
-	case ast.AnchorType, ast.AliasType, ast.TagType:
-		return lines.newError(key, "YAML anchors, aliases and tags are not supported")
-	case ast.NullType:
-		return lines.newError(key, "has no value")
-	}
-	switch target.Kind() {
-	case reflect.Pointer:
-		target.Set(reflect.New(target.Type().Elem()))
-		return lines.decodeNode(node, key, target.Elem())
-	case reflect.Struct:
-		return lines.decodeMapping(node, key, target)
-	case reflect.Slice:
-		return lines.decodeSequence(node, key, target)
-	default:
-		return lines.decodeScalar(node, key, target)
-	}
-}
-
-func (lines keyLines) decodeMapping(node ast.Node, key string, target reflect.Value) error {
-	mapping, ok := node.(ast.MapNode)
-	if !ok {
-		return lines.newError(key, "must be a mapping")
-	}
-	for entry := mapping.MapRange(); entry.Next(); {
-		name := entry.Key().GetToken()
-		childKey := strings.TrimPrefix(key+"."+name.Value, ".")
-		lines[childKey] = name.Position.Line
-		field, ok := findField(target, name.Value)
-		if !ok {
-			return lines.newError(childKey, "unknown key")
+	ast.Walk(&nodes, file.Docs[0].Body)
+	for _, node := range nodes {
+		if err := nodes.checkValue(node); err != nil {
+			return nil, err
 		}
-		if err := lines.decodeNode(entry.Value(), childKey, field); err != nil {
-			return err
+	}
+	return nodes, nodes.locateError(yaml.NodeToValue(file.Docs[0].Body, target, yaml.Strict()))
+}
+
+func (d document) checkValue(node ast.Node) error {
+	key := getKey(node)
+	switch node := node.(type) {
+	case *ast.AnchorNode, *ast.AliasNode, *ast.TagNode:
+		return d.newError(key, "YAML anchors, aliases and tags are not supported")
+	case *ast.NullNode:
+		return d.newError(key, "has no value")
+	case *ast.FloatNode:
+		if integerKeyPattern.MatchString(key) {
+			return d.newError(key, "must have type int, got %v", node.Value)
+		}
+	case *ast.MappingValueNode:
+		key, text := getKey(node.Value), node.Value.GetToken().Value
+		if duration, err := time.ParseDuration(text); (err != nil || duration < 0) && durationKeyPattern.MatchString(key) {
+			return d.newError(key, "must be a non-negative duration such as 500ms or 2s, got %q", text)
 		}
 	}
 	return nil
 }
 
-func findField(target reflect.Value, name string) (reflect.Value, bool) {
-	for _, field := range reflect.VisibleFields(target.Type()) {
-		if !field.Anonymous && field.Tag.Get("yaml") == name {
-			return target.FieldByIndex(field.Index), true
-		}
-	}
-	return reflect.Value{}, false
-}
-
-func (lines keyLines) decodeSequence(node ast.Node, key string, target reflect.Value) error {
-	sequence, ok := node.(*ast.SequenceNode)
+// locateError adds the line, and the key if d has it, to an error of the YAML library.
+func (d document) locateError(err error) error {
+	positioned, ok := errors.AsType[yaml.Error](err)
 	if !ok {
-		return lines.newError(key, "must be a list")
+		return err
 	}
-	target.Set(reflect.MakeSlice(target.Type(), len(sequence.Values), len(sequence.Values)))
-	for index, element := range sequence.Values {
-		elementKey := formatElementKey(key, index)
-		lines[elementKey] = element.GetToken().Position.Line
-		if err := lines.decodeNode(element, elementKey, target.Index(index)); err != nil {
-			return err
+	problem := positioned.GetMessage()
+	if mismatch, ok := errors.AsType[*yaml.TypeError](err); ok {
+		problem = fmt.Sprintf("must have type %s, got %q", mismatch.DstType, mismatch.Token.Value)
+	}
+	for _, node := range d {
+		if entry, ok := node.(*ast.MappingValueNode); ok && entry.Key.GetToken() == positioned.GetToken() {
+			return d.newError(getKey(entry.Value), "unknown key")
+		}
+		if node.GetToken() == positioned.GetToken() {
+			return d.newError(getKey(node), "%s", problem)
 		}
 	}
-	return nil
+	return fmt.Errorf("line %d: %s", positioned.GetToken().Position.Line, problem)
 }
 
 func formatElementKey(key string, index int) string { return fmt.Sprintf("%s[%d]", key, index) }
-
-func (lines keyLines) decodeScalar(node ast.Node, key string, target reflect.Value) error {
-	if _, ok := node.(ast.ScalarNode); !ok {
-		return lines.newError(key, "must be a scalar")
-	}
-	text := node.GetToken().Value
-	if duration, ok := reflect.TypeAssert[*time.Duration](target.Addr()); ok {
-		var err error
-		if *duration, err = time.ParseDuration(text); err != nil || *duration < 0 {
-			return lines.newError(key, "must be a non-negative duration such as 500ms or 2s, got %q", text)
-		}
-		return nil
-	}
-	isInteger := target.CanInt() || target.CanUint()
-	if (isInteger && node.Type() != ast.IntegerType) || yaml.NodeToValue(node, target.Addr().Interface()) != nil {
-		return lines.newError(key, "must have type %s, got %q", target.Type(), text)
-	}
-	return nil
-}

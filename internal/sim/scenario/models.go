@@ -1,6 +1,10 @@
 package scenario
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
 
 // Models describes the simulated models of one committee.
 type Models struct {
@@ -9,6 +13,8 @@ type Models struct {
 	SharedDivergence float64  `yaml:"shared_divergence"`
 	Defaults         Profile  `yaml:"defaults"`
 	Families         []Family `yaml:"families"`
+	// Settings holds the keys of model.json that also apply to a simulated model.
+	Settings model.CallSettings `yaml:"settings"`
 }
 
 // Profile holds the parameters of a family's answers.

@@ -8,6 +8,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 // Scenario is a validated scenario file with its defaults applied.
@@ -100,6 +102,7 @@ func GetDefault() *Scenario {
 		},
 		Models: Models{
 			RationaleBytes: 20000,
+			Settings:       model.NewCallSettings(model.HighestMaxConcurrency),
 			Defaults: Profile{
 				Divergence: 0.03, Correlation: 0.5, AmountJitter: 0.004, PromptVersion: "v1", ErrorPersistence: 1,
 				Latency: Latency{Min: 500 * time.Millisecond, Median: 2 * time.Second, P99: 8 * time.Second, Max: 8 * time.Second},
@@ -130,11 +133,11 @@ func Load(path string) (*Scenario, error) {
 // Parse decodes and validates a scenario. An error names the key and its line.
 func Parse(data []byte) (*Scenario, error) {
 	parsed := GetDefault()
-	lines, err := decodeDocument(data, parsed)
+	nodes, err := decodeDocument(data, parsed)
 	if err != nil {
 		return nil, err
 	}
-	checks := validator{scenario: parsed, lines: lines}
+	checks := validator{scenario: parsed, nodes: nodes}
 	if err := checks.validateScenario(); err != nil {
 		return nil, err
 	}

@@ -12,6 +12,9 @@ import (
 func TestEveryScenarioFileLoads(t *testing.T) {
 	paths, err := filepath.Glob("../../../scenarios/*.yaml")
 	require.NoError(t, err)
+	modelPaths, err := filepath.Glob("../../../scenarios/models/*.yaml")
+	require.NoError(t, err)
+	paths = append(paths, modelPaths...)
 	require.NotEmpty(t, paths)
 	for _, path := range paths {
 		loaded, err := Load(path)
@@ -65,32 +68,33 @@ events:
 
 func TestErrorsNameKeyAndLine(t *testing.T) {
 	for document, expected := range map[string]string{
-		"load:\n  rat: 5":                          "line 3: load.rat: unknown key",
-		"load:\n  rate: fast":                      "line 3: load.rate: must have type float64",
-		"load:\n\n  rate: -1":                      "line 4: load.rate: must be between",
-		"load: {rate: .nan}":                       "line 2: load.rate: must be between",
-		"load: {max_in_flight: 1.5}":               "line 2: load.max_in_flight: must have type int",
-		"load: {retry_aborted: 3}":                 "line 2: load.retry_aborted: must have type bool",
-		"load: {zipf_exponent: 1}":                 "line 2: load.zipf_exponent",
-		"load: {duplicate_fraction: 0.99}":         "line 2: load: duplicate_fraction",
-		"load: 5":                                  "line 2: load: must be a mapping",
-		"seed: -1":                                 "line 2: seed: must have type uint64",
-		"seed:":                                    "line 2: seed: has no value",
-		"seed: &anchor 1":                          "line 2: seed: YAML anchors",
-		"name: again":                              `line 2: mapping key "name" already defined`,
-		"duration: 120":                            "line 2: duration: must be a non-negative duration",
-		"duration: 0s":                             "line 2: duration: must be positive",
-		"---\nseed: 2":                             "2 YAML documents",
-		"models:\n  defaults: {divergence: 3}":     "line 3: models.defaults.divergence",
-		"models: {defaults: {outage: true}}":       "line 2: models.defaults.outage: unknown key",
-		"models: {families: []}":                   "line 2: models.families: must define",
-		"models:\n  families:\n  - name: a":        "line 4: models.families[0].temperatures",
-		"models: {defaults: {latency: {p99: 1s}}}": "line 2: models.defaults.latency",
+		"load:\n  rat: 5":                                          "line 3: load.rat: unknown key",
+		"load:\n  rate: fast":                                      "line 3: load.rate: must have type float64",
+		"load:\n\n  rate: -1":                                      "line 4: load.rate: must be between",
+		"load: {rate: .nan}":                                       "line 2: load.rate: must be between",
+		"load: {max_in_flight: 1.5}":                               "line 2: load.max_in_flight: must have type int",
+		"load: {retry_aborted: 3}":                                 "line 2: load.retry_aborted: must have type bool",
+		"load: {zipf_exponent: 1}":                                 "line 2: load.zipf_exponent",
+		"load: {duplicate_fraction: 0.99}":                         "line 2: load: duplicate_fraction",
+		"models: {settings: {hedging: on}}":                        "line 2: models.settings: hedging must be one of",
+		"load: 5":                                                  "line 2: load: int was used where mapping is expected",
+		"seed: -1":                                                 "line 2: seed: cannot unmarshal -1",
+		"seed:":                                                    "line 2: seed: has no value",
+		"seed: &anchor 1":                                          "line 2: seed: YAML anchors",
+		"name: again":                                              `line 2: mapping key "name" already defined`,
+		"duration: 120":                                            "line 2: duration: must be a non-negative duration",
+		"duration: 0s":                                             "line 2: duration: must be positive",
+		"---\nseed: 2":                                             "2 YAML documents",
+		"models:\n  defaults: {divergence: 3}":                     "line 3: models.defaults.divergence",
+		"models: {defaults: {outage: true}}":                       "line 2: models.defaults.outage: unknown key",
+		"models: {families: []}":                                   "line 2: models.families: must define",
+		"models:\n  families:\n  - name: a":                        "line 4: models.families[0].temperatures",
+		"models: {defaults: {latency: {p99: 1s}}}":                 "line 2: models.defaults.latency",
 		"adversaries:\n- {replicas: [13], behavior: flip}":         "line 3: adversaries[0].replicas[0]: must be between 0 and 12",
 		"adversaries:\n- {replicas: [1], behavior: lie}":           "line 3: adversaries[0].behavior",
 		"events:\n- {at: 1s}":                                      "line 3: events[0]: must have exactly one",
 		"events:\n- {at: 1s, burst: 1, heal: true}":                "line 3: events[0]: must have exactly one",
-		"events:\n- {at: 1s, kill: 3}":                             "line 3: events[0].kill: must be a list",
+		"events:\n- {at: 1s, kill: 3}":                             "line 3: events[0].kill: int was used where sequence is expected",
 		"events:\n- {at: 1s, set_family: {name: z}}":               "line 3: events[0].set_family.name",
 		"events:\n- {at: 1s, partition: [[0, 1], [1]]}":            "line 3: events[0].partition: lists replica 1 twice",
 		"events:\n- {at: 2s, kill: [1]}\n- {at: 1s, wipe: [1]}":    "line 4: events[1].wipe: node 1 is running",

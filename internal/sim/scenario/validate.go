@@ -26,13 +26,13 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,31}$`)
 // validator retains the first failed requirement.
 type validator struct {
 	scenario *Scenario
-	lines    keyLines
+	nodes    document
 	err      error
 }
 
 func (v *validator) requireCondition(condition bool, key, format string, arguments ...any) {
 	if !condition && v.err == nil {
-		v.err = v.lines.newError(key, format, arguments...)
+		v.err = v.nodes.newError(key, format, arguments...)
 	}
 }
 
@@ -73,6 +73,8 @@ func (v *validator) validateModels(models *Models) {
 	requireRange(v, "models.rationale_bytes", models.RationaleBytes, 0, maxRationaleBytes)
 	requireRange(v, "models.shared_divergence", models.SharedDivergence, 0, 1)
 	v.requireCondition(models.SharedDivergence == 0 || len(models.Families) >= 2, "models.shared_divergence", "requires at least 2 families")
+	settingsError := models.Settings.Validate()
+	v.requireCondition(settingsError == nil, "models.settings", "%v", settingsError)
 	v.validateProfile("models.defaults", models.Defaults)
 	replicaCount := len(v.scenario.ListReplicas())
 	for index, family := range models.Families {

@@ -28,7 +28,7 @@ func (v *validator) validateEvents() {
 	states := make(map[int]nodeState)
 	for _, index := range order {
 		event, eventKey := &events[index], formatElementKey("events", index)
-		actions := slices.DeleteFunc(slices.Clone(actionKeys), func(action string) bool { return v.lines[eventKey+"."+action] == 0 })
+		actions := slices.DeleteFunc(slices.Clone(actionKeys), func(action string) bool { return v.nodes.findLine(eventKey+"."+action) == 0 })
 		if len(actions) != 1 {
 			v.requireCondition(false, eventKey, "must have exactly one of the keys %s; has %d", strings.Join(actionKeys, ", "), len(actions))
 			return

@@ -22,8 +22,8 @@ type simulatedModel struct {
 	slots *semaphore.Weighted
 }
 
-// NewModel returns the model of replica. Each call waits for DrawLatency and
-// returns raw text with the meaning of DrawAnswer. The wording
+// NewModel returns the model of replica. Each call waits for DrawCallLatency and
+// returns raw text with the meaning of DrawCallAnswer. The wording
 // differs between calls, as it does with a real model.
 func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 	simulated := &simulatedModel{sampler: w, replica: replica, clock: clock}
@@ -34,12 +34,11 @@ func (w *Sampler) NewModel(replica int, clock Clock) model.Model {
 }
 
 func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
-	subject := call.Claim
-	facts, elapsed, variant := subject.GetFacts(), m.clock(), rand.Uint64()
-	answer := m.sampler.DrawAnswer(&facts, m.replica, elapsed)
-	reply := model.Reply{PromptVersion: answer.PromptVersion}
+	facts, elapsed, variant := call.Claim.GetFacts(), m.clock(), rand.Uint64()
+	answer := m.sampler.DrawCallAnswer(&facts, m.replica, elapsed, call.Index)
+	reply := model.Reply{PromptVersion: answer.PromptVersion, ModelName: "simulated"}
 	if m.sampler.replicas[m.replica].timeline.getParameters(elapsed).isInOutage {
-		return reply, ErrOutage
+		return reply, &model.EndpointError{Cause: ErrOutage, IsTransient: true}
 	}
 	if m.slots != nil {
 		if err := m.slots.Acquire(ctx, 1); err != nil {
@@ -47,10 +46,12 @@ func (m *simulatedModel) Ask(ctx context.Context, call model.Call) (model.Reply,
 		}
 		defer m.slots.Release(1)
 	}
-	if !delay.Sleep(ctx, m.sampler.DrawLatency(&facts, m.replica, elapsed)) {
+	if !delay.Sleep(ctx, m.sampler.DrawCallLatency(&facts, m.replica, elapsed, call.Index)) {
 		return reply, ctx.Err()
 	}
 	// Rendering follows the wait, so a call in flight holds no rationale in memory.
 	reply.Text = m.sampler.RenderReply(&facts, answer, variant)
 	return reply, nil
 }
+
+func (m *simulatedModel) GetCallSettings() model.CallSettings { return m.sampler.callSettings }

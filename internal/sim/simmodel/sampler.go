@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
@@ -50,6 +51,7 @@ type Sampler struct {
 	sharedDivergence float64
 	rationaleBytes   int
 	familyCount      int
+	callSettings     model.CallSettings
 	replicas         []replicaModel
 }
 
@@ -68,6 +70,7 @@ func NewSampler(s *scenario.Scenario) *Sampler {
 		sharedDivergence: s.Models.SharedDivergence,
 		rationaleBytes:   s.Models.RationaleBytes,
 		familyCount:      len(s.Models.Families),
+		callSettings:     s.Models.Settings,
 	}
 	for familyIndex, family := range s.Models.Families {
 		temperatures := slices.Sorted(slices.Values(family.Temperatures))

@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -21,7 +23,10 @@ import (
 	"github.com/lorvane/quorate/internal/transport/httpserver"
 )
 
-const maxRequestBytes = 1 << 20
+const (
+	maxRequestBytes     = 1 << 20
+	rememberedCallCount = 1 << 17
+)
 
 type message struct {
 	Role    string `json:"role"`
@@ -39,13 +44,23 @@ type object = map[string]any
 type server struct {
 	models  map[string]model.Model
 	listing []object
+
+	mutex sync.Mutex
+	// callCounts numbers the repeated requests for one attempt, so that a hedge gets its own draws.
+	callCounts *simplelru.LRU[callKey, int]
+}
+
+type callKey struct {
+	modelName, claimID string
+	attempt            int
 }
 
 // NewHandler serves /v1/chat/completions and /v1/models. The model "replica-N"
 // answers as replica N of s, and reads the claim from the last message.
 func NewHandler(s *scenario.Scenario, clock simmodel.Clock) http.Handler {
 	sampler := simmodel.NewSampler(s)
-	handler := &server{models: make(map[string]model.Model)}
+	callCounts, _ := simplelru.NewLRU[callKey, int](rememberedCallCount, nil) // It fails only on a size below 1.
+	handler := &server{models: make(map[string]model.Model), callCounts: callCounts}
 	for replica := range s.ListReplicas() {
 		name := fmt.Sprintf("replica-%d", replica)
 		handler.models[name] = sampler.NewModel(replica, clock)
@@ -89,15 +104,13 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusNotFound, "model_not_found", fmt.Sprintf("model must be replica-0 to replica-%d", len(s.models)-1))
 		return
 	}
-	// Escapes can extend a valid claim beyond claim.MaxBytes; formatting removes them.
-	content := jsontext.Value(request.Messages[len(request.Messages)-1].Content)
-	_ = content.Format() // claim.Parse reports invalid JSON.
-	subject, err := claim.Parse(content)
+	subject, err := parseQuotedClaim(request.Messages[len(request.Messages)-1].Content)
 	if err != nil {
 		writeError(writer, http.StatusBadRequest, "invalid_claim", "the content of the last message must be a claim as JSON: "+err.Error())
 		return
 	}
-	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy()})
+	callIndex := s.countCall(callKey{request.Model, subject.ID, subject.Attempt})
+	reply, err := replicaModel.Ask(httpRequest.Context(), model.Call{Claim: subject, Policy: checker.GetDefaultPolicy(), Index: callIndex})
 	if err != nil {
 		writeError(writer, http.StatusServiceUnavailable, "outage", err.Error())
 		return
@@ -110,6 +123,29 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 			"message": object{"role": "assistant", "content": string(reply.Text), "refusal": nil},
 		}},
 	})
+}
+
+// parseQuotedClaim removes the history context and the escapes, both of which claim.Parse could refuse.
+func parseQuotedClaim(content string) (*claim.Claim, error) {
+	var members map[string]jsontext.Value
+	if err := json.Unmarshal([]byte(content), &members); err != nil {
+		return nil, err
+	}
+	delete(members, "history")
+	encoded, err := json.Marshal(members)
+	if err != nil {
+		return nil, err
+	}
+	return claim.Parse(encoded)
+}
+
+// countCall returns the number of earlier calls with the same key.
+func (s *server) countCall(key callKey) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	count, _ := s.callCounts.Get(key)
+	s.callCounts.Add(key, count+1)
+	return count
 }
 
 func writeError(writer http.ResponseWriter, status int, code, text string) {

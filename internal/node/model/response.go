@@ -1,0 +1,133 @@
+package model
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+// SimulatorFingerprint is the system_fingerprint of every reply of `quorate sim serve`.
+const SimulatorFingerprint = "quorate-simulator"
+
+const (
+	// maxResponseBytes leaves room for JSON escapes and for reasoning text beside the reply.
+	maxResponseBytes = 16 * claim.MaxReplyBytes
+	// A model under constrained decoding may finish its object and then emit whitespace until the
+	// token limit. A reply that ends in minPaddingBytes of whitespace has lost nothing else.
+	minPaddingBytes = 64
+)
+
+// The errors of a call whose HTTP request succeeded.
+var (
+	ErrRefused         = errors.New("model refused to answer")
+	ErrEmptyResponse   = errors.New("model response has no content")
+	ErrMultipleChoices = errors.New("model response has more than one choice")
+	ErrIncomplete      = errors.New("model response has a finish_reason that does not mark a complete reply")
+	ErrInvalidResponse = fmt.Errorf("model response is not a JSON chat completion of at most %d bytes", maxResponseBytes)
+	ErrSimulator       = errors.New("model endpoint is the simulator, but cluster.json does not mark the cluster as simulated")
+)
+
+// The values of finish_reason, in lower case, for a complete reply and for a failure of the server.
+var (
+	completeFinishReasons = []string{"stop", "", "end", "eos", "eos_token", "end_turn", "stop_sequence", "complete", "completed"}
+	failedFinishReasons   = []string{"error", "abort", "insufficient_system_resource"}
+)
+
+// completion is the body of a response.
+type completion struct {
+	Error             any    `json:"error"`
+	SystemFingerprint string `json:"system_fingerprint"`
+	Choices           []struct {
+		Error        any    `json:"error"`
+		FinishReason string `json:"finish_reason"`
+		Message      struct {
+			Content contentParts `json:"content"`
+			Refusal string       `json:"refusal"`
+		} `json:"message"`
+	} `json:"choices"`
+	Usage struct {
+		PromptTokens     int `json:"prompt_tokens"`
+		CompletionTokens int `json:"completion_tokens"`
+	} `json:"usage"`
+}
+
+type contentPart struct {
+	Type    string `json:"type"`
+	Text    string `json:"text"`
+	Refusal string `json:"refusal"`
+}
+
+// contentParts is the content of a message, which is either a string or an array of parts.
+type contentParts []contentPart
+
+// UnmarshalJSONFrom implements json.UnmarshalerFrom.
+func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() == '"' {
+		*c = contentParts{{Type: "text"}}
+		return json.UnmarshalDecode(decoder, &(*c)[0].Text)
+	}
+	return json.UnmarshalDecode(decoder, (*[]contentPart)(c))
+}
+
+// decodeResponse ignores the Content-Type, which some proxies set wrongly. A proxy that has sent the
+// status 200 to keep the connection open reports a later failure in the body, or sends no body.
+func (e *endpoint) decodeResponse(response *http.Response, body []byte) (*completion, error) {
+	var decoded completion
+	err := json.Unmarshal(body, &decoded, jsontext.AllowInvalidUTF8(true))
+	switch {
+	case response.StatusCode >= http.StatusMultipleChoices || decoded.Error != nil:
+		return nil, e.newStatusError(response, decoded.Error)
+	case len(body) == maxResponseBytes:
+		return nil, ErrInvalidResponse
+	case err != nil:
+		return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
+	case len(decoded.Choices) == 0:
+		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
+	case decoded.Choices[0].Error != nil:
+		return nil, e.newStatusError(response, decoded.Choices[0].Error)
+	case slices.Contains(failedFinishReasons, strings.ToLower(decoded.Choices[0].FinishReason)):
+		return nil, &EndpointError{Cause: fmt.Errorf("%w: %q", ErrIncomplete, decoded.Choices[0].FinishReason), IsTransient: true}
+	}
+	return &decoded, nil
+}
+
+// extractText joins the text parts of the only choice. It skips the parts that hold reasoning.
+func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
+	choice := &c.Choices[0]
+	var builder strings.Builder
+	refusal := choice.Message.Refusal
+	for _, part := range choice.Message.Content {
+		switch part.Type {
+		case "text", "output_text":
+			builder.WriteString(part.Text)
+		case "refusal":
+			refusal = part.Refusal
+		}
+	}
+	text, finishReason := builder.String(), strings.ToLower(choice.FinishReason)
+	paddingBytes := len(text) - len(strings.TrimRightFunc(text, unicode.IsSpace))
+	isComplete := slices.Contains(completeFinishReasons, finishReason) || finishReason == "length" && paddingBytes >= minPaddingBytes
+	switch {
+	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
+		return nil, &EndpointError{Cause: ErrSimulator}
+	case len(c.Choices) > 1:
+		return nil, ErrMultipleChoices
+	case max(len(text), len(refusal)) > claim.MaxReplyBytes:
+		return nil, claim.ErrReplyTooLarge
+	case refusal != "":
+		return []byte(refusal), ErrRefused
+	case !isComplete:
+		return []byte(text), fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
+	case paddingBytes == len(text):
+		return nil, ErrEmptyResponse
+	}
+	return []byte(text), nil
+}

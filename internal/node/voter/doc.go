@@ -1,0 +1,15 @@
+// Package voter turns the ledger's requests for ballots into votes. The Voter runs one task for each
+// ballot, and the ModelEvaluator decides when to call the model for it.
+//
+// The package maintains these invariants:
+//
+//   - A vote is a form that passes the checker, or an abstention. Whatever its model does, an honest
+//     replica therefore never signs evidence against itself.
+//   - A vote is released only after a quorum has stored its rationale.
+//   - When several calls race for one ballot, the first valid reply wins, whatever it says. The
+//     model never sees another replica's answer.
+//   - Hedges and calls for second ballots are extra calls. They share one budget, never wait for the
+//     concurrency limit, are not retried, end at the decision and never signal an outage.
+//   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.
+//   - Time in which the process is paused counts toward no timeout and no latency.
+package voter

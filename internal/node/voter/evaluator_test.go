@@ -1,0 +1,255 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+const (
+	testTimeout  = 20 * time.Second
+	peakInterval = 90 * time.Millisecond
+)
+
+// loadFixture is one evaluator on the simulated model of a scenario. No attempt is ever decided.
+type loadFixture struct {
+	*ModelEvaluator
+	model.Configured
+	source model.Model
+	// intercept may replace a call with an error.
+	intercept func(ctx context.Context, call model.Call) error
+
+	ballots                                                sync.WaitGroup
+	startedCount, answeredCount, extraCount, inFlightCount atomic.Int64
+}
+
+func runWithLoadFixture(t *testing.T, document string, test func(t *testing.T, f *loadFixture)) {
+	parsed, err := scenario.Parse([]byte(document))
+	require.NoError(t, err)
+	parsed.Models.RationaleBytes = 0
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		f := &loadFixture{source: simmodel.NewSampler(parsed).NewModel(0, func() time.Duration { return time.Since(start) })}
+		f.Configured = f.source.(model.Configured)
+		f.ModelEvaluator = NewModelEvaluator(EvaluatorConfig{
+			Model: f, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
+			GetProgress: func(*Attempt) Progress { return Progress{MissingCount: 9, OutstandingCount: 9} },
+		})
+		defer f.Close()
+		defer f.ballots.Wait()
+		test(t, f)
+	})
+}
+
+func (f *loadFixture) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	if call.Index > 0 {
+		f.extraCount.Add(1)
+	}
+	f.inFlightCount.Add(1)
+	defer f.inFlightCount.Add(-1)
+	if f.intercept != nil {
+		if err := f.intercept(ctx, call); err != nil {
+			return model.Reply{}, err
+		}
+	}
+	return f.source.Ask(ctx, call)
+}
+
+func (f *loadFixture) evaluateBallot(ordinal int) Evaluation {
+	index := f.startedCount.Add(1)
+	evaluation := f.EvaluateAttempt(context.Background(), &Attempt{
+		Subject: claim.Digest{byte(index)}, Ordinal: ordinal, Claim: simmodel.GenerateClaim(1, uint64(index), 0), Policy: checker.GetDefaultPolicy(),
+	})
+	if evaluation.AbstentionReason == "" {
+		f.answeredCount.Add(1)
+	}
+	return evaluation
+}
+
+// offerLoad offers one ballot every interval. As a client does, it drops those beyond the headroom.
+func (f *loadFixture) offerLoad(interval, duration time.Duration) {
+	for range duration / interval {
+		if f.GetState().Headroom > 0 {
+			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		}
+		time.Sleep(interval)
+	}
+}
+
+func (f *loadFixture) offerBurst() { f.offerLoad(time.Microsecond, 2000*time.Microsecond) }
+
+func (f *loadFixture) requireAnsweredShare(t *testing.T, minShare float64) {
+	t.Helper()
+	f.ballots.Wait()
+	require.GreaterOrEqual(t, float64(f.answeredCount.Load())/float64(f.startedCount.Load()), minShare)
+}
+
+func TestBurstOnAQueuingEndpointIsAnswered(t *testing.T) {
+	for _, warmUp := range []time.Duration{0, 30 * time.Second} {
+		runWithLoadFixture(t, "models: {defaults: {slots: 64}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(peakInterval, warmUp)
+			f.offerBurst()
+			f.offerLoad(peakInterval, 20*time.Second)
+			require.True(t, f.GetState().IsBacklogged)
+			require.Zero(t, f.GetState().Headroom)
+			f.offerLoad(peakInterval, 90*time.Second)
+			f.requireAnsweredShare(t, 0.995)
+			require.False(t, f.GetState().IsBacklogged)
+			require.InDelta(t, 160, f.GetState().ConcurrencyLimit, 96, "the limit fills the slots, and a further burst is refused")
+		})
+	}
+}
+
+func TestBurstOnARejectingEndpointIsAnswered(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(context.Context, model.Call) error {
+			if f.inFlightCount.Load() > 64 {
+				return &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
+			}
+			return nil
+		}
+		for range 2000 {
+			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		}
+		for range 60 {
+			time.Sleep(time.Second)
+			require.True(t, f.GetState().IsAvailable)
+		}
+		require.InDelta(t, 64, f.GetState().ConcurrencyLimit, 2)
+		f.requireAnsweredShare(t, 0.995)
+		time.Sleep(limitLifetime + time.Second)
+		require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit)
+	})
+}
+
+func TestHedgingKeepsTheGoodputOfASaturatedEndpoint(t *testing.T) {
+	// 64 slots serve a call every 37 ms.
+	for _, interval := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
+		answeredCounts := map[string]float64{}
+		for _, hedging := range []string{"off", "balanced", "fast"} {
+			runWithLoadFixture(t, "models: {defaults: {slots: 64}, settings: {hedging: "+hedging+"}}", func(t *testing.T, f *loadFixture) {
+				f.offerLoad(interval, time.Minute)
+				warmUpCount := f.answeredCount.Load()
+				f.offerLoad(interval, 2*time.Minute)
+				answeredCounts[hedging] = float64(f.answeredCount.Load() - warmUpCount)
+				f.requireAnsweredShare(t, 0.99)
+			})
+		}
+		t.Log(interval, answeredCounts)
+		require.Greater(t, answeredCounts["off"], 0.9*120*27)
+		require.Greater(t, min(answeredCounts["balanced"], answeredCounts["fast"]), 0.95*answeredCounts["off"])
+	}
+}
+
+func TestSlowModelIsNeitherLimitedNorUnavailable(t *testing.T) {
+	for _, document := range []string{
+		"models: {defaults: {latency: {min: 18s, median: 18s, p99: 18s, max: 18s}}}",
+		"models: {defaults: {latency: {median: 3s, max: 18s}}}",
+		"events: [{at: 10s, set_family: {name: a, latency: {min: 12s, median: 12s, p99: 12s, max: 12s}}}]",
+	} {
+		runWithLoadFixture(t, document, func(t *testing.T, f *loadFixture) {
+			f.offerLoad(peakInterval, time.Minute)
+			f.offerBurst()
+			f.requireAnsweredShare(t, 0.999)
+			require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit, document)
+		})
+	}
+}
+
+func TestCeilingQueuesFirstCallsAndRefusesExtraOnes(t *testing.T) {
+	runWithLoadFixture(t, "models: {settings: {max_concurrency: 3}}", func(t *testing.T, f *loadFixture) {
+		require.Equal(t, 3, f.GetState().Headroom)
+		for range 5 {
+			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, f.inFlightCount.Load())
+		require.Zero(t, f.GetState().Headroom)
+		require.Equal(t, ReasonNoCallBudget, f.evaluateBallot(secondOrdinal).AbstentionReason)
+		f.ballots.Wait()
+		require.EqualValues(t, 5, f.answeredCount.Load())
+		require.Equal(t, 3, f.GetState().Headroom)
+	})
+}
+
+func TestSecondBallotsStayWithinTheBudget(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		for range 100 {
+			f.evaluateBallot(firstOrdinal)
+			require.Empty(t, f.evaluateBallot(secondOrdinal).AbstentionReason)
+		}
+		require.InDelta(t, baseBudget+100*hedgeSchedules[model.HedgingBalanced].extraCallsPerBallot, f.extraCount.Load(), 2)
+	})
+}
+
+func TestOutageIsDetectedAndEndedByProbes(t *testing.T) {
+	failAtOnce := func(isTransient, isRateLimited bool) func(context.Context) error {
+		return func(context.Context) error {
+			return &model.EndpointError{Cause: errors.New("failure"), IsTransient: isTransient, IsRateLimited: isRateLimited}
+		}
+	}
+	for name, test := range map[string]struct {
+		failCall      func(context.Context) error
+		detectionTime time.Duration
+	}{
+		"503":      {failAtOnce(true, false), 3 * time.Second},
+		"401":      {failAtOnce(false, false), 3 * time.Second},
+		"429":      {failAtOnce(true, true), 11 * time.Second},
+		"no reply": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, time.Minute},
+	} {
+		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+			var isDown atomic.Bool
+			f.intercept = func(ctx context.Context, _ model.Call) error {
+				if isDown.Load() {
+					return test.failCall(ctx)
+				}
+				return nil
+			}
+			f.offerLoad(peakInterval, 10*time.Second)
+			isDown.Store(true)
+			f.offerLoad(peakInterval, test.detectionTime)
+			require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason, name)
+			isDown.Store(false)
+			time.Sleep(test.detectionTime + 8*time.Second)
+			require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason, name)
+			require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit, name)
+		})
+	}
+}
+
+func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(_ context.Context, call model.Call) error {
+			if call.Claim == probeClaim {
+				return nil
+			}
+			return &model.EndpointError{Cause: errors.New("HTTP 400")}
+		}
+		for range 300 {
+			require.Equal(t, ReasonModelFailed, f.evaluateBallot(firstOrdinal).AbstentionReason)
+			time.Sleep(peakInterval)
+		}
+	})
+}
+
+func TestPauseOfTheProcessDoesNotCountTowardTimeouts(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		// Without its workers, the evaluator reads no clock, as in a paused process.
+		f.Close()
+		time.Sleep(3 * time.Minute)
+		require.Equal(t, testTimeout-maxClockStep, f.getTimeUntil(testTimeout))
+	})
+}
