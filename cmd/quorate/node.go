@@ -36,7 +36,12 @@ simulated cluster that has no model.json uses the simulator.`,
 					s.Seed = seed
 				}
 			}
-			options, err := launch.NewNodeOptions(config, s, launch.NewClock(command.Context(), loadStartPath))
+			var options node.Options
+			if config.Cluster.Simulated || s != nil {
+				options, err = launch.NewNodeOptions(config, s, launch.NewClock(command.Context(), loadStartPath))
+			} else {
+				options, err = node.LoadOptions(config)
+			}
 			if err != nil {
 				return err
 			}

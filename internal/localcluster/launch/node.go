@@ -1,40 +1,30 @@
 package launch
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
-	"os"
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node"
-	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/adversary"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
-// NewNodeOptions selects the model of a node: the endpoint in its model.json, or else the
-// simulator. s may be nil, which selects the default answer model.
+// NewNodeOptions selects the model of a node in a simulated cluster: the endpoint in its model.json,
+// or else the simulator. s may be nil, which selects the default answer model.
 func NewNodeOptions(config *deployment.NodeConfig, s *scenario.Scenario, clock simmodel.Clock) (node.Options, error) {
-	options := node.Options{Config: config, DataDirectory: deployment.GetDataDirectory(config.Directory), Logger: slog.Default()}
 	if s == nil {
 		s = newDefaultScenario(config.Cluster)
 	} else if err := CheckScenario(config.Cluster, s); err != nil {
+		return node.Options{}, err
+	}
+	options, err := node.LoadOptions(config)
+	if err != nil || options.Model != nil {
 		return options, err
 	}
 	sampler := simmodel.NewSampler(s)
-	_, err := os.Lstat(config.GetModelPath())
-	switch {
-	case !errors.Is(err, fs.ErrNotExist):
-		options.Model, err = model.OpenReloadable(config.GetModelPath(), config.Cluster.Simulated)
-		return options, err
-	case !config.Cluster.Simulated:
-		return options, fmt.Errorf("%s is missing, and cluster %s does not accept simulated models", config.GetModelPath(), config.Cluster.ID)
-	}
 	options.Model = sampler.NewModel(config.Replica, clock)
 	options.Hooks = adversary.NewHooks(s, config, sampler, clock)
 	return options, nil

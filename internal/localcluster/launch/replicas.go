@@ -1,8 +1,9 @@
-// Package launch connects a deployment to its models: endpoints in production, and the simulator
-// and its adversaries in a simulated cluster.
+// Package launch describes the models of a new deployment, and gives the nodes of a simulated
+// cluster their simulated models and adversaries.
 package launch
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -45,7 +46,7 @@ func LoadModels(path string) ([]deployment.ReplicaOptions, error) {
 		return nil, err
 	}
 	var file modelsFile
-	if err := json.Unmarshal(content, &file, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	var replicas []deployment.ReplicaOptions
@@ -72,7 +73,7 @@ func (f *modelFamily) listReplicas() ([]deployment.ReplicaOptions, error) {
 	for _, temperature := range f.Temperatures {
 		settings := f.Settings
 		settings.Version, settings.Temperature = cmp.Or(settings.Version, model.SettingsVersion), temperature
-		content, err := json.Marshal(settings, jsontext.WithIndent("  "))
+		content, err := json.Marshal(settings, json.Deterministic(true), jsontext.WithIndent("  "))
 		if err != nil {
 			return nil, err
 		}
