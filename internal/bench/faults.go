@@ -39,14 +39,16 @@ type recovery struct {
 type faultPlayer struct {
 	*run
 	stopped, paused map[int]bool
-	partition       [][]int
-	outages         []history.Outage
-	recoveries      []*recovery
-	readinessProbes sync.WaitGroup
+	// unavailableFamilies holds the families whose models are in an outage.
+	unavailableFamilies map[string]bool
+	partition           [][]int
+	outages             []history.Outage
+	recoveries          []*recovery
+	readinessProbes     sync.WaitGroup
 }
 
 func newFaultPlayer(r *run) *faultPlayer {
-	player := &faultPlayer{run: r, stopped: map[int]bool{}, paused: map[int]bool{}}
+	player := &faultPlayer{run: r, stopped: map[int]bool{}, paused: map[int]bool{}, unavailableFamilies: map[string]bool{}}
 	player.updateOutages(0)
 	return player
 }
@@ -57,13 +59,17 @@ func (p *faultPlayer) playEvents(ctx context.Context) error {
 	defer p.readinessProbes.Wait()
 	defer cancel()
 	for _, event := range p.Scenario.Events {
-		if !isFault(event) {
-			continue
-		}
 		if !p.sleepUntil(ctx, event.At) {
 			break
 		}
 		appliedAt := p.getOffset()
+		if change := event.SetFamily; change != nil && change.Outage != nil {
+			p.unavailableFamilies[change.Name] = *change.Outage
+			p.updateOutages(appliedAt)
+		}
+		if !isFault(event) {
+			continue
+		}
 		description, err := p.applyEvent(event)
 		if err != nil {
 			return fmt.Errorf("%s at %s: %w", description, event.At, err)
@@ -150,10 +156,10 @@ func (p *faultPlayer) trackRecovery(ctx context.Context, event *recovery, starte
 }
 
 // isInOutage reports whether some committee has more than f replicas that are Byzantine,
-// stopped, paused or outside the best side of the partition.
+// stopped, paused, without a model or outside the best side of the partition.
 func (p *faultPlayer) isInOutage() bool {
 	byzantine, size := p.listByzantine(), p.getCommitteeSize()
-	sides := p.partition
+	replicas, sides := p.Scenario.ListReplicas(), p.partition
 	if sides == nil {
 		sides = [][]int{nil}
 	}
@@ -163,7 +169,8 @@ func (p *faultPlayer) isInOutage() bool {
 			correctCount := 0
 			for node := p.toNode(committee, 0); node < p.toNode(committee, size); node++ {
 				isReachable := slices.Contains(side, node) || !slices.Contains(partitioned, node)
-				if isReachable && !p.stopped[node] && !p.paused[node] && !byzantine[p.toReplica(node)] {
+				hasModel := !p.unavailableFamilies[replicas[node%size].Family]
+				if isReachable && hasModel && !p.stopped[node] && !p.paused[node] && !byzantine[p.toReplica(node)] {
 					correctCount++
 				}
 			}

@@ -110,6 +110,9 @@ func (r *run) buildClaim(next arrival) *claim.Claim {
 	subject.ID = r.formatClaimID(next.originalIndex)
 	if next.kind == amendmentArrival {
 		subject.ID += "~" + strconv.FormatUint(next.number, 10)
+		// The default policy approves an amendment only for the loss of its original.
+		original := simmodel.GenerateClaim(r.Scenario.Seed, next.originalIndex, 0)
+		subject.LossDate, subject.Coverage = original.LossDate, original.Coverage
 	}
 	return subject
 }
@@ -118,7 +121,13 @@ func (r *run) submitArrival(ctx context.Context, next arrival) {
 	subject := r.buildClaim(next)
 	decision := r.submitAttempt(ctx, subject, next.scheduledAt)
 	retriesAborts := r.Scenario.Load.RetryAborted && next.kind != duplicateArrival
-	for retriesAborts && decision != nil && !decision.IsCommit() && subject.Attempt < r.target.policy.GetMaxAttempts() {
+	for disagreementCount := 0; retriesAborts && decision != nil && !decision.IsCommit() && subject.Attempt < claim.MaxAttempt; {
+		if decision.IsDisagreement() {
+			disagreementCount++
+		}
+		if disagreementCount >= r.target.policy.GetMaxAttempts() {
+			break
+		}
 		subject.Attempt++
 		decision = r.submitAttempt(ctx, subject, r.getOffset())
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/bench/history"
+	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
@@ -29,7 +30,9 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		if attempt.Decision.Outcome == claim.SemanticCommit {
 			isMismatch = !decision.Agree(&committed, &reference, policy)
 			modelLatency := findDecidingLatency(sampler, rule, policy, membership.GetSize(), attempt)
-			overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
+			if !r.mayDependOnExtraCall(sampler, attempt, modelLatency) {
+				overheads = append(overheads, attempt.DecidedAt-attempt.ScheduledAt-modelLatency)
+			}
 		}
 		if isMismatch {
 			report.ReferenceMismatches++
@@ -37,6 +40,20 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 		}
 	}
 	report.Overhead = computePercentiles(overheads)
+}
+
+// mayDependOnExtraCall reports whether a hedge or a second ballot may have decided attempt, whose
+// first calls would have taken modelLatency. The draws do not determine the model time then.
+func (r *run) mayDependOnExtraCall(sampler *simmodel.Sampler, attempt *history.Attempt, modelLatency time.Duration) bool {
+	latency, hedging := r.Scenario.Models.Defaults.Latency, r.Scenario.Models.Settings.Hedging
+	// A fast hedge starts at once, and a balanced one after the median latency.
+	if hedging == model.HedgingFast && modelLatency > latency.Min || hedging == model.HedgingBalanced && modelLatency > latency.Median+latency.Min {
+		return true
+	}
+	committed := attempt.Decision.GetForm()
+	return slices.ContainsFunc(attempt.Decision.Supporters, func(replica int) bool {
+		return !decision.Agree(new(sampler.DrawAnswer(attempt.Facts, replica, attempt.SentAt).Form), &committed, r.target.policy)
+	})
 }
 
 // findDecidingLatency returns the model latency of the vote that decided a semantic commit. That

@@ -21,13 +21,20 @@ const (
 type monitoredNode struct{ metricsAddress, dataDirectory string }
 
 // counters holds the cumulative metrics of one node, or their sum.
-type counters struct{ cpuSeconds, leaderTimeouts, consensusBytes, rationaleBytes float64 }
+type counters struct {
+	cpuSeconds, leaderTimeouts, consensusBytes, rationaleBytes float64
+	modelCalls, modelSeconds, revotes, writtenBytes            float64
+}
 
 func (c *counters) addIncrease(from, to counters) {
 	c.cpuSeconds += to.cpuSeconds - from.cpuSeconds
 	c.leaderTimeouts += to.leaderTimeouts - from.leaderTimeouts
 	c.consensusBytes += to.consensusBytes - from.consensusBytes
 	c.rationaleBytes += to.rationaleBytes - from.rationaleBytes
+	c.modelCalls += to.modelCalls - from.modelCalls
+	c.modelSeconds += to.modelSeconds - from.modelSeconds
+	c.revotes += to.revotes - from.revotes
+	c.writtenBytes += to.writtenBytes - from.writtenBytes
 }
 
 // Resources holds the largest value of each gauge among the nodes.
@@ -141,13 +148,14 @@ func scrapeMetrics(ctx context.Context, httpClient *http.Client, address string)
 	if err != nil || response.StatusCode != http.StatusOK {
 		return nil
 	}
-	getValue := func(name, labelValue string) float64 {
+	// An empty labelValue selects the sum over all label values.
+	getValue := func(name, labelValue string) (sum float64) {
 		for _, metric := range families[name].GetMetric() {
 			if labelValue == "" || metric.GetLabel()[0].GetValue() == labelValue {
-				return metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+				sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
 			}
 		}
-		return 0
+		return sum
 	}
 	return &sample{
 		counters{
@@ -155,6 +163,10 @@ func scrapeMetrics(ctx context.Context, httpClient *http.Client, address string)
 			leaderTimeouts: getValue("quorate_leader_timeouts_total", ""),
 			consensusBytes: getValue("quorate_sent_bytes_total", "consensus"),
 			rationaleBytes: getValue("quorate_sent_bytes_total", "rationale"),
+			modelCalls:     getValue("quorate_model_calls_total", ""),
+			modelSeconds:   getValue("quorate_model_seconds_total", ""),
+			revotes:        getValue("quorate_revotes_total", ""),
+			writtenBytes:   getValue("quorate_disk_written_bytes_total", ""),
 		},
 		Resources{
 			RSSBytes:        int64(getValue("process_resident_memory_bytes", "")),

@@ -28,6 +28,7 @@ type Report struct {
 	Undecided       int                       `json:"undecided"`
 	Refused         map[string]int            `json:"refused"`
 	AbortReasons    map[claim.AbortReason]int `json:"abort_reasons"`
+	PayableFraction float64                   `json:"payable_fraction"`
 
 	DecidedPerSecond        float64     `json:"decided_per_second"`
 	Latency                 Percentiles `json:"latency_ms"`
@@ -45,15 +46,19 @@ type Report struct {
 	Recalibrations      []Recalibration  `json:"recalibrations"`
 	StandingChanges     []StandingChange `json:"standing_changes"`
 
-	LeaderTimeouts         *float64        `json:"leader_timeouts"`
-	CPUPerClaim            *float64        `json:"cpu_ms_per_claim"`
-	NodeCores              *float64        `json:"node_cores"`
-	ClientCPUPerClaim      *float64        `json:"client_cpu_ms_per_claim"`
-	DiskBytesPerClaim      *float64        `json:"disk_bytes_per_claim"`
-	ConsensusBytesPerClaim *float64        `json:"consensus_bytes_per_claim"`
-	RationaleBytesPerClaim *float64        `json:"rationale_bytes_per_claim"`
-	MaxRSSBytes            *float64        `json:"max_rss_bytes"`
-	Resources              *ResourceReport `json:"resources"`
+	LeaderTimeouts           *float64        `json:"leader_timeouts"`
+	CPUPerClaim              *float64        `json:"cpu_ms_per_claim"`
+	NodeCores                *float64        `json:"node_cores"`
+	ClientCPUPerClaim        *float64        `json:"client_cpu_ms_per_claim"`
+	DiskBytesPerClaim        *float64        `json:"disk_bytes_per_claim"`
+	ConsensusBytesPerClaim   *float64        `json:"consensus_bytes_per_claim"`
+	RationaleBytesPerClaim   *float64        `json:"rationale_bytes_per_claim"`
+	DiskWrittenBytesPerClaim *float64        `json:"disk_written_bytes_per_claim"`
+	ModelCallsPerClaim       *float64        `json:"model_calls_per_claim"`
+	ModelSecondsPerClaim     *float64        `json:"model_seconds_per_claim"`
+	Revotes                  *float64        `json:"revotes"`
+	MaxRSSBytes              *float64        `json:"max_rss_bytes"`
+	Resources                *ResourceReport `json:"resources"`
 
 	Checked    Checked             `json:"checked"`
 	Violations []history.Violation `json:"violations"`
@@ -125,6 +130,11 @@ func (r *run) buildReport(violations []history.Violation, usage usage, recoverie
 	decided := attempts[:countDecidedBefore(attempts, history.Never)]
 	report.Submitted, report.Undecided = len(attempts), len(attempts)-len(decided)
 	report.addOutcomes(decided)
+	claimIDs := map[string]bool{}
+	for _, attempt := range attempts {
+		claimIDs[attempt.Facts.ID] = true
+	}
+	report.PayableFraction = float64(report.SemanticCommits) / float64(max(1, len(claimIDs)))
 	report.addTimes(decided, r.Scenario.Duration, recoveries)
 	report.addReads(r.recorder.GetReads()[:final.loadReadCount], r.Scenario.Duration)
 	report.addUsage(usage, len(decided))
@@ -227,6 +237,10 @@ func (report *Report) addUsage(usage usage, decidedCount int) {
 	report.NodeCores = new(roundFigure(usage.increase.cpuSeconds / usage.elapsed.Seconds()))
 	report.ConsensusBytesPerClaim = divideByClaims(usage.increase.consensusBytes)
 	report.RationaleBytesPerClaim = divideByClaims(usage.increase.rationaleBytes)
+	report.DiskWrittenBytesPerClaim = divideByClaims(usage.increase.writtenBytes)
+	report.ModelCallsPerClaim = divideByClaims(usage.increase.modelCalls)
+	report.ModelSecondsPerClaim = divideByClaims(usage.increase.modelSeconds)
+	report.Revotes = &usage.increase.revotes
 	report.MaxRSSBytes = new(float64(usage.peak.RSSBytes))
 	report.Resources = &ResourceReport{First: usage.first, Max: usage.peak, Last: usage.last}
 }

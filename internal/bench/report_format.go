@@ -42,6 +42,7 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("verdict commits", "%s", report.FormatShare(report.VerdictCommits))
 	writeRow("aborts", "%s %s", report.FormatShare(report.Aborts), formatCounts(report.AbortReasons))
 	writeRow("undecided", "%d", report.Undecided)
+	writeRow("payable", "%.2f%% of the claim IDs", 100*report.PayableFraction)
 	if len(report.Refused) > 0 {
 		writeRow("refused", "%s", formatCounts(report.Refused))
 	}
@@ -68,7 +69,10 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("leader timeouts", "%s", formatFigure("%.0f", report.LeaderTimeouts, 1))
 	writeRow("CPU per claim", "nodes %s (%s), load generator %s",
 		formatFigure("%.2f ms", report.CPUPerClaim, 1), formatFigure("%.2f cores", report.NodeCores, 1), formatFigure("%.2f ms", report.ClientCPUPerClaim, 1))
-	writeRow("bytes per claim", "disk %s, consensus %s, rationale %s", formatFigure("%.1f KB", report.DiskBytesPerClaim, 1e3),
+	writeRow("model use", "%s and %s per claim; %s",
+		formatFigure("%.1f calls", report.ModelCallsPerClaim, 1), formatFigure("%.1f s", report.ModelSecondsPerClaim, 1), formatFigure("%.0f second ballots", report.Revotes, 1))
+	writeRow("bytes per claim", "disk %s (%s written), consensus %s, rationale %s",
+		formatFigure("%.1f KB", report.DiskBytesPerClaim, 1e3), formatFigure("%.1f KB", report.DiskWrittenBytesPerClaim, 1e3),
 		formatFigure("%.1f KB", report.ConsensusBytesPerClaim, 1e3), formatFigure("%.1f KB", report.RationaleBytesPerClaim, 1e3))
 	if resources := report.Resources; resources != nil {
 		first, peak, last := resources.First, resources.Max, resources.Last

@@ -42,8 +42,8 @@ func (r *Recorder) Check(timeline Timeline) []Violation {
 
 func (r *Recorder) checkHistory(history *claimHistory) {
 	slices.SortFunc(history.decisions, func(a, b *Decision) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	for _, decision := range history.decisions {
-		r.checkDecision(decision)
+	for index, decision := range history.decisions {
+		r.checkDecision(decision, history.decisions[:index])
 	}
 	r.checkRefusals(history)
 	// Order is defined only if the decisions form one sequence.

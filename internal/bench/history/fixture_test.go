@@ -15,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -137,8 +138,8 @@ func (f *fixture) signBlock(author int, items ...[]byte) *block.Block {
 }
 
 func (f *fixture) recordExclusion(replica int, firstItem, secondItem string) {
-	evidence := record.NewBlockEquivocation(f.signBlock(replica, []byte(firstItem)).Header, f.signBlock(replica, []byte(secondItem)).Header)
-	entry := record.Entry{Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: replica, Evidence: *evidence}}
+	proof := evidence.NewBlockEquivocation(f.signBlock(replica, []byte(firstItem)).Header, f.signBlock(replica, []byte(secondItem)).Header)
+	entry := record.Entry{Kind: record.KindExclusion, Exclusion: &record.Exclusion{Replica: replica, Evidence: *proof}}
 	f.RecordEvent(&verify.Event{Record: entry, Certificate: f.certifyRecord(entry)})
 }
 
@@ -151,19 +152,19 @@ func (f *fixture) decideWithAudit() (*Decision, *verify.AuditBundle) {
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})
 	bundle := &verify.AuditBundle{Version: verify.AuditVersion, Claim: subject, Policy: policy.GetDocument()}
 	var input decision.Input
-	var voteHashes [][32]byte
+	var voteHashes []decision.BallotDigests
 	for replica := range f.nodes {
 		signed := f.signBlock(replica, item)
-		auditVote, err := verify.NewAuditVote(record.NewVoteProof(signed.Header, signed.Items, 0), false)
+		auditVote, err := evidence.NewAuditVote(evidence.NewVoteProof(signed.Header, signed.Items, 0), false)
 		require.NoError(f.t, err)
 		auditVote.SetRationale(rationale)
 		bundle.Votes = append(bundle.Votes, auditVote)
-		input.Ballots = append(input.Ballots, decision.Ballot{Cast: true, Form: verify.ParseVoteForm(vote)})
-		voteHashes = append(voteHashes, sha256.Sum256(item))
+		input.Ballots = append(input.Ballots, decision.Ballot{Cast: true, Form: decision.ParseForm(vote)})
+		voteHashes = append(voteHashes, decision.BallotDigests{First: sha256.Sum256(item)})
 	}
-	bundle.Inputs = verify.NewAuditInputs(input)
+	bundle.Inputs = evidence.NewAuditInputs(input)
 	bundle.Result = *f.certifyDecision(subject, 1, func(decided *claim.Decision) {
-		decided.Supporters, decided.VotesDigest = []int{0, 1, 2, 3}, verify.ComputeVotesDigest(input, voteHashes)
+		decided.Supporters, decided.VotesDigest = []int{0, 1, 2, 3}, decision.ComputeVotesDigest(input, voteHashes)
 	})
 	return f.recordDecided(subject, 0, &bundle.Result), bundle
 }

@@ -196,7 +196,7 @@ func (r *Recorder) RecordAudit(saved *Decision, bundle *verify.AuditBundle) {
 	if audited := r.RecordResult(&bundle.Result); audited != saved {
 		r.addViolation(1, "invalid_audit", "the audit bundle of %s holds %s", saved, audited)
 	}
-	for _, vote := range bundle.Votes {
+	for _, vote := range bundle.ListBallots() {
 		_, isPresent := vote.GetRationale()
 		isByzantine := r.assumptions.Byzantine[Replica{saved.Position.Committee, vote.Replica}]
 		if !isPresent && !isByzantine && vote.Answer.RationaleDigest != "" {

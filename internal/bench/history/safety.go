@@ -20,7 +20,22 @@ func (r *Recorder) checkPositions() {
 	}
 }
 
-func (r *Recorder) checkDecision(decision *Decision) {
+// buildHistoryContext derives what the rules saw from the submitted claims behind the earlier
+// decisions of a history. It leaves OwedCents at 0, because a simulated decision owes nothing.
+func (r *Recorder) buildHistoryContext(claimID string, earlier []*Decision) (context claim.HistoryContext) {
+	for _, decision := range earlier {
+		if attempt := r.attempts[decision.ClaimDigest]; attempt != nil && decision.ClaimID != claimID {
+			context.Previous = attempt.Facts.GetSummary()
+			if !attempt.Facts.IsAmendment() {
+				context.Original = context.Previous
+			}
+		}
+	}
+	return context
+}
+
+// checkDecision takes the earlier decisions of the same history, sorted by sequence.
+func (r *Recorder) checkDecision(decision *Decision, earlier []*Decision) {
 	if r.isFeedComplete && !decision.isInFeed {
 		r.addViolation(1, "lost_decision", "%s was saved, but the feed lacks it after the run", decision)
 	}
@@ -29,7 +44,9 @@ func (r *Recorder) checkDecision(decision *Decision) {
 		r.addViolation(1, "unsubmitted_content", "%s has digest %s, which was refused or never submitted", decision, decision.ClaimDigest)
 		return
 	}
-	if err := checkForm(decision, attempt.Facts, r.policies[decision.PolicyDigest]); err != nil {
+	facts := *attempt.Facts
+	facts.History = r.buildHistoryContext(decision.ClaimID, earlier)
+	if err := checkForm(decision, &facts, r.policies[decision.PolicyDigest]); err != nil {
 		r.addViolation(2, "failed_check", "%s: %v", decision, err)
 	}
 	if threshold := r.thresholds[decision.Position.Committee]; decision.IsCommit() && countDistinct(decision.Supporters) < threshold {

@@ -1,0 +1,6 @@
+# Every commit needs all nine remaining replicas, so one slip needs a second ballot.
+name: four-dead
+seed: 32
+duration: 180s
+events:
+  - {at: 0s, kill: [3, 6, 9, 12]}
