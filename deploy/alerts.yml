@@ -46,6 +46,11 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} abstains on more than 20% of claims."}
+      - alert: QuorateNodeHalted
+        expr: quorate_halted == 1
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The log of {{ $labels.instance }} lacks or contradicts a certified checkpoint."}
       - alert: QuorateNodeNotReady
         expr: quorate_ready == 0 or up{job="quorate-node"} == 0
         for: 5m

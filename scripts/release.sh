@@ -14,7 +14,7 @@ for platform in ${PLATFORMS:-linux/amd64 linux/arm64 darwin/amd64 darwin/arm64};
   name="quorate-$version-${platform/\//-}"
   mkdir "$staging_directory/$name"
   CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} \
-    go build -trimpath -ldflags "-s -w -X main.version=$version" -o "$staging_directory/$name/quorate" ./cmd/quorate
+    go build -trimpath -ldflags "-s -w -X github.com/lorvane/quorate/internal/config/buildinfo.ReleaseVersion=$version" -o "$staging_directory/$name/quorate" ./cmd/quorate
   # The docs tell users to start from the default policy and prompt, at these paths.
   tar -cf - LICENSE README.md CHANGELOG.md deploy docs examples scenarios \
     checker/default_policy.json internal/node/model/default_prompt.tmpl | tar -xf - -C "$staging_directory/$name"

@@ -52,7 +52,9 @@ func TestStoredDocumentsVerify(t *testing.T) {
 func TestStoredClusterResumes(t *testing.T) {
 	for _, fixture := range listFiles(t, "testdata", "v*") {
 		t.Run(filepath.Base(fixture), func(t *testing.T) {
-			c := startStoredCluster(t, filepath.Join(fixture, deploymentName))
+			t.Parallel()
+			c := loadStoredCluster(t, fixture)
+			startNodes(c, 0, 1, 2, 3)
 			service := c.NewClient()
 			for _, path := range listFiles(t, fixture, documentsName, "audit-*.json") {
 				var stored verify.AuditBundle
@@ -76,10 +78,19 @@ func TestStoredClusterResumes(t *testing.T) {
 	}
 }
 
-// startStoredCluster runs a copy of the deployment on the ports of a new test cluster.
-func startStoredCluster(t *testing.T, source string) *testcluster.Cluster {
+func startNodes(c *testcluster.Cluster, indexes ...int) {
+	for _, index := range indexes {
+		c.StartNode(index)
+	}
+	for _, index := range indexes {
+		c.WaitUntilNodeReady(index)
+	}
+}
+
+// loadStoredCluster returns a stopped copy of the fixture's deployment on the ports of a test cluster.
+func loadStoredCluster(t *testing.T, fixture string) *testcluster.Cluster {
 	directory := filepath.Join(t.TempDir(), deploymentName)
-	require.NoError(t, os.CopyFS(directory, os.DirFS(source)))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, deploymentName))))
 	// Git does not keep the mode of the key files.
 	require.NoError(t, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {
@@ -104,12 +115,8 @@ func startStoredCluster(t *testing.T, source string) *testcluster.Cluster {
 	for index, stored := range nodes {
 		// The nodes keep the stored cluster.json, because its addresses are part of every snapshot.
 		stored.ListenAddress, stored.MetricsAddress = c.Nodes[index].ListenAddress, c.Nodes[index].MetricsAddress
-		stored.PeerAddresses = addresses
+		stored.PeerAddresses, stored.ColdStartWait = addresses, time.Second
 		c.Nodes[index] = stored
-		c.StartNode(index)
-	}
-	for index := range nodes {
-		c.WaitUntilNodeReady(index)
 	}
 	return c
 }

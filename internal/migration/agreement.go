@@ -1,0 +1,138 @@
+package migration
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// agreement is one node's part in choosing the cut. It signs one checkpoint and keeps the
+// signature only in memory, so restarting the nodes resolves a split. A second note can then exist,
+// but only one of the two can be adopted by enough nodes to certify anything further.
+type agreement struct {
+	*source
+	// statuses holds the newest status of each replica that has replied. own is one of them.
+	statuses map[int]*wire.MigrationStatus
+	own      *wire.MigrationStatus
+	// ownHeader is the header of this node's highest block.
+	ownHeader *wire.BlockHeader
+	// conversionError is the reason why the node's own cut is not a candidate, if it is not.
+	conversionError error
+}
+
+func newAgreement(old *source) (*agreement, error) {
+	own := &wire.MigrationStatus{Cut: old.cut, MinLogSize: old.cut.LogSize, Candidates: make([]string, old.getMembership().GetSize())}
+	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own}
+	if old.manifest.ImportedLogSize != nil {
+		// An interrupted state transfer leaves records without their archive entries.
+		own.Cut = nil
+	}
+	var err error
+	if a.ownHeader, err = old.readHeader(uint32(old.config.Replica)); err != nil {
+		return nil, err
+	}
+	return a, a.recordStatus(old.config.Replica, own)
+}
+
+func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) error {
+	previous := a.statuses[replica]
+	a.statuses[replica] = status
+	if a.provesRollback(status.RequesterHeader) {
+		// This node's own log no longer shows what it may have signed.
+		a.own.MinLogSize = max(a.own.MinLogSize, status.MinLogSize)
+	}
+	if status.Cut == nil || status.Cut.EqualVT(previous.GetCut()) {
+		return nil
+	}
+	converted, err := a.convertCut(status.Cut)
+	if err == nil {
+		a.own.Candidates[replica] = string(converted.checkpoint.FormatText())
+	} else if !errors.Is(err, errUnavailable) {
+		return err
+	} else if status == a.own {
+		a.conversionError = err
+	}
+	return nil
+}
+
+// provesRollback reports whether header is of a block that this node signed and no longer has.
+func (a *agreement) provesRollback(header *wire.BlockHeader) bool {
+	if header == nil || int(header.Author) != a.config.Replica ||
+		cmp.Or(cmp.Compare(header.Epoch, a.ownHeader.Epoch), cmp.Compare(header.Round, a.ownHeader.Round)) <= 0 {
+		return false
+	}
+	_, err := block.VerifyHeader(header, a.findMembership(header.Epoch))
+	return err == nil
+}
+
+// signCandidate signs the best candidate, if there is one and the node has not signed yet.
+func (a *agreement) signCandidate() {
+	if chosen := chooseCandidate(a.statuses, a.own.MinLogSize, a.getMembership()); chosen != "" && a.own.Signature == nil {
+		a.own.SignedCandidate, a.own.Signature = chosen, ed25519.Sign(a.config.Key, []byte(chosen))
+	}
+}
+
+// chooseCandidate returns the furthest cut that f+1 nodes have converted, so that it is genuine,
+// provided that a quorum may sign it. It returns "" otherwise.
+func chooseCandidate(statuses map[int]*wire.MigrationStatus, minLogSize uint64, membership *cluster.Membership) (chosen string) {
+	converterCounts := map[string]int{}
+	for _, status := range statuses {
+		for _, text := range slices.Compact(slices.Sorted(slices.Values(status.Candidates))) {
+			converterCounts[text]++
+		}
+	}
+	var furthest checkpoint.Checkpoint
+	for _, text := range slices.Sorted(maps.Keys(converterCounts)) {
+		candidate, err := checkpoint.ParseText([]byte(text))
+		if err == nil && converterCounts[text] > membership.GetSize()-membership.GetQuorum() &&
+			cmp.Or(cmp.Compare(candidate.Size, furthest.Size), cmp.Compare(candidate.CommitIndex, furthest.CommitIndex)) > 0 {
+			chosen, furthest = text, candidate
+		}
+	}
+	signerCount := 0
+	for _, status := range statuses {
+		if len(status.Candidates) > 0 && status.MinLogSize <= furthest.Size {
+			signerCount++
+		}
+	}
+	if signerCount < membership.GetQuorum() || furthest.Size < minLogSize {
+		return ""
+	}
+	return chosen
+}
+
+// findCertificate assembles the note of the migration, or takes it from a peer, or returns nil. A
+// peer could offer the note of any later snapshot, so f+1 nodes must name the same checkpoint.
+func (a *agreement) findCertificate() []byte {
+	membership := a.getMembership()
+	notes, witnessCounts := map[checkpoint.Checkpoint][]byte{}, map[checkpoint.Checkpoint]int{}
+	signatures := map[checkpoint.Checkpoint]map[int][]byte{}
+	for replica, status := range a.statuses {
+		text := []byte(status.SignedCandidate)
+		if certified, err := a.verifyNote(status.Certificate); err == nil {
+			notes[certified] = status.Certificate
+			witnessCounts[certified]++
+		} else if signed, err := checkpoint.ParseText(text); err == nil && signing.VerifyMessage(membership.Keys[replica], text, status.Signature) {
+			if witnessCounts[signed]++; signatures[signed] == nil {
+				signatures[signed] = map[int][]byte{}
+			}
+			if signatures[signed][replica] = status.Signature; len(signatures[signed]) == membership.GetQuorum() {
+				notes[signed] = checkpoint.Assemble(signed, membership, signatures[signed])
+			}
+		}
+	}
+	for certified, note := range notes {
+		if witnessCounts[certified] > membership.GetSize()-membership.GetQuorum() {
+			return note
+		}
+	}
+	return nil
+}

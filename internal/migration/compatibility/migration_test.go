@@ -1,0 +1,91 @@
+package compatibility
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// loadedFixture was killed under load. Node 1 died half a second before the others.
+const loadedFixture = "testdata/v1-loaded"
+
+// TestMigrationKeepsEverythingThatClientsSaw starts without node 3, so the quorum needs the signature
+// of the node that is behind. Node 3 then migrates after its peers.
+func TestMigrationKeepsEverythingThatClientsSaw(t *testing.T) {
+	t.Parallel()
+	c := loadStoredCluster(t, loadedFixture)
+	startNodes(c, 0, 1, 2)
+	startNodes(c, 3)
+	c.StopNode(0)
+	c.StopNode(2)
+	startNodes(c, 2)
+	// The replacement of node 3 recorded its address, so this client reaches only the other nodes.
+	startNodes(c, 0)
+	service, ctx := c.NewClient(), t.Context()
+
+	decided := waitForAdmittedClaims(t, service)
+	for line := range bytes.Lines(readFile(t, loadedFixture+"/results.jsonl")) {
+		var saved verify.Result
+		require.NoError(t, json.Unmarshal(line, &saved))
+		require.Equal(t, saved.Certificate.Record, decided[saved.Decision.ClaimID].Certificate.Record)
+		require.Equal(t, saved.Certificate.Index, decided[saved.Decision.ClaimID].Certificate.Index)
+	}
+	verifier, err := verify.New(c.Config)
+	require.NoError(t, err)
+	newDecisionCount := 0
+	for claimID, result := range decided {
+		bundle, err := service.GetAudit(ctx, claimID)
+		require.NoError(t, err, claimID)
+		require.NoError(t, verifier.VerifyAudit(bundle), claimID)
+		require.Empty(t, bundle.ListMissingRationales(), claimID)
+		if result.Decision.RulesVersion != 0 {
+			newDecisionCount++
+		}
+	}
+	require.Positive(t, newDecisionCount, "the fixture must have attempts in flight")
+
+	var firstPage struct {
+		Cursor string `json:"cursor"`
+	}
+	require.NoError(t, json.Unmarshal(readFile(t, loadedFixture+"/feed.json"), &firstPage))
+	page, err := service.ReadFeed(ctx, firstPage.Cursor, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, page.Results[0].Certificate.Index)
+
+	queue, err := service.ReadQueue(ctx, "", 1, "verdict_commit")
+	require.NoError(t, err)
+	oldest := queue.Items[0]
+	require.True(t, oldest.PredatesMigration)
+	_, err = service.Resolve(ctx, record.ResolutionRequest{
+		ClaimID: oldest.ClaimID, ExpectedSequence: oldest.Sequence, Verdict: claim.Approve, PayoutCents: 1, ReasonCodes: []string{"COVERED_LOSS"},
+	}, nil)
+	require.NoError(t, err)
+}
+
+// waitForAdmittedClaims reads the feed until it has a decision of each claim whose admission the old
+// release confirmed. It submits nothing.
+func waitForAdmittedClaims(t *testing.T, service *client.Client) map[string]verify.Result {
+	decided, cursor := map[string]verify.Result{}, ""
+	for line := range bytes.Lines(readFile(t, loadedFixture+"/admitted.jsonl")) {
+		admitted, err := claim.Parse(line)
+		require.NoError(t, err)
+		for decided[admitted.ID].Decision.ClaimID == "" {
+			require.NoError(t, service.WaitFeed(t.Context(), cursor))
+			page, err := service.ReadFeed(t.Context(), cursor, 1000)
+			require.NoError(t, err)
+			cursor = page.Cursor
+			for _, result := range page.Results {
+				require.NotContains(t, decided, result.Decision.ClaimID)
+				decided[result.Decision.ClaimID] = result
+			}
+		}
+	}
+	return decided
+}

@@ -1,0 +1,184 @@
+package migration
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+const (
+	pollInterval = 100 * time.Millisecond
+	pollTimeout  = 2 * time.Second
+	// stablePollCount is the number of polls without a change in any status after which a node
+	// signs. By then the peers have converted each other's cuts, so they choose the same one.
+	stablePollCount = 10
+	// failurePollCount is the number of such polls after which a quorum without a note gives up.
+	failurePollCount  = 300
+	reportedPollCount = 100
+)
+
+// service answers the peers that are migrating.
+type service struct {
+	rpc.UnimplementedMigrationServiceServer
+	getStatus func(requester uint32) (*wire.MigrationStatus, error)
+}
+
+func (s *service) GetMigrationStatus(_ context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
+	return s.getStatus(request.Replica)
+}
+
+// RegisterService lets a node of format 2 give the note of its migration to a peer that starts late.
+func RegisterService(server *grpc.Server, store kv.Store) {
+	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(uint32) (*wire.MigrationStatus, error) {
+		certificate, err := store.Get([]byte{keyCertificate})
+		return &wire.MigrationStatus{Certificate: certificate}, err
+	}})
+}
+
+// exchange connects an agreement to the peers.
+type exchange struct {
+	*agreement
+	peers     map[int]rpc.MigrationServiceClient
+	published atomic.Pointer[wire.MigrationStatus]
+}
+
+// runExchange agrees with the peers on the first snapshot of format 2, and passes its quorum-signed
+// note to applyNote. It serves the note to slower peers until that returns.
+func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNote func([]byte) error) error {
+	state, err := newAgreement(old)
+	if err != nil {
+		return err
+	}
+	e := &exchange{agreement: state, peers: map[int]rpc.MigrationServiceClient{}}
+	e.published.Store(proto.CloneOf(e.own))
+	server, err := e.startServer()
+	if err != nil {
+		return err
+	}
+	defer server.Stop()
+	membership := old.getMembership()
+	for index, replica := range membership.Replicas {
+		if index == old.config.Replica {
+			continue
+		}
+		address := cmp.Or(old.config.PeerAddresses[index], replica.Address)
+		connection, err := transport.Dial(address, old.config.Key, membership.Keys[index], transport.WithGenesis(membership.GenesisDigest))
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		e.peers[index] = rpc.NewMigrationServiceClient(connection)
+	}
+	if err := e.pollUntilCertified(ctx, logger); err != nil {
+		return err
+	}
+	return applyNote(e.own.Certificate)
+}
+
+func (e *exchange) startServer() (*grpc.Server, error) {
+	server, err := transport.NewServer(e.config.Key, func(key ed25519.PublicKey) bool {
+		_, isReplica := e.getMembership().FindReplica(key)
+		return isReplica
+	}, grpc.WaitForHandlers(true))
+	if err != nil {
+		return nil, err
+	}
+	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(requester uint32) (status *wire.MigrationStatus, err error) {
+		status = proto.CloneOf(e.published.Load())
+		status.RequesterHeader, err = e.readHeader(requester)
+		return status, err
+	}})
+	listener, err := net.Listen("tcp", e.config.ListenAddress)
+	if err != nil {
+		return nil, fmt.Errorf("listen_address: %w", err)
+	}
+	go func() { _ = server.Serve(listener) }()
+	return server, nil
+}
+
+func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) error {
+	lastArrivalTime, unchangedCount := time.Now(), 0
+	for {
+		previous := maps.Clone(e.statuses)
+		pollError := e.pollPeers(ctx)
+		if errors.Is(pollError, errStore) {
+			return pollError
+		}
+		if len(e.statuses) > len(previous) {
+			lastArrivalTime = time.Now()
+		}
+		if unchangedCount++; !maps.EqualFunc(previous, e.statuses, (*wire.MigrationStatus).EqualVT) {
+			unchangedCount = 0
+		}
+		hasWaited := len(e.statuses) == e.getMembership().GetSize() || time.Since(lastArrivalTime) >= e.config.ColdStartWait
+		if hasWaited && unchangedCount >= stablePollCount {
+			e.signCandidate()
+		}
+		e.own.Certificate = e.findCertificate()
+		e.published.Store(proto.CloneOf(e.own))
+		if e.own.Certificate != nil {
+			return nil
+		}
+		if hasWaited && len(e.statuses) >= e.getMembership().GetQuorum() && unchangedCount >= failurePollCount {
+			return errors.Join(e.describeFailure(), e.conversionError)
+		}
+		if unchangedCount%reportedPollCount == reportedPollCount-1 {
+			logger.Warn("the migration needs a quorum of nodes that run this release; stop every node of the previous release and upgrade it", "error", pollError)
+		}
+		if !delay.Sleep(ctx, pollInterval) {
+			return ctx.Err()
+		}
+	}
+}
+
+var errStore = errors.New("the store is not readable")
+
+// pollPeers records the status of each peer that replies, and returns the errors of the others.
+func (e *exchange) pollPeers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	replies, errs := make([]*wire.MigrationStatus, e.getMembership().GetSize()), make([]error, e.getMembership().GetSize())
+	var group sync.WaitGroup
+	for index, peer := range e.peers {
+		group.Go(func() {
+			replies[index], errs[index] = peer.GetMigrationStatus(ctx, &wire.MigrationRequest{Replica: uint32(e.config.Replica)})
+		})
+	}
+	group.Wait()
+	for index := range e.peers {
+		if errs[index] != nil {
+			errs[index] = fmt.Errorf("replica %d: %w", index, errs[index])
+		} else if err := e.recordStatus(index, replies[index]); err != nil {
+			return fmt.Errorf("%w: %w", errStore, err)
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (e *exchange) describeFailure() error {
+	var sizes []string
+	for _, replica := range slices.Sorted(maps.Keys(e.statuses)) {
+		sizes = append(sizes, fmt.Sprintf("%d:%d", replica, e.statuses[replica].GetCut().GetLogSize()))
+	}
+	return fmt.Errorf("no quorum can sign one log (replica:records %v), and nothing was changed. Start all nodes. "+
+		"If some were restored from backups, replace their data/store with a copy from the stopped node that has the most records. "+
+		"Otherwise run the previous release on all nodes for a minute without submissions, stop them, and start this release again", sizes)
+}

@@ -1,0 +1,145 @@
+package migration
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// openSources opens a copy of each node of the fixture. Node 1 is behind the other three.
+func openSources(t *testing.T) (sources []*source) {
+	root := t.TempDir()
+	require.NoError(t, os.CopyFS(root, os.DirFS("compatibility/testdata/v1-loaded/deployment")))
+	for index := range 4 {
+		path := deployment.GetNodeDirectory(root, index)
+		require.NoError(t, os.Chmod(filepath.Join(path, "node.key"), 0o600))
+		config, err := deployment.LoadNode(path)
+		require.NoError(t, err)
+		identity, err := storage.NewIdentity(config.Cluster, 0, index, signing.GetPublicKey(config.Key))
+		require.NoError(t, err)
+		directory, err := storage.OpenFormat1Directory(deployment.GetDataDirectory(path), identity)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, directory.Close()) })
+		opened, err := openSource(config, directory.Store)
+		require.NoError(t, err)
+		sources = append(sources, opened)
+	}
+	require.Less(t, sources[1].cut.LogSize, sources[0].cut.LogSize)
+	return sources
+}
+
+// runAgreement exchanges the statuses of sources without a network, and returns the note or nil.
+func runAgreement(t *testing.T, sources ...*source) []byte {
+	var nodes []*agreement
+	for _, old := range sources {
+		node, err := newAgreement(old)
+		require.NoError(t, err)
+		nodes = append(nodes, node)
+	}
+	for round := range 3 {
+		for _, node := range nodes {
+			for _, peer := range nodes {
+				if peer == node {
+					continue
+				}
+				status := &wire.MigrationStatus{}
+				require.NoError(t, status.UnmarshalVT(wire.Encode(peer.own)))
+				status.RequesterHeader, _ = peer.readHeader(uint32(node.config.Replica))
+				require.NoError(t, node.recordStatus(peer.config.Replica, status))
+			}
+			if round == 1 {
+				node.signCandidate()
+			}
+		}
+	}
+	return nodes[0].findCertificate()
+}
+
+// The old release closed most of these tallies later, which gives a second answer for each.
+func TestEveryCutReconstructsTheTalliesOfTheOldRelease(t *testing.T) {
+	old := openSources(t)[0]
+	var logSize uint64
+	archived, cuts := map[uint64]*wire.Tally{}, []*wire.MigrationCut(nil)
+	for index := range old.cut.ArchiveSize {
+		entry, err := old.readArchiveEntry(index)
+		require.NoError(t, err)
+		if closed := entry.GetTally(); closed != nil {
+			archived[closed.GetRecordIndex()], logSize = closed, max(logSize, closed.GetRecordIndex()+1)
+			cuts = append(cuts, &wire.MigrationCut{LogSize: logSize, ArchiveSize: index})
+		}
+	}
+	memberships, comparedCount := old.memberships, 0
+	base, err := old.readSnapshot(old.cut.SnapshotCommitIndex)
+	require.NoError(t, err)
+	for _, cut := range cuts {
+		old.memberships = memberships[:1]
+		if cut.LogSize > base.LogSize {
+			old.memberships, cut.SnapshotCommitIndex = memberships, old.cut.SnapshotCommitIndex
+		} else if cut.LogSize == base.LogSize {
+			continue
+		}
+		converted, err := old.convertCut(cut)
+		require.NoError(t, err)
+		for _, entry := range converted.closingEntries {
+			actual := entry.GetTally()
+			if expected := archived[actual.GetRecordIndex()]; expected != nil {
+				require.True(t, expected.Input.EqualVT(actual.Input) && expected.ClaimLocation.EqualVT(actual.ClaimLocation), "%v\n%v", expected, actual)
+				require.Equal(t, expected.AdmissionIndex, actual.AdmissionIndex)
+				comparedCount++
+			}
+		}
+	}
+	require.Greater(t, comparedCount, len(archived)/2)
+}
+
+func TestAgreedLogHoldsEveryRecordOfAQuorum(t *testing.T) {
+	sources := openSources(t)
+	require.Nil(t, runAgreement(t, sources[0], sources[2]), "two nodes are no quorum")
+	for _, participants := range [][]*source{sources, sources[1:], {sources[0], sources[2], sources[3]}} {
+		agreed, err := checkpoint.ParseUnverified(runAgreement(t, participants...))
+		require.NoError(t, err)
+		require.Equal(t, sources[0].cut.LogSize, agreed.Size)
+	}
+}
+
+func TestRecordsOfOneNodeAreDroppedOnlyIfAQuorumLacksThem(t *testing.T) {
+	sources := openSources(t)
+	sources[2].cut, sources[3].cut = sources[1].cut, sources[1].cut
+	require.Nil(t, runAgreement(t, sources[:3]...), "node 0 must not sign a shorter log than its own")
+	require.NoError(t, sources[0].rewriteStore(runAgreement(t, sources...)))
+	state, err := ledger.Open(sources[0].config.Cluster, 0, sources[0].store)
+	require.NoError(t, err)
+	require.Equal(t, sources[1].cut.LogSize, state.GetLogSize())
+	var rowCount uint64
+	require.NoError(t, sources[0].countRows(prefixRecord, &rowCount))
+	require.Equal(t, state.GetLogSize(), rowCount)
+}
+
+func TestRestoredQuorumDoesNotMigrateAShorterLog(t *testing.T) {
+	sources := openSources(t)
+	for _, restored := range sources[2:] {
+		restored.store, restored.manifest, restored.cut = sources[1].store, sources[1].manifest, sources[1].cut
+	}
+	require.Nil(t, runAgreement(t, sources...))
+}
+
+func TestDecisionInputOfThirteenReplicasIsFound(t *testing.T) {
+	decided, itemDigests := &tally{Tally: &wire.Tally{}}, make([][]byte, 13)
+	for _, replica := range []uint32{4, 0, 9, 2, 7, 1, 11, 3, 5, 6} {
+		itemDigests[replica] = []byte{31: byte(replica)}
+		decided.Votes = append(decided.Votes, &wire.TallyVote{Replica: replica, ItemDigest: itemDigests[replica]})
+	}
+	expected := &wire.DecisionInput{CastMask: 1<<4 | 1<<0 | 1<<2 | 1<<7, AwaitedMask: 1<<1 | 1<<12, ExcludedMask: 1 << 9, AbstainingMask: 1 << 2, Caution: 2}
+	decided.decision = &claim.Decision{VotesDigest: computeVotesDigest(expected, itemDigests)}
+	require.True(t, expected.EqualVT(findDecisionInput(decided, []standings{{}, {excludedMask: 1 << 9, abstainingMask: 1 << 2}}, 13)))
+}
