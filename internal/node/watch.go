@@ -113,7 +113,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		current := s.node.view.Load()
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
-			Headroom: new(s.node.getHeadroom()),
+			Headroom: new(s.node.getHeadroom()), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
 		}
 		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
 			notification.ShardRebuildProgress = &progress

@@ -25,7 +25,7 @@ func convertMilliseconds(unixMilliseconds int64) time.Time {
 func (l *Ledger) advanceTime() {
 	clocks := make([]int64, 0, 64)
 	for _, replica := range l.state.Replicas {
-		if clock := int64(min(replica.Report.GetUnixMilliseconds(), maxTimeMilliseconds)); clock > 0 {
+		if clock := min(replica.Report.GetUnixMilliseconds(), maxTimeMilliseconds); clock > 0 {
 			clocks = append(clocks, clock)
 		}
 	}
