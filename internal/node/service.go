@@ -159,8 +159,8 @@ func (s *clientService) ListHistory(ctx context.Context, request *wire.HistoryRe
 
 func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
 	response := &wire.StatusResponse{}
-	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
-		response.Status, err = json.Marshal(state.GetStatus(), jsontext.AllowInvalidUTF8(true))
+	return response, s.queryLedger(ctx, func(*ledger.Ledger) (err error) {
+		response.Status, err = json.Marshal(s.node.replica.GetStatus(), jsontext.AllowInvalidUTF8(true))
 		return err
 	})
 }
