@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -22,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/migration"
 	"github.com/lorvane/quorate/internal/node/backpressure"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
@@ -97,7 +99,14 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	logger := cmp.Or(options.Logger, slog.Default()).With("committee", config.Committee, "replica", config.Replica)
 	directory, err := storage.OpenDirectory(options.DataDirectory, identity)
+	if errors.Is(err, storage.ErrFormat1) {
+		if err := migration.Run(ctx, config, options.DataDirectory, logger); err != nil {
+			return ignoreAfterStop(ctx, fmt.Errorf("migrate %s from format 1: %w", options.DataDirectory, err))
+		}
+		directory, err = storage.OpenDirectory(options.DataDirectory, identity)
+	}
 	if err != nil {
 		return err
 	}
@@ -108,12 +117,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 
-	n := &node{config: config, logger: options.Logger, startTime: time.Now(), store: directory.Store, model: options.Model, wakeup: make(chan struct{}, 1)}
+	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, model: options.Model, wakeup: make(chan struct{}, 1)}
 	n.dataDirectory = options.DataDirectory
-	if n.logger == nil {
-		n.logger = slog.Default()
-	}
-	n.logger = n.logger.With("committee", config.Committee, "replica", config.Replica)
 	n.metrics = newMetrics(n)
 	if err := n.openReplica(options.OpenReplica); err != nil {
 		return err
@@ -136,7 +141,12 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer n.rationales.Close()
 
-	if err := n.serveCommittee(runContext, fail, listener, options); ctx.Err() == nil {
+	return ignoreAfterStop(ctx, n.serveCommittee(runContext, fail, listener, options))
+}
+
+// ignoreAfterStop returns nil if ctx has ended, because err is then the result of a requested stop.
+func ignoreAfterStop(ctx context.Context, err error) error {
+	if ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -199,6 +209,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	}
 	defer server.Stop()
 	n.mesh.Register(server)
+	migration.RegisterService(server, n.store)
 	n.rationales.Register(server)
 	rpc.RegisterClientServiceServer(server, newClientService(n, fail))
 	n.connectPeers(n.replica.GetMembership())
