@@ -1,0 +1,140 @@
+package evaluation
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+// answers defines the letters in the ballots of a test.
+var answers = map[rune]verify.Answer{
+	'a': {Verdict: "approve", PayoutCents: 400_000, ReasonCodes: []string{"COVERED_LOSS"}},
+	'l': {Verdict: "approve", PayoutCents: 100_000, ReasonCodes: []string{"COVERED_LOSS"}},
+	'd': {Verdict: "deny", ReasonCodes: []string{"SUSPECTED_FRAUD"}},
+	'x': {Verdict: "abstain", FailedRule: "earlier_rule"},
+}
+
+func newClaim(claimID string) *claim.Claim {
+	return &claim.Claim{Narrative: "Hail.", Terms: claim.Terms{
+		ID: claimID, Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 482_500,
+		Coverage: claim.Coverage{Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31"},
+	}}
+}
+
+// newDecisionLine returns a semantic commit of the answer committed, or an abort if that is 0. ballots
+// has one letter for each replica. The votes after a "|" were awaited and late.
+func newDecisionLine(claimID string, committed rune, ballots string) verify.ExportLine {
+	policy := checker.GetDefaultPolicy()
+	decided := claim.Decision{ClaimID: claimID, Attempt: 1, Sequence: 1, PolicyDigest: policy.GetDigest(), Outcome: claim.Abort, AbortReason: claim.SplitVerdict}
+	if committed != 0 {
+		form := getVoteForm(&verify.AuditVote{Answer: answers[committed]})
+		decided.Outcome, decided.AbortReason = claim.SemanticCommit, ""
+		decided.Verdict, decided.PayoutCents, decided.ReasonCodes = form.Verdict, &form.PayoutCents, form.ReasonCodes
+	}
+	audit := &verify.AuditBundle{Claim: newClaim(claimID), Policy: policy.GetDocument(), Result: verify.Result{Decision: decided}}
+	counted, late, _ := strings.Cut(ballots, "|")
+	for replica, letter := range counted + late {
+		audit.Votes = append(audit.Votes, verify.AuditVote{Replica: replica, Late: replica >= len(counted), Answer: answers[letter]})
+		audit.Inputs.Standings, audit.Inputs.Awaited = append(audit.Inputs.Standings, record.Active), append(audit.Inputs.Awaited, replica >= len(counted))
+	}
+	return verify.ExportLine{Record: record.Encode(record.Entry{Decision: &decided}), Audit: audit}
+}
+
+func newDenialLine(claimID string) verify.ExportLine {
+	return verify.ExportLine{Record: record.Encode(record.Entry{Resolution: &record.Resolution{
+		ClaimID: claimID, Sequence: 2, Verdict: claim.Deny, ReasonCodes: answers['d'].ReasonCodes, Terms: newClaim(claimID).GetSummary(),
+	}})}
+}
+
+func encodeExport(t *testing.T, lines ...verify.ExportLine) *bytes.Reader {
+	start := []verify.ExportLine{{Export: &verify.ExportHeader{Version: verify.ExportVersion}}, {Start: &verify.ExportStart{Families: strings.Split("pppqqqqrrrsss", "")}}}
+	var encoded bytes.Buffer
+	for _, line := range append(append(start, lines...), verify.ExportLine{End: &verify.ExportEnd{}}) {
+		require.NoError(t, json.MarshalWrite(&encoded, line))
+	}
+	return bytes.NewReader(encoded.Bytes())
+}
+
+func TestReplayPolicy(t *testing.T) {
+	replay := func(substring, replacement string) (*PolicyReport, []string) {
+		candidate, err := checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte(substring), []byte(replacement), 1))
+		require.NoError(t, err)
+		dropped := newDecisionLine("dropped", 0, "")
+		dropped.Audit = nil
+		report, err := ReplayPolicy(candidate, encodeExport(t, dropped,
+			newDecisionLine("unanimous", 'a', "aaaaaaaaaa|aaa"), newDecisionLine("narrow", 'a', "aaaaaaaaaa|lll"),
+			newDecisionLine("low", 'l', "llllllllllllx"), newDecisionLine("split", 0, "adadadadadada")))
+		require.NoError(t, err)
+		var changes []string
+		for _, change := range report.Changes {
+			changes = append(changes, fmt.Sprint(change.ClaimID, " ", change.Candidate.Outcome, " ", change.FailedRules))
+		}
+		return report, changes
+	}
+
+	report, changes := replay("", "")
+	require.Empty(t, changes)
+	require.Equal(t, []int{4, 1, 1}, []int{report.DecisionCount, report.SkippedCount, report.UnknownVoteCount})
+
+	_, changes = replay(`"tiers":[]`, `"tiers":[{"above_cents":200000,"supporters":12}]`)
+	require.Equal(t, []string{"narrow verdict_commit []"}, changes, "the late votes complete the tier of the unanimous claim")
+
+	report, changes = replay(`"rules":[`, `"rules":[{"name":"cap","expression":"payout_cents <= 200000"},`)
+	require.Equal(t, []string{"unanimous abort [cap]", "narrow abort [cap]", "split abort [cap]"}, changes)
+	require.Equal(t, map[string]*RuleFailures{"cap": {ClaimCount: 3, VoteCount: 30, FirstClaimID: "unanimous", FirstError: "rule cap is violated"}}, report.Failures)
+
+	report, _ = replay(`"tiers":`, `"facts":[{"name":"currency","type":"string","required":true}],"tiers":`)
+	require.Equal(t, map[string]int{"facts.currency": 4}, report.Refusals)
+
+	_, err := ReplayPolicy(checker.GetDefaultPolicy(), encodeExport(t))
+	require.ErrorIs(t, err, errNoClaims)
+	_, err = ReplayPolicy(checker.GetDefaultPolicy(), encodeExport(t, newDecisionLine("long", 0, "aaaaaaaaaaaaaa")))
+	require.ErrorContains(t, err, "malformed")
+}
+
+// approvingModel approves every claim after a second, except that its reply to "garbled" is not JSON.
+type approvingModel struct{}
+
+func (approvingModel) Ask(_ context.Context, call model.Call) (model.Reply, error) {
+	time.Sleep(time.Second)
+	text := `{"verdict":"approve","payout":4000,"reason_codes":["COVERED_LOSS"],"rationale":"Covered."}`
+	if call.Claim.ID == "garbled" {
+		text = "Yes."
+	}
+	return model.Reply{Text: []byte(text), PromptTokenCount: 100, CompletionTokenCount: 10}, nil
+}
+
+func TestResolutionsAreTheGroundTruthOfAnEvaluation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		report, err := EvaluateModels(t.Context(), encodeExport(t,
+			newDecisionLine("right", 'a', "aaaaaaaaaaaad"), newDecisionLine("garbled", 'a', "aaaaaaaaaaaaa"),
+			newDecisionLine("settled", 0, "aaaaaadlllddx"), newDecisionLine("overturned", 'a', "aaaaaaaaaaddd"),
+			newDecisionLine("open", 0, "adadadadadada"), newDecisionLine("unasked", 'd', "ddddddddddddd"),
+			newDenialLine("settled"), newDenialLine("overturned~1"),
+		), ModelOptions{Candidate: approvingModel{}, MaxClaimCount: 4, Concurrency: 2, Timeout: time.Minute})
+		require.NoError(t, err)
+		require.Equal(t, []int{5, 2, 1}, []int{report.ClaimCount, report.ResolvedCount, report.SkippedCount})
+		require.Equal(t, &ErrorOverlap{ClaimCount: 5, OwnErrorCount: 2, OtherErrorCount: 2, BothWrongCount: 2, SameAnswerCount: 1}, report.Families["p"].Overlaps["r"])
+		lastFamily := report.Families["s"]
+		require.Equal(t, []int{14, 1, 0}, []int{lastFamily.AnswerCount, lastFamily.DivergentCount, lastFamily.SharedErrorCount})
+
+		candidate := report.Candidate
+		require.Equal(t, []int{4, 3, 2, 1}, []int{candidate.AskedCount, candidate.AnswerCount, candidate.DivergentCount, len(candidate.Abstentions)})
+		require.Equal(t, []int{2, 1, 0}, []int{candidate.Overlaps["q"].SameAnswerCount, candidate.Overlaps["r"].SameAnswerCount, candidate.Overlaps["s"].BothWrongCount})
+		require.Equal(t, []int{4, 400, 40}, []int{candidate.CallCount, candidate.PromptTokenCount, candidate.CompletionTokenCount})
+		require.EqualValues(t, 1000, candidate.MedianLatencyMs)
+	})
+}

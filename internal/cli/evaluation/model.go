@@ -1,0 +1,192 @@
+package evaluation
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/verify"
+)
+
+// ModelOptions describes the candidate of EvaluateModels.
+type ModelOptions struct {
+	// Candidate may be nil, to evaluate only the recorded families.
+	Candidate model.Model
+	// MaxClaimCount limits the claims that the candidate is asked about, and Concurrency those in flight.
+	MaxClaimCount, Concurrency int
+	// Timeout bounds the calls for one claim.
+	Timeout time.Duration
+}
+
+// ModelReport compares the recorded families and a candidate with the right answers.
+type ModelReport struct {
+	// ClaimCount claims have a right answer, ResolvedCount of them from a person. SkippedCount decisions
+	// have none, or their claim is not in the export.
+	ClaimCount    int                      `json:"claim_count"`
+	ResolvedCount int                      `json:"resolved_count"`
+	SkippedCount  int                      `json:"skipped_count"`
+	Families      map[string]*FamilyErrors `json:"families"`
+	Candidate     *CandidateReport         `json:"candidate,omitzero"`
+}
+
+// CandidateReport describes the answers of the candidate.
+type CandidateReport struct {
+	AskedCount int `json:"asked_count"`
+	FamilyErrors
+	// Abstentions is indexed by reason.
+	Abstentions map[string]int `json:"abstentions"`
+	// The latencies include the retries and the abstentions.
+	MedianLatencyMs      int64 `json:"latency_p50_ms"`
+	TailLatencyMs        int64 `json:"latency_p99_ms"`
+	CallCount            int   `json:"call_count"`
+	PromptTokenCount     int   `json:"prompt_token_count"`
+	CompletionTokenCount int   `json:"completion_token_count"`
+}
+
+// EvaluateModels scores the first answers in export, and those of the candidate to the same claims.
+// It reads export twice, because a resolution follows the decision that it corrects.
+func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOptions) (*ModelReport, error) {
+	truth, err := readGroundTruth(export)
+	if err == nil {
+		_, err = export.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		return nil, err
+	}
+	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, map[claim.Digest]*checker.Policy{}
+	var trial *candidateTrial
+	if options.Candidate != nil {
+		trial = startTrial(options)
+		report.Candidate = &trial.report
+	}
+	skippedCount, err := visitAudits(export, func(audit *verify.AuditBundle, families []string) (err error) {
+		digest := audit.Result.Decision.PolicyDigest
+		if policies[digest] == nil {
+			if policies[digest], err = checker.ParseAdoptedPolicy(audit.Policy); err != nil {
+				return err
+			}
+		}
+		answer, isResolution := truth.findAnswer(audit)
+		if answer.Verdict == claim.NoVerdict {
+			report.SkippedCount++
+			return nil
+		}
+		if report.ClaimCount++; isResolution {
+			report.ResolvedCount++
+		}
+		scored := &scoredClaim{policy: policies[digest], truth: answer, sharedErrors: map[string]*claim.Form{}}
+		report.scoreFamilies(scored, audit, families)
+		if trial != nil && report.ClaimCount <= options.MaxClaimCount {
+			trial.askCandidate(ctx, scored, audit.Claim)
+		}
+		return ctx.Err()
+	})
+	report.SkippedCount += skippedCount
+	if trial != nil {
+		trial.finishCalls()
+	}
+	return report, cmp.Or(err, ctx.Err())
+}
+
+func (r *ModelReport) scoreFamilies(scored *scoredClaim, audit *verify.AuditBundle, families []string) {
+	answers := map[string][]claim.Form{}
+	for _, vote := range audit.Votes {
+		if form := getVoteForm(&vote); form.Verdict != claim.NoVerdict {
+			answers[families[vote.Replica]] = append(answers[families[vote.Replica]], form)
+		}
+	}
+	for family, forms := range answers {
+		if r.Families[family] == nil {
+			r.Families[family] = &FamilyErrors{}
+		}
+		scored.sharedErrors[family] = r.Families[family].addAnswers(scored, forms)
+	}
+	for family, sharedError := range scored.sharedErrors {
+		for other := range scored.sharedErrors {
+			if other != family {
+				r.Families[family].addOverlap(scored, sharedError, other)
+			}
+		}
+	}
+}
+
+// candidateTrial asks the candidate as a node would, but without hedges. It is the model that its
+// evaluator calls, so that it can count the tokens.
+type candidateTrial struct {
+	candidate model.Model
+	evaluator *voter.ModelEvaluator
+	calls     errgroup.Group
+
+	mutex       sync.Mutex
+	report      CandidateReport
+	latenciesMs []int64
+}
+
+func startTrial(options ModelOptions) *candidateTrial {
+	trial := &candidateTrial{candidate: options.Candidate, report: CandidateReport{Abstentions: map[string]int{}}}
+	trial.calls.SetLimit(options.Concurrency)
+	trial.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{Model: trial, Timeout: options.Timeout, Logger: slog.Default()})
+	return trial
+}
+
+// GetCallSettings implements model.Configured.
+func (t *candidateTrial) GetCallSettings() model.CallSettings {
+	settings := model.NewCallSettings(model.HighestMaxConcurrency)
+	if configured, isConfigured := t.candidate.(model.Configured); isConfigured {
+		settings = configured.GetCallSettings()
+	}
+	settings.Hedging = model.HedgingOff
+	return settings
+}
+
+// Ask implements model.Model.
+func (t *candidateTrial) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	reply, err := t.candidate.Ask(ctx, call)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.report.CallCount++
+	t.report.PromptTokenCount += reply.PromptTokenCount
+	t.report.CompletionTokenCount += reply.CompletionTokenCount
+	return reply, err
+}
+
+// askCandidate starts the calls for one claim, once fewer than the concurrency limit are in flight.
+func (t *candidateTrial) askCandidate(ctx context.Context, scored *scoredClaim, subject *claim.Claim) {
+	t.calls.Go(func() error {
+		start := time.Now()
+		answer := t.evaluator.EvaluateAttempt(ctx, &voter.Attempt{Ordinal: decision.FirstOrdinal, Claim: subject, Policy: scored.policy})
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.latenciesMs = append(t.latenciesMs, time.Since(start).Milliseconds())
+		if answer.AbstentionReason != "" {
+			t.report.Abstentions[answer.AbstentionReason]++
+			return nil
+		}
+		wrongAnswer := t.report.addAnswers(scored, []claim.Form{answer.Form})
+		for family := range scored.sharedErrors {
+			t.report.addOverlap(scored, wrongAnswer, family)
+		}
+		return nil
+	})
+}
+
+// finishCalls waits for all calls and completes the report.
+func (t *candidateTrial) finishCalls() {
+	_ = t.calls.Wait() // A failed call is an abstention, so no task returns an error.
+	t.evaluator.Close()
+	slices.Sort(t.latenciesMs)
+	if count := len(t.latenciesMs); count > 0 {
+		t.report.AskedCount, t.report.MedianLatencyMs, t.report.TailLatencyMs = count, t.latenciesMs[count/2], t.latenciesMs[count*99/100]
+	}
+}

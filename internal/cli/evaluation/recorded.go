@@ -1,0 +1,60 @@
+// Package evaluation tests a candidate policy or model on the claims of an export, before it decides
+// any claim. It contacts no node, and nothing that it reports is certified.
+package evaluation
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/verify"
+)
+
+var errNoClaims = errors.New(`the export holds no claim with its votes; write it with "quorate export --claims"`)
+
+// visitAudits calls visit for each decision whose claim and votes are in export. It returns the
+// number of the other decisions.
+func visitAudits(export io.Reader, visit func(audit *verify.AuditBundle, families []string) error) (skippedCount int, err error) {
+	err = errNoClaims
+	for exported, readErr := range verify.ReadExport(export) {
+		audit := exported.Audit
+		switch {
+		case readErr != nil:
+			return 0, readErr
+		case audit != nil:
+			if !isWellFormed(audit, len(exported.Families)) {
+				return 0, errors.New(`an audit bundle is malformed; "quorate verify" names the cause`)
+			}
+			audit.Claim.History = audit.History
+			if err = visit(audit, exported.Families); err != nil {
+				return 0, err
+			}
+		case exported.Entry.Decision != nil:
+			skippedCount++
+		}
+	}
+	return skippedCount, err
+}
+
+func isWellFormed(audit *verify.AuditBundle, replicaCount int) bool {
+	return audit.Claim != nil && len(audit.Inputs.Standings) == replicaCount && len(audit.Inputs.Awaited) == replicaCount &&
+		!slices.ContainsFunc(audit.ListBallots(), func(vote *verify.AuditVote) bool { return vote.Replica < 0 || vote.Replica >= replicaCount })
+}
+
+// getVoteForm returns the zero form for an abstention.
+func getVoteForm(vote *verify.AuditVote) claim.Form {
+	form := claim.Form{PayoutCents: vote.Answer.PayoutCents, ReasonCodes: vote.Answer.ReasonCodes}
+	if form.Verdict.UnmarshalText([]byte(vote.Answer.Verdict)) != nil {
+		return claim.Form{}
+	}
+	return form
+}
+
+func getDecisionForm(decided *claim.Decision) claim.Form {
+	form := claim.Form{Verdict: decided.Verdict, ReasonCodes: decided.ReasonCodes}
+	if decided.PayoutCents != nil {
+		form.PayoutCents = *decided.PayoutCents
+	}
+	return form
+}
