@@ -9,7 +9,9 @@ import (
 
 // getHostState returns what the replica's reports and timers need to know about this process.
 func (n *node) getHostState() replica.HostState {
+	modelState := n.voter.getModelState()
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
+		IsModelUnavailable: !modelState.IsAvailable, IsModelBacklogged: modelState.IsBacklogged,
 	}
 }

@@ -30,6 +30,9 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		for _, attempt := range output.Attempts {
 			n.voter.startBallot(attempt)
 		}
+		for _, subject := range output.Decided {
+			n.voter.MarkDecided(subject)
+		}
 		for _, subject := range output.Closed {
 			n.voter.Cancel(subject)
 		}

@@ -25,7 +25,7 @@ type metrics struct {
 
 func newMetrics(n *node) *metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), newDiskWriteCounter())
 	factory := promauto.With(registry)
 	addGauge := func(name, help string, read func(*view) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return read(n.view.Load()) })
@@ -101,6 +101,8 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 			http.Error(writer, "waiting for the last nodes to start, for up to "+n.config.ColdStartWait.String(), http.StatusServiceUnavailable)
 		} else if !current.ready {
 			http.Error(writer, "recovering", http.StatusServiceUnavailable)
+		} else if !n.voter.getModelState().IsAvailable {
+			http.Error(writer, "model endpoint is unavailable", http.StatusServiceUnavailable)
 		}
 	})
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
