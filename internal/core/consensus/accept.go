@@ -20,6 +20,7 @@ func (c *Core) openRound(epoch uint32, round uint64) *roundState {
 
 // AddBlock offers a verified block that peer sender sent, or that this replica has just signed.
 // A block without a certificate is held only if it comes from its author.
+// An own block is held from any sender, because a peer returns one that this replica's disk has lost.
 func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
 	state := c.openRound(b.Epoch, b.Round)
 	if state == nil || len(b.Parents) == 0 && b.Round != c.genesisRound+1 {
@@ -29,7 +30,7 @@ func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
 	if sender == c.config.Self {
 		c.budgets[sender].ReserveN(getLimiterTime(now), c.config.computePayloadCost(b.Items))
 	}
-	if state.certified.Contains(b.Author) || sender == b.Author && (sender == c.config.Self || c.mayHoldUncertified(b)) {
+	if state.certified.Contains(b.Author) || b.Author == c.config.Self || sender == b.Author && c.mayHoldUncertified(b) {
 		c.holdBlock(now, state, b, false)
 	}
 }

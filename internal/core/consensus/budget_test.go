@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,15 +41,17 @@ func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
 			f.AddBlock(f.now, author, f.signBlock(proposal.Round, author, proposal.Parents, item))
 		}
 		f.addRound(proposal.Round, 0b1111000, proposal.Parents...)
-		for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
-			f.AddAcknowledgement(f.now, signed)
-			for author := range signed.Authors.All() {
-				acknowledgedCosts[author] += f.dag.getRound(signed.Round).slots[author].cost
+		for _, f.now = range []time.Duration{f.now, f.now + acknowledgementDelay} {
+			for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
+				f.AddAcknowledgement(f.now, signed)
+				for author := range signed.Authors.All() {
+					acknowledgedCosts[author] += f.dag.getRound(signed.Round).slots[author].cost
+				}
 			}
 		}
 		state := f.dag.getRound(proposal.Round)
 		require.True(t, state.acknowledged[0].Contains(2), "round %d", proposal.Round)
-		f.addCertified(state.slots[2].block)
+		f.AddCertificate(f.now, f.signCertificate(state.slots[0].block, state.slots[2].block))
 		f.takeCommits()
 	}
 	sustainedCost := float64(f.config.CostPerSecond) * f.now.Seconds()

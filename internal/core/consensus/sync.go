@@ -79,11 +79,14 @@ func GetRequesterSlots(request *wire.SyncRequest, round uint64) (certified, held
 func (c *Core) GetAcceptedAuthors(round uint64) replicaset.Set { return c.dag.getRound(round).accepted }
 
 // ListOwnBlocks returns the held blocks of this replica that are not delivered, in round order.
-func (c *Core) ListOwnBlocks() []*block.Block {
+func (c *Core) ListOwnBlocks() []*block.Block { return c.ListHeldBlocks(c.config.Self) }
+
+// ListHeldBlocks returns the held blocks of author that are not delivered, in round order.
+func (c *Core) ListHeldBlocks(author int) []*block.Block {
 	var blocks []*block.Block
 	for _, state := range c.dag.rounds {
-		if (state.held &^ state.delivered).Contains(c.config.Self) {
-			blocks = append(blocks, state.slots[c.config.Self].block)
+		if (state.held &^ state.delivered).Contains(author) {
+			blocks = append(blocks, state.slots[author].block)
 		}
 	}
 	return blocks

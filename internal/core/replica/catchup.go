@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -17,6 +18,8 @@ const (
 	syncTimeout = 500 * time.Millisecond
 	// The size limit of each peer's responses adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes = 16 << 10, 128 << 10
+	// Responses that are delayed by less than toleratedJitter indicate no congestion.
+	toleratedJitter, maxCongestionSpacing = 80 * time.Millisecond, 200 * time.Millisecond
 
 	// defaultTransferLagRecords is about 1.5 s of replay, and more than a loaded committee decides
 	// between two snapshots. Importing a record takes an eighth of the time of executing its claim and votes.
@@ -60,12 +63,14 @@ type syncChannel struct {
 	maxBytes     uint64
 	// hasMore is set by a truncated response that has extended the DAG.
 	hasMore bool
+	// queueingDelay is by how much the response at responseTime was slower than minRoundTrip.
+	minRoundTrip, queueingDelay, responseTime time.Duration
 }
 
 func newCatchUp(replicaCount, self int) catchUp {
 	channels := make([]syncChannel, replicaCount)
 	for peer := range channels {
-		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval}
+		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: toleratedJitter}
 	}
 	return catchUp{channels: channels, lastPeer: self, deadline: consensus.NoDeadline}
 }
@@ -83,12 +88,29 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 		return
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
-	switch elapsed := now - c.requestTime; {
+	elapsed := now - c.requestTime
+	c.minRoundTrip = min(c.minRoundTrip, elapsed)
+	c.queueingDelay, c.responseTime = elapsed-c.minRoundTrip, now
+	switch {
 	case elapsed > syncTimeout:
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
 	case elapsed < syncTimeout/2 && response.GetIsTruncated():
 		c.maxBytes = min(2*c.maxBytes, maxSyncResponseBytes)
 	}
+}
+
+// computeCongestionSpacing returns the least time between requests on a congested link. What seems
+// to be missing there is usually queued, and the duplicates would keep the link congested. More than
+// f peers must have answered slowly within the last second, so Byzantine peers cannot cause it.
+func (c *catchUp) computeCongestionSpacing(now time.Duration, faultLimit int) time.Duration {
+	delays := make([]time.Duration, len(c.channels))
+	for peer, channel := range c.channels {
+		if now-channel.responseTime <= time.Second {
+			delays[peer] = channel.queueingDelay
+		}
+	}
+	slices.Sort(delays)
+	return min(delays[len(delays)-1-faultLimit]-toleratedJitter, maxCongestionSpacing)
 }
 
 func getStatusRound(status *wire.PeerStatus) epochRound {
@@ -157,7 +179,8 @@ func (r *Replica) requestFromEachPeer() {
 	for offset := range c.channels {
 		peer := (firstPeer + offset) % len(c.channels)
 		if lastRound := r.findNeededRound(peer); lastRound > 0 {
-			if !c.isDue(r.now, c.channels[c.lastPeer].requestTime+r.core.ComputeSyncSpacing()) {
+			spacing := max(r.core.ComputeSyncSpacing(), c.computeCongestionSpacing(r.now, r.getActiveMembership().GetFaultLimit()))
+			if !c.isDue(r.now, c.channels[c.lastPeer].requestTime+spacing) {
 				return
 			}
 			r.requestSync(peer, lastRound)

@@ -20,6 +20,7 @@ func (r *Replica) serveSync(peer int, request *wire.SyncRequest) {
 		response.IsTruncated = r.sendCertifiedBlocks(peer, request)
 		if !response.IsTruncated {
 			r.sendUncertifiedMessages(peer, request)
+			r.returnLostBlocks(peer, request)
 		}
 	}
 	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
@@ -87,6 +88,20 @@ func (r *Replica) sendUncertifiedMessages(peer int, request *wire.SyncRequest) {
 	for _, own := range r.core.ListOwnAcknowledgements() {
 		if certified, _ := consensus.GetRequesterSlots(request, own.Round); own.Round <= request.LastRound && own.Authors&^certified != 0 {
 			r.sendResponse(peer, wrapAcknowledgement(own))
+		}
+	}
+}
+
+// returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
+// block in their rounds, so after a restore of more than f disks those rounds could not complete.
+func (r *Replica) returnLostBlocks(peer int, request *wire.SyncRequest) {
+	if !r.hasCoreOfEpoch(request.Epoch) {
+		return
+	}
+	for _, lost := range r.core.ListHeldBlocks(peer) {
+		_, held := consensus.GetRequesterSlots(request, lost.Round)
+		if lost.Round <= request.LastRound && !(held | r.core.GetAcceptedAuthors(lost.Round)).Contains(peer) && r.hasBudget(peer) {
+			r.sendResponse(peer, wrapBlock(lost.Encoded))
 		}
 	}
 }
