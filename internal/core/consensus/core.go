@@ -116,6 +116,9 @@ func (c *Core) SetConnected(peer int, connected bool) { c.disconnected.SetMember
 // GetQuorumRound returns the highest round with a quorum of accepted blocks.
 func (c *Core) GetQuorumRound() uint64 { return c.quorumRound }
 
+// GetQuorumTime returns the time at which the quorum round last rose.
+func (c *Core) GetQuorumTime() time.Duration { return c.quorumTime }
+
 // GetCommittedRound returns the round of the last commit.
 func (c *Core) GetCommittedRound() uint64 { return c.committedRound }
 

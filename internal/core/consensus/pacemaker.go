@@ -85,8 +85,9 @@ func (c *Core) computePacingEnd(hasWork bool) time.Duration {
 	case c.pacemaker.proposedRound == 0 || proposers.Count() > c.membership.GetFaultLimit():
 		// The interval of an honest peer has elapsed, so this replica is behind.
 		return 0
-	case hasWork || proposers&^c.excluded != 0 || c.hasUndeliveredWork():
-		// A peer that has proposed cannot propose new work until the round completes.
+	case hasWork || proposers&^c.excluded != 0 || c.quorumRound > c.committedRound+1 || c.hasUndeliveredWork():
+		// A peer that has proposed cannot propose new work until the round completes, and an undecided
+		// slot holds back the reports of all later blocks.
 		return c.pacemaker.proposalTime + c.config.MinRoundInterval
 	default:
 		return c.quorumTime + c.config.HeartbeatInterval

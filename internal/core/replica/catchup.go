@@ -123,10 +123,14 @@ func (r *Replica) isFarBehind() bool {
 	return r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
 }
 
-// isStalled reports whether a commit is overdue even for an idle committee.
-func (r *Replica) isStalled() bool {
-	return r.now-r.lastCommit > r.config.Consensus.HeartbeatInterval+time.Second
+// isOverdue reports whether an event that occurs in every round has not recurred since lastTime,
+// although even an idle committee would have completed a round. Commits are no such event, because
+// Byzantine leaders can defer them by several rounds.
+func (r *Replica) isOverdue(lastTime time.Duration) bool {
+	return r.now-lastTime > r.config.Consensus.HeartbeatInterval+time.Second
 }
+
+func (r *Replica) isStalled() bool { return r.isOverdue(r.core.GetQuorumTime()) }
 
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
 func (r *Replica) hasPruned(status *wire.PeerStatus) bool {

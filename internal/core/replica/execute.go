@@ -82,7 +82,6 @@ func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 	if !r.checkStorageError(err) {
 		return
 	}
-	r.lastCommit = r.now
 	r.applyLedgerEffects(effects)
 
 	for _, delivered := range commit.Blocks {

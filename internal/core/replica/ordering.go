@@ -22,8 +22,6 @@ type ordering struct {
 	catchUp  catchUp
 	// accusedAt holds the time of the last accusation of each replica.
 	accusedAt map[int]time.Duration
-	// lastCommit is the time of the last commit, or of the start of the DAG.
-	lastCommit time.Duration
 }
 
 // openOrdering loads the ordering state from the store.
@@ -32,7 +30,7 @@ func (r *Replica) openOrdering() (err error) {
 	if r.blocks, err = openBlockStore(r.store, r.ledger, size); err != nil {
 		return err
 	}
-	r.peers, r.mempool, r.accusedAt, r.lastCommit = newPeerStates(size), newMempool(), map[int]time.Duration{}, r.now
+	r.peers, r.mempool, r.accusedAt = newPeerStates(size), newMempool(), map[int]time.Duration{}
 	for peer := range r.peers {
 		r.peers[peer].lastHeardTime = r.now
 	}
@@ -52,7 +50,7 @@ func (r *Replica) startEpoch() {
 // startOrdering starts the DAG of the active epoch after position, with the stored blocks.
 func (r *Replica) startOrdering(position *wire.ConsensusPosition) {
 	membership := r.getActiveMembership()
-	r.core, r.lastCommit = consensus.New(r.now, r.config.Consensus, membership, position), r.now
+	r.core = consensus.New(r.now, r.config.Consensus, membership, position)
 	first := epochRound{membership.Epoch, r.core.GetGarbageRound() + 1}
 	r.checkStorageError(r.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
 		r.core.RestoreRound(r.now, certificate, blocks)
@@ -125,7 +123,9 @@ func (r *Replica) addOrderingCounters(counters Counters) Counters {
 }
 
 // isOrderingLive reports whether an item that this replica queues now would be ordered without delay.
-func (r *Replica) isOrderingLive() bool { return r.canPropose() && !r.isStalled() }
+func (r *Replica) isOrderingLive() bool {
+	return r.canAcknowledge() && !r.isStalled() && !r.isOverdue(r.proposer.lastBlockTime)
+}
 
 // isCaughtUp reports whether the replica follows its peers by blocks, and so needs no state transfer.
 func (r *Replica) isCaughtUp() bool {
