@@ -1,46 +1,45 @@
 package block
 
 import (
-	"crypto/sha256"
-	"math/bits"
-
+	"github.com/transparency-dev/merkle/compact"
+	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 )
 
-// hashItems returns the RFC 6962 root of items. It hashes into arrays because it runs once for
-// every vote on every node, where the allocations of the library's tree builder dominate.
-func hashItems(items [][]byte) (root [32]byte) {
-	switch len(items) {
-	case 0:
-		return sha256.Sum256(nil)
-	case 1:
-		hasher := sha256.New()
-		hasher.Write([]byte{rfc6962.RFC6962LeafHashPrefix})
-		hasher.Write(items[0])
-		hasher.Sum(root[:0])
-		return root
-	}
-	split := findSplit(len(items))
-	left, right := hashItems(items[:split]), hashItems(items[split:])
-	children := [1 + 2*sha256.Size]byte{rfc6962.RFC6962NodeHashPrefix}
-	copy(children[1:], left[:])
-	copy(children[1+sha256.Size:], right[:])
-	return sha256.Sum256(children[:])
-}
+var rangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
 
-// findSplit returns the largest power of two below itemCount.
-func findSplit(itemCount int) int { return 1 << (bits.Len(uint(itemCount-1)) - 1) }
+// hashItems returns the RFC 6962 root of items.
+func hashItems(items [][]byte) [32]byte {
+	if len(items) == 0 {
+		return [32]byte(rfc6962.DefaultHasher.EmptyRoot())
+	}
+	tree := rangeFactory.NewEmptyRange(0)
+	for _, item := range items {
+		requireNoError(tree.Append(rfc6962.DefaultHasher.HashLeaf(item), nil))
+	}
+	root, err := tree.GetRootHash(nil)
+	requireNoError(err)
+	return [32]byte(root)
+}
 
 // ProveItem returns the inclusion proof of items[index] under the payload root.
 func ProveItem(items [][]byte, index int) [][]byte {
-	if len(items) <= 1 {
-		return nil
+	nodes, err := proof.Inclusion(uint64(index), uint64(len(items)))
+	requireNoError(err)
+	var hashes [][]byte
+	for _, node := range nodes.IDs {
+		begin, end := node.Coverage()
+		hash := hashItems(items[begin:end])
+		hashes = append(hashes, hash[:])
 	}
-	split := findSplit(len(items))
-	if index < split {
-		sibling := hashItems(items[split:])
-		return append(ProveItem(items[:split], index), sibling[:])
+	hashes, err = nodes.Rehash(hashes, rfc6962.DefaultHasher.HashChildren)
+	requireNoError(err)
+	return hashes
+}
+
+// requireNoError covers the library's errors for a corrupt range or an index beyond the items.
+func requireNoError(err error) {
+	if err != nil {
+		panic(err)
 	}
-	sibling := hashItems(items[:split])
-	return append(ProveItem(items[split:], index-split), sibling[:])
 }

@@ -1,0 +1,137 @@
+package replica
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+)
+
+const peerSet replicaset.Set = 0b1110
+
+// orderingFixture is replica 0 with a started DAG, and the keys to play its connected peers.
+type orderingFixture struct {
+	*Replica
+	committee *simkeys.Committee
+}
+
+func newOrderingFixture(t *testing.T) orderingFixture {
+	r, committee := openReplica(t)
+	r.startEpoch()
+	for peer := range peerSet.All() {
+		r.SetConnected(peer, true)
+	}
+	r.output.Messages = nil
+	return orderingFixture{r, committee}
+}
+
+func (f orderingFixture) signBlock(round uint64, author int) *block.Block {
+	draft := block.Draft{Round: round, Author: author, Parents: []replicaset.Set{peerSet}[:min(round-1, 1)]}
+	return block.Sign(draft, f.GetMembership(), f.committee.Keys[author])
+}
+
+// completeRounds lets the peers complete all rounds up to lastRound without replica 0.
+func (f orderingFixture) completeRounds(lastRound uint64) {
+	for round := f.core.GetQuorumRound() + 1; round <= lastRound; round++ {
+		var digests []byte
+		for author := range peerSet.All() {
+			signed := f.signBlock(round, author)
+			digests = append(digests, signed.Digest[:]...)
+			f.core.AddBlock(f.now, author, signed)
+		}
+		for signer := range peerSet.All() {
+			acknowledgement := &block.Acknowledgement{Round: round, Signer: signer, Authors: peerSet, Digests: digests}
+			acknowledgement.Sign(f.GetMembership(), f.committee.Keys[signer])
+			f.core.AddAcknowledgement(f.now, acknowledgement)
+		}
+	}
+	f.advanceConsensus()
+}
+
+// takeSyncRequests returns the sync requests of the next step by peer.
+func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.SyncRequest {
+	f.now, f.output.Messages = f.now+elapsed, nil
+	f.advanceCatchUp()
+	f.probeSyncChannels()
+	requests := map[int]*wire.SyncRequest{}
+	for _, message := range f.output.Messages {
+		if request := message.Content.GetSyncRequest(); request != nil {
+			requests[message.Peer] = request
+		}
+	}
+	return requests
+}
+
+func TestRecoveryIgnoresAnInflatedReportAndSettlesAfterItsRounds(t *testing.T) {
+	s := recovery{reports: []peerReport{{}, {isPresent: true, round: epochRound{0, math.MaxUint64}}, {isPresent: true, round: epochRound{0, 8}}, {}}}
+	require.False(t, s.tryEndCollection(epochRound{0, 10}, 3))
+	s.reports[3] = peerReport{isPresent: true, round: epochRound{0, 10}}
+	require.False(t, s.tryEndCollection(epochRound{0, 9}, 3))
+	require.True(t, s.tryEndCollection(epochRound{0, 10}, 3))
+
+	// An earlier incarnation may have acknowledged round 11. A replica that starts after a commit
+	// reaches at least the round of that commit.
+	for committedRound := uint64(10); committedRound <= 14; committedRound++ {
+		s.recordCommit(epochRound{0, committedRound})
+		_, firstAcknowledgedRound := (&recovery{reached: epochRound{0, committedRound}}).computeSigningLimits(0)
+		require.Equal(t, firstAcknowledgedRound > 11, s.state == recoverySettled, "committed round %d", committedRound)
+	}
+}
+
+func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
+	f := newOrderingFixture(t)
+	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
+	f.proposer.undelivered = []*block.Block{{Reference: block.Reference{Round: 1}, Items: [][]byte{item}}}
+	f.completeRounds(f.config.Consensus.GarbageDepth + 1)
+	require.True(t, f.mempool.isEmpty())
+	f.completeRounds(f.config.Consensus.GarbageDepth + 2)
+	require.Equal(t, [][]byte{item}, f.mempool.client.items)
+}
+
+func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.recovery.state = recoverySettled
+	f.core.AddBlock(f.now, faultyPeer, f.signBlock(2, faultyPeer))
+	first := f.takeSyncRequests(consensus.SyncDelay)[faultyPeer]
+	require.Positive(t, first.GetMaxBytes())
+
+	f.core.AddBlock(f.now, 2, f.signBlock(2, 2))
+	requests := f.takeSyncRequests(consensus.SyncDelay)
+	require.Len(t, requests, 1)
+	require.Positive(t, requests[2].GetMaxBytes())
+
+	require.Zero(t, f.takeSyncRequests(syncTimeout)[faultyPeer].MaxBytes, "an overdue response causes only a probe")
+	f.catchUp.channels[faultyPeer].recordResponse(f.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0)
+	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes(), "the answer to the probe shows a loss")
+}
+
+// The source has collected the first rounds, and serves them from its store.
+func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
+	const initialRound, lastRound = 10, 90
+	source, f := newOrderingFixture(t), newOrderingFixture(t)
+	source.completeRounds(lastRound)
+	f.completeRounds(initialRound)
+	f.peers[faultyPeer].status = source.buildStatus().GetStatus()
+	blockCount, requestCount := 0, 0
+	for request := f.takeSyncRequests(0)[faultyPeer]; request != nil; request = f.takeSyncRequests(0)[faultyPeer] {
+		requestCount++
+		request.MaxBytes, source.output.Messages = minSyncBytes, nil
+		source.serveSync(faultyPeer, request)
+		for _, response := range source.output.Messages {
+			if receiveMessage(f.Replica, response.Content); response.Content.GetBlock() != nil {
+				blockCount++
+			}
+		}
+		f.advanceConsensus()
+	}
+	require.EqualValues(t, lastRound-1, f.core.GetCommittedRound())
+	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
+	require.Greater(t, requestCount, 2)
+}
