@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -52,8 +53,8 @@ func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (
 		return nil, err
 	}
 	fetches, ctx := errgroup.WithContext(ctx)
-	for position := range bundle.Votes {
-		fetches.Go(func() error { return c.fetchRationale(ctx, &bundle.Votes[position]) })
+	for _, vote := range bundle.ListBallots() {
+		fetches.Go(func() error { return c.fetchRationale(ctx, vote) })
 	}
 	if err := fetches.Wait(); err != nil {
 		return nil, err
@@ -100,7 +101,7 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
 func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) error {
-	request := vote.NewRationaleRequest()
+	request := evidence.NewRationaleRequest(vote)
 	if request == nil {
 		return nil
 	}
