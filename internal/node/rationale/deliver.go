@@ -29,8 +29,8 @@ func (s *Service) CanDisperse() bool {
 	return holderCount >= s.membership.Load().GetQuorum()
 }
 
-// storeFunc stores a batch at one holder, and returns for each shard whether the holder accepted it.
-type storeFunc func(*wire.ShardBatch) ([]bool, error)
+// storeFunc stores a batch at one holder.
+type storeFunc func(*wire.ShardBatch) (*wire.ShardAcknowledgement, error)
 
 // drainOutbox delivers one batch at a time, so batches grow up to window while a holder is busy.
 func (s *Service) drainOutbox(outbox *outbox, window *congestionWindow, store storeFunc) error {
@@ -39,27 +39,33 @@ func (s *Service) drainOutbox(outbox *outbox, window *congestionWindow, store st
 		if len(batch) == 0 {
 			return nil
 		}
-		message, byteCount, start := &wire.ShardBatch{BacklogStart: backlogStart}, 0, time.Now()
+		message, start := &wire.ShardBatch{BacklogStart: backlogStart}, time.Now()
 		for _, next := range batch {
-			message.Shards, byteCount = append(message.Shards, next.shard), byteCount+next.getByteCount()
+			message.Shards = append(message.Shards, next.shard)
 		}
-		stored, err := store(message)
+		acknowledgement, err := store(message)
 		if err != nil {
 			outbox.returnBatch(batch)
 			return err
 		}
-		window.recordTransfer(byteCount, time.Since(start))
+		window.recordTransfer(message.SizeVT(), time.Since(start)-time.Duration(acknowledgement.GetStoreMilliseconds())*time.Millisecond)
 		outbox.recordAcknowledgement()
 		for index := range batch {
-			s.recordAnswer(batch[index].segment, stored[index])
+			s.recordAnswer(batch[index].segment, acknowledgement.GetStored()[index])
 		}
 	}
 }
 
+// storeBatch is the storeFunc of the node itself. The shards must be verified.
+func (s *Service) storeBatch(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
+	start := time.Now()
+	stored, err := s.store.appendShards(batch.GetShards())
+	return &wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(time.Since(start).Milliseconds())}, err
+}
+
 func (s *Service) runLocalDelivery() {
 	outbox, window := s.peers[s.config.Self].outbox, newCongestionWindow(deliveryBatchBytes)
-	store := func(batch *wire.ShardBatch) ([]bool, error) { return s.store.appendShards(batch.GetShards()) }
-	for s.drainOutbox(outbox, &window, store) == nil {
+	for s.drainOutbox(outbox, &window, s.storeBatch) == nil {
 		select {
 		case <-outbox.ready:
 		case <-s.ctx.Done():
@@ -91,7 +97,9 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 	if err != nil {
 		return err
 	}
-	store := func(batch *wire.ShardBatch) ([]bool, error) { return s.exchangeBatch(stream, batch) }
+	store := func(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
+		return s.exchangeBatch(stream, batch)
+	}
 	window := newCongestionWindow(deliveryBatchBytes)
 	idleTimer := time.NewTimer(idleTimeout)
 	for {
@@ -109,7 +117,7 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 	}
 }
 
-func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) ([]bool, error) {
+func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
 	shards := batch.GetShards()
 	if err := stream.Send(batch); err != nil {
 		return nil, err
@@ -121,7 +129,7 @@ func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, batch
 			return nil, err
 		}
 		if stored := acknowledgement.GetStored(); len(stored) == len(shards) {
-			return stored, nil
+			return acknowledgement, nil
 		} else if len(stored) > 0 {
 			return nil, fmt.Errorf("the acknowledgement of %d shards has %d entries", len(shards), len(stored))
 		}

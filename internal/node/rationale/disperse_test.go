@@ -242,12 +242,12 @@ func TestOutboxSendsAwaitedShardsBeforeBacklog(t *testing.T) {
 	outbox := newOutbox(batchBytes)
 	awaited := &dispersal{number: 9}
 	awaited.waiterCount.Store(1)
-	oldest := &dispersal{number: 3}
+	oldest, shard := &dispersal{number: 3}, &wire.Shard{Data: []byte("data")}
 	for _, segment := range []*dispersal{oldest, {number: 4}, {number: 5}, awaited} {
-		outbox.addDelivery(delivery{segment: segment})
+		outbox.addDelivery(delivery{segment, shard})
 	}
-	batch, backlogStart := outbox.takeBatch(2 * deliveryOverheadBytes)
-	require.Equal(t, []delivery{{segment: awaited}, {segment: oldest}}, batch)
+	batch, backlogStart := outbox.takeBatch(2 * shard.SizeVT())
+	require.Equal(t, []delivery{{awaited, shard}, {oldest, shard}}, batch)
 	require.EqualValues(t, 4, backlogStart)
 }
 

@@ -86,12 +86,12 @@ func (o *outbox) takeBatch(byteLimit int) (batch []delivery, backlogStart uint64
 		o.deliveries = slices.DeleteFunc(o.deliveries, func(queued delivery) bool {
 			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll || queued.isAwaited())
 			if isTaken {
-				batch, byteCount = append(batch, queued), byteCount+queued.getByteCount()
+				batch, byteCount = append(batch, queued), byteCount+queued.shard.SizeVT()
+				o.byteCount -= queued.getByteCount()
 			}
 			return isTaken
 		})
 	}
-	o.byteCount -= byteCount
 	for _, queued := range o.deliveries {
 		if backlogStart == 0 || queued.segment.number < backlogStart {
 			backlogStart = queued.segment.number

@@ -82,15 +82,16 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentRebuilds)
 	var resultMutex sync.Mutex
-	start, rebuiltBytes := time.Now(), 0
+	rebuiltBytes, longestDownload := 0, time.Duration(0)
 	window, remaining := splitSegments(segments, s.rebuildCongestion.byteLimit, maxPageEntries)
 	for len(window) > 0 {
 		var batch []*wire.ShardSummary
 		batch, window = splitSegments(window, batchBytes/2, maxBatchShards)
 		group.Go(func() error {
-			rebuilt, failed, err := s.rebuildBatch(ctx, batch)
+			start := time.Now()
+			rebuilt, failed := s.rebuildBatch(ctx, batch)
 			resultMutex.Lock()
-			defer resultMutex.Unlock()
+			longestDownload = max(longestDownload, time.Since(start))
 			result.rebuiltCount += len(rebuilt)
 			for _, shard := range rebuilt {
 				rebuiltBytes += shard.SizeVT()
@@ -99,6 +100,8 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 			for _, segment := range failed {
 				result.failedAuthors.Add(int(segment.GetAuthor()))
 			}
+			resultMutex.Unlock()
+			_, err := s.store.appendShards(rebuilt)
 			return err
 		})
 	}
@@ -111,14 +114,13 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 			s.config.Logger.Info("rebuilt rationale shards", "progress", progress)
 		})
 	}
-	duration := time.Since(start)
-	s.rebuildCongestion.recordTransfer(rebuiltBytes, duration)
+	s.rebuildCongestion.recordTransfer(rebuiltBytes, longestDownload)
 	if result.failedAuthors.Count() > s.membership.Load().GetFaultLimit() {
 		s.rebuildCongestion = newCongestionWindow(maxRebuildWindowBytes)
 	}
-	if duration > transferTimeTarget {
-		// The link, the disk or the processors are saturated, and new claims need them too.
-		delay.Sleep(ctx, min(duration, 2*transferTimeTarget))
+	if longestDownload > transferTimeTarget {
+		// The link or the processors are saturated, and new claims need them too.
+		delay.Sleep(ctx, min(longestDownload, 2*transferTimeTarget))
 	}
 	return remaining, ctx.Err()
 }
@@ -132,9 +134,9 @@ func splitSegments(segments []*wire.ShardSummary, byteLimit, countLimit int) (fi
 	return segments[:count], segments[count:]
 }
 
-// rebuildBatch downloads, rebuilds and stores shards. A segment that too few holders have is in neither
+// rebuildBatch downloads and rebuilds shards. A segment that too few holders have is in neither
 // result: if it reaches more holders later, they list it again.
-func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary, err error) {
+func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary) {
 	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
 	defer cancel()
 	coder := newCoder(len(s.peers), true)
@@ -150,8 +152,5 @@ func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummar
 			failed = append(failed, segments[index])
 		}
 	}
-	if len(rebuilt) > 0 {
-		_, err = s.store.appendShards(rebuilt)
-	}
-	return rebuilt, failed, err
+	return rebuilt, failed
 }

@@ -162,8 +162,8 @@ func TestUnrepairableBacklogCostsFewDownloadsAndShowsAsRebuild(t *testing.T) {
 		_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
 		return isRebuilding && pollCount.Load() > 25
 	})
-	// Each of the 3 sources has one window of about 100 segments, and then one segment per author and poll.
-	require.LessOrEqual(t, shardCount.Load(), 3*120+7*pollCount.Load())
+	// Each of the 3 sources has one window of about 200 segments, and then one segment per author and poll.
+	require.LessOrEqual(t, shardCount.Load(), 3*220+7*pollCount.Load())
 	progress, _ := committee.replicas[rebuilder].GetRebuildProgress()
 	require.Zero(t, progress)
 

@@ -34,10 +34,10 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 		return err
 	}
 	var sendMutex sync.Mutex
-	acknowledge := func(stored []bool) error {
+	acknowledge := func(acknowledgement *wire.ShardAcknowledgement) error {
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
-		return stream.Send(&wire.ShardAcknowledgement{Stored: stored})
+		return stream.Send(acknowledgement)
 	}
 	author := s.service.peers[link.Peer]
 	receive := func() error {
@@ -56,17 +56,17 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 			if err := s.checkBatch(batch.GetShards(), link.Peer); err != nil {
 				return status.Error(codes.InvalidArgument, err.Error())
 			}
-			stored, err := s.service.store.appendShards(batch.GetShards())
+			acknowledgement, err := s.service.storeBatch(batch)
 			if err != nil {
 				return status.Error(codes.Unavailable, ErrClosed.Error())
 			}
 			author.backlogStart.Store(batch.GetBacklogStart())
-			if err := acknowledge(stored); err != nil {
+			if err := acknowledge(acknowledgement); err != nil {
 				return err
 			}
 		}
 	}
-	return author.inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(nil) })
+	return author.inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(&wire.ShardAcknowledgement{}) })
 }
 
 func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {

@@ -112,6 +112,9 @@ func (s *shardStore) replayFiles() error {
 // shard is refused if its segment is stored with another root. A repeated shard is written again,
 // because the earlier record may be corrupt.
 func (s *shardStore) appendShards(shards []*wire.Shard) ([]bool, error) {
+	if len(shards) == 0 {
+		return nil, nil
+	}
 	request := appendRequest{shards, make(chan []bool, 1)}
 	select {
 	case s.requests <- request:

@@ -3,14 +3,16 @@ package rationale
 import "time"
 
 const (
-	minWindowBytes = 16 << 10
-	// transferTimeTarget exceeds a round trip and an fsync between distant sites, and is far below the
+	// minWindowBytes holds the shards of 2 s at 11 claims/s, for links whose round trip exceeds the target.
+	minWindowBytes = 32 << 10
+	// transferTimeTarget exceeds a round trip between distant sites, and is far below the
 	// silence after which the transport closes a connection.
 	transferTimeTarget = 500 * time.Millisecond
 )
 
 // congestionWindow limits the size of a transfer to what recently took transferTimeTarget. On a slow
 // link, larger transfers would delay the blocks that share it, and restart after every timeout.
+// The durations must exclude the disk, because a slow fsync needs larger transfers and not smaller ones.
 type congestionWindow struct{ byteLimit, maxBytes int }
 
 func newCongestionWindow(maxBytes int) congestionWindow {

@@ -1052,7 +1052,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
 	"\tHeartbeat\"?\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xfc\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xf0\n" +
 	"\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
@@ -1077,7 +1077,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
 	"\rsync_response\x18\x18 \x01(\v2\x18.quorate.v1.SyncResponseH\x00R\fsyncResponse\x12H\n" +
 	"\x12conflicting_header\x18\x19 \x01(\v2\x17.quorate.v1.BlockHeaderH\x00R\x11conflictingHeaderB\x06\n" +
-	"\x04kindJ\x04\b\x14\x10\x15J\x04\b\x04\x10\aJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"V\n" +
+	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"V\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
 	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +

@@ -168,9 +168,11 @@ type ShardAcknowledgement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each shard of the batch, in order: false if the segment is stored with another root.
 	// Empty in a heartbeat.
-	Stored        []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Stored []bool `protobuf:"varint,1,rep,packed,name=stored,proto3" json:"stored,omitempty"`
+	// The time that the holder took, which the author subtracts to measure the network alone.
+	StoreMilliseconds uint32 `protobuf:"varint,2,opt,name=store_milliseconds,json=storeMilliseconds,proto3" json:"store_milliseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardAcknowledgement) Reset() {
@@ -208,6 +210,13 @@ func (x *ShardAcknowledgement) GetStored() []bool {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *ShardAcknowledgement) GetStoreMilliseconds() uint32 {
+	if x != nil {
+		return x.StoreMilliseconds
+	}
+	return 0
 }
 
 type ShardSummary struct {
@@ -437,9 +446,10 @@ const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"ShardBatch\x12)\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardR\x06shards\x12#\n" +
-	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\".\n" +
+	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"]\n" +
 	"\x14ShardAcknowledgement\x12\x16\n" +
-	"\x06stored\x18\x01 \x03(\bR\x06stored\"_\n" +
+	"\x06stored\x18\x01 \x03(\bR\x06stored\x12-\n" +
+	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\"_\n" +
 	"\fShardSummary\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +

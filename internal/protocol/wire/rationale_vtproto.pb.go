@@ -111,6 +111,9 @@ func (this *ShardAcknowledgement) EqualVT(that *ShardAcknowledgement) bool {
 			return false
 		}
 	}
+	if this.StoreMilliseconds != that.StoreMilliseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -390,6 +393,11 @@ func (m *ShardAcknowledgement) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StoreMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StoreMilliseconds))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Stored) > 0 {
 		for iNdEx := len(m.Stored) - 1; iNdEx >= 0; iNdEx-- {
 			i--
@@ -657,6 +665,9 @@ func (m *ShardAcknowledgement) SizeVT() (n int) {
 	_ = l
 	if len(m.Stored) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Stored))) + len(m.Stored)*1
+	}
+	if m.StoreMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StoreMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1126,6 +1137,25 @@ func (m *ShardAcknowledgement) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMilliseconds", wireType)
+			}
+			m.StoreMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -1941,6 +1971,25 @@ func (m *ShardAcknowledgement) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Stored", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoreMilliseconds", wireType)
+			}
+			m.StoreMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StoreMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
