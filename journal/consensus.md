@@ -1,5 +1,7 @@
 # Slots, and when a replica proposes
 
+This entry describes the uncertified DAG, which commit `bec2ce3` holds. [ordering.md](ordering.md) replaces it.
+
 The commit rule is Mysticeti-C. The open decisions were how many slots a round has, when to propose,
 whom to wait for, and what to hold for a peer that lies. No commit depends on the last three.
 
