@@ -95,14 +95,8 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if current := n.view.Load(); current.logProblem != nil {
-			http.Error(writer, "halted: "+current.logProblem.Error(), http.StatusServiceUnavailable)
-		} else if current.isInColdStartWait {
-			http.Error(writer, "waiting for the last nodes to start, for up to "+n.config.ColdStartWait.String(), http.StatusServiceUnavailable)
-		} else if !current.ready {
-			http.Error(writer, "recovering", http.StatusServiceUnavailable)
-		} else if !n.voter.getModelState().IsAvailable {
-			http.Error(writer, "model endpoint is unavailable", http.StatusServiceUnavailable)
+		if cause := n.describeUnreadiness(); cause != "" {
+			http.Error(writer, cause, http.StatusServiceUnavailable)
 		}
 	})
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
@@ -110,4 +104,19 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { fail(httpserver.Serve(server, listener)) }()
 	return func() { _ = server.Close() }, nil
+}
+
+// describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
+func (n *node) describeUnreadiness() string {
+	switch current := n.view.Load(); {
+	case current.logProblem != nil:
+		return "halted: " + current.logProblem.Error()
+	case current.isInColdStartWait:
+		return "waiting for the last nodes to start, for up to " + n.config.ColdStartWait.String()
+	case !current.ready:
+		return "recovering"
+	case !n.voter.getModelState().IsAvailable:
+		return "model endpoint is unavailable"
+	}
+	return ""
 }

@@ -66,7 +66,6 @@ type node struct {
 	startTime     time.Time
 	store         kv.Store
 	dataDirectory string
-	model         model.Model
 	metrics       *metrics
 	takeItems     func() []*wire.Item
 
@@ -117,7 +116,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 
-	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, model: options.Model, wakeup: make(chan struct{}, 1)}
+	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, wakeup: make(chan struct{}, 1)}
 	n.dataDirectory = options.DataDirectory
 	n.metrics = newMetrics(n)
 	if err := n.openReplica(options.OpenReplica); err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -64,8 +66,8 @@ func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, op
 	return listener.Addr().String()
 }
 
-func dialServer(t *testing.T, address string, key ed25519.PrivateKey) *grpc.ClientConn {
-	connection, err := Dial(address, key, signing.GetPublicKey(simkeys.DeriveReplicaKey(0)))
+func dialServer(t *testing.T, address string, key ed25519.PrivateKey, options ...grpc.DialOption) *grpc.ClientConn {
+	connection, err := Dial(address, key, signing.GetPublicKey(simkeys.DeriveReplicaKey(0)), options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
@@ -199,32 +201,60 @@ func TestServerBoundsMessages(t *testing.T) {
 	require.ErrorContains(t, err, "elements")
 }
 
+// The server runs on in-memory connections, so that synctest.Wait can tell when every request has
+// either reached its handler or is blocked.
 func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 	t.Parallel()
-	var receivedCount atomic.Int32
-	address := startEchoServer(t, acceptAnyKey, grpc.UnaryInterceptor(
-		func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-			receivedCount.Add(1)
-			return handler(ctx, request)
-		}))
-	connection := dialServer(t, address, simkeys.DeriveReplicaKey(1))
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	startLookups := func(idBytes, expectedCount int) {
-		request := &wire.LookupRequest{ClaimIds: []string{strings.Repeat("a", idBytes)}}
-		for range 3 * maxLargeRequests {
-			go func() { _, _ = rpc.NewClientServiceClient(connection).Lookup(ctx, request) }()
+	synctest.Test(t, func(t *testing.T) {
+		var receivedCount atomic.Int32
+		server, err := NewServer(simkeys.DeriveReplicaKey(0), acceptAnyKey, grpc.UnaryInterceptor(
+			func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+				receivedCount.Add(1)
+				return handler(ctx, request)
+			}))
+		require.NoError(t, err)
+		rpc.RegisterClientServiceServer(server, echoService{})
+		listener := bufconn.Listen(1 << 20)
+		go func() { _ = server.Serve(listener) }()
+		defer server.Stop()
+		dialWithKey := func(keyIndex int) *grpc.ClientConn {
+			return dialServer(t, "memory", simkeys.DeriveReplicaKey(keyIndex),
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
 		}
-		require.Eventually(t, func() bool { return int(receivedCount.Load()) == expectedCount }, testTimeout, 5*time.Millisecond)
-	}
-	startLookups(10, 3*maxLargeRequests)
-	startLookups(largeRequestBytes, 4*maxLargeRequests)
-	time.Sleep(200 * time.Millisecond)
-	require.EqualValues(t, 4*maxLargeRequests, receivedCount.Load())
 
-	_, err := requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
-	require.NoError(t, err, "another key has its own limit")
-	cancel()
-	_, err = requestStatus(t, connection)
-	require.NoError(t, err)
+		connection := dialWithKey(1)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		startLookups := func(idBytes, expectedCount int) {
+			request := &wire.LookupRequest{ClaimIds: []string{strings.Repeat("a", idBytes)}}
+			for range 3 * maxLargeRequests {
+				go func() { _, _ = rpc.NewClientServiceClient(connection).Lookup(ctx, request) }()
+			}
+			synctest.Wait()
+			require.EqualValues(t, expectedCount, receivedCount.Load())
+		}
+		startLookups(10, 3*maxLargeRequests)
+		startLookups(largeRequestBytes, 4*maxLargeRequests)
+
+		_, err = requestStatus(t, dialWithKey(2))
+		require.NoError(t, err, "another key has its own limit")
+		cancel()
+		_, err = requestStatus(t, connection)
+		require.NoError(t, err)
+	})
+}
+
+func TestCallerWithAnotherGenesisIsRefused(t *testing.T) {
+	t.Parallel()
+	mismatches := make(chan string, 1)
+	address := startEchoServer(t, acceptAnyKey, RequireGenesis("original", func(_ ed25519.PublicKey, digest string) { mismatches <- digest }))
+	key := simkeys.DeriveReplicaKey(1)
+	for _, options := range [][]grpc.DialOption{nil, {WithGenesis("original")}} {
+		_, err := requestStatus(t, dialServer(t, address, key, options...))
+		require.NoError(t, err)
+	}
+	_, err := requestStatus(t, dialServer(t, address, key, WithGenesis("edited")))
+	require.Equal(t, GenesisMismatchCode, status.Code(err))
+	require.ErrorContains(t, err, "cluster.json has genesis digest edited and the node's has original")
+	require.Equal(t, "edited", <-mismatches)
 }

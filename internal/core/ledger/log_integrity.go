@@ -11,6 +11,12 @@ import (
 // ComputeLogRoot returns the root of the first size records, which the log must have.
 func (l *Ledger) ComputeLogRoot(size uint64) ([32]byte, error) { return l.log.ComputePrefixRoot(size) }
 
+// HasUnreplayedRecords reports whether the store holds a record beyond the log.
+func (l *Ledger) HasUnreplayedRecords() (bool, error) {
+	stored, err := l.store.Get(buildIndexKey(prefixRecord, l.GetLogSize()))
+	return stored != nil, err
+}
+
 // SkipCommit advances the commit index and changes nothing else. The snapshot that starts a log
 // generation thereby gets a commit index that no earlier snapshot has.
 func (l *Ledger) SkipCommit() { l.state.CommitIndex++ }

@@ -6,15 +6,25 @@
 // input and at Output.Deadline, and carries out the Output. Only Decode is goroutine-safe; the
 // host serializes all other calls.
 //
-// The host has one durability duty: when Output.Sync is set, it must complete Store.Sync before
-// it sends Output.Messages and before it calls Advance again. Every message leaves through an
-// Output, so nothing that the replica signed is visible before it is on disk.
+// # Invariants
 //
-// A replica cannot detect a rolled-back disk, and therefore always starts in three stages:
+//   - Nothing that the replica has signed is visible before it is on disk. Every message leaves
+//     through an Output, and the host must complete Output.SyncAndSend before the next Advance.
+//   - A stored record never changes. A replay that would change one fails with a *Conflict.
+//   - The replica signs a checkpoint only while its log includes the last checkpoint that it has
+//     signed and the largest certified one that anyone has shown to it (log_guard.go).
+//   - If its log contradicts a certified checkpoint, or stays short of one, the replica halts: it signs
+//     nothing and is not ready (conflict.go). Only the missing records or a loss acceptance that the
+//     admin has signed release it (generation.go).
 //
-//   - recovering: it signs nothing until it has reached the rounds that a quorum reports
-//     (recovery.go), by fetching rounds (catchup.go) or a certified snapshot (transfer.go);
-//   - recovered: it signs blocks and checkpoints;
-//   - ready: it has executed a commit that holds a block of this incarnation. That commit is
+// # Stages
+//
+// A replica cannot detect a rolled-back disk, and therefore always starts in four stages. In each of
+// them it catches up by fetching rounds (catchup.go) or a certified snapshot (transfer.go).
+//
+//  1. In the cold start it learns its peers' checkpoints and reaches them (cold_start.go).
+//  2. In the recovery it reaches the rounds that its peers report (recovery.go).
+//  3. It then signs blocks, acknowledgements and checkpoints (propose.go, certifier.go).
+//  4. It is ready once it has executed a commit that holds a block of this incarnation. That commit is
 //     later than anything an earlier incarnation signed, so it may now vote and answer clients.
 package replica

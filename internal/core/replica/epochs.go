@@ -56,6 +56,8 @@ func (r *Replica) extendEpochs(encodedCertificates [][]byte) error {
 	next, err := previous.Extend(0, encodedCertificates)
 	if next != previous {
 		r.commitChain(r.store.NewBatch(), next)
+		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
+		_, _ = r.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
 	}
 	return err
 }

@@ -62,7 +62,11 @@ func (r *Replica) enterGeneration() {
 		r.guard.conflict != nil || r.findMembership(r.ledger.GetMembership().Epoch) == nil {
 		return
 	}
-	if r.ledger.GetLogRoot() != acceptance.Root {
+	hasLaterRecords, err := r.ledger.HasUnreplayedRecords()
+	if !r.checkStorageError(err) {
+		return
+	}
+	if hasLaterRecords || r.ledger.GetLogRoot() != acceptance.Root {
 		r.haltOnConflict(r.buildVoidLogConflict(acceptance))
 		return
 	}

@@ -130,7 +130,7 @@ func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
 	if err := r.openOrdering(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.extendEpochs(config.EpochCertificates), r.loadHistory()); err != nil {
+	if err := errors.Join(r.loadHistory(), r.extendEpochs(config.EpochCertificates)); err != nil {
 		return nil, err
 	}
 	if state.IsImporting() {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"time"
 
@@ -37,17 +38,20 @@ const (
 // changes of the ledger to its caller.
 //
 // Peers take turns, and no response extends a turn, so a Byzantine peer that answers correctly but
-// slowly wastes only its own. The snapshot's digest covers the whole body, so one peer must supply
-// all of it within its turn. A turn for records makes requests during its first half, and awaits the
-// last responses during the second. Turns double in length whenever more than f peers, and hence an
-// honest one, have been too slow. They therefore adapt to a slow link, and f peers cannot inflate them.
+// slowly wastes only its own. A turn for records makes requests during its first half, and awaits the
+// last responses during the second. The snapshot's digest covers only the whole body, so once a body
+// from several peers has failed it, one peer must supply the next body within one turn. Turns double
+// in length whenever more than f peers, and hence an honest one, have been too slow. They therefore
+// adapt to a slow link, and f peers cannot inflate them.
 type transfer struct {
 	state      transferState
 	faultLimit int
 	// offered is the newest certified snapshot that a peer has offered. It becomes the target at the
-	// start of the next turn, unless the target's body is complete.
+	// start of the next turn that begins without a body.
 	offered, target Certified
 	body            []byte
+	// needsSingleSource is set once a body has failed verification.
+	needsSingleSource bool
 
 	fetch fetcher
 	// isTurnOpen holds while fetch.peer owes a response. lastRequestTime is the middle of its turn.
@@ -56,8 +60,12 @@ type transfer struct {
 	// slowPeers holds the peers that have missed a deadline since the last of turnDoublings.
 	slowPeers     replicaset.Set
 	turnDoublings int
-	// recordSources holds the peers that were asked for records and have sent no invalid ones since.
-	recordSources replicaset.Set
+	// sources holds the peers that were asked for the target's data and have sent nothing invalid since.
+	// Their responses count even after their turn, because a slow link has already carried them.
+	sources replicaset.Set
+	// window limits the outstanding requests. It drops to 1 after a missed deadline, so that requests
+	// do not pile up on a slow link, and grows by 1 with each response within a turn.
+	window uint64
 	// requestedEnd is the byte offset or the record index up to which fetch.peer was asked.
 	requestedEnd uint64
 	// offerTimes limits each peer to one verified offer per half tick.
@@ -76,14 +84,17 @@ type transferEffects struct {
 
 // startTurn follows the selection of fetch.peer.
 func (t *transfer) startTurn(now time.Duration, logSize uint64) transferEffects {
-	t.requestedEnd, t.isTurnOpen = 0, true
+	t.requestedEnd, t.isTurnOpen, t.window = 0, true, cmp.Or(t.window, maxRequestedChunks)
+	t.sources.Add(t.fetch.peer)
 	if t.state == transferFetchingRecords {
 		halfTurn := fetchTimeout << t.turnDoublings
 		t.lastRequestTime, t.fetch.deadline = now+halfTurn, now+2*halfTurn
-		t.recordSources.Add(t.fetch.peer)
 		return t.requestRecords(logSize)
 	}
-	t.state, t.target, t.body = transferFetchingSnapshot, t.offered, nil
+	if len(t.body) == 0 || t.needsSingleSource {
+		t.state, t.target, t.body, t.sources = transferFetchingSnapshot, t.offered, nil, 0
+		t.sources.Add(t.fetch.peer)
+	}
 	initialTurn := fetchTimeout + time.Duration(t.target.StateLength/initialSnapshotBytesPerSecond)*time.Second
 	t.fetch.deadline = now + initialTurn<<t.turnDoublings
 	return t.requestChunks()
@@ -94,15 +105,15 @@ func (t *transfer) expireTurn(now time.Duration) {
 	if !t.isTurnOpen || now < t.fetch.deadline {
 		return
 	}
-	t.isTurnOpen = false
+	t.isTurnOpen, t.window = false, 1
 	if t.slowPeers.Add(t.fetch.peer); t.slowPeers.Count() > t.faultLimit {
 		t.slowPeers, t.turnDoublings = 0, min(t.turnDoublings+1, maxTurnDoublings)
 	}
 }
 
 func (t *transfer) requestChunks() (effects transferEffects) {
-	end := min(t.target.StateLength, uint64(len(t.body))+maxRequestedChunks*ledger.SnapshotChunkBytes)
-	for ; t.requestedEnd < end; t.requestedEnd += ledger.SnapshotChunkBytes {
+	end := min(t.target.StateLength, uint64(len(t.body))+min(t.window, maxRequestedChunks)*ledger.SnapshotChunkBytes)
+	for t.requestedEnd = max(t.requestedEnd, uint64(len(t.body))); t.requestedEnd < end; t.requestedEnd += ledger.SnapshotChunkBytes {
 		request := &wire.SnapshotChunkRequest{CommitIndex: t.target.CommitIndex, Offset: t.requestedEnd}
 		effects.requests = append(effects.requests, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
 	}
@@ -110,27 +121,37 @@ func (t *transfer) requestChunks() (effects transferEffects) {
 }
 
 func (t *transfer) addChunk(now time.Duration, peer int, chunk *wire.SnapshotChunk) (effects transferEffects) {
-	if t.state != transferFetchingSnapshot || !t.fetch.isAwaiting(peer, now) ||
-		chunk.GetCommitIndex() != t.target.CommitIndex || chunk.GetOffset() != uint64(len(t.body)) {
+	if t.state != transferFetchingSnapshot || !t.sources.Contains(peer) || chunk.GetCommitIndex() != t.target.CommitIndex {
 		return effects
 	}
-	t.body = append(t.body, chunk.Data...)
-	switch isComplete := uint64(len(t.body)) >= t.target.StateLength; {
+	isInTurn, missingLength := t.isTurnOpen && t.fetch.isAwaiting(peer, now), t.target.StateLength-uint64(len(t.body))
+	if len(chunk.GetData()) > 0 && chunk.Offset == uint64(len(t.body)) {
+		t.body = append(t.body, chunk.Data...)
+		effects.isRejected = uint64(len(chunk.Data)) != min(missingLength, ledger.SnapshotChunkBytes)
+	}
+	switch isComplete := uint64(len(t.body)) == t.target.StateLength; {
 	case isComplete && sha256.Sum256(t.body) == t.target.StateDigest:
 		t.state = transferFetchingRecords
 		t.completeTurn()
-	case !isComplete && len(chunk.Data) == ledger.SnapshotChunkBytes:
+	case isComplete || effects.isRejected:
+		t.body, t.sources, t.needsSingleSource, effects.isRejected = nil, 0, true, true
+		t.abortTurn(now)
+	case !isInTurn:
+	case len(chunk.GetData()) > 0:
+		t.window++
 		effects = t.requestChunks()
 	default:
-		// Empty data means that the peer lacks the snapshot.
-		t.body, effects.isRejected = nil, len(chunk.Data) > 0
+		// The peer lacks the snapshot. If a newer one exists, it may have been pruned everywhere.
+		if t.offered.CommitIndex != t.target.CommitIndex {
+			t.body = nil
+		}
 		t.abortTurn(now)
 	}
 	return effects
 }
 
 func (t *transfer) requestRecords(logSize uint64) (effects transferEffects) {
-	end := min(t.target.Size, logSize+maxRequestedRecords)
+	end := min(t.target.Size, logSize+min(t.window*logSegmentRecords, maxRequestedRecords))
 	for t.requestedEnd = max(t.requestedEnd, logSize); t.requestedEnd < end; t.requestedEnd = computeSegmentEnd(t.requestedEnd) {
 		request := &wire.LogRequest{FirstIndex: t.requestedEnd, TreeSize: t.target.Size}
 		effects.requests = append(effects.requests, &wire.PeerMessage{Kind: &wire.PeerMessage_LogRequest{LogRequest: request}})
@@ -138,10 +159,9 @@ func (t *transfer) requestRecords(logSize uint64) (effects transferEffects) {
 	return effects
 }
 
-// addRecords assumes that the caller appends the returned records to its log of logSize records. It
-// also takes a response that arrives after its turn, because a slow link has already carried it.
+// addRecords assumes that the caller appends the returned records to its log of logSize records.
 func (t *transfer) addRecords(now time.Duration, peer int, logRange *wire.LogRange, logSize uint64) (effects transferEffects) {
-	if !t.recordSources.Contains(peer) {
+	if t.state != transferFetchingRecords || !t.sources.Contains(peer) {
 		return effects
 	}
 	end := logRange.GetFirstIndex() + uint64(len(logRange.GetRecords()))
@@ -151,7 +171,7 @@ func (t *transfer) addRecords(now time.Duration, peer int, logRange *wire.LogRan
 		var err error
 		if effects.records, err = merklelog.VerifyRange(logRange, t.target.Size, t.target.Root); err != nil {
 			effects.isRejected, isUsable = true, false
-			t.recordSources.Remove(peer)
+			t.sources.Remove(peer)
 		}
 	}
 	switch {
@@ -161,6 +181,7 @@ func (t *transfer) addRecords(now time.Duration, peer int, logRange *wire.LogRan
 	case end%logSegmentRecords != 0 && logRange.SizeVT() < minContinuedResponseBytes:
 		t.completeTurn()
 	case now < t.lastRequestTime:
+		t.window++
 		effects.requests = t.requestRecords(max(end, logSize)).requests
 	case end >= t.requestedEnd:
 		t.completeTurn()

@@ -32,10 +32,18 @@ commit 977
 epoch 0
 state AgAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAAA= 4096
 `, string(example.FormatText()))
+
+	later := example
+	later.Generation = 3
+	require.Equal(t, string(example.FormatText())+"generation 3\n", string(later.FormatText()))
+	_, err := ParseText(append(example.FormatText(), "generation 0\n"...))
+	require.ErrorContains(t, err, "canonical")
 }
 
 func TestAssembledNoteOpensWithGenericVerifier(t *testing.T) {
-	for _, expected := range []Checkpoint{example, {Origin: example.Origin}} {
+	for _, expected := range []Checkpoint{
+		example, {Origin: example.Origin}, {Origin: example.Origin, Generation: 2}, {Origin: example.Origin, Generation: 2, StateLength: 1},
+	} {
 		signedNote, membership := signByReplicas(expected, 13)
 		verified, err := Verify(signedNote, membership)
 		require.NoError(t, err)

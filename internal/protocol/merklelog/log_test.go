@@ -1,6 +1,7 @@
 package merklelog
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"slices"
@@ -48,6 +49,7 @@ func (r referenceTree) ReadHashes(indexes []int64) (hashes []tlog.Hash, _ error)
 func TestEveryRangeMatchesReferenceImplementation(t *testing.T) {
 	log, store, records := buildLog(t, 35)
 	var reference referenceTree
+	roots := [][32]byte{sha256.Sum256(nil)}
 	for treeSize := uint64(1); treeSize <= log.GetSize(); treeSize++ {
 		hashes, err := tlog.StoredHashes(int64(treeSize-1), records[treeSize-1], reference)
 		require.NoError(t, err)
@@ -57,11 +59,20 @@ func TestEveryRangeMatchesReferenceImplementation(t *testing.T) {
 		reopened, err := Open(treeSize, store)
 		require.NoError(t, err)
 		require.Equal(t, [32]byte(root), reopened.GetRoot())
+		prefixRoot, err := log.ComputePrefixRoot(treeSize)
+		require.NoError(t, err)
+		require.Equal(t, [32]byte(root), prefixRoot)
+		roots = append(roots, root)
 
 		for first := range treeSize {
 			for end := first + 1; end <= treeSize; end++ {
 				verified, err := VerifyRange(buildRange(t, log, records, first, end, treeSize), treeSize, root)
 				require.NoError(t, err)
+				for size, expected := range roots {
+					actual, found := verified.FindPrefixRoot(uint64(size))
+					require.Equal(t, first <= uint64(size) && uint64(size) <= end, found)
+					require.Equal(t, found, actual == expected)
+				}
 				for index := first; index < end; index++ {
 					inclusionProof := verified.ProveInclusion(index)
 					var converted tlog.RecordProof

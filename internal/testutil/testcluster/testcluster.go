@@ -38,6 +38,8 @@ type Options struct {
 	NodeCount int
 	// ConfigureScenario may change the committee count, the models and the adversaries.
 	ConfigureScenario func(*scenario.Scenario)
+	// ConfigureCluster may change cluster.json before the first start.
+	ConfigureCluster func(*cluster.Config)
 	// ConfigureNode may replace the model or the hooks before each start of a node.
 	ConfigureNode func(nodeIndex int, options *node.Options)
 	Policy        *checker.Policy
@@ -123,9 +125,7 @@ func (c *Cluster) createDeployment() {
 	c.t.Cleanup(lease.Release)
 	options.BasePort, options.Policy, options.Expiry = lease.FirstPort, c.options.Policy, c.options.Expiry
 	require.NoError(c.t, deployment.Init(c.Directory, options))
-	if c.options.IsReal {
-		c.EditClusterFiles(func(config *cluster.Config) { config.Simulated = false })
-	}
+	c.rewriteClusterFiles()
 	c.Nodes, err = deployment.LoadNodes(c.Directory)
 	require.NoError(c.t, err)
 	c.Gateway, err = deployment.LoadGateway(deployment.GetGatewayDirectory(c.Directory))
@@ -135,12 +135,14 @@ func (c *Cluster) createDeployment() {
 	c.GatewayURL, c.Token = "http://"+c.gatewayAddress, c.Gateway.Token
 }
 
-// EditClusterFiles applies edit to every copy of cluster.json. It does not reload Nodes or Gateway.
-func (c *Cluster) EditClusterFiles(edit func(*cluster.Config)) {
-	c.t.Helper()
+// rewriteClusterFiles applies the options to every copy of cluster.json.
+func (c *Cluster) rewriteClusterFiles() {
 	config, err := cluster.Load(deployment.GetClusterPath(c.Directory))
 	require.NoError(c.t, err)
-	edit(config)
+	config.Simulated = !c.options.IsReal
+	if c.options.ConfigureCluster != nil {
+		c.options.ConfigureCluster(config)
+	}
 	content, err := config.Encode()
 	require.NoError(c.t, err)
 	paths, err := filepath.Glob(deployment.GetClusterPath(filepath.Join(c.Directory, "*")))

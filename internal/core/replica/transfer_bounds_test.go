@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/merklelog"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	transferPeerCount, transferFaultLimit = 12, 4
+	// The records are short, but take the time of modeledRecordBytes on the link.
+	modeledRecordBytes = 512
+	recordsPerResponse = 2048
+)
+
+type treeRows map[string][]byte
+
+func (r treeRows) Get(key []byte) ([]byte, error) { return r[string(key)], nil }
+func (r treeRows) Put(key, value []byte)          { r[string(key)] = value }
+
+// transferSource holds a snapshot of 10 MiB and 24 MiB of modeled records.
+type transferSource struct {
+	body    []byte
+	records [][]byte
+	log     *merklelog.Log
+}
+
+func newTransferSource(t *testing.T) *transferSource {
+	log, err := merklelog.Open(0, treeRows{})
+	require.NoError(t, err)
+	// A record is large enough that half a segment is a response with a successor.
+	s := &transferSource{body: make([]byte, 10*ledger.SnapshotChunkBytes), records: slices.Repeat([][]byte{make([]byte, 32)}, 12*logSegmentRecords), log: log}
+	for _, record := range s.records {
+		log.Append(record)
+	}
+	return s
+}
+
+type delayedResponse struct {
+	arrivalTime time.Duration
+	peer        int
+	byteCount   int
+	chunk       *wire.SnapshotChunk
+	logRange    *wire.LogRange
+}
+
+func (s *transferSource) listResponses(t *testing.T, request *wire.PeerMessage) (responses []delayedResponse) {
+	if chunk := request.GetSnapshotChunkRequest(); chunk != nil {
+		data := s.body[chunk.Offset:][:ledger.SnapshotChunkBytes]
+		return []delayedResponse{{byteCount: len(data), chunk: &wire.SnapshotChunk{Offset: chunk.Offset, Data: data}}}
+	}
+	for first := request.GetLogRequest().FirstIndex; first < computeSegmentEnd(request.GetLogRequest().FirstIndex); first += recordsPerResponse {
+		left, right, err := s.log.ProveRange(first, first+recordsPerResponse, s.log.GetSize())
+		require.NoError(t, err)
+		logRange := &wire.LogRange{FirstIndex: first, Records: s.records[first:][:recordsPerResponse], LeftHashes: left, RightHashes: right}
+		responses = append(responses, delayedResponse{byteCount: recordsPerResponse * modeledRecordBytes, logRange: logRange})
+	}
+	return responses
+}
+
+// measureTransfer returns the virtual duration of a transfer over one link of bitsPerSecond. Each of
+// the first f peers sends one correct response every faultyInterval, unless that is 0.
+func (s *transferSource) measureTransfer(t *testing.T, bitsPerSecond int, faultyInterval time.Duration) time.Duration {
+	target := checkpoint.Checkpoint{Size: s.log.GetSize(), Root: s.log.GetRoot(), StateLength: uint64(len(s.body)), StateDigest: sha256.Sum256(s.body)}
+	download := &transfer{faultLimit: transferFaultLimit, offered: Certified{Checkpoint: target}, fetch: fetcher{peer: -1}}
+	var (
+		now, linkIdleTime time.Duration
+		faultyIdleTimes   [transferFaultLimit]time.Duration
+		logSize           uint64
+		inFlight          []delayedResponse
+	)
+	applyEffects := func(effects transferEffects) {
+		require.False(t, effects.isRejected)
+		if effects.records != nil {
+			logSize = effects.records.FirstIndex + uint64(len(effects.records.Records))
+		}
+		for _, request := range effects.requests {
+			for _, response := range s.listResponses(t, request) {
+				idleTime, duration := &linkIdleTime, time.Duration(8*response.byteCount)*time.Second/time.Duration(bitsPerSecond)
+				if response.peer = download.fetch.peer; faultyInterval > 0 && response.peer < transferFaultLimit {
+					idleTime, duration = &faultyIdleTimes[response.peer], faultyInterval
+				}
+				*idleTime = max(*idleTime, now) + duration
+				response.arrivalTime = *idleTime
+				inFlight = append(inFlight, response)
+			}
+		}
+		slices.SortStableFunc(inFlight, func(a, b delayedResponse) int { return cmp.Compare(a.arrivalTime, b.arrivalTime) })
+	}
+	for ; logSize < target.Size; now += 10 * time.Millisecond {
+		require.Less(t, now, 10*time.Minute)
+		for len(inFlight) > 0 && inFlight[0].arrivalTime <= now {
+			response := inFlight[0]
+			if inFlight = inFlight[1:]; response.chunk != nil {
+				applyEffects(download.addChunk(now, response.peer, response.chunk))
+			} else {
+				applyEffects(download.addRecords(now, response.peer, response.logRange, logSize))
+			}
+		}
+		if download.expireTurn(now); now >= download.fetch.deadline {
+			download.fetch.peer = (download.fetch.peer + 1) % transferPeerCount
+			applyEffects(download.startTurn(now, logSize))
+		}
+	}
+	t.Logf("%d Mbit/s, faulty interval %v: %v", bitsPerSecond/1e6, faultyInterval, now)
+	return now
+}
+
+func TestSlowByzantinePeersBoundedlyDelayATransfer(t *testing.T) {
+	source := newTransferSource(t)
+	limit := source.measureTransfer(t, 1e9, 0) + transferFaultLimit*2*fetchTimeout
+	for _, faultyInterval := range []time.Duration{190 * time.Millisecond, 1900 * time.Millisecond, time.Hour} {
+		require.Less(t, source.measureTransfer(t, 1e9, faultyInterval), limit)
+	}
+}
+
+// The data alone takes 29 s at 10 Mbit/s.
+func TestTransferFinishesOnASlowLink(t *testing.T) {
+	require.Less(t, newTransferSource(t).measureTransfer(t, 10e6, 0), 90*time.Second)
+}

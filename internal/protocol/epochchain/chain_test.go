@@ -1,0 +1,107 @@
+package epochchain
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+	"github.com/transparency-dev/merkle/rfc6962"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
+)
+
+const origin = "quorate/test/0"
+
+var (
+	adminKey  = simkeys.DeriveKey("admin")
+	committee = simkeys.NewCommittee(origin, 4)
+)
+
+func newChain(t *testing.T) *Chain {
+	chain, err := New(&cluster.Config{ID: "test", AdminKey: signing.GetPublicKey(adminKey), Committees: []cluster.Committee{{Replicas: committee.Membership.Replicas}}}, 0)
+	require.NoError(t, err)
+	return chain
+}
+
+// certifyReplacement returns the note and the certificates of a log whose only record gives replica 3
+// the key of keyName.
+func certifyReplacement(t *testing.T, keyName string, generation uint32) (note []byte, certificates [][]byte) {
+	verifierKey := simkeys.FormatVerifierKey(3, simkeys.DeriveKey(keyName))
+	encoded := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: 1, Replica: 3, VerifierKey: verifierKey}})
+	signed := checkpoint.Checkpoint{Origin: origin, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(encoded)), Generation: generation}
+	signatures := map[int][]byte{}
+	for index, key := range committee.Keys {
+		signatures[index] = ed25519.Sign(key, signed.FormatText())
+	}
+	note = checkpoint.Assemble(signed, committee.Membership, signatures)
+	certificate, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: encoded, Checkpoint: string(note)})
+	require.NoError(t, err)
+	return note, [][]byte{certificate}
+}
+
+func acceptLoss(t *testing.T, chain *Chain, generation uint32, epochDigests [][]byte) *Chain {
+	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: generation, EpochDigests: epochDigests}
+	acceptance.AddSignature(adminKey)
+	next, err := chain.AcceptLoss(acceptance.Encode(), 0)
+	require.NoError(t, err)
+	return next
+}
+
+func extendChain(t *testing.T, chain *Chain, certificates [][]byte) *Chain {
+	next, err := chain.Extend(0, certificates)
+	require.NoError(t, err)
+	return next
+}
+
+func TestAdminSignatureCoversEveryField(t *testing.T) {
+	chain := newChain(t)
+	for index, edit := range []func(*checkpoint.LossAcceptance){
+		func(a *checkpoint.LossAcceptance) { a.Origin += "1" },
+		func(a *checkpoint.LossAcceptance) { a.Generation++ },
+		func(a *checkpoint.LossAcceptance) { a.CommitIndex++ },
+		func(a *checkpoint.LossAcceptance) { a.Size++ },
+		func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
+		func(a *checkpoint.LossAcceptance) { a.EpochDigests = [][]byte{nil} },
+		func(a *checkpoint.LossAcceptance) { a.Signatures = nil },
+	} {
+		acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1}
+		acceptance.AddSignature(adminKey)
+		edit(&acceptance)
+		next, err := chain.AcceptLoss(acceptance.Encode(), 0)
+		require.Error(t, err, index)
+		require.Same(t, chain, next)
+	}
+}
+
+func TestOnlyTheCurrentGenerationIsValid(t *testing.T) {
+	chain := acceptLoss(t, newChain(t), 2, nil)
+	require.Same(t, chain, acceptLoss(t, chain, 1, nil))
+	for generation := range uint32(4) {
+		note, _ := certifyReplacement(t, "new", generation)
+		_, err := chain.VerifyNote(note)
+		require.Equal(t, generation == 2, err == nil, "generation %d: %v", generation, err)
+	}
+}
+
+func TestGenerationInheritsOnlyTheAcceptedKeyChanges(t *testing.T) {
+	_, kept := certifyReplacement(t, "kept", 0)
+	_, lost := certifyReplacement(t, "lost", 0)
+	_, later := certifyReplacement(t, "later", 1)
+	keptChain, lostChain := extendChain(t, newChain(t), kept), extendChain(t, newChain(t), lost)
+	require.Equal(t, kept, acceptLoss(t, keptChain, 1, keptChain.ListEpochDigests(1)).EncodedCertificates)
+
+	for _, inherited := range [][][]byte{nil, keptChain.ListEpochDigests(1)} {
+		truncated := acceptLoss(t, lostChain, 1, inherited)
+		require.Equal(t, committee.Membership.Keys, truncated.GetMembership().Keys)
+		require.Same(t, truncated, extendChain(t, truncated, lost))
+		require.Len(t, extendChain(t, truncated, kept).Certificates, len(inherited))
+		require.Equal(t, later, extendChain(t, truncated, later).EncodedCertificates)
+	}
+	require.Equal(t, lost, lostChain.EncodedCertificates)
+}

@@ -1,0 +1,352 @@
+package clustersim
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+)
+
+var restoreSeedCount = flag.Uint64("restore-seeds", 18, "number of random restores of the whole cluster")
+
+const (
+	restoreColdStartWait = 15 * time.Second
+	// lateStartDelay is long after every other replica has ended its cold-start wait.
+	lateStartDelay = 45 * time.Second
+)
+
+// restore is a run in which more than f disks are lost. Its replicas may execute different logs, so
+// it checks only what a quorum certifies.
+type restore struct {
+	*simulation
+	t *testing.T
+	// records holds the first certified record at each index of the current generation.
+	records    [][]byte
+	generation uint32
+	isForked   bool
+	// witnessed is the largest checkpoint of records. A gateway shows it while isGatewayRunning.
+	witnessed           replica.Certified
+	witnessedAcceptance []byte
+	isGatewayRunning    bool
+}
+
+func runRestore(t *testing.T, seed uint64, replicaCount int, snapshotInterval uint64, script func(*restore)) {
+	t.Helper()
+	r := &restore{t: t, simulation: newSimulation(buildOptions(seed, replicaCount), rand.New(rand.NewPCG(seed, 1)), parameters{
+		replicaCount: replicaCount, garbageDepth: 6, snapshotInterval: snapshotInterval, minRoundInterval: 50 * time.Millisecond,
+		leaderTimeout: 60 * time.Millisecond, expiry: 5 * time.Second, coldStartWait: restoreColdStartWait,
+		maxNetworkDelay: 5 * time.Millisecond, maxSyncDelay: 2 * time.Millisecond, maxInputDelay: time.Millisecond,
+	})}
+	r.observeFork = r.observeCertified
+	require.NoError(t, r.runScript(func() {
+		r.showCheckpoint()
+		script(r)
+	}))
+}
+
+func (r *restore) observeCertified(p *process) {
+	certified := p.GetCertified()
+	if certified.Generation != r.generation || certified.CommitIndex == p.observed.certifiedIndex {
+		return
+	}
+	p.observed.certifiedIndex = certified.CommitIndex
+	records := requireValue(p.GetLedger().ReadRange(0, certified.Size, certified.Size)).Records
+	if commonCount := min(len(records), len(r.records)); !slices.EqualFunc(records[:commonCount], r.records[:commonCount], bytes.Equal) {
+		r.isForked = true
+	} else if len(records) > len(r.records) {
+		r.records, r.witnessed = records, certified
+		r.witnessedAcceptance = requireValue(p.ExchangeHistory(nil)).LossAcceptance
+	}
+}
+
+// showCheckpoint acts as a gateway, which reconnects to a restarted node before it submits to it.
+func (r *restore) showCheckpoint() {
+	if r.isGatewayRunning {
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.witnessed.Note}, LossAcceptance: r.witnessedAcceptance})
+	}
+	r.scheduleAfter(200*time.Millisecond, r.showCheckpoint)
+}
+
+func (r *restore) exchangeHistory(report *wire.HistoryReport) (states []*wire.HistoryState) {
+	for _, m := range r.listMachines(isRunning) {
+		states = append(states, requireValue(m.process.ExchangeHistory(report)))
+		r.notifyInput(m.process)
+	}
+	return states
+}
+
+func isHalted(m *machine) bool { return m.process != nil && m.process.GetLogProblem() != nil }
+
+func (r *restore) countMachines(matches func(*machine) bool) int { return len(r.listMachines(matches)) }
+
+// submitClaim gives a new claim to a ready replica, if there is one.
+func (r *restore) submitClaim() {
+	if m := r.drawMachine(isReady); m != nil {
+		h := &history{originalID: fmt.Sprintf("claim-%d", len(r.client.batches))}
+		require.NoError(r.t, m.process.Submit(r.signBatch(r.addSubmission(h, h.originalID, 1), nil).item))
+		r.notifyInput(m.process)
+	}
+}
+
+// decideClaims returns once every replica is ready and has certified claimCount more records.
+func (r *restore) decideClaims(claimCount int) {
+	r.t.Helper()
+	for range claimCount {
+		r.waitForAll(isReady)
+		expectedSize := uint64(len(r.records) + 1)
+		r.submitClaim()
+		r.waitForAll(func(m *machine) bool { return m.process.GetCertified().Size >= expectedSize })
+	}
+}
+
+func (r *restore) waitForAll(matches func(*machine) bool) {
+	r.t.Helper()
+	isDone := r.runUntil(func() bool { return r.countMachines(matches) == len(r.machines) }, 50*time.Millisecond, time.Minute)
+	require.True(r.t, isDone, "timeout at %v\n%s", r.now, r.describeMachines())
+}
+
+// runUnderLoad submits a claim every two seconds, so that a committee on an older log would fork it.
+func (r *restore) runUnderLoad(duration time.Duration) {
+	for endTime := r.now + duration; r.now < endTime; r.runFor(2 * time.Second) {
+		r.submitClaim()
+	}
+}
+
+func (r *restore) backUpDisks() (disks []*memstore.Store) {
+	for _, m := range r.machines {
+		disks = append(disks, m.store.Clone())
+	}
+	return disks
+}
+
+// restoreDisks stops every replica, and starts each with a copy of disks[index] after startDelays[index].
+// A nil disk is empty.
+func (r *restore) restoreDisks(disks []*memstore.Store, startDelays map[int]time.Duration) {
+	for index, m := range r.machines {
+		r.restartMachine(m, time.Second+startDelays[index])
+		if m.store = memstore.New(); disks[index] != nil {
+			m.store = disks[index].Clone()
+		}
+	}
+}
+
+// replayDisk runs the first replica alone on store until it has executed its stored blocks.
+func (r *restore) replayDisk(store *memstore.Store, edit func(*replica.Config)) (*ledger.Ledger, error) {
+	config := replica.Config{Cluster: new(*r.config), Key: r.machines[0].key, Consensus: consensus.NewConfig(len(r.machines), 0)}
+	config.Consensus.GarbageDepth, config.Ledger.SnapshotInterval = r.parameters.garbageDepth, r.parameters.snapshotInterval
+	edit(&config)
+	opened, err := replica.Open(config, store, 0)
+	for step := 0; err == nil && step < 10; step++ {
+		_, err = opened.Advance(0)
+	}
+	return opened.GetLedger(), err
+}
+
+func (r *restore) requireHalt() {
+	r.t.Helper()
+	r.waitForAll(isHalted)
+	for _, m := range r.machines {
+		require.False(r.t, m.process.IsReady())
+		require.ErrorContains(r.t, m.process.GetLogProblem(), "quorate admin accept-loss")
+	}
+}
+
+// acceptLoss follows the runbook. Unless a quorum has halted at one commit, it keeps only the data of
+// the first replica, or else its backup. It then accepts that log, and erases each voided replica.
+func (r *restore) acceptLoss(backup *memstore.Store) {
+	r.t.Helper()
+	findQuorumState := func() *wire.HistoryState {
+		states := r.exchangeHistory(&wire.HistoryReport{})
+		first := states[0]
+		if len(slices.DeleteFunc(states, func(state *wire.HistoryState) bool {
+			return state.CommitIndex != first.CommitIndex || state.LogRoot == nil || !bytes.Equal(state.LogRoot, first.LogRoot)
+		})) < r.getQuorum() {
+			return nil
+		}
+		return first
+	}
+	r.runFor(2 * time.Second)
+	for _, kept := range []*memstore.Store{r.machines[0].store.Clone(), backup} {
+		if findQuorumState() != nil {
+			break
+		}
+		// A disk that holds blocks of both sides of a fork may stop its node, or fail to fill the others.
+		if _, err := r.replayDisk(kept.Clone(), func(*replica.Config) {}); err == nil {
+			r.restoreDisks(append([]*memstore.Store{kept}, make([]*memstore.Store, len(r.machines)-1)...), nil)
+			r.runFor(20 * time.Second)
+			r.requireHalt()
+		}
+	}
+	state := findQuorumState()
+	require.NotNil(r.t, state, r.describeMachines())
+	r.generation++
+	r.records, r.isForked = nil, false
+	acceptance := checkpoint.LossAcceptance{
+		Origin: r.config.GetOrigin(0), Generation: r.generation, CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot),
+	}
+	acceptance.AddSignature(r.adminKey)
+	// One replica is enough, because it passes the acceptance on.
+	requireValue(r.machines[0].process.ExchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()}))
+	r.runFor(10 * time.Second)
+	for _, m := range r.listMachines(isHalted) {
+		require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away", r.describeMachines())
+		r.wipeMachine(m, 0)
+	}
+	r.decideClaims(2)
+	require.False(r.t, r.isForked)
+	for _, m := range r.machines {
+		require.Equal(r.t, r.generation, m.process.GetCertified().Generation)
+		require.Equal(r.t, acceptance.Root, requireValue(m.process.GetLedger().ComputeLogRoot(acceptance.Size)))
+	}
+}
+
+// TestRandomRestores gives each replica an empty, old or current disk and a random start time.
+func TestRandomRestores(t *testing.T) {
+	t.Parallel()
+	outcomes := map[string]int{}
+	for seed := range *restoreSeedCount {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			runRestore(t, seed, []int{4, 4, 4, 7}[seed%4], []uint64{4, 30, 600}[seed%3], func(r *restore) { outcomes[r.runRandomRestore()]++ })
+		})
+	}
+	t.Log(outcomes)
+	for _, outcome := range []string{"continued", "halted", "halted after a fork"} {
+		require.Positive(t, outcomes[outcome], outcome)
+	}
+}
+
+func (r *restore) runRandomRestore() (outcome string) {
+	backups := [][]*memstore.Store{make([]*memstore.Store, len(r.machines))}
+	for range 3 {
+		r.decideClaims(1 + r.random.IntN(2))
+		// Each backup has a claim in flight.
+		r.submitClaim()
+		r.runFor(r.drawDuration(0, 300*time.Millisecond))
+		backups = append(backups, r.backUpDisks())
+	}
+	var (
+		disks           []*memstore.Store
+		startDelays     = map[int]time.Duration{}
+		currentShare    = drawElement(r.random, []float64{0, 0.25, 0.25, 0.6})
+		areHoldersLate  = r.drawChance(0.4)
+		hasTimelyHolder bool
+	)
+	for index, m := range r.machines {
+		disks, startDelays[index] = append(disks, backups[r.random.IntN(3)][index]), r.drawDuration(0, restoreColdStartWait-time.Second)
+		if r.drawChance(currentShare) {
+			disks[index] = backups[3][index]
+			if areHoldersLate {
+				startDelays[index] = lateStartDelay
+			} else if m.process.GetLedger().GetLogSize() >= r.witnessed.Size {
+				hasTimelyHolder = true
+			}
+		}
+	}
+	r.isGatewayRunning = r.drawChance(0.5)
+	r.restoreDisks(disks, startDelays)
+	if hasTimelyHolder {
+		r.runUnderLoad(restoreColdStartWait)
+		r.decideClaims(2)
+		require.False(r.t, r.isForked)
+		return "continued"
+	}
+
+	r.runUnderLoad(lateStartDelay + 10*time.Second)
+	require.False(r.t, r.isForked && r.isGatewayRunning, "a quorum has contradicted the checkpoint of a running gateway")
+	r.isGatewayRunning = true
+	r.runFor(15 * time.Second)
+	if r.countMachines(isReady) >= r.getQuorum() {
+		for _, m := range r.listMachines(isHalted) {
+			require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away")
+			r.wipeMachine(m, 0)
+		}
+		r.decideClaims(2)
+		require.False(r.t, r.isForked)
+		return "continued after a late holder"
+	}
+	r.requireHalt()
+	if outcome = "halted"; r.isForked {
+		outcome = "halted after a fork"
+	}
+	r.acceptLoss(backups[1][0])
+	return outcome
+}
+
+func TestNineOldDisksContinueFromFourCurrentOnes(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 13, 600, func(r *restore) {
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.decideClaims(2)
+		delay := restoreColdStartWait - time.Second
+		r.restoreDisks(append(old[:9], r.backUpDisks()[9:]...), map[int]time.Duration{9: delay, 10: delay, 11: delay, 12: delay})
+		r.runUnderLoad(delay)
+		require.Zero(t, r.countMachines(isReady))
+		r.decideClaims(1)
+		require.False(t, r.isForked)
+	})
+}
+
+func TestNewestDiskIsVoidAfterAcceptedLosses(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		var newest []*memstore.Store
+		for range 2 {
+			r.decideClaims(1)
+			old := r.backUpDisks()
+			r.decideClaims(4)
+			newest, r.isGatewayRunning = r.backUpDisks(), true
+			r.restoreDisks(old, nil)
+			r.requireHalt()
+
+			// The halt outlasts a restart, also without the gateway.
+			r.isGatewayRunning = false
+			r.restoreDisks(r.backUpDisks(), nil)
+			r.requireHalt()
+			r.acceptLoss(old[0])
+		}
+		r.restoreDisks(append(r.backUpDisks()[:3], newest[3]), nil)
+		r.runUnderLoad(restoreColdStartWait)
+		require.Equal(t, 3, r.countMachines(isReady))
+		require.ErrorContains(t, r.machines[3].process.GetLogProblem(), "has started log generation 2")
+		r.wipeMachine(r.machines[3], 0)
+		r.decideClaims(1)
+		require.False(t, r.isForked)
+	})
+}
+
+// TestReplayUnderOtherRulesChangesNoRecord opens a disk as a binary with other rules would.
+func TestReplayUnderOtherRulesChangesNoRecord(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(2)
+		for expectedMessage, edit := range map[string]func(*replica.Config){
+			"would overwrite record":     func(config *replica.Config) { config.Cluster.Simulated = !config.Cluster.Simulated },
+			"which this node has signed": func(config *replica.Config) { config.Cluster.Policy = buildPolicy(2 * initialMaxPayoutCents) },
+		} {
+			store := r.machines[0].store.Clone()
+			_, err := r.replayDisk(store, edit)
+			require.ErrorContains(t, err, expectedMessage)
+			conflict, _ := errors.AsType[*replica.Conflict](err)
+			require.Equal(t, string(r.witnessed.FormatText()), conflict.SignedCheckpoint)
+			require.NotEqual(t, conflict.SignedCheckpoint, conflict.LocalCheckpoint)
+
+			state, err := r.replayDisk(store, func(*replica.Config) {})
+			require.NoError(t, err)
+			require.Equal(t, r.records, requireValue(state.ReadRange(0, r.witnessed.Size, r.witnessed.Size)).Records)
+		}
+	})
+}
