@@ -74,11 +74,15 @@ func ReadCheckpoints(input io.Reader) (signedNotes []string, err error) {
 		} else if err != nil {
 			return nil, errors.New("the input is neither a checkpoint nor valid JSON with a certificate")
 		}
-		if token.Kind() != '"' || decoder.StackPointer().LastToken() != "checkpoint" {
+		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 || token.String() != "checkpoint" {
 			continue
 		}
-		if parsed, err := checkpoint.ParseUnverified([]byte(token.String())); err == nil && parsed.Size > sizes[parsed.Origin] {
-			notes[parsed.Origin], sizes[parsed.Origin] = token.String(), parsed.Size
+		var signedNote string
+		if err := json.UnmarshalDecode(decoder, &signedNote); err != nil {
+			return nil, err
+		}
+		if parsed, err := checkpoint.ParseUnverified([]byte(signedNote)); err == nil && parsed.Size > sizes[parsed.Origin] {
+			notes[parsed.Origin], sizes[parsed.Origin] = signedNote, parsed.Size
 		}
 	}
 }

@@ -17,9 +17,7 @@ const maxListedChanges = 20
 func WritePolicyReport(output io.Writer, report *evaluation.PolicyReport) error {
 	table := newTable(output)
 	fmt.Fprintf(table, "%d of %d outcomes would change.\n", len(report.Changes), report.DecisionCount)
-	if report.SkippedCount > 0 {
-		fmt.Fprintf(table, "%d further decisions have no claim in the export.\n", report.SkippedCount)
-	}
+	writeSkippedCount(table, report.SkippedCount)
 	if report.UnknownVoteCount > 0 {
 		fmt.Fprintf(table, "%d answers that the recorded policy rejected are not on record, and count as abstentions.\n", report.UnknownVoteCount)
 	}
@@ -49,6 +47,12 @@ func WritePolicyReport(output io.Writer, report *evaluation.PolicyReport) error 
 	return table.Flush()
 }
 
+func writeSkippedCount(output io.Writer, count int) {
+	if count > 0 {
+		fmt.Fprintf(output, "%d further decisions have no claim in the export.\n", count)
+	}
+}
+
 func formatReplayedOutcome(outcome evaluation.Outcome) string {
 	parts := []string{string(outcome.Outcome), outcome.Verdict.String(), string(outcome.AbortReason)}
 	if outcome.Outcome == claim.SemanticCommit {
@@ -74,8 +78,11 @@ func WriteModelReport(output io.Writer, report *evaluation.ModelReport) error {
 		families[candidateName] = &candidate.FamilyErrors
 	}
 	names := slices.Sorted(maps.Keys(families))
-	fmt.Fprintf(table, "The right answer is a resolution for %d claims and the semantic commit for %d. %d decisions were skipped.\n",
-		report.ResolvedCount, report.ClaimCount-report.ResolvedCount, report.SkippedCount)
+	fmt.Fprintf(table, "The right answer is a resolution for %d claims and the semantic commit for %d.\n", report.ResolvedCount, report.ClaimCount-report.ResolvedCount)
+	if report.UnresolvedCount > 0 {
+		fmt.Fprintf(table, "%d claims have neither. Errors of two families usually prevent a commit, so resolve these claims to count such errors.\n", report.UnresolvedCount)
+	}
+	writeSkippedCount(table, report.SkippedCount)
 	fmt.Fprintln(table, "\nFAMILY\tDIVERGENT ANSWERS\tCLAIMS WITH A SHARED ERROR")
 	for _, name := range names {
 		family := families[name]

@@ -126,7 +126,7 @@ func TestResolutionsAreTheGroundTruthOfAnEvaluation(t *testing.T) {
 			newDenialLine("settled"), newDenialLine("overturned~1"),
 		), ModelOptions{Candidate: approvingModel{}, MaxClaimCount: 4, Concurrency: 2, Timeout: time.Minute})
 		require.NoError(t, err)
-		require.Equal(t, []int{5, 2, 1}, []int{report.ClaimCount, report.ResolvedCount, report.SkippedCount})
+		require.Equal(t, []int{5, 2, 1}, []int{report.ClaimCount, report.ResolvedCount, report.UnresolvedCount})
 		require.Equal(t, &ErrorOverlap{ClaimCount: 5, OwnErrorCount: 2, OtherErrorCount: 2, BothWrongCount: 2, SameAnswerCount: 1}, report.Families["p"].Overlaps["r"])
 		lastFamily := report.Families["s"]
 		require.Equal(t, []int{14, 1, 0}, []int{lastFamily.AnswerCount, lastFamily.DivergentCount, lastFamily.SharedErrorCount})

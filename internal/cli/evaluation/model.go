@@ -31,13 +31,14 @@ type ModelOptions struct {
 
 // ModelReport compares the recorded families and a candidate with the right answers.
 type ModelReport struct {
-	// ClaimCount claims have a right answer, ResolvedCount of them from a person. SkippedCount decisions
-	// have none, or their claim is not in the export.
-	ClaimCount    int                      `json:"claim_count"`
-	ResolvedCount int                      `json:"resolved_count"`
-	SkippedCount  int                      `json:"skipped_count"`
-	Families      map[string]*FamilyErrors `json:"families"`
-	Candidate     *CandidateReport         `json:"candidate,omitzero"`
+	// ClaimCount claims have a right answer, ResolvedCount of them from a person. UnresolvedCount
+	// claims have none, and the claims of SkippedCount decisions are not in the export.
+	ClaimCount      int                      `json:"claim_count"`
+	ResolvedCount   int                      `json:"resolved_count"`
+	UnresolvedCount int                      `json:"unresolved_count"`
+	SkippedCount    int                      `json:"skipped_count"`
+	Families        map[string]*FamilyErrors `json:"families"`
+	Candidate       *CandidateReport         `json:"candidate,omitzero"`
 }
 
 // CandidateReport describes the answers of the candidate.
@@ -70,7 +71,7 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		trial = startTrial(options)
 		report.Candidate = &trial.report
 	}
-	skippedCount, err := visitAudits(export, func(audit *verify.AuditBundle, families []string) (err error) {
+	report.SkippedCount, err = visitAudits(export, func(audit *verify.AuditBundle, families []string) (err error) {
 		digest := audit.Result.Decision.PolicyDigest
 		if policies[digest] == nil {
 			if policies[digest], err = checker.ParseAdoptedPolicy(audit.Policy); err != nil {
@@ -79,7 +80,7 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		}
 		answer, isResolution := truth.findAnswer(audit)
 		if answer.Verdict == claim.NoVerdict {
-			report.SkippedCount++
+			report.UnresolvedCount++
 			return nil
 		}
 		if report.ClaimCount++; isResolution {
@@ -92,7 +93,6 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		}
 		return ctx.Err()
 	})
-	report.SkippedCount += skippedCount
 	if trial != nil {
 		trial.finishCalls()
 	}

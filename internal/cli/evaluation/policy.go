@@ -91,7 +91,7 @@ func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.Audi
 		// The ledger would have waited for the votes that were late under the recorded policy.
 		result, _ = rule.Evaluate(buildInput(audit, forms, true), candidate, &facts)
 	}
-	if result.Outcome != decided.Outcome || result.AbortReason != decided.AbortReason || !result.Form.Equal(change.Recorded.Form) {
+	if result.Outcome != decided.Outcome || result.AbortReason != decided.AbortReason || !decision.Agree(&result.Form, &change.Recorded.Form, candidate) {
 		change.Candidate, change.FailedRules = Outcome{result.Outcome, result.Form, result.AbortReason}, failedRules
 		r.Changes = append(r.Changes, change)
 	}
