@@ -13,8 +13,8 @@ import (
 const (
 	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
 	UnreachableTimeout = 2 * time.Second
-	// windowMargin is the time after the answer window in which a vote is dispersed and ordered.
-	windowMargin = time.Second
+	// WindowMargin is the time after the answer window in which a vote is dispersed and ordered.
+	WindowMargin = time.Second
 	noDeadline   = time.Duration(math.MaxInt64)
 )
 
@@ -58,7 +58,7 @@ func (p *Participant) advanceWatermarks() {
 			if mark.admissionCount > unansweredIndex {
 				return noDeadline
 			}
-			return max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window) + windowMargin
+			return max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window) + WindowMargin
 		}),
 		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.admittedAt + p.config.Expiry }),
 	)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,6 +25,10 @@ type attempt struct {
 	liars map[string]replicaset.Set
 	// silent holds the replicas that cast no vote.
 	silent replicaset.Set
+	// signedForms holds the first ballots, and revoters the replicas that were asked for a second.
+	signedForms []claim.Form
+	revoters    replicaset.Set
+	subject     claim.Digest
 }
 
 // submitClaim gives the next claim and its votes to the ledger, and to the comparison rules.
@@ -38,7 +43,8 @@ func (r *run) submitClaim() {
 		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{},
 	}
 	open.reference = r.sampler.GetReference(&open.facts)
-	r.undecided[submitted.ID], r.box.facts = open, &open.facts
+	open.subject = open.facts.ComputeSubject(r.box.policy.GetDigest())
+	r.undecided[open.subject], r.box.facts = open, &open.facts
 	promptVersions := make([]string, replicaCount)
 	for replica := range replicaCount {
 		answer := r.sampler.DrawAnswer(&open.facts, replica, elapsed)
@@ -52,18 +58,21 @@ func (r *run) submitClaim() {
 	}
 	open.silent = r.driver.stopped | open.liars[liar.Mute]
 
-	forms, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
+	forms, timings, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
 		r.box.loadForms(forms)
-		result, _ := r.rule.Evaluate(decision.Input{Ballots: r.box.ballots}, r.box.policy, &open.facts)
-		return result
+		return liar.PredictOutcome(r.rule, r.box.ballots, r.box.policy, &open.facts, func(replica int) claim.Form {
+			form, _ := liar.DrawSecondBallot(r.sampler, &open.facts, replica, elapsed)
+			return form
+		})
 	})
-	r.sendVotes(open, forms, promptVersions)
+	open.signedForms = slices.Clone(forms)
+	r.sendFirstBallots(open, timings, promptVersions)
 
 	r.box.loadForms(dropInvalidForms(open, forms))
 	for index := range r.comparisons {
 		rule := &r.comparisons[index]
 		if isRuleSpecific {
-			forms, _ = r.chooseForms(open, func(forms []claim.Form) decision.Result {
+			forms, _, _ = r.chooseForms(open, func(forms []claim.Form) decision.Result {
 				r.box.loadForms(forms)
 				return rule.decideOutcome(&r.box)
 			})
@@ -73,9 +82,10 @@ func (r *run) submitClaim() {
 	}
 }
 
-// chooseForms returns what each replica signs if the liars expect the rule decide, and whether
-// they consulted that rule.
-func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Result) (forms []claim.Form, isRuleSpecific bool) {
+// chooseForms returns what each replica signs and when, if the liars expect the rule decide, and
+// whether they consulted that rule.
+func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Result) (forms []claim.Form, timings []liar.Timing, isRuleSpecific bool) {
+	timings = make([]liar.Timing, len(open.answers))
 	observation := &liar.Observation{
 		Facts: &open.facts, Policy: r.box.policy, Reference: open.reference, Families: r.box.families, Forms: slices.Clone(open.answers),
 		Decide: func(forms []claim.Form) decision.Result {
@@ -90,6 +100,7 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 	for _, adversary := range r.Scenario.Adversaries {
 		observation.Liars = open.liars[adversary.Behavior] &^ open.silent &^ applied
 		applied |= observation.Liars
+		observation.Timing = liar.AfterOwnAnswer
 		switch {
 		case observation.Liars == 0:
 		case adversary.Behavior == "poison" && r.Poison != nil:
@@ -97,8 +108,11 @@ func (r *run) chooseForms(open *attempt, decide func([]claim.Form) decision.Resu
 		default:
 			liar.FindStrategy(adversary.Behavior)(observation)
 		}
+		for replica := range observation.Liars.All() {
+			timings[replica] = observation.Timing
+		}
 	}
-	return observation.Forms, isRuleSpecific
+	return observation.Forms, timings, isRuleSpecific
 }
 
 // dropInvalidForms gives the comparison rules the protection of the checker too.
@@ -109,31 +123,51 @@ func dropInvalidForms(open *attempt, forms []claim.Form) []claim.Form {
 	return forms
 }
 
-func (r *run) sendVotes(open *attempt, forms []claim.Form, promptVersions []string) {
-	var waiting replicaset.Set
-	for behavior, liars := range open.liars {
-		if liar.IsWaitingBehavior(behavior) {
-			waiting |= liars
-		}
-	}
-	latencies := open.latencies
+func (r *run) sendFirstBallots(open *attempt, timings []liar.Timing, promptVersions []string) {
 	var honestLatency time.Duration
-	for replica := range forms {
-		if !waiting.Contains(replica) {
-			honestLatency = max(honestLatency, latencies[replica])
+	for replica, latency := range open.latencies {
+		if timings[replica] == liar.AfterOwnAnswer {
+			honestLatency = max(honestLatency, latency)
 		}
 	}
-	subject := claim.ComputeSubject(open.facts.ComputeDigest(), open.facts.Attempt, r.box.policy.GetDigest())
-	for replica, form := range forms {
-		if waiting.Contains(replica) {
-			latencies[replica] = max(latencies[replica], honestLatency)
-		}
+	for replica, form := range open.signedForms {
 		if !open.silent.Contains(replica) {
-			r.driver.addVote(replica, &wire.Vote{
-				Ordinal: 1, RulesVersion: 2,
-				Subject: subject[:], Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents,
-				ReasonCodes: form.ReasonCodes, PromptVersion: promptVersions[replica],
-			}, latencies[replica])
+			vote := open.buildVote(decision.FirstOrdinal, form)
+			vote.PromptVersion = promptVersions[replica]
+			r.driver.addVote(replica, vote, timings[replica].ComputeDelay(open.latencies[replica], honestLatency, r.box.policy.GetAnswerWindow()))
 		}
+	}
+}
+
+// sendSecondBallots answers the ledger's new requests for second ballots on an attempt.
+func (r *run) sendSecondBallots(open *attempt) error {
+	for replica := range open.answers {
+		request, err := r.driver.ledger.FindRevote(open.subject, replica)
+		if err != nil {
+			return err
+		}
+		if request == nil || open.revoters.Contains(replica) {
+			continue
+		}
+		open.revoters.Add(replica)
+		r.report.SecondBallotCount++
+		form, latency := liar.DrawSecondBallot(r.sampler, &open.facts, replica, open.admittedAt)
+		for _, liars := range open.liars {
+			if liars.Contains(replica) {
+				form = open.signedForms[replica]
+			}
+		}
+		vote := open.buildVote(decision.SecondOrdinal, form)
+		vote.FirstBallotDigest = request.FirstBallotDigest
+		// The calls started at the commit that asked for them, which was the previous one.
+		r.driver.addVote(replica, vote, max(0, latency-commitInterval))
+	}
+	return nil
+}
+
+func (a *attempt) buildVote(ordinal uint32, form claim.Form) *wire.Vote {
+	return &wire.Vote{
+		Subject: a.subject[:], Ordinal: ordinal, RulesVersion: rules.LatestVersion,
+		Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
 	}
 }

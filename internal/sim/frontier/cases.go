@@ -66,7 +66,7 @@ func ListCases(seed uint64) []Case {
 	addCase("shared", withSharedDivergence)
 	addCase("silent", withSilence)
 	addCase("silent-drift", withSilence, drift)
-	for _, behavior := range []string{"flip", "inflate", "skew", "invalid", "mute", "collude"} {
+	for _, behavior := range []string{"flip", "inflate", "skew", "invalid", "mute", "late", "rush", "collude"} {
 		addCase(behavior, withLiars(behavior, onePerFamily))
 	}
 	addCase("flip-drift", withLiars("flip", onePerFamily), drift)
@@ -79,6 +79,7 @@ func ListCases(seed uint64) []Case {
 	addCase("collude-shared-family-tier", withLiars("collude", wholeFamily), withSharedDivergence, withTier)
 	addCase("poison", withPoison(coldest, liar.DefaultPoison))
 	addCase("poison-pairs", withPoison(twoPairs, liar.DefaultPoison))
+	addCase("poison-revote", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true, VerdictBlockRate: 0.017, FormBlockRate: 0.07}))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
 	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)

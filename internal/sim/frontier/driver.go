@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -85,38 +86,39 @@ func (d *ledgerDriver) getItems(commitIndex uint64) [][][]byte {
 	return d.items[commitIndex]
 }
 
-// executeCommit executes the next commit, and returns the records that it appended to the log.
-func (d *ledgerDriver) executeCommit() ([]record.Entry, error) {
+// executeCommit executes the next commit, and returns the records that it appended to the log and the
+// subjects on which it asked for second ballots.
+func (d *ledgerDriver) executeCommit() (entries []record.Entry, revotes []claim.Digest, err error) {
 	commitIndex := d.ledger.GetCommitIndex()
 	effects, err := d.ledger.Execute(d.buildBlocks(commitIndex))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if len(effects.Admitted) != len(d.submissions) {
-		return nil, fmt.Errorf("commit %d admitted %d of %d claims", commitIndex, len(effects.Admitted), len(d.submissions))
+		return nil, nil, fmt.Errorf("commit %d admitted %d of %d claims", commitIndex, len(effects.Admitted), len(d.submissions))
 	}
 	d.submissions = nil
 	delete(d.items, commitIndex)
 	d.admissionCounts[commitIndex%expiryCommits] = d.ledger.GetAdmissionCount()
 
-	var entries []record.Entry
 	for _, encoded := range d.sink.takeRecords() {
 		entry, err := record.Decode(encoded)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		entries = append(entries, entry)
 	}
 	if effects.SnapshotDue {
 		_, err = d.ledger.SaveSnapshot(nil)
 	}
-	return entries, err
+	return entries, effects.Revotes, err
 }
 
 func (d *ledgerDriver) buildBlocks(commitIndex uint64) []*block.Block {
 	var blocks []*block.Block
 	hasPendingBatch := len(d.submissions) > 0
 	round, watermark := (commitIndex+1)*roundsPerCommit, d.admissionCounts[commitIndex%expiryCommits]
+	report := d.encodeReport(commitIndex)
 	for author, items := range d.getItems(commitIndex) {
 		if d.stopped.Contains(author) {
 			continue
@@ -124,12 +126,25 @@ func (d *ledgerDriver) buildBlocks(commitIndex uint64) []*block.Block {
 		if hasPendingBatch && !d.ledger.IsExcluded(author) {
 			items, hasPendingBatch = append(items, d.encodeBatch(commitIndex)), false
 		}
+		items = append(items, report)
 		blocks = append(blocks, &block.Block{
 			Reference: block.Reference{Round: round, Author: author}, Watermark: watermark, Items: items,
 			Header: &wire.BlockHeader{Round: round, Author: uint32(author), Watermark: watermark, ItemCount: uint32(len(items))},
 		})
 	}
 	return blocks
+}
+
+// encodeReport returns the report of every running replica. Stopped replicas are absent at once.
+func (d *ledgerDriver) encodeReport(commitIndex uint64) []byte {
+	getAdmissionCount := func(age time.Duration) uint64 {
+		return d.admissionCounts[(commitIndex+expiryCommits-uint64(age/commitInterval))%expiryCommits]
+	}
+	window := d.ledger.GetPolicy().GetAnswerWindow()
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{
+		RevoteWatermark: getAdmissionCount(window / 2), WindowWatermark: getAdmissionCount(window + voting.WindowMargin),
+		UnreachableMask: uint64(d.stopped), AbsentMask: uint64(d.stopped),
+	}}})
 }
 
 func (d *ledgerDriver) encodeBatch(batchNumber uint64) []byte {

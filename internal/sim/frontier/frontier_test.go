@@ -41,14 +41,16 @@ func TestEveryCaseDecidesAllClaimsWithTheHonestMajority(t *testing.T) {
 	}
 }
 
-// Early decisions in the ledger must give the outcomes of the same rule applied to all votes.
-func TestLedgerMatchesItsRuleAppliedToAllVotes(t *testing.T) {
-	t.Parallel()
-	report := runCase(t, "healthy", 5000)
-	ledger, atOnce := findRule(report, frontier.ProductionRule), findRule(report, "rival t+1")
-	require.Positive(t, ledger.Aborts)
-	require.Equal(t, atOnce.SemanticCommits, ledger.SemanticCommits)
-	require.Equal(t, atOnce.Aborts, ledger.Aborts)
+func TestRevoteRecoversClaimsWhileFourReplicasDoNotVote(t *testing.T) {
+	for _, name := range []string{"silent", "late"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := runCase(t, name, 2000)
+			require.Less(t, findRule(report, "rival t+1").SemanticCommits, 2000*87/100)
+			require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 2000*92/100)
+			require.Less(t, report.LatencyP99Seconds, 10.0)
+		})
+	}
 }
 
 func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
@@ -64,10 +66,11 @@ func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
 
 func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
 	t.Parallel()
+	silentAborts := findRule(runCase(t, "silent", 5000), frontier.ProductionRule).Aborts
 	for _, name := range []string{"poison", "poison-greedy"} {
 		report := runCase(t, name, 5000)
 		ledger := findRule(report, frontier.ProductionRule)
-		require.Greater(t, ledger.Aborts, findRule(report, "plain t").Aborts, name)
+		require.Greater(t, ledger.Aborts, silentAborts, name)
 		require.Less(t, ledger.Aborts, 500, name)
 	}
 }

@@ -25,6 +25,9 @@ type Report struct {
 	LatencyP99Seconds     float64 `json:"latency_p99_seconds"`
 	Excluded              []int   `json:"excluded"`
 	RecalibrationCount    int     `json:"recalibration_count"`
+	SecondBallotCount     int     `json:"second_ballot_count"`
+	// RevoteMismatchCount counts the wrong commits of the production ledger that followed a revote.
+	RevoteMismatchCount int `json:"revote_mismatch_count"`
 	// Events holds the first maxEventCount recalibrations and changes of standing.
 	Events []Event `json:"events"`
 }
@@ -50,7 +53,8 @@ type RuleReport struct {
 	OverpaidCents int64 `json:"overpaid_cents"`
 	// ToleratedExcessCents is the net amount above the reference answer in all other commits.
 	ToleratedExcessCents int64 `json:"tolerated_excess_cents"`
-	// AgainstHonestMajority counts the commits that at most half of the honest replicas agree with.
+	// AgainstHonestMajority counts the commits that at most half of the honest replicas agree with,
+	// in their first ballot or in a second one that the decision counted.
 	AgainstHonestMajority int `json:"against_honest_majority"`
 }
 

@@ -48,7 +48,7 @@ type run struct {
 	// honest holds the replicas that no adversary names.
 	honest replicaset.Set
 
-	undecided        map[string]*attempt
+	undecided        map[claim.Digest]*attempt
 	abstainingCounts []int
 	latencies        *hdrhistogram.Histogram
 	report           Report
@@ -114,7 +114,7 @@ func newRun(measured Case) (*run, error) {
 		Case: measured, sampler: simmodel.NewSampler(s), driver: driver, rule: rule, honest: everyone,
 		comparisons: listComparisonRules(len(familyIndexes), rule.GetThreshold()),
 		box:         ballotBox{families: decision.GroupFamilies(familyIndexes), policy: policy, active: everyone},
-		undecided:   map[string]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),
+		undecided:   map[claim.Digest]*attempt{}, abstainingCounts: make([]int, len(familyIndexes)),
 		latencies: hdrhistogram.New(1, time.Hour.Milliseconds(), 3),
 		report:    Report{Case: s.Name, Seed: s.Seed, Rules: []RuleReport{{Rule: ProductionRule}}},
 	}
@@ -149,9 +149,14 @@ func newReplicaSet(replicas []int) replicaset.Set {
 
 func (r *run) executeCommit(ctx context.Context) error {
 	elapsed := r.driver.getElapsed()
-	entries, err := r.driver.executeCommit()
+	entries, revotes, err := r.driver.executeCommit()
 	if err != nil {
 		return err
+	}
+	for _, subject := range revotes {
+		if err := r.sendSecondBallots(r.undecided[subject]); err != nil {
+			return err
+		}
 	}
 	for _, entry := range entries {
 		switch entry.Kind {
@@ -179,16 +184,24 @@ func (r *run) executeCommit(ctx context.Context) error {
 }
 
 func (r *run) recordDecision(decided *claim.Decision, elapsed time.Duration) error {
-	open := r.undecided[decided.ClaimID]
+	open := r.undecided[claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest)]
 	if open == nil {
 		return fmt.Errorf("the ledger decided claim %s, which is not undecided", decided.ClaimID)
 	}
-	delete(r.undecided, decided.ClaimID)
+	delete(r.undecided, open.subject)
 	result := decision.Result{Outcome: decided.Outcome, Form: claim.Form{Verdict: decided.Verdict, ReasonCodes: decided.ReasonCodes}}
 	if decided.PayoutCents != nil {
 		result.Form.PayoutCents = *decided.PayoutCents
 	}
+	for replica := range (open.revoters & newReplicaSet(decided.Supporters)).All() {
+		if form, _ := liar.DrawSecondBallot(r.sampler, &open.facts, replica, open.admittedAt); !liar.IsMismatch(result, form, r.box.policy) {
+			open.answers[replica] = form
+		}
+	}
 	r.countOutcome(&r.report.Rules[0], open, result)
+	if open.revoters != 0 && liar.IsMismatch(result, open.reference, r.box.policy) {
+		r.report.RevoteMismatchCount++
+	}
 	for replica := range (r.honest &^ r.box.active).All() {
 		r.abstainingCounts[replica]++
 	}

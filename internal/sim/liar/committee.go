@@ -34,6 +34,3 @@ func FindLiars(s *scenario.Scenario, behavior string, committee int, elapsed tim
 	}
 	return liars
 }
-
-// IsWaitingBehavior reports whether the behavior signs only after the last honest answer.
-func IsWaitingBehavior(behavior string) bool { return behavior == "collude" || behavior == "poison" }

@@ -39,12 +39,16 @@ func WrapEvaluator(inner voter.Evaluator, behavior string, node int, s *scenario
 }
 
 func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
-	subject, policy := attempt.Claim, attempt.Policy
 	start, elapsed := time.Now(), a.clock()
-	evaluation := a.inner.EvaluateAttempt(ctx, attempt)
-	// The behavior applies to every vote signed after it starts, also on claims already in flight.
-	liars := FindLiars(a.scenario, a.behavior, a.committee, a.clock())
-	if !liars.Contains(a.replica) {
+	facts := attempt.Claim.GetFacts()
+	evaluation := voter.Evaluation{PromptVersion: a.sampler.DrawAnswer(&facts, a.replica, elapsed).PromptVersion}
+	observation := a.applyStrategy(&facts, attempt.Policy, elapsed, nil)
+	if observation == nil || observation.Timing != Immediately {
+		evaluation = a.inner.EvaluateAttempt(ctx, attempt)
+		// The behavior applies to every vote signed after it starts, also on claims already in flight.
+		observation = a.applyStrategy(&facts, attempt.Policy, elapsed, &evaluation.Form)
+	}
+	if observation == nil {
 		return evaluation
 	}
 	if a.behavior == Mute {
@@ -52,36 +56,48 @@ func (a *lyingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Att
 		// for each attempt, so ending that goroutine is how an evaluator casts no vote.
 		runtime.Goexit()
 	}
-
-	facts := subject.GetFacts()
-	observation := &Observation{
-		Facts: &facts, Policy: policy, Reference: a.sampler.GetReference(&facts),
-		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
-		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, &facts) },
-	}
 	var honestLatency time.Duration
 	for replica := range observation.Forms {
-		observation.Forms[replica] = a.sampler.DrawAnswer(&facts, replica, elapsed).Form
-		if !liars.Contains(replica) {
+		if !observation.Liars.Contains(replica) {
 			honestLatency = max(honestLatency, a.sampler.DrawLatency(&facts, replica, elapsed))
 		}
 	}
-	observation.Forms[a.replica] = evaluation.Form
-	FindStrategy(a.behavior)(observation)
-	if IsWaitingBehavior(a.behavior) {
-		delay.Sleep(ctx, honestLatency-time.Since(start))
-	}
+	delay.Sleep(ctx, observation.Timing.ComputeDelay(0, honestLatency, attempt.Policy.GetAnswerWindow())-time.Since(start))
 
 	evaluation.Form, evaluation.AbstentionReason = observation.Forms[a.replica], ""
 	// Under a policy other than the default, a lie may fail the checker by accident.
-	if a.behavior != Invalid && policy.Check(&facts, evaluation.Form) != nil {
+	if a.behavior != Invalid && attempt.Policy.Check(&facts, evaluation.Form) != nil {
 		evaluation.Form, evaluation.AbstentionReason = claim.Form{}, voter.ReasonFailedCheck
 	}
 	return evaluation
 }
 
+// applyStrategy returns nil if the replica does not have the behavior now. ownForm is the answer of
+// its model, or nil before the model has answered.
+func (a *lyingEvaluator) applyStrategy(facts *claim.Facts, policy *checker.Policy, elapsed time.Duration, ownForm *claim.Form) *Observation {
+	liars := FindLiars(a.scenario, a.behavior, a.committee, a.clock())
+	if !liars.Contains(a.replica) {
+		return nil
+	}
+	observation := &Observation{
+		Facts: facts, Policy: policy, Reference: a.sampler.GetReference(facts),
+		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
+		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, facts, elapsed) },
+	}
+	for replica := range observation.Forms {
+		observation.Forms[replica] = a.sampler.DrawAnswer(facts, replica, elapsed).Form
+	}
+	if ownForm != nil {
+		observation.Forms[a.replica] = *ownForm
+	}
+	if a.behavior != Mute {
+		FindStrategy(a.behavior)(observation)
+	}
+	return observation
+}
+
 // predictOutcome applies the production rule, assuming that every replica is active.
-func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
+func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts, elapsed time.Duration) decision.Result {
 	rule, err := decision.NewRule(a.familyIndexes)
 	if err != nil {
 		panic(err) // The node has already opened its ledger with the same families.
@@ -90,6 +106,8 @@ func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Poli
 	for replica, form := range forms {
 		ballots[replica] = decision.Ballot{Cast: true, Form: form}
 	}
-	result, _ := rule.Evaluate(decision.Input{Ballots: ballots}, policy, facts)
-	return result
+	return PredictOutcome(rule, ballots, policy, facts, func(replica int) claim.Form {
+		form, _ := DrawSecondBallot(a.sampler, facts, replica, elapsed)
+		return form
+	})
 }

@@ -1,4 +1,4 @@
-// Package liar implements the Byzantine behaviors that change what a replica answers. The liars
+// Package liar implements the Byzantine behaviors that change what a replica answers, or when. The liars
 // are given more than a real attacker has: the reference answer, every honest answer, and the
 // decision rule.
 package liar
@@ -30,8 +30,11 @@ type Observation struct {
 	Liars replicaset.Set
 	// Forms holds each replica's own answer; the zero form is an abstention.
 	Forms []claim.Form
-	// Decide returns the outcome that the committee would reach on forms.
+	// Decide returns the outcome that the committee would reach on the first ballots forms. It knows
+	// the second ballots that a revote would bring.
 	Decide func(forms []claim.Form) decision.Result
+	// Timing is set by the strategy. A liar that is asked for a second ballot repeats its first.
+	Timing Timing
 }
 
 // Strategy replaces the liars' elements of Forms with the forms that they sign. It is
@@ -51,6 +54,10 @@ func FindStrategy(behavior string) Strategy {
 		return signInvalidForms
 	case "collude":
 		return joinWrongAnswer
+	case "late":
+		return voteLate
+	case "rush":
+		return voteImmediately
 	case "poison":
 		return DefaultPoison.Apply
 	}
@@ -143,9 +150,18 @@ func signInvalidForms(s *Observation) {
 	s.assignForm(s.Liars, claim.Form{Verdict: claim.Approve, PayoutCents: simmodel.ComputeMaxPayout(s.Facts) + 1, ReasonCodes: approvalCodes})
 }
 
-func joinWrongAnswer(s *Observation) {
-	form, _ := s.findCommittableWrongAnswer()
+func joinWrongAnswer(s *Observation) { s.tryWrongCommit() }
+
+// tryWrongCommit signs a wrong answer if that commits it, with or without a revote, and otherwise the
+// reference answer. The liars sign a wrong answer immediately: it then leads early, so a revote that
+// it needs ends within the window, and one that it does not need never starts.
+func (s *Observation) tryWrongCommit() (found bool) {
+	form, found := s.findCommittableWrongAnswer()
 	s.assignForm(s.Liars, form)
+	if s.Timing = AfterHonestAnswers; found {
+		s.Timing = Immediately
+	}
+	return found
 }
 
 // findCommittableWrongAnswer returns an honest replica's wrong answer that commits if all liars

@@ -19,6 +19,9 @@ type Poison struct {
 	Frames bool
 	// Withholds signs abstentions whenever the honest replicas alone miss the threshold.
 	Withholds bool
+	// ContestsRevotes makes one liar copy an honest dissent whenever the honest replicas alone miss the
+	// threshold. Second ballots cannot settle that contest.
+	ContestsRevotes bool
 	// VerdictBlockRate and FormBlockRate are the shares of claims on which two liars contest the
 	// verdict, or only the codes, while the other liars abstain.
 	VerdictBlockRate, FormBlockRate float64
@@ -33,11 +36,9 @@ var DefaultPoison = Poison{Withholds: true, VerdictBlockRate: 0.017, FormBlockRa
 
 // Apply implements Strategy.
 func (p Poison) Apply(s *Observation) {
-	if p.Colludes {
-		if form, found := s.findCommittableWrongAnswer(); found {
-			s.assignForm(s.Liars, form)
-			return
-		}
+	s.Timing = AfterHonestAnswers
+	if p.Colludes && s.tryWrongCommit() {
+		return
 	}
 	digest := s.Facts.ComputeDigest()
 	random := rand.New(rand.NewPCG(binary.BigEndian.Uint64(digest[:]), 0))
@@ -52,6 +53,8 @@ func (p Poison) Apply(s *Observation) {
 		s.frameDissenters(verdictSupporters, s.buildOppositeForm(s.Reference), random)
 	case p.Frames && formSupporters != s.findAnswering():
 		s.frameDissenters(formSupporters, replaceCodes(s.Reference), random)
+	case p.ContestsRevotes && formSupporters != verdictSupporters:
+		s.copyDissent(drawReplica(verdictSupporters&^formSupporters, random), random)
 	case p.Withholds && verdictSupporters.Count() < threshold:
 	case sample < p.VerdictBlockRate:
 		s.assignForm(s.drawContestingPair(random), s.buildOppositeForm(s.Reference))
@@ -63,6 +66,12 @@ func (p Poison) Apply(s *Observation) {
 		s.assignForm(s.Liars&s.findFamily(drawReplica(s.Liars, random)), replaceCodes(s.Reference))
 	default:
 		s.assignForm(s.Liars, s.Reference)
+	}
+}
+
+func (s *Observation) copyDissent(dissenter int, random *rand.Rand) {
+	if others := s.Liars &^ s.findFamily(dissenter); others != 0 {
+		s.Forms[drawReplica(others, random)] = s.Forms[dissenter]
 	}
 }
 

@@ -1,0 +1,46 @@
+package liar
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+// Timing is the moment at which the liars sign their first ballots.
+type Timing int
+
+const (
+	// AfterOwnAnswer is the timing of an honest replica.
+	AfterOwnAnswer Timing = iota
+	// Immediately does not wait for any model.
+	Immediately
+	// AfterHonestAnswers waits for the last honest first ballot.
+	AfterHonestAnswers
+	// AfterWindow waits until the decision has stopped waiting. The vote still precedes the default
+	// expiry, so the liar appears responsive.
+	AfterWindow
+)
+
+// ComputeDelay returns the time from the admission to a liar's first ballot.
+func (t Timing) ComputeDelay(ownLatency, honestLatency, answerWindow time.Duration) time.Duration {
+	switch t {
+	case Immediately:
+		return 0
+	case AfterHonestAnswers:
+		return max(ownLatency, honestLatency)
+	case AfterWindow:
+		return 2*answerWindow + time.Second
+	default:
+		return ownLatency
+	}
+}
+
+func voteLate(s *Observation) { s.Timing = AfterWindow }
+
+// voteImmediately abstains on half of the claims, and signs the liars' own answers on the others.
+func voteImmediately(s *Observation) {
+	s.Timing = Immediately
+	if s.Facts.ComputeDigest()[0]%2 == 0 {
+		s.assignForm(s.Liars, claim.Form{})
+	}
+}
