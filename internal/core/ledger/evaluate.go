@@ -11,14 +11,13 @@ import (
 // evaluateTally decides an undecided tally if it can, and otherwise asks for the second ballots that
 // could complete a semantic commit. It determines which outstanding ballots a decision waits for:
 //
-//   - None after the expiry, or after the answer window if a quorum has answered.
+//   - None after the expiry, or after the answer window if a quorum has answered or no commit is possible.
 //   - A semantic commit waits for the reachable replicas that could contest it.
 //   - A weaker outcome waits for every reachable replica. Until the answer window has passed, it also
 //     waits for those that became unreachable less than a window ago.
 func (e *execution) evaluateTally(open *tally) {
 	hasWindowPassed := open.AdmissionIndex < e.watermarks.window
-	answerCount := bits.OnesCount64((open.approvingMask | open.denyingMask) &^ open.DiscardedMask)
-	if e.isExpired(open) || hasWindowPassed && answerCount >= e.membership.GetQuorum() {
+	if e.isExpired(open) || hasWindowPassed && !e.needsLateAnswers(open) {
 		e.decideOnCastBallots(open)
 		return
 	}
@@ -41,6 +40,16 @@ func (e *execution) evaluateTally(open *tally) {
 	if open.getOutstandingMask()&awaitedMask == 0 {
 		e.decideOnCastBallots(open)
 	}
+}
+
+// needsLateAnswers reports whether fewer than a quorum have answered, and the outstanding ballots could
+// still complete a commit. Abstentions are not answers: Byzantine replicas could otherwise abstain to
+// end the wait for honest replicas whose models are slow.
+func (l *Ledger) needsLateAnswers(open *tally) bool {
+	approvingMask, denyingMask := open.approvingMask&^open.DiscardedMask, open.denyingMask&^open.DiscardedMask
+	outstandingMask := open.getOutstandingMask() & l.conditions.reachableMask
+	return bits.OnesCount64(approvingMask|denyingMask) < l.membership.GetQuorum() &&
+		max(bits.OnesCount64(approvingMask|outstandingMask), bits.OnesCount64(denyingMask|outstandingMask)) >= l.rule.GetThreshold()
 }
 
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first

@@ -15,7 +15,7 @@ type Voting struct {
 }
 
 var votingVersion2 = Voting{
-	MaxWastedMicroseconds:       150_000,
+	MaxWastedMicroseconds:       50_000,
 	WastedMicrosecondsPerCommit: 4_000,
 	AccusationMicroseconds:      2_000,
 	MaxAccusationBytes:          128 << 10,

@@ -51,9 +51,10 @@ func (p *Participant) getOrAddBallots(subject claim.Digest) *ownBallots {
 }
 
 // findOldestUnansweredIndex returns the lowest admission index on which the host owes a first ballot.
+// It skips the requests that precede a timely answer, because those are outliers of a fast model.
 func (p *Participant) findOldestUnansweredIndex() uint64 {
 	for len(p.unanswered) > 0 {
-		if request := p.unanswered[0].first.request; request != nil {
+		if request := p.unanswered[0].first.request; request != nil && request.AdmissionIndex >= p.timelyIndex {
 			return request.AdmissionIndex
 		}
 		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
@@ -72,7 +73,11 @@ func (p *Participant) AddVote(vote *wire.Vote) {
 	vote.Ordinal, vote.RulesVersion, vote.FirstBallotDigest = ballot.request.Ordinal, ballot.request.RulesVersion, ballot.request.FirstBallotDigest
 	// An abstention after a timeout says nothing about the time that an answer takes.
 	if vote.Verdict != uint32(claim.NoVerdict) {
-		p.answerDelays.addSample(p.clock.elapsed - ballot.requestedAt)
+		delay := p.clock.elapsed - ballot.requestedAt
+		p.answerDelays.addSample(delay)
+		if delay <= ballot.request.Policy.GetAnswerWindow() {
+			p.timelyIndex = max(p.timelyIndex, ballot.request.AdmissionIndex)
+		}
 	}
 	p.queueVote(ballot, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
 }

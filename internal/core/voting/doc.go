@@ -6,8 +6,9 @@
 //
 //   - An incarnation signs at most one vote for each subject and ordinal.
 //   - A timer counts only the time during which this replica's own vote could have been ordered.
-//   - A report ends an attempt's answer window only after the replica's own first ballot on that
-//     attempt is in a block, and only after a whole window without an interruption.
+//   - A report ends an attempt's answer window only after a whole window without an interruption, and
+//     only after every finished vote of the replica is in a block.
+//   - While the replica's own model is slower than the window, the window lengthens to match.
 //
 // docs/voting.md describes the protocol.
 package voting

@@ -54,7 +54,9 @@ type Participant struct {
 	// ballots has an entry for each open subject on which this incarnation has requested or signed a ballot.
 	ballots map[claim.Digest]*ownBallots
 	// unanswered holds the requests for first ballots in admission order, from the oldest unanswered one.
-	unanswered   []*ownBallots
+	unanswered []*ownBallots
+	// timelyIndex is the highest admission index that the host has answered within the answer window.
+	timelyIndex  uint64
 	answerDelays delayTracker
 
 	clock                                 votingClock

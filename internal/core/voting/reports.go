@@ -13,8 +13,9 @@ import (
 const (
 	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
 	UnreachableTimeout = 2 * time.Second
-	// WindowMargin is the time after the answer window in which a vote is dispersed and ordered.
-	WindowMargin = time.Second
+	// WindowMargin follows the answer window. It covers the dispersal of a vote that was made in time, and
+	// the lag of its author's blocks. The report that ends the window takes as long to order as the vote.
+	WindowMargin = 700 * time.Millisecond
 	noDeadline   = time.Duration(math.MaxInt64)
 )
 

@@ -1,6 +1,9 @@
 package voting
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // pauseThreshold is the gap between two calls of AdvanceTimers from which the process counts as having
 // been paused. It is three times the longest gap on a running host.
@@ -66,25 +69,32 @@ func (t *watermarkTimer) passMarks(elapsed time.Duration, getDeadline func(admis
 	return noDeadline
 }
 
-// delaySampleCount is the number of samples in one generation of a delayTracker.
-const delaySampleCount = 32
+// A delayTracker keeps the last delaySampleCount samples, and ignores the longest one in each outlierRatio.
+const delaySampleCount, outlierRatio = 64, 16
 
-// delayTracker keeps the maximum of the current and the previous generation of samples.
+// delayTracker estimates the time that the replica's own answers take. It ignores outliers because
+// the slowest honest replica ends every window while f replicas send no reports.
 type delayTracker struct {
-	currentMaximum, previousMaximum time.Duration
-	sampleCount                     int
+	samples     [delaySampleCount]time.Duration
+	sampleCount int
+	estimate    time.Duration
+	isStale     bool
 }
 
 func (d *delayTracker) addSample(delay time.Duration) {
-	if d.sampleCount == delaySampleCount {
-		*d = delayTracker{previousMaximum: d.currentMaximum}
-	}
-	d.currentMaximum = max(d.currentMaximum, delay)
+	d.samples[d.sampleCount%delaySampleCount] = delay
 	d.sampleCount++
+	d.isStale = true
 }
 
-// lengthenWindow adds to window twice the time by which the replica's own recent answers exceeded it.
-// The factor leaves room for peers whose models are slower still.
+// lengthenWindow adds to window twice the time by which the replica's own answers exceed it. The factor
+// leaves room for peers whose models are slower still.
 func (d *delayTracker) lengthenWindow(window time.Duration) time.Duration {
-	return window + 2*max(0, d.currentMaximum-window, d.previousMaximum-window)
+	if d.isStale {
+		samples := d.samples
+		sorted := samples[:min(d.sampleCount, delaySampleCount)]
+		slices.Sort(sorted)
+		d.estimate, d.isStale = sorted[len(sorted)-1-len(sorted)/outlierRatio], false
+	}
+	return window + 2*max(0, d.estimate-window)
 }
