@@ -121,8 +121,8 @@ func TestResolutionsAreTheGroundTruthOfAnEvaluation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		report, err := EvaluateModels(t.Context(), encodeExport(t,
 			newDecisionLine("right", 'a', "aaaaaaaaaaaad"), newDecisionLine("garbled", 'a', "aaaaaaaaaaaaa"),
-			newDecisionLine("settled", 0, "aaaaaadlllddx"), newDecisionLine("overturned", 'a', "aaaaaaaaaaddd"),
-			newDecisionLine("open", 0, "adadadadadada"), newDecisionLine("unasked", 'd', "ddddddddddddd"),
+			newDecisionLine("unasked", 'd', "ddddddddddddd"), newDecisionLine("settled", 0, "aaaaaadlllddx"), newDecisionLine("overturned", 'a', "aaaaaaaaaaddd"),
+			newDecisionLine("open", 0, "adadadadadada"),
 			newDenialLine("settled"), newDenialLine("overturned~1"),
 		), ModelOptions{Candidate: approvingModel{}, MaxClaimCount: 4, Concurrency: 2, Timeout: time.Minute})
 		require.NoError(t, err)

@@ -16,17 +16,21 @@ type historyPosition struct {
 // groundTruth holds the resolutions of an export, by the position of the record that each follows.
 type groundTruth map[historyPosition]*record.Resolution
 
-func readGroundTruth(export io.Reader) (groundTruth, error) {
-	truth := groundTruth{}
+// readGroundTruth also returns the number of claims in export.
+func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err error) {
+	truth = groundTruth{}
 	for exported, err := range verify.ReadExport(export) {
 		if err != nil {
-			return nil, err
+			return nil, 0, err
+		}
+		if exported.Audit != nil {
+			claimCount++
 		}
 		if resolution := exported.Entry.Resolution; resolution != nil {
 			truth[historyPosition{claim.GetOriginalID(resolution.ClaimID), resolution.Sequence - 1}] = resolution
 		}
 	}
-	return truth, nil
+	return truth, claimCount, nil
 }
 
 // findAnswer returns the right answer to the claim of audit: that of the person who settled or

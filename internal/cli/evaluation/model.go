@@ -58,7 +58,7 @@ type CandidateReport struct {
 // EvaluateModels scores the first answers in export, and those of the candidate to the same claims.
 // It reads export twice, because a resolution follows the decision that it corrects.
 func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOptions) (*ModelReport, error) {
-	truth, err := readGroundTruth(export)
+	truth, exportedCount, err := readGroundTruth(export)
 	if err == nil {
 		_, err = export.Seek(0, io.SeekStart)
 	}
@@ -67,6 +67,7 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 	}
 	report, policies := &ModelReport{Families: map[string]*FamilyErrors{}}, map[claim.Digest]*checker.Policy{}
 	var trial *candidateTrial
+	askedCount := 0
 	if options.Candidate != nil {
 		trial = startTrial(options)
 		report.Candidate = &trial.report
@@ -88,7 +89,9 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		}
 		scored := &scoredClaim{policy: policies[digest], truth: answer, sharedErrors: map[string]*claim.Form{}}
 		report.scoreFamilies(scored, audit, families)
-		if trial != nil && report.ClaimCount <= options.MaxClaimCount {
+		// The sample is spread over the whole export, because a burst's undisputed claims are decided first.
+		if trial != nil && askedCount*exportedCount < report.ClaimCount*min(options.MaxClaimCount, exportedCount) {
+			askedCount++
 			trial.askCandidate(ctx, scored, audit.Claim)
 		}
 		return ctx.Err()
