@@ -34,8 +34,9 @@ type Options struct {
 	MaxInFlightCount int
 	// ReadTimeout is the time after which a read without proof gets ErrUnavailable. Default 8 s.
 	ReadTimeout time.Duration
-	// EpochDirectory, if set, keeps the certificates of replica replacements across restarts.
-	// Without it a new client needs one node that still has its key and address of cluster.json.
+	// EpochDirectory, if set, keeps the newest verified checkpoint and the certificates of replica
+	// replacements across restarts. Without it a new client cannot detect that the log has lost
+	// records, and needs one node that still has its key and address of cluster.json.
 	EpochDirectory string
 	// Logger receives epoch changes and invalid replies. Default slog.Default().
 	Logger *slog.Logger

@@ -25,6 +25,8 @@ var (
 	ErrModelsUnavailable error = modelsUnavailableError{}
 	// ErrKeyRevoked means that the committee does not accept the client's key. A retry cannot succeed.
 	ErrKeyRevoked = errors.New("the nodes refuse the client key, which was revoked or never added; get a new one with quorate admin add-client-key")
+	// ErrGenesisMismatch means that a quorum of nodes runs with another cluster.json than the client.
+	ErrGenesisMismatch = errors.New("cluster.json differs from that of the nodes; restore the file that quorate init wrote")
 	// ErrInvalidCursor means that a cursor is malformed, or names records that this cluster's log lacks.
 	ErrInvalidCursor = errors.New("the cursor is not from this list in the log of this cluster")
 	// ErrFailedCheck means that the checker rejects a resolution. The error's text names the rule.

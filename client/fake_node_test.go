@@ -160,6 +160,12 @@ func (n *fakeNode) ListHistory(_ context.Context, request *wire.HistoryRequest) 
 	return &wire.HistoryResponse{RecordIndexes: indexes}, err
 }
 
+func (n *fakeNode) ListQueue(_ context.Context, request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	n.committee.mutex.Lock()
+	defer n.committee.mutex.Unlock()
+	return n.committee.ledger.ListQueue(request)
+}
+
 func (n *fakeNode) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
 	c := n.committee
 	for {

@@ -41,7 +41,7 @@ const (
 	faultLimit   = 2
 	quorum       = replicaCount - faultLimit
 	testTimeout  = 30 * time.Second
-	// abortNarrative makes every replica abstain.
+	// abortNarrative makes the replicas split between the verdicts.
 	abortNarrative = "abort"
 )
 
@@ -269,7 +269,9 @@ func (c *fakeCommittee) castVotesLocked() {
 		rationaleDigest := sha256.Sum256(getRationale(replica))
 		for _, attempt := range c.unvoted {
 			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: rules.LatestVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
-			if attempt.Claim.Narrative != abortNarrative {
+			if attempt.Claim.Narrative == abortNarrative && replica%2 == 0 {
+				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{"EXCLUDED_PERIL"}
+			} else {
 				vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(claim.Approve), 400_000, []string{"COVERED_LOSS"}
 			}
 			payloads[replica] = append(payloads[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))

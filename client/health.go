@@ -146,6 +146,9 @@ func (c *committee) checkAccess() error {
 	if c.countNodes(func(n *node) bool { return n.getFailureCode() == codes.PermissionDenied }) >= c.quorum {
 		return ErrKeyRevoked
 	}
+	if c.countNodes(func(n *node) bool { return n.getFailureCode() == transport.GenesisMismatchCode }) >= c.quorum {
+		return ErrGenesisMismatch
+	}
 	return c.getWitnessError()
 }
 

@@ -286,6 +286,12 @@ func TestMergedValueIsBoundedByHonestValues(t *testing.T) {
 	})
 }
 
+func TestTimesMergeAlthoughNoTwoAreEqual(t *testing.T) {
+	merged, err := mergeValues([]any{"2027-01-01T00:00:01.5Z", "2099-01-01T00:00:00Z", "2027-01-01T00:00:01Z"}, 2)
+	require.NoError(t, err)
+	require.Equal(t, `"2027-01-01T00:00:01.5Z"`, string(mustGet(json.Marshal(merged))))
+}
+
 // The last decision is certified while the read runs, and one node proves it without the commit
 // before it. The replies of the other nodes precede both.
 func TestReadDoesNotCombineTwoMoments(t *testing.T) {

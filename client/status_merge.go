@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -34,6 +36,7 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 		objects []map[string]any
 		arrays  [][]any
 		numbers []float64
+		times   []time.Time
 		counts  = map[any]int{}
 	)
 	for _, value := range values {
@@ -44,6 +47,11 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 			arrays = append(arrays, typed)
 		case float64:
 			numbers = append(numbers, typed)
+		case string:
+			if instant, err := time.Parse(time.RFC3339, typed); err == nil {
+				times = append(times, instant)
+			}
+			counts[value]++
 		default:
 			counts[value]++
 		}
@@ -54,7 +62,9 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 	case len(arrays) >= witnessCount:
 		return mergeArrays(arrays, witnessCount)
 	case len(numbers) >= witnessCount:
-		return mergeNumbers(numbers, witnessCount)
+		return findBoundedMedian(numbers, witnessCount, cmp.Compare)
+	case len(times) >= witnessCount:
+		return findBoundedMedian(times, witnessCount, time.Time.Compare)
 	}
 	var mostCommon any
 	for value, count := range counts {
@@ -68,13 +78,13 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 	return mostCommon, nil
 }
 
-// mergeNumbers returns the median if witnessCount numbers are at most, and as many at least, it.
-func mergeNumbers(numbers []float64, witnessCount int) (float64, error) {
-	slices.Sort(numbers)
-	if numbers[len(numbers)-witnessCount] < numbers[witnessCount-1] {
-		return 0, errNoAgreement
+// findBoundedMedian returns the median if witnessCount values are at most, and as many at least, it.
+func findBoundedMedian[Value any](values []Value, witnessCount int, compare func(a, b Value) int) (median Value, err error) {
+	slices.SortFunc(values, compare)
+	if compare(values[len(values)-witnessCount], values[witnessCount-1]) < 0 {
+		return median, errNoAgreement
 	}
-	return numbers[len(numbers)/2], nil
+	return values[len(values)/2], nil
 }
 
 func mergeObjects(objects []map[string]any, witnessCount int) (any, error) {
@@ -106,7 +116,7 @@ func mergeArrays(arrays [][]any, witnessCount int) (any, error) {
 	for position, array := range arrays {
 		lengths[position] = float64(len(array))
 	}
-	length, err := mergeNumbers(lengths, witnessCount)
+	length, err := findBoundedMedian(lengths, witnessCount, cmp.Compare)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -69,7 +70,7 @@ func TestAttemptsAmendmentsAndAudits(t *testing.T) {
 	f.decideClaim(newClaim("A~2", 1, "text"))
 	f.requireConflict(newClaim("A~1", 2, "text"), client.CodeSuperseded)
 	for attempt := 1; attempt <= 3; attempt++ {
-		f.decideClaim(newClaim("A~3", attempt, abortNarrative))
+		f.decideClaim(newClaim("A~3", attempt, splitNarrative))
 	}
 	f.requireConflict(newClaim("A~3", 4, "text"), client.CodeAttemptLimit)
 
@@ -89,7 +90,7 @@ func TestAttemptsAmendmentsAndAudits(t *testing.T) {
 	require.Equal(t, []string{"A/1", "A/2", "A~1/1", "A~2/1", "A~3/1", "A~3/2", "A~3/3"}, attempts)
 
 	f.StopNode(0)
-	for _, path := range []string{"A", "A/latest", "A/history", "A/audit", "A~3/audit"} {
+	for _, path := range []string{"A", "A/latest", "A/history", "A/audit", "A~3/audit", "A/audit?attempt=1"} {
 		f.requireVerifiable("/v1/claims/" + path)
 	}
 	bundle, err := f.api.GetAudit(t.Context(), "A")
@@ -97,6 +98,9 @@ func TestAttemptsAmendmentsAndAudits(t *testing.T) {
 	require.Equal(t, newClaim("A", 2, "text"), bundle.Claim)
 	require.GreaterOrEqual(t, len(bundle.Votes), 3)
 	require.Empty(t, bundle.ListMissingRationales())
+	bundle, err = f.api.GetAttemptAudit(t.Context(), "A", 1)
+	require.NoError(t, err)
+	require.Equal(t, newClaim("A", 1, abortNarrative), bundle.Claim)
 }
 
 func TestFeedResumesWithoutGapsOrRepeats(t *testing.T) {
@@ -147,8 +151,34 @@ func TestFeedResumesWithoutGapsOrRepeats(t *testing.T) {
 	query.Cursor = end.Cursor
 	require.Equal(t, []string{"B"}, readIDs(query, 1))
 
+	all, err := f.api.ReadFeed(t.Context(), "", api.MaxFeedLimit)
+	require.NoError(t, err)
+	slices.SortFunc(all.Results, func(a, b verify.Result) int { return a.Decision.Time.Compare(b.Decision.Time) })
+	middle, last := all.Results[len(all.Results)/2].Decision.Time, all.Results[len(all.Results)-1].Decision.Time
+	require.WithinDuration(t, time.Now(), middle, time.Hour)
+	for _, period := range []client.Period{{Since: middle}, {Until: middle}, {Since: last}, {Until: last}, {Since: middle, Until: middle.Add(1)}, {Since: last.Add(1)}} {
+		var expected, actual []string
+		for _, result := range all.Results {
+			if instant := result.Decision.Time; !instant.Before(period.Since) && (period.Until.IsZero() || instant.Before(period.Until)) {
+				expected = append(expected, result.Decision.ClaimID)
+			}
+		}
+		for query, isAtEnd := (api.FeedQuery{Limit: 7, Period: period}), false; !isAtEnd; {
+			page, err := f.api.QueryFeed(t.Context(), query)
+			require.NoError(t, err)
+			for _, result := range page.Results {
+				actual = append(actual, result.Decision.ClaimID)
+			}
+			query.Cursor, isAtEnd = page.Cursor, page.Complete || page.Cursor == query.Cursor
+		}
+		require.ElementsMatch(t, expected, actual, period)
+	}
+
+	policy, err := f.api.GetPolicy(t.Context(), 1)
+	require.NoError(t, err)
 	statuses, err := f.api.GetStatus(t.Context())
 	require.NoError(t, err)
 	require.Len(t, statuses, 2)
 	require.Equal(t, 1, statuses[1].Committee)
+	require.Equal(t, statuses[1].PolicyDigest, policy.GetDigest())
 }

@@ -3,10 +3,13 @@ package gateway_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/getkin/kin-openapi/openapi3"
@@ -30,15 +33,48 @@ const (
 	// delayNarrative.
 	abortNarrative = "abort"
 	delayNarrative = "delay"
+	// On these the models agree only on the verdict, which yields a verdict commit.
+	approveVerdictNarrative = "approve different amounts"
+	denyVerdictNarrative    = "deny for different reasons"
+	// On splitNarrative half of the models approve, which is an abort that counts toward max_attempts.
+	splitNarrative = "split"
+	// On denyNarrative, and on payNarrativePrefix followed by cents, they agree on everything.
+	denyNarrative      = "deny"
+	payNarrativePrefix = "pay "
 )
 
 type scriptedModel struct {
 	model.Model
-	released <-chan struct{}
+	nodeIndex int
+	released  <-chan struct{}
+	// failingCount is the number of nodes, from index 0, whose model returns errors.
+	failingCount *atomic.Int32
+}
+
+func formatReply(verdict claim.Verdict, payoutCents any, reasonCode string) (model.Reply, error) {
+	text := fmt.Appendf(nil, `{"rationale":"Scripted.","verdict":"%s","payout":%ve-2,"reason_codes":[%q]}`, verdict, payoutCents, reasonCode)
+	return model.Reply{Text: text, PromptVersion: "v1"}, nil
 }
 
 func (m scriptedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	if m.nodeIndex < int(m.failingCount.Load()) {
+		return model.Reply{}, &model.EndpointError{Cause: errors.New("the endpoint is down")}
+	}
+	if cents, isPayable := strings.CutPrefix(call.Claim.Narrative, payNarrativePrefix); isPayable {
+		return formatReply(claim.Approve, cents, "COVERED_LOSS")
+	}
 	switch call.Claim.Narrative {
+	case approveVerdictNarrative:
+		return formatReply(claim.Approve, 100_000*(1+m.nodeIndex), "COVERED_LOSS")
+	case denyVerdictNarrative:
+		return formatReply(claim.Deny, 0, []string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[m.nodeIndex%2])
+	case splitNarrative:
+		if m.nodeIndex%2 == 0 {
+			return formatReply(claim.Approve, 1000, "COVERED_LOSS")
+		}
+		fallthrough
+	case denyNarrative:
+		return formatReply(claim.Deny, 0, "EXCLUDED_PERIL")
 	case abortNarrative:
 		return model.Reply{Text: []byte("I cannot decide this claim."), PromptVersion: "v1"}, nil
 	case delayNarrative:
@@ -54,17 +90,21 @@ func (m scriptedModel) Ask(ctx context.Context, call model.Call) (model.Reply, e
 // gateway's OpenAPI document.
 type fixture struct {
 	*testcluster.Cluster
-	t             *testing.T
-	api           *api.Client
-	verifier      *verify.Verifier
-	router        routers.Router
-	releaseModels func()
+	t                 *testing.T
+	api               *api.Client
+	verifier          *verify.Verifier
+	router            routers.Router
+	releaseModels     func()
+	failingModelCount atomic.Int32
 }
 
 func newFixture(t *testing.T, options testcluster.Options) *fixture {
 	released := make(chan struct{})
-	options.ConfigureNode = func(_ int, options *node.Options) { options.Model = scriptedModel{options.Model, released} }
-	f := &fixture{Cluster: testcluster.Start(t, options), t: t, releaseModels: sync.OnceFunc(func() { close(released) })}
+	f := &fixture{t: t, releaseModels: sync.OnceFunc(func() { close(released) })}
+	options.ConfigureNode = func(nodeIndex int, options *node.Options) {
+		options.Model = scriptedModel{options.Model, nodeIndex, released, &f.failingModelCount}
+	}
+	f.Cluster = testcluster.Start(t, options)
 	document, err := openapi3.NewLoader().LoadFromFile("openapi.json")
 	require.NoError(t, err)
 	f.router, err = legacy.NewRouter(document)
@@ -151,7 +191,7 @@ func (f *fixture) decideClaim(subject *claim.Claim) *verify.Result {
 }
 
 func newClaim(claimID string, attempt int, narrative string) *claim.Claim {
-	subject := testcluster.NewClaim(0)
+	subject, _ := claim.Parse([]byte(validClaim))
 	subject.ID, subject.Attempt, subject.Narrative = claimID, attempt, narrative
 	return subject
 }

@@ -38,7 +38,8 @@ type Options struct {
 }
 
 // Run serves the API until ctx ends. It then answers the waiting submissions with 202, gives the
-// other requests drainTimeout to finish, and returns nil.
+// other requests drainTimeout to finish, and returns nil. It returns client.ErrGenesisMismatch as soon
+// as the nodes refuse its cluster.json, which only a restart reads again.
 func Run(ctx context.Context, config *deployment.GatewayConfig, options Options) error {
 	options.ListenAddress = cmp.Or(options.ListenAddress, api.DefaultAddress)
 	logger := cmp.Or(options.Logger, slog.Default())
@@ -80,10 +81,8 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpserver.Serve(server, listener) }()
 	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "cluster", config.Cluster.ID)
-	select {
-	case err := <-serveErrors:
-		return err
-	case <-ctx.Done():
+	if err := waitForShutdown(ctx, serveErrors, clusterClient); err != nil {
+		return errors.Join(err, server.Close())
 	}
 
 	logger.Info("gateway shutting down")
@@ -95,4 +94,20 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		return nil
 	}
 	return server.Close()
+}
+
+// waitForShutdown returns nil when ctx ends, or earlier the error that ends the gateway.
+func waitForShutdown(ctx context.Context, serveErrors <-chan error, clusterClient *client.Client) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err := <-serveErrors:
+			return err
+		case <-time.After(time.Second):
+			if err := clusterClient.CheckReady(); errors.Is(err, client.ErrGenesisMismatch) {
+				return err
+			}
+		}
+	}
 }

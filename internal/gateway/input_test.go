@@ -50,7 +50,11 @@ func TestBadInputNamesItsCauseAndChangesNothing(t *testing.T) {
 		problem := f.requireProblem(f.sendRequest(http.MethodPost, "/v1/claims?"+query, validClaim), http.StatusBadRequest, api.CodeInvalidParameter)
 		require.Equal(t, query[:4], problem.Field)
 	}
-	for _, target := range []string{"/v1/decisions?limit=0", "/v1/decisions?outcome=approve", "/v1/decisions?cursor=1", "/v1/status?committee=1"} {
+	for _, target := range []string{
+		"/v1/decisions?limit=0", "/v1/decisions?outcome=approve", "/v1/decisions?cursor=1", "/v1/status?committee=1",
+		"/v1/decisions?since=yesterday", "/v1/decisions?since=2027-02-01T00:00:00Z&until=2027-01-01T00:00:00Z",
+		"/v1/queue?cause=abort", "/v1/payments?limit=2001", "/v1/claims/A/audit?attempt=0",
+	} {
 		f.requireProblem(f.sendRequest(http.MethodGet, target, ""), http.StatusBadRequest, api.CodeInvalidParameter)
 	}
 	f.requireProblem(f.sendRequest(http.MethodGet, "/v1/decisions?after=12", ""), http.StatusBadRequest, api.CodeInvalidCursor)

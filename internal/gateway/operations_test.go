@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
@@ -88,7 +89,8 @@ func TestOverloadOutageShutdownAndLogs(t *testing.T) {
 	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/healthz", "").status)
 	// The gateway holds the certificate of PRIVATE-1, and still cannot prove that it is the latest.
 	for _, target := range []string{"/v1/claims/PRIVATE-1/latest", "/v1/decisions", "/v1/status"} {
-		f.requireProblem(f.sendRequest(http.MethodGet, target, ""), http.StatusServiceUnavailable, api.CodeUnavailable)
+		problem := f.requireProblem(f.sendRequest(http.MethodGet, target, ""), http.StatusServiceUnavailable, api.CodeUnavailable)
+		require.Regexp(t, `^no quorum answered in time; \d of the 4 nodes of committee 0 respond, and 3 are required; replica 0 is unreachable or recovering$`, problem.Detail)
 	}
 	metrics := string(f.sendRequest(http.MethodGet, "/metrics", "").body)
 	require.Contains(t, metrics, `quorate_committee_up{committee="0"} 0`)
@@ -124,6 +126,7 @@ func TestStatusEvidenceAndMetricsShowAnExclusion(t *testing.T) {
 	metrics := string(f.sendRequest(http.MethodGet, "/metrics", "").body)
 	for _, expected := range []string{
 		`quorate_gateway_requests_total{code="200",route="/v1/claims"} 1`,
+		`quorate_gateway_requests_total{code="422",route="/v1/claims/{id}/resolution"} 0`,
 		`quorate_gateway_decisions_total{outcome="semantic_commit"} 1`,
 		`quorate_gateway_decision_duration_seconds_count 1`,
 		`quorate_fault_budget_remaining{committee="0"} 0`,
@@ -149,6 +152,10 @@ func TestListenerRequirements(t *testing.T) {
 		require.ErrorContains(t, gateway.Run(cancelled, f.Gateway, options), expectedError)
 	}
 
+	edited, editedCluster := *f.Gateway, *f.Config
+	edited.Cluster, editedCluster.Policy = &editedCluster, bytes.Replace(f.Config.Policy, []byte("200"), []byte("300"), 1)
+	require.ErrorIs(t, gateway.Run(t.Context(), &edited, gateway.Options{ListenAddress: "127.0.0.1:0"}), client.ErrGenesisMismatch)
+
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
 	certificate := certificateSource.TLS.Certificates[0]
@@ -164,4 +171,32 @@ func TestListenerRequirements(t *testing.T) {
 		Logger: slog.New(slog.DiscardHandler),
 	}, certificateSource.Client())()
 	f.decideClaim(testcluster.NewClaim(1))
+}
+
+func TestModelOutageRefusesOnlyNewClaims(t *testing.T) {
+	f := newFixture(t, testcluster.Options{})
+	decided := f.decideClaim(newClaim("decided", 1, "text"))
+	f.decideClaim(newClaim("aborted", 1, abortNarrative))
+	f.failingModelCount.Store(2)
+	claimCount := 0
+	waitUntil(t, func() bool {
+		claimCount++
+		_, err := f.api.Submit(t.Context(), testcluster.NewClaim(claimCount))
+		return err != nil
+	})
+	for _, received := range []reply{f.sendRequest(http.MethodPost, "/v1/claims", validClaim), f.sendRequest(http.MethodGet, "/readyz", "")} {
+		require.Contains(t, f.requireProblem(received, http.StatusServiceUnavailable, api.CodeUnavailable).Detail, "2 of the 4 replicas of committee 0 can answer")
+	}
+	f.requireProblem(f.sendRequest(http.MethodGet, "/v1/claims/A", ""), http.StatusNotFound, api.CodeNotFound)
+	status, err := f.api.GetCommitteeStatus(t.Context(), 0)
+	require.NoError(t, err)
+	require.Equal(t, record.FaultBudget{Limit: 1, Unavailable: 2, Remaining: -1}, status.FaultBudget)
+	require.False(t, status.Ready)
+	require.Equal(t, decided.Decision, f.decideClaim(newClaim("decided", 1, "text")).Decision)
+	_, err = f.api.Resolve(t.Context(), newApproval("aborted", 1, 1000), nil)
+	require.NoError(t, err)
+
+	f.failingModelCount.Store(0)
+	waitUntil(t, func() bool { return f.sendRequest(http.MethodGet, "/readyz", "").status == http.StatusOK })
+	require.Equal(t, claim.SemanticCommit, f.decideClaim(newClaim("A", 1, "text")).Decision.Outcome)
 }

@@ -28,7 +28,7 @@ func (s *submitter) retryAborted(ctx context.Context, current *task) {
 		if aborted.Decision.Attempt == claim.MaxAttempt || s.history.hasLaterAttempt(current) {
 			return
 		}
-		if !aborted.Decision.AbortReason.IsDisagreement() {
+		if explanation := aborted.Decision.Explanation; explanation != nil && !explanation.Disagreement {
 			if len(delays) == 0 {
 				return
 			}

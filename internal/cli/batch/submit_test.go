@@ -163,7 +163,7 @@ func TestRetryAbortedEndsAtACommitOrALimit(t *testing.T) {
 		})
 		gateway.editDecision = func(decision *claim.Decision) {
 			if decision.ClaimID == "abstained" {
-				decision.AbortReason = claim.InsufficientVotes
+				decision.Explanation = &claim.Explanation{Abstentions: 13}
 			} else if strings.HasPrefix(decision.ClaimID, "outage") && decision.Attempt == 2 {
 				decision.Outcome = claim.SemanticCommit
 			}

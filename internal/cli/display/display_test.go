@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -32,4 +33,33 @@ func TestPromptVersionCannotControlTheTerminal(t *testing.T) {
 		Families: []record.FamilyStatus{{PromptVersions: []string{version}}},
 	}}))
 	require.Equal(t, 2, strings.Count(output.String(), `v1\x1b[2J\n0\ta`))
+}
+
+func TestResultSaysWhyItIsNotPayable(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, WriteResult(&output, &verify.Result{Decision: claim.Decision{
+		Outcome: claim.VerdictCommit, Verdict: claim.Approve, Explanation: &claim.Explanation{
+			Obstacle: claim.MissedTier, Threshold: 9, LargestAgreement: 10, Approvals: 10, Denials: 1, Abstentions: 2,
+			Tier:        &claim.TierRequirement{AboveCents: 5_000_000, Supporters: 11},
+			DenialCodes: []claim.VoteCount{{Name: "EXCLUDED_PERIL", Count: 1}},
+			FailedRules: []claim.RuleFailure{{Rule: "ratio", Error: "division\nby zero", Count: 2}},
+		},
+	}}))
+	require.Regexp(t, `cause +a payout above \$50,000\.00 needs 11 supporters, and 10 replicas agreed\n`+
+		`votes +10 approve, 1 deny, 2 abstain, 0 missing; a commit needs 9\n`+
+		`denial codes +EXCLUDED_PERIL \(1\)\nfailed rule +ratio \(2\): division\\nby zero\n`, output.String())
+}
+
+func TestStatusNamesEachImpairedNode(t *testing.T) {
+	var output strings.Builder
+	require.NoError(t, WriteStatus(&output, &api.StatusResponse{
+		Status: record.Status{Replicas: []record.ReplicaStatus{{Version: "v2.0.1"}}},
+		Nodes: []client.NodeHealth{
+			{Index: 0, Reachable: true, ModelAvailable: true},
+			{Index: 1, Reachable: true, ModelAvailable: true, ShardRebuildProgress: new(float32(0.25))},
+			{Index: 2, Reachable: true, Stalled: true, CertifiedSize: 7},
+		},
+	}))
+	require.Regexp(t, `gateway\nnode 1 .*25% done\)\nnode 2 +is stalled at 7 certified records; has a model that does not answer\n`, output.String())
+	require.Contains(t, output.String(), "v2.0.1")
 }

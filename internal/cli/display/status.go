@@ -33,20 +33,24 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	}
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
 	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)
+	fmt.Fprintf(table, "rules\tversion %d\n", status.RulesVersion)
+	if !status.RetentionHorizon.IsZero() {
+		fmt.Fprintf(table, "retention\tclaims and votes before %s are dropped\n", formatTime(status.RetentionHorizon))
+	}
 	names := make([]string, len(status.ClientKeys))
 	for index, key := range status.ClientKeys {
 		names[index] = key.Name
 	}
 	fmt.Fprintf(table, "client keys\t%s\n", joinText(names))
 
-	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tSTANDING\n")
+	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tRULES\tSTANDING\n")
 	for _, replica := range status.Replicas {
 		standing := replica.Standing.String()
 		if replica.Reason != "" {
 			standing += " (" + escapeText(replica.Reason) + ")"
 		}
-		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
-			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), standing)
+		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
+			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)
 	}
 	fmt.Fprint(table, "\nFAMILY\tBASELINE\tPROMPTS\n")
 	for _, family := range status.Families {

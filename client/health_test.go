@@ -1,0 +1,57 @@
+package client
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestNodeWhoseLogDoesNotAdvanceCountsAgainstTheBudget(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.setScript(0, 1, script{editNotification: func(notification *wire.Notification) {
+			notification.CertifiedLogSize, notification.ShardRebuildProgress = 0, new(float32(math.NaN()))
+		}})
+		f.setScript(1, 2, script{editNotification: func(notification *wire.Notification) { notification.ShardRebuildProgress = new(float32(0.5)) }})
+		c := f.newClient(clientKey, Options{})
+		countStalled := func() int {
+			time.Sleep(stallTimeout + time.Second)
+			return mustGet(c.GetCommitteeStatus(f.ctx, 0)).FaultBudget.Stalled
+		}
+		require.Zero(t, countStalled(), "an idle node is not stalled")
+		f.decideClaim(c, newClaim("A"))
+		require.Equal(t, 1, countStalled())
+		require.Equal(t, []NodeHealth{
+			{Index: 0, Reachable: true, Stalled: true, ModelAvailable: true},
+			{Index: 1, Reachable: true, CertifiedSize: 1, ModelAvailable: true, ShardRebuildProgress: new(float32(0.5))},
+		}, c.ListNodeHealth()[0][:2])
+		f.setScript(0, 1, script{})
+		require.Zero(t, countStalled())
+	})
+}
+
+func TestNewClaimsNeedAQuorumOfModels(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		outage := script{editNotification: func(notification *wire.Notification) { notification.ModelUnavailable = true }}
+		f.setScript(0, faultLimit, outage)
+		c := f.newClient(clientKey, Options{})
+		require.NoError(t, c.CheckReady())
+		f.decideClaim(c, newAbortingClaim("A", 1))
+
+		f.nodes[faultLimit].stopServer()
+		f.waitUntil(func() bool { return c.CheckReady() != nil })
+		for _, subject := range []*claim.Claim{newClaim("B"), newClaim("A~1"), newAbortingClaim("A", 2)} {
+			_, err := c.Submit(f.ctx, subject)
+			require.ErrorIs(t, err, ErrModelsUnavailable)
+			require.ErrorIs(t, err, ErrUnavailable)
+		}
+		f.decideClaim(c, newAbortingClaim("A", 1))
+		require.Equal(t, []string{"A"}, f.listAdmittedIDs())
+	})
+}
