@@ -36,10 +36,13 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 		remainingBytes -= message.SizeVT()
 		r.sendResponse(peer, message)
 	}
-	describedCount := len(request.CertifiedAuthors)
+	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
+	if r.hasCoreOfEpoch(request.Epoch) {
+		lastRound = min(lastRound, r.core.GetQuorumRound()+1)
+	}
 	for index := range describedCount + maxSyncRounds {
 		round := request.FirstRound + uint64(index)
-		if round > request.LastRound {
+		if round > lastRound {
 			return false
 		}
 		certified, held := consensus.GetRequesterSlots(request, round)
@@ -70,7 +73,7 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 			}
 		}
 	}
-	return !r.hasCoreOfEpoch(request.Epoch) || r.core.GetQuorumRound() >= request.FirstRound+uint64(describedCount+maxSyncRounds)
+	return true
 }
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
