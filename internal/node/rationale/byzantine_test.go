@@ -331,3 +331,25 @@ func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []bool{true}, stored)
 }
+
+func TestInvalidCodeWordsUseOnlyTheirAuthorsRepairBudget(t *testing.T) {
+	t.Parallel()
+	const author = 3
+	committee := newTestCommittee(t, 4)
+	rebuilder := committee.replicas[0]
+	rebuilder.settings.burstBytes = 2
+	rebuilder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+	committee.startReplicas(0, 1, 2)
+	invalid := buildShards(&wire.Shard{Author: author, Segment: 1}, [][]byte{{1}, {2}, {3}, {4}})
+	for holder := 1; holder < author; holder++ {
+		_, err := committee.replicas[holder].store.appendShards(invalid[holder : holder+1])
+		require.NoError(t, err)
+	}
+	waitUntil(t, "the download is charged", func() bool { return !rebuilder.hasRepairQuota(1, author) })
+	honest := &wire.ShardSummary{Author: 1, Segment: 2}
+	var result rebuildResult
+	selected, err := rebuilder.selectRebuilds(1, []*wire.ShardSummary{honest, {Author: author, Segment: 2}, honest}, &result)
+	require.NoError(t, err)
+	require.Equal(t, []*wire.ShardSummary{honest}, selected)
+	require.Len(t, result.postponed, 1)
+}

@@ -28,8 +28,18 @@ func (s *Service) hasQuota(author uint32, reservedBytes uint64) bool {
 }
 
 // hasRepairQuota keeps half of the base quota for new segments, whose votes are waiting.
-func (s *Service) hasRepairQuota(author uint32) bool {
-	return s.hasQuota(author, s.settings.baseQuotaBytes/2)
+func (s *Service) hasRepairQuota(source int, author uint32) bool {
+	return s.hasQuota(author, s.settings.baseQuotaBytes/2) && s.peers[source].wastedDownloads[author].TokensAt(s.settings.readClock()) > 0
+}
+
+// chargeWastedDownload charges for a segment that is coded wrongly or has too few holders. The fault may
+// be the author's or the source's, so each pair has its own bucket.
+func (s *Service) chargeWastedDownload(source int, author uint32, wasted *collection) {
+	byteCount, limiter := 0, s.peers[source].wastedDownloads[author]
+	for _, shard := range wasted.shards {
+		byteCount += shard.SizeVT()
+	}
+	limiter.ReserveN(s.settings.readClock(), min(byteCount, limiter.Burst()))
 }
 
 // takeTransferTokens charges batch to the token bucket of author, unless the bucket is empty. Shards

@@ -47,6 +47,8 @@ func (s *Service) rebuildSegments(ctx context.Context, source int, segments []*w
 // without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
 func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, result *rebuildResult) (selected []*wire.ShardSummary, err error) {
 	slices.SortFunc(segments, func(a, b *wire.ShardSummary) int { return getSegmentID(a).compareTo(getSegmentID(b)) })
+	// A source that repeats a segment must not have it stored, and charged to its author, many times.
+	segments = slices.CompactFunc(slices.Clone(segments), func(a, b *wire.ShardSummary) bool { return getSegmentID(a) == getSegmentID(b) })
 	entries, err := s.store.index.findEntries(segments)
 	if err != nil {
 		return nil, err
@@ -59,7 +61,7 @@ func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, resu
 		case source == s.config.Self:
 			selected = append(selected, segment)
 		case entries[index] != nil:
-		case backlogStart != 0 && segment.GetSegment() >= backlogStart || !s.hasRepairQuota(segment.GetAuthor()):
+		case backlogStart != 0 && segment.GetSegment() >= backlogStart || !s.hasRepairQuota(source, segment.GetAuthor()):
 			result.postponed = append(result.postponed, segment)
 		default:
 			selected = append(selected, segment)
@@ -89,7 +91,7 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 		batch, window = splitSegments(window, batchBytes/2, maxBatchShards)
 		group.Go(func() error {
 			start := time.Now()
-			rebuilt, failed := s.rebuildBatch(ctx, batch)
+			rebuilt, failed := s.rebuildBatch(ctx, source, batch)
 			resultMutex.Lock()
 			longestDownload = max(longestDownload, time.Since(start))
 			result.rebuiltCount += len(rebuilt)
@@ -136,20 +138,22 @@ func splitSegments(segments []*wire.ShardSummary, byteLimit, countLimit int) (fi
 
 // rebuildBatch downloads and rebuilds shards. A segment that too few holders have is in neither
 // result: if it reaches more holders later, they list it again.
-func (s *Service) rebuildBatch(ctx context.Context, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary) {
+func (s *Service) rebuildBatch(ctx context.Context, source int, segments []*wire.ShardSummary) (rebuilt []*wire.Shard, failed []*wire.ShardSummary) {
 	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
 	defer cancel()
-	coder := newCoder(len(s.peers), true)
+	coder, isRebuilt := newCoder(len(s.peers), true), make(map[segmentID]bool, len(segments))
 	collections := s.collectShards(ctx, collectRequest{segments, s.rankRepairHolders(), repairHedgeDelay, func(set []*wire.Shard) bool {
 		// Other shards under the same root cannot succeed where these fail.
 		if shard, err := coder.rebuildShard(set, s.config.Self); err == nil {
-			rebuilt = append(rebuilt, shard)
+			rebuilt, isRebuilt[getSegmentID(shard)] = append(rebuilt, shard), true
 		}
 		return true
 	}})
 	for index := range collections {
 		if !collections[index].isSettled() {
 			failed = append(failed, segments[index])
+		} else if !isRebuilt[getSegmentID(segments[index])] {
+			s.chargeWastedDownload(source, segments[index].GetAuthor(), &collections[index])
 		}
 	}
 	return rebuilt, failed

@@ -47,9 +47,9 @@ func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardSer
 }
 
 // followListing rebuilds the missing shards of the source's new segments. It returns false if it
-// stopped early because too few holders answer, in which case further downloads would be wasted.
+// stopped early, because too few holders answer or because the source only fills its queue.
 func (r *repairer) followListing(ctx context.Context) bool {
-	for {
+	for queueGrowth := 0; ; {
 		page := r.listPage(ctx)
 		if len(page.GetSegments()) == 0 {
 			return true
@@ -67,6 +67,9 @@ func (r *repairer) followListing(ctx context.Context) bool {
 		}
 		if isLast {
 			return true
+		}
+		if queueGrowth += len(result.postponed) - result.rebuiltCount; queueGrowth >= maxPageEntries {
+			return false
 		}
 		if result.rebuiltCount == 0 {
 			delay.Sleep(ctx, min(idlePageBackoffFactor*time.Since(start), r.settings.pollInterval))

@@ -66,7 +66,7 @@ type settings struct {
 	// baseQuotaBytes is each author's disk quota before any admission. It covers vocabularies,
 	// repeated deliveries and the attempts that this node has yet to execute.
 	baseQuotaBytes uint64
-	// burstBytes is the capacity of each author's bucket of transfer tokens.
+	// burstBytes is the capacity of each of an author's token buckets.
 	burstBytes uint64
 	// minStragglerTimeout is the least time that a segment in the high-rate code waits for the holders
 	// beyond a quorum. Faulty holders can add it, and one more dispersal, to the delay of a vote.
@@ -154,6 +154,8 @@ type peer struct {
 
 	// spentTransferTokens belongs to the stream that inbound has admitted.
 	spentTransferTokens uint64
+	// wastedDownloads is charged, by author, for the segments that the peer listed and repair could not use.
+	wastedDownloads []*rate.Limiter
 	// backlogStart is the value in the last batch of that stream, and 0 while there is no stream.
 	backlogStart atomic.Uint64
 	// storedBytes is the value in the peer's last page of segments.
@@ -200,6 +202,9 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 			retrievals:    semaphore.NewWeighted(maxAuthorRetrievals),
 		})
 		s.peers[index].lastFetch.Store(&fetchRecord{})
+		for range membership.GetSize() {
+			s.peers[index].wastedDownloads = append(s.peers[index].wastedDownloads, rate.NewLimiter(transferBytesPerSecond, int(settings.burstBytes)))
+		}
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{
 		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Relay: config.Relay, Run: s.runLink,
