@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
@@ -23,9 +22,8 @@ const (
 	latencyWindowCount = int(time.Minute / sampleInterval)
 	maxLatency         = time.Hour
 	maxDecisionCount   = 20
-	maxEventCount      = 100
-	maxQueueLength     = 10_000
-	maxQueueRowCount   = 500
+	// maxEventCount applies to each kind, so that frequent recalibrations do not displace an exclusion.
+	maxEventCount = 100
 )
 
 // Report is the body of the activity endpoint. Samples are oldest first, other lists newest first.
@@ -36,9 +34,11 @@ type Report struct {
 	Committees []record.Status    `json:"committees"`
 	Decisions  []observedDecision `json:"decisions"`
 	Events     []observedEvent    `json:"events"`
-	// Queue holds the newest of the QueueLength histories that need an adjuster.
-	Queue       []observedDecision `json:"queue"`
-	QueueLength int                `json:"queue_length"`
+	// QueueLength is the number of histories that need a person.
+	QueueLength uint64 `json:"queue_length"`
+	// Nodes, by committee, and NotReadyReason are the gateway's current view. They are not sampled.
+	Nodes          [][]client.NodeHealth `json:"nodes"`
+	NotReadyReason string                `json:"not_ready_reason,omitzero"`
 	// Error is set while the cluster cannot be read; the other members are then out of date.
 	Error string `json:"error,omitzero"`
 }
@@ -63,8 +63,7 @@ type latencyQuantiles struct {
 	P99Milliseconds int64 `json:"p99_ms"`
 }
 
-// Records carry no time, so TimeMilliseconds is when the monitor read one. It is 0 for a record
-// that predates the monitor.
+// TimeMilliseconds is the certified time of a record. It is 0 for a record of format 1.
 type observedDecision struct {
 	TimeMilliseconds int64          `json:"time_ms,omitzero"`
 	Decision         claim.Decision `json:"decision"`
@@ -75,69 +74,68 @@ type observedEvent struct {
 	Committee        int    `json:"committee"`
 	Kind             string `json:"kind"`
 	Summary          string `json:"summary"`
+	// ClaimID is set for a resolution.
+	ClaimID string `json:"claim_id,omitzero"`
 }
 
 // activity aggregates what a Monitor reads. It has no clock and no lock.
 type activity struct {
 	// startLogSizes holds, by committee, the number of records that predate the monitor.
-	startLogSizes  []uint64
-	lastSampleTime time.Time
-	counts         map[claim.Outcome]int // since lastSampleTime
-	latencies      *hdrhistogram.WindowedHistogram
-	samples        []sample
-	statuses       []record.Status
-	decisions      []observedDecision
-	events         []observedEvent
-	// queue maps an original claim ID to its history's latest decision, unless that is payable.
-	queue              *simplelru.LRU[string, observedDecision]
-	statusErr, feedErr error
+	startLogSizes                []uint64
+	lastSampleTime               time.Time
+	counts                       map[claim.Outcome]int // since lastSampleTime
+	latencies                    *hdrhistogram.WindowedHistogram
+	samples                      []sample
+	statuses                     []record.Status
+	decisions                    []observedDecision
+	events                       []observedEvent
+	eventCounts                  map[string]int // by kind, including the dropped events
+	queueLength                  uint64
+	statusErr, feedErr, queueErr error
 }
 
 func newActivity(now time.Time) *activity {
-	queue, err := simplelru.NewLRU[string, observedDecision](maxQueueLength, nil)
-	if err != nil {
-		panic(err) // maxQueueLength is positive.
-	}
 	return &activity{
-		lastSampleTime: now, counts: map[claim.Outcome]int{}, queue: queue,
+		lastSampleTime: now, counts: map[claim.Outcome]int{}, eventCounts: map[string]int{},
 		latencies: hdrhistogram.NewWindowed(latencyWindowCount, 1, maxLatency.Milliseconds(), 2),
 	}
 }
 
 func (a *activity) startLog(statuses []record.Status) {
-	a.statuses, a.startLogSizes = statuses, nil
+	a.statuses, a.startLogSizes, a.decisions, a.events = statuses, nil, nil, nil
+	clear(a.eventCounts)
 	for _, status := range statuses {
 		a.startLogSizes = append(a.startLogSizes, status.LogSize)
 	}
 }
 
-// locateRecord returns the committee of a verified certificate, and the time to show for it.
-func (a *activity) locateRecord(now time.Time, certificate *verify.Certificate) (committee int, timeMilliseconds int64) {
+// getCommittee returns the committee of a verified certificate.
+func getCommittee(certificate *verify.Certificate) int {
 	origin, _, _ := strings.Cut(certificate.Checkpoint, "\n")
-	committee, _ = strconv.Atoi(path.Base(origin))
-	if certificate.Index < a.startLogSizes[committee] {
-		return committee, 0
-	}
-	return committee, now.UnixMilli()
+	committee, _ := strconv.Atoi(path.Base(origin))
+	return committee
 }
 
-func (a *activity) addPage(now time.Time, page client.Page) {
+func (a *activity) addPage(page client.Page) {
 	for _, result := range page.Results {
-		observed := observedDecision{Decision: result.Decision}
-		if _, observed.TimeMilliseconds = a.locateRecord(now, &result.Certificate); observed.TimeMilliseconds != 0 {
+		if result.Certificate.Index >= a.startLogSizes[getCommittee(&result.Certificate)] {
 			a.counts[result.Decision.Outcome]++
 		}
-		a.decisions = appendBounded(a.decisions, observed, maxDecisionCount)
-		if originalID := claim.GetOriginalID(result.Decision.ClaimID); result.Decision.Outcome == claim.SemanticCommit {
-			a.queue.Remove(originalID)
-		} else {
-			a.queue.Add(originalID, observed)
-		}
+		a.decisions = appendBounded(a.decisions, observedDecision{max(0, result.Decision.Time.UnixMilli()), result.Decision}, maxDecisionCount)
 	}
 	for _, event := range page.Events {
-		observed := observedEvent{Kind: event.Record.Kind, Summary: verify.DescribeEntry(event.Record)}
-		observed.Committee, observed.TimeMilliseconds = a.locateRecord(now, &event.Certificate)
-		a.events = appendBounded(a.events, observed, maxEventCount)
+		observed := observedEvent{
+			TimeMilliseconds: max(0, event.Record.GetTime().UnixMilli()), Committee: getCommittee(&event.Certificate),
+			Kind: event.Record.Kind, Summary: describeEvent(event.Record),
+		}
+		if resolution := event.Record.Resolution; resolution != nil {
+			observed.ClaimID = resolution.ClaimID
+		}
+		a.events = append(a.events, observed)
+		if a.eventCounts[observed.Kind]++; a.eventCounts[observed.Kind] > maxEventCount {
+			oldest := slices.IndexFunc(a.events, func(kept observedEvent) bool { return kept.Kind == observed.Kind })
+			a.events = slices.Delete(a.events, oldest, oldest+1)
+		}
 	}
 }
 
@@ -173,13 +171,27 @@ func (a *activity) takeSample(now time.Time, statuses []record.Status, statusErr
 func (a *activity) buildReport() Report {
 	built := Report{
 		Samples: slices.Clone(a.samples), Latency: computeQuantiles(a.latencies.Merge()), Committees: a.statuses,
-		Decisions: listNewestFirst(a.decisions, maxDecisionCount), Events: listNewestFirst(a.events, maxEventCount),
-		Queue: listNewestFirst(a.queue.Values(), maxQueueRowCount), QueueLength: a.queue.Len(),
+		Decisions: listNewestFirst(a.decisions), Events: listNewestFirst(a.events), QueueLength: a.queueLength,
 	}
-	if err := cmp.Or(a.statusErr, a.feedErr); err != nil {
+	if err := cmp.Or(a.statusErr, a.feedErr, a.queueErr); err != nil {
 		built.Error = err.Error()
 	}
 	return built
+}
+
+// setNodes adds the gateway's view of the nodes. A node that does not serve the gateway counts against
+// the fault budget at once, also when no quorum is left to report a status.
+func (r *Report) setNodes(nodes [][]client.NodeHealth) {
+	r.Nodes, r.Committees = nodes, slices.Clone(r.Committees)
+	for committee := range r.Committees {
+		status := &r.Committees[committee]
+		status.Replicas = slices.Clone(status.Replicas)
+		for _, node := range nodes[committee] {
+			replica := &status.Replicas[node.Index]
+			replica.Responsive = replica.Responsive && node.Reachable
+		}
+		status.FaultBudget = record.NewFaultBudget(status.Replicas)
+	}
 }
 
 func computeQuantiles(histogram *hdrhistogram.Histogram) *latencyQuantiles {
@@ -193,8 +205,8 @@ func appendBounded[T any](elements []T, element T, maxCount int) []T {
 	return append(elements[max(len(elements)+1-maxCount, 0):], element)
 }
 
-func listNewestFirst[T any](oldestFirst []T, maxCount int) []T {
-	newest := slices.Clone(oldestFirst[max(len(oldestFirst)-maxCount, 0):])
+func listNewestFirst[T any](oldestFirst []T) []T {
+	newest := slices.Clone(oldestFirst)
 	slices.Reverse(newest)
 	return newest
 }

@@ -3,6 +3,7 @@ package console
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func newStartedActivity() *activity {
 }
 
 func (a *activity) addDecision(claimID string, outcome claim.Outcome, index uint64) {
-	a.addPage(startTime, client.Page{Results: []verify.Result{{
+	a.addPage(client.Page{Results: []verify.Result{{
 		Decision:    claim.Decision{ClaimID: claimID, Outcome: outcome},
 		Certificate: verify.Certificate{Index: index, Checkpoint: "quorate/test/1\n"},
 	}}})
@@ -37,17 +38,15 @@ func listClaimIDs(decisions []observedDecision) (claimIDs []string) {
 	return claimIDs
 }
 
-func TestQueueHoldsHistoriesWhoseLatestDecisionIsNotPayable(t *testing.T) {
-	a := newStartedActivity()
-	a.addDecision("retried", claim.Abort, 0)
-	a.addDecision("aborted", claim.Abort, 1)
-	a.addDecision("settled", claim.VerdictCommit, 2)
-	a.addDecision("appealed", claim.SemanticCommit, 3)
-	a.addDecision("retried", claim.SemanticCommit, 4)
-	a.addDecision("settled~1", claim.SemanticCommit, 5)
-	a.addDecision("appealed~1", claim.VerdictCommit, 6)
-	a.addDecision("aborted", claim.Abort, 7)
-	require.Equal(t, []string{"aborted", "appealed~1"}, listClaimIDs(a.buildReport().Queue))
+func TestUnreachableNodeCountsAgainstFaultBudgetBetweenSamples(t *testing.T) {
+	a := newActivity(startTime)
+	a.startLog([]record.Status{{Replicas: slices.Repeat([]record.ReplicaStatus{{Responsive: true, ModelAvailable: true}}, 4)}})
+	for _, isReachable := range []bool{false, true} {
+		built := a.buildReport()
+		built.setNodes([][]client.NodeHealth{{{Index: 2, Reachable: isReachable}}})
+		require.Equal(t, isReachable, built.Committees[0].Replicas[2].Responsive)
+		require.Equal(t, isReachable, built.Committees[0].FaultBudget.Remaining == 1)
+	}
 }
 
 func TestRecordsBeforeStartDoNotCountAsThroughput(t *testing.T) {
@@ -77,17 +76,24 @@ func TestFailedStatusReadIsReportedBesideLastStatus(t *testing.T) {
 	require.Empty(t, a.buildReport().Error)
 }
 
-func TestActivityIsBounded(t *testing.T) {
+func TestActivityIsBoundedAndKeepsRareEvents(t *testing.T) {
 	a := newStartedActivity()
-	for index := range uint64(maxQueueLength + 1) {
+	addEvent := func(entry record.Entry) { a.addPage(client.Page{Events: []verify.Event{{Record: entry}}}) }
+	addEvent(record.Entry{Kind: record.KindAdmin, Time: startTime, Admin: &record.Admin{
+		Applied: true, Command: record.AdminCommand{Action: record.ActionReinstateReplica, Replica: 6},
+	}})
+	for index := range uint64(2 * maxEventCount) {
 		a.addDecision(fmt.Sprint(index), claim.Abort, index)
+		addEvent(record.Entry{Kind: record.KindRecalibration, Recalibration: &record.Recalibration{Family: "a", Baseline: 0.25, Cause: "divergence_increase"}})
 	}
 	for range maxSampleCount + 1 {
 		a.takeSample(startTime, nil, nil)
 	}
 	built := a.buildReport()
-	require.Equal(t, maxQueueLength, built.QueueLength)
-	require.Len(t, built.Queue, maxQueueRowCount)
-	require.Len(t, a.decisions, maxDecisionCount)
-	require.Len(t, a.samples, maxSampleCount)
+	require.Len(t, built.Decisions, maxDecisionCount)
+	require.Len(t, built.Samples, maxSampleCount)
+	require.Equal(t, []observedEvent{
+		{Kind: record.KindRecalibration, Summary: "The baseline of family a moved from 0.0% to 25.0% because its divergence rose."},
+		{TimeMilliseconds: 1_000_000, Kind: record.KindAdmin, Summary: "The admin command to reinstate replica 6 was applied."},
+	}, built.Events[maxEventCount-1:])
 }

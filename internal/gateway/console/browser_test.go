@@ -21,8 +21,10 @@ import (
 var screenshotDirectory = flag.String("screenshots", "", "directory in which the browser test saves a PNG of each page")
 
 const (
-	waitTimeout  = time.Minute
-	pollInterval = 50 * time.Millisecond
+	waitTimeout = time.Minute
+	// viewportWidth is what a window of 1280 pixels leaves beside its scroll bar, which headless Chromium hides.
+	viewportWidth = 1265
+	pollInterval  = 50 * time.Millisecond
 )
 
 // browser is one tab of headless Chromium. Its methods fail the test on an error.
@@ -63,7 +65,7 @@ func startBrowser(t *testing.T) *browser {
 			}
 		}
 	}()
-	b.runActions(chromedp.EmulateViewport(1400, 900))
+	b.runActions(chromedp.EmulateViewport(viewportWidth, 800))
 	return b
 }
 
@@ -87,10 +89,39 @@ func (b *browser) evaluateScript(expression string) any {
 	return value
 }
 
-// clickElement does not hold a node across calls, because the live pages replace theirs.
+// clickElement waits for the element. Unlike a pointer, it does not scroll the page.
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
+	b.waitForScript(fmt.Sprintf("document.querySelector(%q) !== null", selector))
 	b.evaluateScript(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
+}
+
+// clickDuringRefresh holds the mouse button down on an element until the page has received new activity.
+func (b *browser) clickDuringRefresh(selector string) {
+	b.t.Helper()
+	center, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]float64](fmt.Sprintf(`{
+		const element = document.querySelector(%q);
+		element.scrollIntoView({ block: "center" });
+		const box = element.getBoundingClientRect();
+		[box.x + box.width / 2, box.y + box.height / 2];
+	}`, selector)))
+	require.NoError(b.t, err)
+	b.runActions(chromedp.MouseEvent("mousePressed", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(1)))
+	b.evaluateScript("performance.clearResourceTimings(), true")
+	b.waitForScript(`performance.getEntriesByType("resource").length > 0`)
+	b.runActions(chromedp.MouseEvent("mouseReleased", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(1)))
+}
+
+func (b *browser) fillInput(name, value string) {
+	b.t.Helper()
+	b.evaluateScript(fmt.Sprintf("document.getElementsByName(%q)[0].value = %q", name, value))
+}
+
+func (b *browser) waitForScript(condition string) {
+	b.t.Helper()
+	for deadline := time.Now().Add(waitTimeout); b.evaluateScript(condition) != true; time.Sleep(pollInterval) {
+		require.True(b.t, time.Now().Before(deadline), "condition %s; banners %q; errors %q", condition, b.readTexts(".banner"), b.listErrors())
+	}
 }
 
 func (b *browser) submitForm(selector, value string) {
@@ -114,7 +145,7 @@ func (b *browser) waitForTexts(selector string, expected ...string) {
 			return
 		}
 	}
-	require.Equal(b.t, expected, b.readTexts(selector), "selector %s; banner %q; errors %q", selector, b.readTexts("#error"), b.listErrors())
+	require.Equal(b.t, expected, b.readTexts(selector), "selector %s; banners %q; errors %q", selector, b.readTexts(".banner"), b.listErrors())
 }
 
 // downloadFile clicks selector and returns the content of the file that the browser saves.

@@ -4,14 +4,22 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
@@ -26,7 +34,8 @@ const (
 	hostileText = markup + `</pre></p><script>window.injected = 1</script><img class=injected src=x onerror="window.injected = 1">` + "&amp; \u202eevil"
 )
 
-var hostileNarrative = hostileText + strings.Repeat("W", 5000)
+// narrative starts with "BMW hit Toyota from behind" in Arabic.
+var narrative = "BMW صدمت Toyota من الخلف\n" + hostileText + strings.Repeat("W", 1000)
 
 // scriptedEvaluator is the replica of that index. Its answer depends on the claim ID.
 type scriptedEvaluator int
@@ -42,6 +51,10 @@ func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *vot
 		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
 	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1:
 		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
+	case strings.HasPrefix(subject.ID, "BULK"):
+		evaluation = voter.Evaluation{AbstentionReason: "timeout", PromptVersion: markup}
+	case subject.ID == "REVOTE" && attempt.Ordinal == 1 && replica >= 8:
+		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
 	case subject.ID == "SPREAD":
 		evaluation.Form.PayoutCents -= 20_000 * int64(replica)
 	case subject.ID == "HOSTILE" && replica == 2:
@@ -54,117 +67,306 @@ func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *vot
 	return evaluation
 }
 
-func TestConsoleInBrowser(t *testing.T) {
-	b := startBrowser(t)
-	running := testcluster.Start(t, testcluster.Options{NodeCount: 13, ConfigureNode: func(index int, options *node.Options) {
+// session is a browser and the cluster that it shows, with a proxy between them.
+type session struct {
+	*browser
+	cluster *testcluster.Cluster
+	gateway *api.Client
+	// While isFrozen is set, the proxy accepts requests and never answers them.
+	isFrozen atomic.Bool
+}
+
+func startSession(t *testing.T) *session {
+	s := &session{browser: startBrowser(t)}
+	policy, err := checker.ParsePolicy([]byte(strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), "{", `{"facts": [
+		{"name": "policy_number", "type": "string"},
+		{"name": "line_items", "type": "object", "list": true, "fields": [{"name": "part", "type": "string"}, {"name": "price_cents", "type": "int"}]}],`, 1)))
+	require.NoError(t, err)
+	s.cluster = testcluster.Start(t, testcluster.Options{NodeCount: 13, Policy: policy, IsReal: true, ConfigureNode: func(index int, options *node.Options) {
 		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator(index) }
 	}})
-	gateway := api.NewClient(running.GatewayURL, running.Token)
-	decideClaim := func(claimID string, attempt int, expected claim.Outcome) {
-		result, err := gateway.Decide(t.Context(), &claim.Claim{Narrative: hostileNarrative, Terms: claim.Terms{
-			ID: claimID, Attempt: attempt, LossDate: "2027-01-03", ClaimedCents: 482_500,
-			Coverage: claim.Coverage{Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31"},
-		}})
-		require.NoError(t, err)
-		require.Equal(t, expected, result.Decision.Outcome, claimID)
-	}
-
-	// Without the token the console shows the sign-in form and no data.
-	b.runActions(chromedp.Navigate(running.GatewayURL))
-	b.waitForTexts("h1, h2, nav a", "Sign in")
-	b.saveScreenshot("sign-in")
-	b.submitForm("#sign-in", "wrong-token")
-	b.waitForTexts("#error, h1, h2", "The gateway refused that token.", "Sign in")
-	b.submitForm("#sign-in", running.Token)
-	b.waitForTexts("#fault-budget", "Fault budget: 4 of 4 left")
-
-	decideClaim("OFFENSE", 1, claim.SemanticCommit)
-	b.waitForTexts("#replicas li.excluded strong", "6")
-	decideClaim("HOSTILE", 1, claim.SemanticCommit)
-	decideClaim("SPLIT-1", 1, claim.Abort)
-	decideClaim("SPLIT-2", 1, claim.Abort)
-	decideClaim("SPREAD", 1, claim.VerdictCommit)
-	decideClaim("SPLIT-2", 2, claim.SemanticCommit)
-	decideClaim("HOSTILE~1", 1, claim.SemanticCommit)
-	checkPage := func(name string) {
-		b.saveScreenshot(name)
-		require.Equal(t, false, b.evaluateScript(`"injected" in window || document.querySelector(".injected, main script") !== null`), name)
-		require.Equal(t, false, b.evaluateScript("document.documentElement.scrollWidth > document.documentElement.clientWidth"), "%s is wider than the window", name)
-	}
-
-	// The overview updates without a reload.
-	b.waitForTexts("#outcomes .muted", "of 7 · 14.3% verdict only · 28.6% aborts")
-	b.waitForTexts("#fault-budget", "Fault budget: 3 of 4 left")
-	b.waitForTexts("#review strong", "2")
-	require.Len(t, b.readTexts("#replicas .replicas li"), 13)
-	require.Len(t, b.readTexts("#families path.baseline"), 4)
-	require.Len(t, b.readTexts("#throughput-chart .area, #latency-chart .series"), 5)
-	require.Contains(t, b.readTexts("#events bdi"), "replica 6 was excluded for failed_check")
-	require.Contains(t, b.readTexts("#families bdi"), markup)
-	checkPage("overview")
-
-	b.clickElement("#review a")
-	b.waitForTexts("#queue a", "SPREAD", "SPLIT-1")
-	checkPage("queue")
-	b.clickElement("#queue a")
-	b.waitForTexts("h1 .badge, #decision", "Verdict commit", "Approve, no amount")
-	checkPage("verdict-commit")
-
-	require.EventuallyWithT(t, func(collect *assert.CollectT) {
-		bundle, err := gateway.GetAudit(t.Context(), "HOSTILE")
-		require.NoError(collect, err)
-		require.Len(collect, bundle.Votes, 12)
-	}, waitTimeout, pollInterval)
-	b.submitForm("#search", "HOSTILE")
-	b.waitForTexts("#decision", "Approve $4,000.00")
-	require.Equal(t, []string{hostileNarrative}, b.readTexts("#narrative"))
-	require.Equal(t, []string{"HOSTILE~1"}, b.readTexts("#superseded a"))
-	require.Equal(t, []string{"HOSTILE", "HOSTILE~1"}, b.readTexts("#history a"))
-	require.Len(t, b.readTexts("#answers thead strong"), 13)
-	require.Equal(t, []string{"Excluded", "Abstained"}, b.readTexts("#answers .badge:is(.excluded, .abstained)"))
-	require.Len(t, b.readTexts("#amounts .marker"), 11)
-	require.Contains(t, b.readTexts("#amounts .marker")[0], "Replica 11: $3,000.00")
-	require.Contains(t, b.readTexts("#evidence td"), "Failed check")
-	b.clickElement(".rationale:first-child button:nth-child(4)")
-	b.clickElement(".rationale:last-child button:nth-child(11)")
-	require.Equal(t, []string{"reply 3 " + hostileText, "\ufffd" + markup}, b.readTexts("#rationales pre"))
-	checkPage("claim")
-	b.clickElement(".rationale:first-child button:nth-child(3)")
-	require.Equal(t, []string{"prose\n" + hostileText}, b.readTexts("#rationales p.quoted"))
-	checkPage("claim-prose")
-	verifier, err := verify.New(running.Config)
+	s.gateway = api.NewClient(s.cluster.GatewayURL, s.cluster.Token)
+	gatewayURL, err := url.Parse(s.cluster.GatewayURL)
 	require.NoError(t, err)
-	for _, document := range [][]byte{b.downloadFile("#certificate button"), b.downloadFile("#evidence button")} {
-		_, err = verifier.VerifyDocument(document)
-		require.NoError(t, err)
-	}
-	b.runActions(chromedp.EmulateViewport(420, 900))
-	checkPage("claim-narrow")
+	proxy := httputil.NewSingleHostReverseProxy(gatewayURL)
+	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) }
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if s.isFrozen.Load() {
+			<-request.Context().Done()
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	s.runActions(chromedp.Navigate(server.URL))
+	return s
+}
 
-	b.submitForm("#search", "UNKNOWN")
-	b.waitForTexts("#notice p", "No claim has this ID.")
-	b.submitForm("#search", markup)
-	b.waitForTexts("#notice h2", markup)
-	checkPage("invalid-id")
+func (s *session) submitClaim(claimID string, attempt int) (*verify.Result, error) {
+	return s.gateway.Decide(s.t.Context(), &claim.Claim{Narrative: narrative, Terms: claim.Terms{
+		ID: claimID, Attempt: attempt, LossDate: "2027-01-03", ClaimedCents: 482_500,
+		Coverage:      claim.Coverage{Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31"},
+		DeclaredFacts: claim.DeclaredFacts(fmt.Sprintf(`{"line_items":[{"part":"Bumper","price_cents":120050}],"policy_number":%q}`, markup)),
+	}})
+}
 
-	// An outage is visible, and a restarted gateway rebuilds the queue from the log.
-	b.clickElement(`nav a[href="#/queue"]`)
-	b.waitForTexts("#queue a", "SPREAD", "SPLIT-1")
-	running.StopGateway()
-	b.waitForTexts("#error", "Failed to fetch. Retrying; any data below is out of date.")
-	running.StartGateway()
-	b.waitForTexts("#error, #queue td:is(:first-child, :nth-child(2))", "earlier", "SPREAD", "earlier", "SPLIT-1")
+func (s *session) decideClaim(claimID string, expected claim.Outcome) {
+	s.t.Helper()
+	result, err := s.submitClaim(claimID, 1)
+	require.NoError(s.t, err)
+	require.Equal(s.t, expected, result.Decision.Outcome, "%s: %+v", claimID, result.Decision.Explanation)
+}
 
-	b.clickElement("#sign-out")
-	b.waitForTexts("h1, h2", "Sign in")
-	require.Equal(t, true, b.evaluateScript(`sessionStorage.length + localStorage.length === 0 && document.cookie === ""`))
-	require.Empty(t, b.listErrors())
+func (s *session) checkPage(name string) {
+	s.t.Helper()
+	s.saveScreenshot(name)
+	require.Equal(s.t, false, s.evaluateScript(`"injected" in window || document.querySelector(".injected, main script") !== null`), name)
+	require.Equal(s.t, false, s.evaluateScript("document.documentElement.scrollWidth > document.documentElement.clientWidth"), "%s is wider than the window", name)
+}
 
+// The steps share one cluster, and each starts from the state that the previous ones left.
+func TestConsoleInBrowser(t *testing.T) {
+	s := startSession(t)
+	s.checkSignIn(t)
+	s.checkOverview(t)
+	s.checkClaimPage(t)
+	s.checkAdjusterWork(t)
+	s.checkQueuePages(t)
+	s.checkReadOnlyToken(t)
+	s.checkFaults(t)
+
+	s.clickElement("#sign-out")
+	s.waitForTexts("h1, h2, .banner", "Sign in")
+	require.Equal(t, true, s.evaluateScript(`sessionStorage.length + localStorage.length === 0 && document.cookie === ""`))
+	require.Empty(t, s.listErrors())
 	// The content security policy stops HTML parsing even if a page attempts it.
-	require.Equal(t, "TypeError", b.evaluateScript(`try { document.body.innerHTML = "<b></b>"; "parsed" } catch (error) { error.name }`))
+	require.Equal(t, "TypeError", s.evaluateScript(`try { document.body.innerHTML = "<b></b>"; "parsed" } catch (error) { error.name }`))
+}
 
-	response, err := http.Get(running.GatewayURL + "/v1/activity")
+func (s *session) checkSignIn(t *testing.T) {
+	response, err := http.Get(s.cluster.GatewayURL + "/v1/activity")
 	require.NoError(t, err)
 	require.NoError(t, response.Body.Close())
 	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+
+	s.waitForTexts("h1, h2, nav a", "Sign in")
+	s.saveScreenshot("sign-in")
+	s.submitForm("#sign-in", "wrong-token")
+	s.waitForTexts("#error, h1, h2", "The gateway refused that token.", "Sign in")
+	s.submitForm("#sign-in", s.cluster.Token)
+	s.waitForTexts("#health, #fault-budget", "Healthy. All 13 replicas are active.", "Fault budget: 4 of 4 left")
+}
+
+func (s *session) checkOverview(t *testing.T) {
+	// The page must update around a selection, and keep it.
+	s.evaluateScript(`getSelection().selectAllChildren(document.querySelector("#replicas h2")), true`)
+	s.decideClaim("OFFENSE", claim.SemanticCommit)
+	s.waitForTexts("#replicas li.excluded strong", "6")
+	s.decideClaim("HOSTILE", claim.SemanticCommit)
+	s.decideClaim("SPLIT-1", claim.Abort)
+	s.decideClaim("SPLIT-2", claim.Abort)
+	s.decideClaim("SPLIT-3", claim.Abort)
+	s.decideClaim("SPREAD", claim.VerdictCommit)
+	s.decideClaim("HOSTILE~1", claim.SemanticCommit)
+	s.decideClaim("REVOTE", claim.SemanticCommit)
+	s.waitForTexts("#outcomes .muted", "of 8 · 12.5% verdict only · 37.5% aborts")
+	s.waitForTexts("#health, #fault-budget", "Degraded. Of 13 replicas: 1 excluded. 3 more can fail.", "Fault budget: 3 of 4 left")
+	s.waitForTexts("#review strong", "4")
+	require.Equal(t, "Replicas", s.evaluateScript("getSelection().toString()"))
+	require.Len(t, s.readTexts("#replicas .replicas li"), 13)
+	require.Len(t, s.readTexts("#families path.baseline"), 4)
+	require.Len(t, s.readTexts("#throughput-chart .area, #latency-chart .series"), 5)
+	s.checkPage("overview")
+
+	s.clickDuringRefresh(`#events a[href="#/events"]`)
+	s.clickElement(`a[href="#/events?kind=exclusion"]`)
+	s.waitForTexts("#events bdi", "Replica 6 was excluded because it signed a vote that fails the checker.")
+	require.Regexp(t, `\b20\d\d\b.*\d\d:\d\d:\d\d`, s.readTexts("#events time")[0])
+	s.checkPage("events")
+}
+
+func (s *session) checkClaimPage(t *testing.T) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		bundle, err := s.gateway.GetAudit(t.Context(), "HOSTILE")
+		require.NoError(collect, err)
+		require.Len(collect, bundle.Votes, 12)
+	}, waitTimeout, pollInterval)
+	s.submitForm("#search", "HOSTILE")
+	s.waitForTexts("#decision", "Approve $4,000.00")
+	require.Equal(t, []string{narrative}, s.readTexts("#narrative"))
+	require.Equal(t, []string{"BMW صدمت Toyota من الخلف\n"}, s.readTexts("#narrative :dir(rtl)"))
+	require.Equal(t, true, s.evaluateScript(`[...document.querySelectorAll("#narrative, #answers .scroll")]
+		.every((box) => box.scrollHeight <= box.clientHeight && box.scrollWidth <= box.clientWidth)`), "the narrative and the answers must not be clipped")
+	require.Equal(t, []string{"Bumper", "$1,200.50", markup}, s.readTexts("#claim td, #claim dd:last-child"))
+	require.Equal(t, []string{"HOSTILE~1"}, s.readTexts("#superseded a"))
+	require.Equal(t, []string{"HOSTILE", "HOSTILE~1"}, s.readTexts("#history a"))
+	require.Empty(t, s.readTexts("#actions"))
+	require.Len(t, s.readTexts("#answers thead strong"), 13)
+	require.Equal(t, []string{"Excluded", "Abstained"}, s.readTexts("#answers .badge:is(.excluded, .abstained)"))
+	require.Len(t, s.readTexts("#amounts .marker"), 11)
+	require.Contains(t, s.readTexts("#amounts .marker")[0], "Replica 11: $3,000.00")
+	require.Contains(t, s.readTexts("#evidence td"), "Failed check")
+	s.clickElement(".rationale:first-child button:nth-child(4)")
+	s.clickElement(".rationale:last-child button:nth-child(11)")
+	require.Equal(t, []string{"reply 3 " + hostileText, "\ufffd" + markup}, s.readTexts("#rationales pre")[:2])
+	s.checkPage("claim")
+	s.clickElement(".rationale:first-child button:nth-child(3)")
+	require.Equal(t, []string{"prose\n" + hostileText}, s.readTexts("#rationales p.quoted"))
+	s.checkPage("claim-prose")
+	s.verifyDownload("#certificate button")
+	s.verifyDownload("#evidence button")
+	s.runActions(chromedp.EmulateViewport(420, 900))
+	s.checkPage("claim-narrow")
+	s.runActions(chromedp.EmulateViewport(viewportWidth, 800))
+
+	// Only 7 first ballots agree, so at least 2 supporters have a second one.
+	s.submitForm("#search", "REVOTE")
+	s.waitForTexts("h1, #answers .ballot tr:first-child th", "REVOTE Semantic commit", "First ballot", "Second ballot")
+	require.Contains(t, s.readTexts("#answers .ballot + .ballot td.supporter"), "$4,000.00")
+	s.clickElement(".rationale:first-child button:nth-last-child(1 of .supporter)")
+	require.Equal(t, []string{"First ballot", "Second ballot"}, s.readTexts(".rationale:first-child h3"))
+	require.Len(t, s.readTexts(".rationale:first-child pre"), 2)
+	s.checkPage("second-ballots")
+
+	s.submitForm("#search", "LATER")
+	s.waitForTexts("#notice p", "No claim has this ID.")
+	s.decideClaim("LATER", claim.SemanticCommit)
+	s.submitForm("#search", "LATER")
+	s.waitForTexts("h1", "LATER Semantic commit")
+	s.submitForm("#search", markup)
+	s.waitForTexts("#notice h2, #notice p", markup, "This is not a valid claim ID.")
+	s.checkPage("invalid-id")
+}
+
+func (s *session) verifyDownload(selector string) {
+	s.t.Helper()
+	verifier, err := verify.New(s.cluster.Config)
+	require.NoError(s.t, err)
+	_, err = verifier.VerifyDocument(s.downloadFile(selector))
+	require.NoError(s.t, err)
+}
+
+func (s *session) checkAdjusterWork(t *testing.T) {
+	s.clickElement(`nav a[href="#/queue"]`)
+	s.waitForTexts("#queue td a", "SPLIT-1", "SPLIT-2", "SPLIT-3", "SPREAD")
+	s.checkPage("queue")
+	s.clickElement("#queue td a")
+	s.waitForTexts("#explanation dd", "6 approve and 6 deny; a verdict needs 9.", "6 approve, 6 deny, 0 abstain, 1 not counted", "6 × SUSPECTED_FRAUD")
+
+	// Someone else retries the claim while this page is open.
+	_, err := s.submitClaim("SPLIT-1", 2)
+	require.NoError(t, err)
+	s.clickElement(`[value="deny"]`)
+	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
+	s.clickElement("#resolve")
+	s.waitForTexts("#action-error", "This history has changed since the page was loaded, or has an attempt in progress. Reload the page.")
+	s.clickElement("#take-next")
+	s.waitForTexts("h1", "SPLIT-2 Abort")
+
+	s.clickElement(`[value="approve"]`)
+	s.clickElement(`[value="COVERED_LOSS"]`)
+	for _, payout := range []string{"", "1,23", "0,500", "1.234", "1e3", "-5"} {
+		s.fillInput("payout", payout)
+		s.clickElement("#resolve-next")
+		s.waitForTexts("#action-error", "Enter the payout in dollars, such as 1,234.50.")
+	}
+	s.fillInput("payout", "9000")
+	s.clickElement("#resolve-next")
+	s.waitForScript(`document.querySelector("#action-error").textContent.includes("payout_within_coverage")`)
+	s.checkPage("abort")
+	s.fillInput("payout", "$1,234.5")
+	s.fillInput("note", hostileText)
+	s.clickElement("#resolve-next")
+	s.waitForTexts("#confirmation, h1", "SPLIT-2 is resolved: Approve $1,234.50.", "SPLIT-3 Abort")
+	s.clickElement("#retry-next")
+	s.waitForTexts("#confirmation, h1, #decision", "Attempt 2 of SPLIT-3 is admitted.", "SPREAD Verdict commit", "Approve, no amount")
+	require.Empty(t, s.readTexts(`#retry, [value="deny"]`))
+	s.checkPage("verdict-commit")
+	s.fillInput("payout", "3000")
+	s.clickElement(`[value="COVERED_LOSS"]`)
+	s.clickElement("#resolve-next")
+	s.waitForTexts("#queue .empty", "No claim is waiting for a person.")
+
+	s.submitForm("#search", "SPLIT-2")
+	s.waitForTexts("h1, #resolution .quoted, #history .panel-heading .muted", "SPLIT-2 Abort Resolved", hostileText, "$1,234.50 is owed in all")
+	require.Empty(t, s.readTexts("#actions"))
+	s.verifyDownload("#resolution button")
+	s.checkPage("resolved")
+	s.submitForm("#search", "SPLIT-3")
+	s.waitForTexts("h1, main .tabs a", "SPLIT-3 Semantic commit", "Attempt 1", "Attempt 2")
+	s.clickElement("main .tabs a")
+	s.waitForTexts("h1, #explanation h2, #actions", "SPLIT-3 Abort", "Why this attempt aborted")
+}
+
+func (s *session) checkQueuePages(t *testing.T) {
+	var group errgroup.Group
+	for number := range 51 {
+		group.Go(func() error {
+			_, err := s.submitClaim(fmt.Sprint("BULK-", number), 1)
+			return err
+		})
+	}
+	require.NoError(t, group.Wait())
+	s.decideClaim("SPLIT-4", claim.Abort)
+	waitForRowCount := func(expected int) {
+		s.waitForScript(fmt.Sprintf(`document.querySelectorAll("#queue tbody tr").length === %d`, expected))
+	}
+	s.clickElement("#back-to-queue")
+	s.waitForTexts("#queue .panel-heading .muted", "52 waiting, oldest first")
+	waitForRowCount(50)
+	s.evaluateScript("scrollTo(0, 700), true")
+	s.clickElement("#queue tr:last-child td a")
+	s.waitForTexts("#explanation h2", "Why this attempt aborted")
+	s.evaluateScript("history.back(), true")
+	waitForRowCount(50)
+	require.EqualValues(t, 700, s.evaluateScript("scrollY"))
+
+	s.clickElement("#next-page")
+	waitForRowCount(2)
+	firstOfSecondPage := s.readTexts("#queue td a")[0]
+	s.clickElement("#previous-page")
+	waitForRowCount(50)
+	s.clickElement("#queue tr:last-child td a")
+	s.clickElement("#take-next")
+	s.waitForTexts("h1", firstOfSecondPage+" Abort")
+	s.clickElement("#back-to-queue")
+	waitForRowCount(2)
+	s.clickElement(`a[href="#/queue?cause=split_verdict"]`)
+	s.waitForTexts("#queue td a", "SPLIT-4")
+}
+
+func (s *session) checkReadOnlyToken(t *testing.T) {
+	tokens, err := deployment.OpenTokenStore(filepath.Join(s.cluster.Directory, "gateway"))
+	require.NoError(t, err)
+	secret, err := tokens.AddToken("viewer", []deployment.Scope{deployment.ScopeRead}, false)
+	require.NoError(t, err)
+	s.clickElement("#sign-out")
+	s.submitForm("#sign-in", secret)
+	s.clickElement("#queue td a")
+	s.waitForTexts("#no-audit, #narrative, #actions p, #actions button",
+		"The narrative, the votes and the rationales need a token with the audit scope.", "Resolving a claim needs a token with the resolve scope.")
+	s.verifyDownload("#certificate button")
+	s.checkPage("read-only")
+}
+
+func (s *session) checkFaults(t *testing.T) {
+	const staleNotice = " The cluster's health is unknown, and this page is out of date."
+	s.clickElement(`nav a[href="#/"]`)
+	s.cluster.StopNode(12)
+	s.waitForTexts("#replicas li.unresponsive strong", "12")
+	s.cluster.StartNode(12)
+	s.isFrozen.Store(true)
+	s.waitForTexts(".stale #health.danger", "The gateway did not answer within 4 s."+staleNotice)
+	s.checkPage("frozen")
+	s.isFrozen.Store(false)
+	s.cluster.StopGateway()
+	s.waitForTexts(".stale #health.danger", "The gateway cannot be reached."+staleNotice)
+	s.cluster.StartGateway()
+	s.waitForTexts("body:not(.stale) :is(#review strong, #fault-budget)", "52", "Fault budget: 3 of 4 left")
+
+	for index := range 5 {
+		s.cluster.StopNode(index)
+	}
+	s.waitForTexts("#replicas li.unresponsive strong", "0", "1", "2", "3", "4")
+	require.Regexp(t, `^Not deciding claims\. .* of the 13 nodes of committee 0 respond`, s.readTexts("#health.danger")[0])
+	s.checkPage("no-quorum")
 }

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -37,6 +38,7 @@ func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.takeSample) })
+	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.countQueue) })
 	group.Go(func() { repeatUntilDone(ctx, feedInterval, monitor.readFeed) })
 	return monitor, func() {
 		cancel()
@@ -49,14 +51,26 @@ func (m *Monitor) takeSample(ctx context.Context) {
 	m.updateActivity(func(a *activity) { a.takeSample(time.Now(), statuses, err) })
 }
 
+func (m *Monitor) countQueue(ctx context.Context) {
+	page, err := m.source.ReadQueue(ctx, "", 1)
+	m.updateActivity(func(a *activity) {
+		if a.queueErr = err; err == nil {
+			a.queueLength = page.Total
+		}
+	})
+}
+
 func (m *Monitor) readFeed(ctx context.Context) {
 	err := m.startFeed(ctx)
 	for isBehind := true; isBehind && err == nil; {
 		var page client.Page
 		if page, err = m.source.ReadFeed(ctx, m.cursor, feedPageSize); err == nil {
 			m.cursor, isBehind = page.Cursor, len(page.Results)+len(page.Events) >= shortPageSize
-			m.updateActivity(func(a *activity) { a.addPage(time.Now(), page) })
+			m.updateActivity(func(a *activity) { a.addPage(page) })
 		}
+	}
+	if errors.Is(err, client.ErrInvalidCursor) {
+		m.cursor = "" // The admin has accepted a shorter log.
 	}
 	m.updateActivity(func(a *activity) { a.feedErr = err })
 }
@@ -83,6 +97,10 @@ func (m *Monitor) ObserveLatency(latency time.Duration) {
 // GetReport returns the recent activity. It holds claim IDs and payouts.
 func (m *Monitor) GetReport() (report Report) {
 	m.updateActivity(func(a *activity) { report = a.buildReport() })
+	report.setNodes(m.source.ListNodeHealth())
+	if err := m.source.CheckReady(); err != nil {
+		report.NotReadyReason = err.Error()
+	}
 	return report
 }
 

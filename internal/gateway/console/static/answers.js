@@ -1,11 +1,14 @@
 // The replicas' answers to one claim, side by side, and their rationales.
 
+import { renderParagraphs } from "./direction.js";
 import { createBadge, createElement, createPanel } from "./dom.js";
 import { formatCents, formatIdentifier } from "./format.js";
 
 /** @type {(bundle: AuditBundle, replicas: ReplicaStatus[]) => Participant[]} */
-export const listParticipants = ({ votes, inputs, result: { decision } }, replicas) => replicas.map((replica) => {
-  const vote = votes.find((candidate) => candidate.replica === replica.index);
+export const listParticipants = ({ votes, second_votes: secondVotes = [], inputs, result: { decision } }, replicas) => replicas.map((replica) => {
+  const ballots = [...votes, ...secondVotes].filter((ballot) => ballot.replica === replica.index);
+  // A second ballot that abstains or is late replaces nothing.
+  const vote = ballots.findLast((ballot) => !ballot.late && ballot.answer.verdict !== "abstain") ?? ballots.at(0);
   /** @type {() => Participant["role"]} */
   const findRole = () => {
     if (inputs.standings[replica.index] === "excluded") return "excluded";
@@ -15,8 +18,10 @@ export const listParticipants = ({ votes, inputs, result: { decision } }, replic
     if (decision.outcome === "abort") return "voter";
     return decision.supporters?.includes(replica.index) ? "supporter" : "dissenter";
   };
-  return { replica, vote, role: findRole() };
+  return { replica, ballots, vote, role: findRole() };
 });
+
+const ballotLabels = ["First ballot", "Second ballot"];
 
 /** @type {(participants: Participant[], bundle: AuditBundle) => HTMLElement} */
 export const renderAnswers = (participants, bundle) => {
@@ -26,20 +31,30 @@ export const renderAnswers = (participants, bundle) => {
     participants.map((participant) => createElement("td", { class: participant.role }, renderCell(participant))));
   /** @type {(text: string | undefined) => Child} */
   const renderClipped = (text) => text && createElement("bdi", { class: "clipped", title: text }, text);
-  const codes = [...new Set(participants.flatMap(({ vote }) => vote?.answer.reason_codes ?? []))].sort();
-  const hasLateVote = participants.some(({ role }) => role === "late");
-  const hasAbstention = participants.some(({ vote }) => vote?.answer.abstention_reason);
+  /** @type {(label: string, ballotIndex: number) => Child} */
+  const renderBallotRows = (label, ballotIndex) => {
+    const cast = participants.flatMap(({ ballots }) => ballots.at(ballotIndex) ?? []);
+    /** @type {(heading: Child, renderCell: (ballot: AuditVote) => Child) => Child} */
+    const renderUsedRow = (heading, renderCell) =>
+      cast.some(renderCell) && renderRow(heading, ({ ballots }) => ballots[ballotIndex] && renderCell(ballots[ballotIndex]));
+    return cast.length > 0 && createElement("tbody", { class: "ballot" },
+      renderUsedRow(label, ({ answer, late }) => [formatIdentifier(answer.verdict), late && createElement("div", { class: "muted" }, "late")]),
+      renderUsedRow("Payout", ({ answer }) => answer.verdict === "approve" && renderClipped(formatCents(answer.payout_cents))),
+      [...new Set(cast.flatMap(({ answer }) => answer.reason_codes))].sort().map((code) =>
+        renderUsedRow(createElement("code", {}, createElement("bdi", {}, code)), ({ answer }) => answer.reason_codes.includes(code) && "●")),
+      renderUsedRow("Abstention reason", ({ answer }) => renderClipped(answer.abstention_reason)),
+      renderUsedRow("Failed rule", ({ answer }) => renderClipped(answer.failed_rule)));
+  };
+  const hasLateVote = participants.some(({ ballots }) => ballots.some(({ late }) => late));
 
-  return createPanel("answers", "Answers", hasLateVote && "A late vote was ordered after the decision and did not count.",
+  return createPanel("answers", "Answers", hasLateVote && "A late ballot was ordered after the decision and did not count.",
     createElement("div", { class: "scroll" }, createElement("table", { class: "answers" },
       createElement("thead", {}, createElement("tr", {}, createElement("th", {}, "Replica"), participants.map(({ replica }) =>
         createElement("th", { scope: "col" }, createElement("strong", {}, replica.index), renderClipped(`${replica.family} · T ${replica.temperature}`))))),
+      createElement("tbody", {}, renderRow("Role", ({ role }) => createBadge(role, formatIdentifier(role)))),
+      ballotLabels.map(renderBallotRows),
       createElement("tbody", {},
-        renderRow("Role", ({ role }) => createBadge(role, formatIdentifier(role))),
-        renderRow("Verdict", ({ vote }) => vote && formatIdentifier(vote.answer.verdict)),
-        renderRow("Payout", ({ vote }) => vote?.answer.verdict === "approve" && renderClipped(formatCents(vote.answer.payout_cents))),
-        codes.map((code) => renderRow(createElement("code", {}, renderClipped(code)), ({ vote }) => vote?.answer.reason_codes.includes(code) && "●")),
-        hasAbstention && renderRow("Abstention reason", ({ vote }) => renderClipped(vote?.answer.abstention_reason)),
+        participants.some(({ vote }) => vote?.answer.model_name) && renderRow("Model", ({ vote }) => renderClipped(vote?.answer.model_name)),
         renderRow("Prompt version", ({ vote }) => renderClipped(vote?.answer.prompt_version)),
         renderRow("Standing", ({ replica }) => bundle.inputs.standings[replica.index])))));
 };
@@ -57,21 +72,25 @@ const extractProse = (reply) => {
   }
 };
 
-/** @type {(vote: AuditVote | undefined) => HTMLElement} */
+/** @type {(vote: AuditVote) => HTMLElement} */
 const renderReply = (vote) => {
   // The reply behind an abstention is shown whole, because its form is often the cause.
-  const prose = vote?.rationale && vote.answer.verdict !== "abstain" && extractProse(vote.rationale);
-  if (prose) return createElement("p", { class: "quoted", tabindex: 0 }, prose);
-  if (vote?.rationale !== undefined) return createElement("pre", { class: "quoted", tabindex: 0 }, vote.rationale);
-  if (vote?.rationale_base64 !== undefined) {
+  const prose = vote.rationale && vote.answer.verdict !== "abstain" && extractProse(vote.rationale);
+  if (prose) return createElement("p", { class: "quoted", tabindex: 0 }, renderParagraphs(prose));
+  if (vote.rationale !== undefined) return createElement("pre", { class: "quoted", tabindex: 0 }, renderParagraphs(vote.rationale));
+  if (vote.rationale_base64 !== undefined) {
     const bytes = Uint8Array.from(atob(vote.rationale_base64), (character) => character.charCodeAt(0));
     return createElement("div", {},
       createElement("p", { class: "muted" }, "The reply is not valid UTF-8. The audit bundle has its exact bytes."),
-      createElement("pre", { class: "quoted", tabindex: 0 }, new TextDecoder().decode(bytes)));
+      createElement("pre", { class: "quoted", tabindex: 0 }, renderParagraphs(new TextDecoder().decode(bytes))));
   }
-  if (!vote) return createElement("p", { class: "empty" }, "This replica did not vote.");
   return createElement("p", { class: "empty" }, vote.answer.rationale_digest ? "The reply could not be retrieved." : "The model did not reply.");
 };
+
+/** @type {(ballots: AuditVote[]) => HTMLElement} */
+const renderReplies = (ballots) => createElement("div", {},
+  ballots.length === 0 && createElement("p", { class: "empty" }, "This replica did not vote."),
+  ballots.map((ballot, index) => [ballots.length > 1 && createElement("h3", {}, ballotLabels[index]), renderReply(ballot)]));
 
 /** @type {(participants: Participant[], initial: Participant) => HTMLElement} */
 const renderRationalePane = (participants, initial) => {
@@ -79,7 +98,7 @@ const renderRationalePane = (participants, initial) => {
   /** @type {(selected: Participant) => void} */
   const selectParticipant = (selected) => {
     buttons.forEach((button, index) => button.setAttribute("aria-pressed", String(participants[index] === selected)));
-    reply.replaceChildren(renderReply(selected.vote));
+    reply.replaceChildren(renderReplies(selected.ballots));
   };
   const buttons = participants.map((participant) => createElement("button", {
     type: "button", class: participant.role, "aria-label": `Replica ${participant.replica.index}, ${participant.role}`, click: () => selectParticipant(participant),

@@ -1,5 +1,7 @@
 // Requests to the gateway. The token is sent in a header only, never in a URL or a cookie.
 
+import { formatSentence } from "./format.js";
+
 const tokenKey = "quorate-token";
 
 export const hasToken = () => sessionStorage.getItem(tokenKey) !== null;
@@ -7,23 +9,82 @@ export const clearToken = () => sessionStorage.removeItem(tokenKey);
 /** @type {(token: string) => void} */
 export const storeToken = (token) => sessionStorage.setItem(tokenKey, token);
 
-/** GatewayError is a response with a status other than 200. */
+/** The gateway answers a read within 8 s and an admission within 9 s, if only with an error. */
+const defaultTimeoutMilliseconds = 12_000;
+
+/**
+ * These codes have a detail that is meant for a log. The detail of every other code names the cause.
+ * @type {Record<string, string>}
+ */
+const problemMessages = {
+  unavailable: "The cluster cannot serve this request now, because too few nodes or models are answering.",
+  overloaded: "The cluster is overloaded.",
+  internal: "The gateway failed. Its log has the cause.",
+  unauthorized: "The gateway refused that token.",
+  not_found: "No claim has this ID.",
+  pending: "The claim is admitted and not decided yet.",
+  stale_sequence: "This history has changed since the page was loaded, or has an attempt in progress. Reload the page.",
+};
+
+/** GatewayError is a request that did not end with status 200. Its message is a sentence for the user. */
 export class GatewayError extends Error {
-  /** @param {number} status @param {string} detail */
-  constructor(status, detail) {
-    super(`The gateway answered ${status}: ${detail}`);
+  /** @param {number} status It is 0 if there was no response. @param {string} message */
+  constructor(status, message) {
+    super(message);
     this.status = status;
   }
 }
 
-/** @type {(path: string, signal: AbortSignal) => Promise<string>} */
-export const fetchText = async (path, signal) => {
-  const headers = { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` };
-  const response = await fetch(`../v1/${path}`, { headers, signal, cache: "no-store" });
-  if (response.status === 200) return response.text();
-  const problem = await response.json().catch(() => ({}));
-  throw new GatewayError(response.status, problem.detail ?? response.statusText);
+/** @type {(error: unknown, ...statuses: number[]) => error is GatewayError} */
+export const hasStatus = (error, ...statuses) => error instanceof GatewayError && statuses.includes(error.status);
+
+/** @type {(error: unknown) => string} */
+export const describeError = (error) => {
+  if (error instanceof GatewayError) return error.message;
+  console.error(error);
+  return "The console failed to show this page. The browser's log has the cause.";
 };
 
-/** @type {(path: string, signal: AbortSignal) => Promise<any>} */
-export const fetchJSON = async (path, signal) => JSON.parse(await fetchText(path, signal));
+/** @type {(status: number, body: string) => GatewayError} */
+const convertProblem = (status, body) => {
+  try {
+    const { code = "pending", detail } = JSON.parse(body);
+    return new GatewayError(status, problemMessages[code] ?? formatSentence(detail));
+  } catch {
+    return new GatewayError(status, `The gateway, or a proxy before it, answered with HTTP status ${status}.`);
+  }
+};
+
+/** @typedef {{body?: object, timeoutMilliseconds?: number}} RequestOptions A body makes the request a POST. */
+
+/** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<string>} */
+export const fetchText = async (path, signal, { body, timeoutMilliseconds = defaultTimeoutMilliseconds } = {}) => {
+  const timeout = AbortSignal.timeout(timeoutMilliseconds);
+  let response, text;
+  try {
+    response = await fetch(`../v1/${path}`, {
+      method: body ? "POST" : "GET", body: JSON.stringify(body), cache: "no-store", signal: AbortSignal.any([signal, timeout]),
+      headers: { Authorization: `Bearer ${sessionStorage.getItem(tokenKey)}` },
+    });
+    text = await response.text();
+  } catch {
+    throw new GatewayError(0, timeout.aborted ? `The gateway did not answer within ${timeoutMilliseconds / 1000} s.` : "The gateway cannot be reached.");
+  }
+  if (response.status !== 200) throw convertProblem(response.status, text);
+  return text;
+};
+
+/** @type {(path: string, signal: AbortSignal, options?: RequestOptions) => Promise<any>} */
+export const fetchJSON = async (path, signal, options) => JSON.parse(await fetchText(path, signal, options));
+
+/**
+ * Returns path with the parameters that have a value as its query.
+ * @type {(path: string, parameters: Record<string, string | number | undefined>) => string}
+ */
+export const addQuery = (path, parameters) => {
+  const query = new URLSearchParams(Object.entries(parameters).flatMap(([name, value]) => value ? [[name, String(value)]] : []));
+  return query.size > 0 ? `${path}?${query}` : path;
+};
+
+/** @type {(certificate: Certificate) => number} */
+export const getCommittee = (certificate) => Number(certificate.checkpoint.split("\n")[0].split("/").pop());

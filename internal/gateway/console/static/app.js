@@ -1,75 +1,124 @@
-// Sign-in, routing and the refresh loop.
+// Sign-in, routing and the refresh loops.
 
-import { GatewayError, clearToken, fetchJSON, hasToken, storeToken } from "./api.js";
+import { clearToken, describeError, fetchJSON, hasStatus, hasToken, storeToken } from "./api.js";
 import { loadClaimPage } from "./claim.js";
-import { renderQueuePage } from "./decisions.js";
+import { getClaimLocation } from "./decisions.js";
+import { renderEventsPage } from "./events.js";
+import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
+import { patchChildren, waitForClick } from "./patch.js";
+import { loadQueuePage } from "./queue.js";
 
 const refreshIntervalMilliseconds = 2000;
+/** The gateway answers this request from memory, so a timeout means that the gateway itself is stuck. */
+const activityOptions = { timeoutMilliseconds: 4000 };
 
 /** @type {(selector: string) => HTMLElement} */
 const findElement = (selector) => /** @type {HTMLElement} */ (document.querySelector(selector));
 
-/** The controller of the current page's requests and refresh timer. */
+/** The controller of the current page's requests and refresh loops. */
 let pageController = new AbortController();
+/** The location whose content is on screen, if any. @type {string | undefined} */
+let shownLocation;
+/** The scroll position at which each list was left. @type {Map<string, number>} */
+const scrollPositions = new Map();
 
-/** @param {string} message An empty message hides the banner. */
-function showError(message) {
-  findElement("#error").textContent = message;
-  findElement("#error").hidden = message === "";
-}
+/**
+ * An empty text hides the banner.
+ * @type {(selector: string, text: string) => void}
+ */
+const setBanner = (selector, text) => patchChildren(findElement(selector), text ? [new Text(text)] : []);
 
-/** @type {(signal: AbortSignal) => Promise<{content: HTMLElement, isFinal: boolean}>} */
-const loadPage = async (signal) => {
-  const [, page, argument = ""] = location.hash.split("/");
-  if (page === "claims") return loadClaimPage(decodeURIComponent(argument), signal);
-  /** @type {Activity} */
-  const activity = await fetchJSON("activity", signal);
-  return { content: page === "queue" ? renderQueuePage(activity) : renderOverviewPage(activity, Number(argument)), isFinal: false };
+/** @type {(health: {tone: string, text: string}, isStale: boolean) => void} */
+const showHealth = ({ tone, text }, isStale) => {
+  setBanner("#health", text);
+  findElement("#health").className = `banner needs-token ${tone}`;
+  document.body.classList.toggle("stale", isStale);
+};
+
+/**
+ * Calls refresh until it returns true or signal is aborted.
+ * @type {(signal: AbortSignal, refresh: () => Promise<boolean>, showFailure: (message: string) => void) => Promise<void>}
+ */
+const runRefreshLoop = async (signal, refresh, showFailure) => {
+  for (let isFirst = true; !signal.aborted; isFirst = false) {
+    try {
+      if ((isFirst || !document.hidden) && await refresh()) return;
+    } catch (error) {
+      if (signal.aborted) return;
+      if (hasStatus(error, 401)) return signOut(error.message);
+      showFailure(describeError(error));
+    }
+    await new Promise((resolve) => setTimeout(resolve, refreshIntervalMilliseconds));
+  }
+};
+
+/** @type {(page: LoadedPage, signal: AbortSignal) => Promise<boolean>} */
+const showPage = async ({ content, isFinal }, signal) => {
+  await waitForClick();
+  signal.throwIfAborted();
+  if (isFinal) findElement("main").replaceChildren(content);
+  else patchChildren(findElement("main"), [content]);
+  setBanner("#error", "");
+  if (shownLocation === undefined) scrollTo(0, isFinal ? 0 : scrollPositions.get(location.hash) ?? 0);
+  shownLocation = location.hash;
+  return isFinal;
 };
 
 /** @param {AbortSignal} signal */
-async function refreshPage(signal) {
-  const main = findElement("main");
-  try {
-    // Replacing the page would discard the user's selection or keyboard focus.
-    const isInUse = main.hasChildNodes() && (document.hidden || getSelection()?.isCollapsed === false || main.matches(":has(:focus-visible)"));
-    findElement("#paused").hidden = !isInUse;
-    if (!isInUse) {
-      const { content, isFinal } = await loadPage(signal);
-      signal.throwIfAborted();
-      main.replaceChildren(content);
-      showError("");
-      if (isFinal) return;
-    }
-  } catch (error) {
-    if (signal.aborted) return;
-    if (error instanceof GatewayError && error.status === 401) return signOut("The gateway refused that token.");
-    showError(`${error instanceof Error ? error.message : error}. Retrying; any data below is out of date.`);
-  }
-  setTimeout(() => signal.aborted || refreshPage(signal), refreshIntervalMilliseconds);
+function startRefreshLoops(signal) {
+  const [path, search] = location.hash.split("?");
+  const [, name, argument = ""] = path.split("/");
+  const query = Object.fromEntries(new URLSearchParams(search));
+  /** @type {PageContext} */
+  const context = { query, signal, navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation) };
+  const readsCluster = name === "claims" || name === "queue";
+  runRefreshLoop(signal, async () => {
+    /** @type {Activity} */
+    const activity = await fetchJSON("activity", signal, activityOptions);
+    showHealth(assessHealth(activity), false);
+    if (readsCluster) return false;
+    return showPage({ content: name === "events" ? renderEventsPage(activity, query) : renderOverviewPage(activity, Number(argument)), isFinal: false }, signal);
+  }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
+  if (!readsCluster) return;
+  runRefreshLoop(signal, async () => {
+    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadQueuePage(query, signal), isFinal: false };
+    return showPage(page, signal);
+  }, (message) => setBanner("#error", `${message} The console keeps trying.`));
 }
 
-function openPage() {
+function openPage(confirmation = "") {
   pageController.abort();
   pageController = new AbortController();
-  showError("");
+  if (shownLocation !== undefined) scrollPositions.set(shownLocation, scrollY);
+  shownLocation = undefined;
+  setBanner("#error", "");
+  setBanner("#confirmation", confirmation);
   findElement("main").replaceChildren();
-  findElement("#paused").hidden = true;
   findElement("#sign-in").hidden = hasToken();
   document.body.classList.toggle("signed-in", hasToken());
   for (const link of document.querySelectorAll("nav a")) {
-    link.setAttribute("aria-current", String(link.getAttribute("href") === (location.hash || "#/")));
+    link.setAttribute("aria-current", String(link.getAttribute("href") === (location.hash.split("?")[0] || "#/")));
   }
-  if (hasToken()) refreshPage(pageController.signal);
+  if (hasToken()) startRefreshLoops(pageController.signal);
   else findElement("#sign-in input").focus();
+}
+
+/**
+ * Loads target, also if it is the current location.
+ * @param {string} target
+ * @param {string} [confirmation]
+ */
+function navigateTo(target, confirmation) {
+  if (target !== location.hash) history.pushState(null, "", target);
+  openPage(confirmation);
 }
 
 /** @param {string} message */
 function signOut(message) {
   clearToken();
   openPage();
-  showError(message);
+  setBanner("#error", message);
 }
 
 /** @type {(selector: string, handleValue: (value: string) => void) => void} */
@@ -82,11 +131,12 @@ const handleForm = (selector, handleValue) => findElement(selector).addEventList
 });
 
 handleForm("#sign-in", (token) => {
-  if (!/^[!-~]+$/.test(token)) return showError("A token consists of printable ASCII characters.");
+  if (!/^[!-~]+$/.test(token)) return setBanner("#error", "A token consists of printable ASCII characters.");
   storeToken(token);
   openPage();
 });
-handleForm("#search", (claimID) => { location.hash = `#/claims/${encodeURIComponent(claimID)}`; });
+handleForm("#search", (claimID) => navigateTo(getClaimLocation(claimID)));
 findElement("#sign-out").addEventListener("click", () => signOut(""));
-addEventListener("hashchange", openPage);
+history.scrollRestoration = "manual";
+addEventListener("hashchange", () => openPage());
 openPage();

@@ -2,31 +2,49 @@
 
 import { renderChart } from "./chart.js";
 import { createElement, createLegend, createPanel } from "./dom.js";
-import { formatIdentifier, formatPercent } from "./format.js";
+import { formatPercent } from "./format.js";
+
+/** @type {Record<string, string>} */
+export const conditionLabels = {
+  active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", abstaining: "Abstaining",
+};
 
 /**
  * The precedence is that of the fault budget.
  * @type {(replica: ReplicaStatus) => string}
  */
-const getCondition = (replica) => replica.responsive || replica.standing === "excluded" ? replica.standing : "unresponsive";
+export const getCondition = (replica) => {
+  if (replica.standing === "excluded") return "excluded";
+  if (!replica.responsive) return "unresponsive";
+  if (replica.stalled) return "stalled";
+  return replica.model_available ? replica.standing : "model_unavailable";
+};
 
 /** @type {(budget: CommitteeStatus["fault_budget"]) => HTMLElement} */
-const renderFaultBudget = ({ limit, remaining, excluded, unresponsive, abstaining }) => {
-  const slots = Object.entries({ excluded, unresponsive, abstaining, active: Math.max(remaining, 0) })
-    .flatMap(([condition, count]) => Array.from({ length: count }, () => createElement("i", { class: condition, title: condition })));
+const renderFaultBudget = ({ limit, remaining, ...faultCounts }) => {
+  const slots = Object.entries({ ...faultCounts, active: Math.max(remaining, 0) })
+    .flatMap(([condition, count]) => Array.from({ length: count }, () => createElement("i", { class: condition, title: conditionLabels[condition] })));
   return createElement("span", { id: "fault-budget", class: remaining > 0 ? "" : "danger" },
     remaining < 0 ? `Fault budget of ${limit} exceeded by ${-remaining}` : `Fault budget: ${remaining} of ${limit} left`, slots.reverse());
 };
 
-/** @type {(status: CommitteeStatus) => HTMLElement} */
-export const renderReplicas = (status) => createPanel("replicas", "Replicas", renderFaultBudget(status.fault_budget),
+/** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => string[]} */
+const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason }) => {
+  const { problem, shard_rebuild_progress: progress } = nodes[index];
+  return [
+    reason && `is ${standing} (${reason.replaceAll("_", " ")})`, problem,
+    progress !== undefined && `has rebuilt ${formatPercent(progress)} of its rationale shards, so their redundancy is reduced`,
+  ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
+});
+
+/** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => HTMLElement} */
+export const renderReplicas = (status, nodes) => createPanel("replicas", "Replicas", renderFaultBudget(status.fault_budget),
   createElement("ol", { class: "replicas" }, status.replicas.map((replica) =>
-    createElement("li", { class: getCondition(replica), title: replica.reason },
+    createElement("li", { class: getCondition(replica), title: replica.version ? `Version ${replica.version}` : undefined },
       createElement("div", {}, createElement("strong", {}, replica.index), createElement("bdi", { class: "muted" }, `${replica.family} · T ${replica.temperature}`)),
-      createElement("div", { class: "condition" }, formatIdentifier(getCondition(replica))),
+      createElement("div", { class: "condition" }, conditionLabels[getCondition(replica)]),
       createElement("div", { class: "muted" }, replica.standing === "excluded" ? "not scored" : `diverges ${Math.round(100 * replica.divergence)}%`)))),
-  createElement("ul", { class: "reasons muted" }, status.replicas.filter((replica) => replica.reason).map((replica) =>
-    createElement("li", {}, `Replica ${replica.index} is ${replica.standing} (${replica.reason?.replaceAll("_", " ")}).`))));
+  createElement("ul", { class: "reasons muted" }, listFindings(status, nodes).map((finding) => createElement("li", {}, finding))));
 
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",

@@ -36,16 +36,27 @@ export const createPanel = (id, title, caption, ...children) =>
     createElement("div", { class: "panel-heading" }, createElement("h2", {}, title), createElement("div", { class: "muted" }, caption)),
     children);
 
-/** @type {(headings: string[], rows: Child[][], emptyText: string) => HTMLElement} */
-export const createTable = (headings, rows, emptyText) => rows.length === 0
+/**
+ * rowKeys identify the rows of a table that is refreshed; see patchChildren.
+ * @type {(headings: string[], rows: Child[][], emptyText: string, rowKeys?: string[]) => HTMLElement}
+ */
+export const createTable = (headings, rows, emptyText, rowKeys = []) => rows.length === 0
   ? createElement("p", { class: "empty" }, emptyText)
   : createElement("div", { class: "scroll" }, createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, headings.map((heading) => createElement("th", { scope: "col" }, heading)))),
-    createElement("tbody", {}, rows.map((cells) => createElement("tr", {}, cells.map((cell) => createElement("td", {}, cell)))))));
+    createElement("tbody", {}, rows.map((cells, index) =>
+      createElement("tr", { "data-key": rowKeys[index] }, cells.map((cell) => createElement("td", {}, cell)))))));
 
-/** @type {(pairs: [string, Child][]) => HTMLElement} */
+/**
+ * A pair without a value is omitted.
+ * @type {(pairs: [string, Child][]) => HTMLElement}
+ */
 export const createDefinitions = (pairs) =>
-  createElement("dl", {}, pairs.map(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
+  createElement("dl", {}, pairs.map(([term, value]) => value && [createElement("dt", {}, term), createElement("dd", {}, value)]));
+
+/** @type {(links: [label: string, href: string, isCurrent: boolean][]) => HTMLElement} */
+export const createTabs = (links) => createElement("div", { class: "tabs" },
+  links.map(([label, href, isCurrent]) => createElement("a", { href, "aria-current": isCurrent }, label)));
 
 /** @type {(tone: string, label: string) => HTMLElement} */
 export const createBadge = (tone, label) => createElement("span", { class: `badge ${tone}` }, label);

@@ -15,12 +15,30 @@ export const formatPercent = (fraction) => `${formatNumber(100 * fraction)}%`;
 export const formatDuration = (milliseconds) =>
   milliseconds < 1000 ? `${Math.round(milliseconds)} ms` : `${formatNumber(milliseconds / 1000)} s`;
 
+/** @type {(unixMilliseconds: number) => string} */
+export const formatTime = (unixMilliseconds) => new Date(unixMilliseconds).toLocaleTimeString([], { hourCycle: "h23" });
+
 /**
- * Records carry no time, so one that predates the gateway's start has none.
- * @type {(unixMilliseconds: number | undefined) => string}
+ * Formats a record's certified time in the browser's time zone. A record of format 1 has none.
+ * @type {(time: number | string | undefined) => string}
  */
-export const formatTime = (unixMilliseconds) =>
-  unixMilliseconds ? new Date(unixMilliseconds).toLocaleTimeString([], { hourCycle: "h23" }) : "earlier";
+export const formatDateTime = (time) =>
+  time ? new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "medium", hourCycle: "h23" }) : "Before the upgrade";
+
+/** @type {(text: string) => string} */
+const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 /** @type {(identifier: string) => string} */
-export const formatIdentifier = (identifier) => identifier.charAt(0).toUpperCase() + identifier.slice(1).replaceAll("_", " ");
+export const formatIdentifier = (identifier) => capitalizeText(identifier.replaceAll("_", " "));
+
+/** @type {(clause: string) => string} */
+export const formatSentence = (clause) => `${capitalizeText(clause)}.`;
+
+/**
+ * Returns the cents of an amount such as "$1,234.50", or undefined. A decimal comma is refused.
+ * @type {(text: string) => number | undefined}
+ */
+export const parseDollars = (text) => {
+  const match = /^\$?([1-9]\d{0,2}(?:,\d{3}){1,3}|\d{1,12})(?:\.(\d{1,2}))?$/.exec(text.trim());
+  return match ? Number(match[1].replaceAll(",", "") + (match[2] ?? "").padEnd(2, "0")) : undefined;
+};

@@ -3,8 +3,9 @@
 import { renderChart } from "./chart.js";
 import { renderFamilies, renderReplicas } from "./committee.js";
 import { renderDecisionTable } from "./decisions.js";
-import { createElement, createLegend, createPanel, createTable } from "./dom.js";
-import { formatDuration, formatIdentifier, formatNumber, formatPercent, formatTime } from "./format.js";
+import { createElement, createLegend, createPanel, createTabs } from "./dom.js";
+import { renderEventTable } from "./events.js";
+import { formatDuration, formatIdentifier, formatNumber, formatPercent } from "./format.js";
 
 /** @type {Outcome[]} */
 const outcomes = ["semantic_commit", "verdict_commit", "abort"];
@@ -57,17 +58,14 @@ export const renderOverviewPage = (activity, committee) => {
   const status = activity.committees[committee];
   const events = activity.events.filter((event) => event.committee === committee).slice(0, visibleRowCount);
   return createElement("div", { class: "page" },
-    activity.error && createElement("p", { class: "banner danger" }, `The cluster is not answering, so this page is out of date: ${activity.error}`),
     status?.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
     renderFigures(activity),
     renderTraffic(activity.samples),
-    activity.committees.length > 1 && createElement("div", { class: "tabs" }, activity.committees.map((_, index) =>
-      createElement("a", { href: `#/committees/${index}`, "aria-current": index === committee }, `Committee ${index}`))),
-    status && [renderReplicas(status), renderFamilies(status, activity.samples)],
+    activity.committees.length > 1 && createTabs(activity.committees.map((_, index) => [`Committee ${index}`, `#/committees/${index}`, index === committee])),
+    status && [renderReplicas(status, activity.nodes[committee]), renderFamilies(status, activity.samples)],
     createElement("div", { class: "columns two" },
       createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount))),
-      createPanel("events", "Certified events", status && `epoch ${status.epoch} · ${formatNumber(status.log_size)} records`,
-        createTable(["Time", "Kind", "Record"],
-          events.map((event) => [formatTime(event.time_ms), formatIdentifier(event.kind), createElement("bdi", {}, event.summary)]),
-          "No recent recalibration, change of standing, exclusion or admin command."))));
+      createPanel("events", "Certified events",
+        [status && `epoch ${status.epoch} · ${formatNumber(status.log_size)} records · `, createElement("a", { href: "#/events" }, "More events")],
+        renderEventTable(events, false))));
 };

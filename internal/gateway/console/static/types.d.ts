@@ -7,52 +7,77 @@ interface Decision {
   claim_id: string; attempt: number; sequence: number; outcome: Outcome;
   verdict?: string; payout_cents?: number; reason_codes?: string[]; abort_reason?: string; supporters?: number[];
   claim_digest: string; votes_digest: string; policy_digest: string; simulated?: boolean;
+  time?: string; explanation?: Explanation; terms?: Terms; submitter?: Submitter;
+}
+interface Explanation {
+  obstacle: string; threshold: number; largest_agreement: number; approvals: number; denials: number; abstentions: number; missing: number;
+  missed_tier?: { above_cents: number; supporters: number }; failed_rules?: { rule: string; error?: string; count: number }[];
+  denial_codes?: { name: string; count: number }[]; abstention_reasons?: { name: string; count: number }[];
+}
+interface Submitter { token_name?: string }
+interface Resolution {
+  claim_id: string; sequence: number; verdict: string; payout_cents: number; reason_codes: string[]; note?: string;
+  simulated?: boolean; submitter: Submitter; time?: string;
 }
 interface Certificate { index: number; checkpoint: string }
-interface Result { decision: Decision; certificate: Certificate; superseded_by?: string }
+interface Result { decision: Decision; certificate: Certificate }
+interface ResolutionEvent { record: Resolution; certificate: Certificate }
+interface ClaimHistory { results: Result[]; resolutions: ResolutionEvent[]; owed_cents: number; sequence: number }
+interface QueueItem { claim_id: string; cause: string; predates_migration?: boolean; record: Decision; certificate: Certificate }
+interface QueuePage { items: QueueItem[]; total: number; cursor: string }
+interface Policy { codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
 interface ExclusionEvent { record: { replica: number; evidence: { kind: string } }; certificate: Certificate }
 
 interface ReplicaStatus {
-  index: number; family: string; temperature: number; standing: Standing; reason?: string; responsive: boolean; divergence: number;
+  index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
+  responsive: boolean; stalled: boolean; model_available: boolean; version: string;
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
   committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number;
   replicas: ReplicaStatus[]; families: FamilyStatus[];
-  fault_budget: { limit: number; excluded: number; unresponsive: number; abstaining: number; remaining: number };
+  fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; abstaining: number; remaining: number };
 }
 
+interface NodeHealth { problem?: string; shard_rebuild_progress?: number }
 interface Latency { p50_ms: number; p99_ms: number }
 interface Sample {
   time_ms: number; duration_ms: number; counts: Partial<Record<Outcome, number>>; latency?: Latency;
   committees: { baselines: number[]; divergences: number[] }[];
 }
-interface ObservedDecision { time_ms?: number; decision: Decision }
-interface ObservedEvent { time_ms?: number; committee: number; kind: string; summary: string }
+interface ObservedDecision { decision: Decision }
+interface ObservedEvent { time_ms?: number; committee: number; kind: string; summary: string; claim_id?: string }
 interface Activity {
-  samples: Sample[]; latency?: Latency; committees: CommitteeStatus[]; error?: string;
-  decisions: ObservedDecision[]; queue: ObservedDecision[]; queue_length: number; events: ObservedEvent[];
+  samples: Sample[]; latency?: Latency; committees: CommitteeStatus[]; nodes: NodeHealth[][]; not_ready_reason?: string; error?: string;
+  decisions: ObservedDecision[]; queue_length: number; events: ObservedEvent[];
 }
 
 interface AuditVote {
   replica: number; late: boolean; rationale?: string; rationale_base64?: string;
   answer: {
     verdict: string; payout_cents: number; reason_codes: string[];
-    abstention_reason?: string; prompt_version: string; rationale_digest?: string;
+    abstention_reason?: string; prompt_version: string; rationale_digest?: string; model_name?: string; failed_rule?: string;
   };
 }
-interface AuditBundle {
-  claim: {
-    loss_date: string; claimed_cents: number; narrative: string;
-    coverage: { type: string; limit_cents: number; deductible_cents: number; effective_from: string; effective_to: string };
-  };
-  votes: AuditVote[]; inputs: { standings: Standing[] }; result: Result;
+interface Terms {
+  loss_date: string; claimed_cents: number;
+  coverage: { type: string; limit_cents: number; deductible_cents: number; effective_from: string; effective_to: string };
 }
+type Fact = string | number | boolean | Facts | Fact[];
+interface Facts { [name: string]: Fact }
+interface Claim extends Terms { facts?: Facts; narrative: string }
+interface AuditBundle { claim: Claim; policy: Policy; votes: AuditVote[]; second_votes?: AuditVote[]; inputs: { standings: Standing[] }; result: Result }
 
-/** One replica's part in one decision. */
+/** One replica's part in one decision. Its vote is the one of its ballots that holds its last answer. */
 interface Participant {
-  replica: ReplicaStatus; vote?: AuditVote;
+  replica: ReplicaStatus; ballots: AuditVote[]; vote?: AuditVote;
   role: "supporter" | "dissenter" | "voter" | "late" | "abstained" | "silent" | "excluded";
 }
+
+/** The parameters after "?" in a location. */
+type Query = Record<string, string | undefined>;
+interface PageContext { query: Query; signal: AbortSignal; navigateTo: (target: string, confirmation?: string) => void }
+/** A page that is not final is loaded again. */
+interface LoadedPage { content: HTMLElement; isFinal: boolean }
 
 type Child = Node | string | number | false | null | undefined | Child[];
