@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 selected_mutants=" $* "
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
+simulation_package=./internal/sim/clustersim
 mutant_count=0
 survivor_count=0
 
@@ -43,7 +44,7 @@ report_survivor() {
 
 # expect_violation NAME CHECK REPLICA_COUNT searches simulation seeds for a violation of CHECK.
 expect_violation() {
-  local simulation=(./internal/sim/clustersim -run '^TestSeeds$' -replicas "$3") violation seed
+  local simulation=("$simulation_package" -run '^TestSeeds$' -replicas "$3") violation seed
   run_mutant "$1" "${simulation[@]}" -seeds 600 -only-check "$2" || return 0
   if ! violation=$(grep -m 1 -oE "seed [0-9]+, [0-9]+ replicas: violation of $2 .{0,110}" "$log_path"); then
     report_survivor "$1" "no seed violates $2"
@@ -74,11 +75,36 @@ replace_text cluster/membership.go 'return replicaCount - ComputeFaultLimit(repl
 replace_text internal/protocol/decision/rule.go 'threshold > quorum {' 'threshold > quorum+1 {'
 expect_violation quorum-of-8 agreement 13
 
-replace_text internal/core/replica/propose.go 'r.output.Sync = true' ''
-expect_violation send-before-fsync durability 4
+# The node and the simulation share this function.
+replace_text internal/core/replica/output.go 'if o.Sync {' 'if false {'
+expect_violation no-fsync durability 4
 
-replace_text internal/core/replica/recovery.go 'r.recovery = recovery{' 'r.recovery = recovery{isComplete: true,'
+replace_text internal/core/replica/propose.go $'r.output.Sync = true\n\tr.sendMessage(Broadcast, wrapBlock(' 'r.sendMessage(Broadcast, wrapBlock('
+expect_violation block-before-fsync durability 4
+
+replace_text internal/core/replica/propose.go $'r.output.Sync = true\n\tr.sendMessage(Broadcast, wrapAcknowledgement(' 'r.sendMessage(Broadcast, wrapAcknowledgement('
+expect_violation acknowledgement-before-fsync durability 4
+
+replace_text internal/core/consensus/acknowledge.go 'max(c.ownRound, ownRound)' 'c.ownRound'
 expect_violation skip-recovery block-conflict 4
+
+replace_text internal/core/consensus/acknowledge.go 'state.round < c.firstAcknowledgedRound' 'false'
+expect_failure acknowledge-settled-rounds "$simulation_package" TestSequentialDiskLossesCertifyOneBlock
+
+replace_text internal/core/consensus/acknowledge.go 'c.storeBlock(state, author)' ''
+expect_violation acknowledge-without-storing acknowledgement 4
+
+replace_text internal/core/consensus/certify.go '!held.HasValidSignature(c.membership)' 'false'
+expect_violation unverified-certificates liveness 4
+
+replace_text internal/core/consensus/decide.go 'supporters.Count() > c.membership.GetFaultLimit()' 'supporters.Count() >= c.quorum'
+expect_violation indirect-rule-needs-quorum agreement 4
+
+replace_text internal/core/consensus/budget.go 'heldCost+cost <= maxUnacceptedCost' 'heldCost >= 0'
+expect_failure no-memory-bound "$simulation_package" TestUnreferencedBlocksUseBoundedMemory
+
+replace_text internal/core/consensus/propose.go 'return parents[:length]' 'return parents[:min(length, 1)]'
+expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplicasStillCount
 
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'
 replace_text client/quorum_read.go 'quorum := r.committee.quorum;' 'quorum := 1;'
@@ -87,19 +113,28 @@ expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
 replace_text internal/protocol/decision/rule.go 'threshold: threshold' 'threshold: replicaCount/2 + 1'
 expect_violation support-threshold-of-7 validity 13
 
-replace_text internal/core/ledger/admission.go '!bytes.Equal(predecessor, state.HeadDigest)' 'false'
+replace_text internal/core/ledger/admission.go 'bytes.Equal(source.Predecessor, state.HeadDigest)' '!bytes.Equal(nil, []byte{0})'
 expect_violation no-predecessor-check order 4
 
-replace_text internal/core/consensus/decide.go 'slots[certified.Author].committed = certified' '_ = certified'
-expect_violation indirect-rule-always-skips agreement 4
+replace_text internal/core/ledger/conditions.go 'values[len(values)-l.membership.GetQuorum()]' 'values[len(values)-l.membership.GetFaultLimit()]'
+expect_failure window-ended-by-f-replicas "$simulation_package" TestFalseReportsChangeNoOutcome
+
+replace_text internal/core/ledger/conditions.go 'reportCount >= l.membership.GetQuorum()' 'reportCount >= l.membership.GetFaultLimit()'
+expect_failure unreachable-to-f-replicas "$simulation_package" TestFalseReportsChangeNoOutcome
+
+replace_text internal/protocol/decision/candidate.go 'candidate.dissenters[ballotIndex].SetMember' 'candidate.dissenters[0].SetMember'
+expect_failure revote-erases-dissent "$simulation_package" TestRevoteDoesNotEraseDissent
+
+replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
+expect_failure revote-awaits-withheld-votes "$simulation_package" TestWithheldVotesDoNotPreventRevote
 
 replace_text internal/core/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
-expect_failure unverified-records ./internal/sim/clustersim TestStateTransferRejectsFalseData
+expect_failure unverified-records "$simulation_package" TestStateTransferRejectsFalseData
 
 replace_text internal/core/replica/transfer.go 'sha256.Sum256(t.body) == t.target.StateDigest' 'len(sha256.Sum256(t.body)) > 0'
-expect_failure unverified-snapshot ./internal/sim/clustersim TestStateTransferRejectsFalseData
+expect_failure unverified-snapshot "$simulation_package" TestStateTransferRejectsFalseData
 
-replace_text verify/evidence.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'
+replace_text internal/protocol/evidence/check.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'
 expect_violation cross-incarnation-evidence exclusion 7
 
 echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"

@@ -2,6 +2,7 @@ package clustersim
 
 import (
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -191,10 +192,14 @@ func (a *attack) signEdited(ruleIndex int, draft block.Draft) *block.Block {
 	}
 	a.editParents(ruleIndex, &draft)
 	if rule.FalsifiesClocks {
-		draft.Watermark = rule.Salt
+		draft.Watermark = ^rule.Salt
 		for index, encoded := range draft.Items {
 			if item := (&wire.Item{}); item.UnmarshalVT(encoded) == nil && item.GetVote() == nil {
 				falsifyFields(item.ProtoReflect(), rule.Salt)
+				if report := item.GetReport(); report != nil && rule.Salt%2 == 0 {
+					report.WindowWatermark, report.RevoteWatermark = math.MaxUint64, math.MaxUint64
+					report.UnreachableMask, report.AbsentMask = uint64(rule.OmittedParents), uint64(rule.OmittedParents)
+				}
 				draft.Items[index] = wire.Encode(item)
 			}
 		}

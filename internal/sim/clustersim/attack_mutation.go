@@ -14,7 +14,9 @@ import (
 const (
 	maxRuleCount    = 6
 	maxProfileCount = 4
-	allReplicas     = replicaset.Set(1<<productionReplicaCount - 1)
+	// maxSiteDelay is the one-way delay between sites that are 80 ms apart.
+	maxSiteDelay = 40 * time.Millisecond
+	allReplicas  = replicaset.Set(1<<productionReplicaCount - 1)
 )
 
 // mutator changes a plan at random. Each list of setters defines the range of some fields: a new
@@ -91,7 +93,11 @@ func (m *mutator) removeRule() {
 func (m *mutator) listWorkloadSetters() []func() {
 	plan := &m.plan
 	return []func(){
-		func() { plan.MaxNetworkDelay = m.drawMilliseconds(2, 2, 10, 40) },
+		func() {
+			plan.MaxNetworkDelay = m.drawMilliseconds(2, 2, 2, 10, 10, 40)
+			plan.Distant = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 1, 4}))
+			plan.DistantDelay = maxSiteDelay - plan.MaxNetworkDelay
+		},
 		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 40}) },
 		func() { plan.LoadDuration = m.drawMilliseconds(1000, 2000, 4000, 7000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },

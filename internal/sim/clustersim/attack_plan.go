@@ -15,7 +15,10 @@ import (
 type attackPlan struct {
 	Seed            uint64
 	MaxNetworkDelay time.Duration
-	Byzantine       replicaset.Set
+	// Each message to or from a replica of Distant takes DistantDelay longer.
+	Distant      replicaset.Set
+	DistantDelay time.Duration
+	Byzantine    replicaset.Set
 
 	// BurstCount claims arrive at once, and then claims arrive at the peak rate for LoadDuration.
 	BurstCount   int
@@ -105,7 +108,8 @@ type blockEdit struct {
 	// FalseParentDepth, unless 0, adds the slots of all Byzantine replicas that many rounds back as
 	// parents, whether or not they have blocks.
 	FalseParentDepth uint64
-	// FalsifiesClocks changes the watermark and the fields of the items other than votes.
+	// FalsifiesClocks changes the watermark and the fields of the items other than votes. With an even
+	// Salt, the report says that every timer has run out and that OmittedParents are unreachable.
 	FalsifiesClocks bool
 	// These add items that cost bandwidth, signature checks and checks of evidence.
 	PaddingBytes, ForgedBatchCount, FalseAccusationCount int
@@ -115,6 +119,9 @@ type blockEdit struct {
 func runPlan(plan attackPlan, options Options) (measurement, error) {
 	options.Seed = plan.Seed
 	return runTimed(options, plan.MaxNetworkDelay, plan.Byzantine, func(r *timedRun) {
+		for index := range plan.Distant.All() {
+			r.machines[index].siteDelay = plan.DistantDelay
+		}
 		startAttack(newCoalition(r), plan.Rules)
 		getReplies := func(index int) ballotReplies { return plan.getReplies(len(r.claims), index) }
 		for range plan.BurstCount {

@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // The Byzantine replicas use their whole budget, and set the pace with five honest replicas. The
@@ -29,4 +31,124 @@ func TestCommitteeOfSlowModelsKeepsDissent(t *testing.T) {
 	result, err := runPlan(plan, Options{})
 	require.NoError(t, err)
 	require.Equal(t, map[claim.Outcome]int{claim.Abort: 11}, result.Outcomes)
+}
+
+// The Byzantine replicas neither vote nor report, so the answer window must pass at every honest
+// replica. Their empty blocks get split support, which delays the commits of an idle committee.
+func TestSplitSlotsDoNotStopTimers(t *testing.T) {
+	t.Parallel()
+	requireOutcome(t, buildPlan(peakClaimInterval, buildProfile(0, claim.Approve, infiniteLatency),
+		sendOnlyStatuses, attackRule{Action: actionForge, Receivers: fiveHonest, Endorsees: fiveHonest},
+	), claim.SemanticCommit)
+}
+
+// The same split slots make every commit wait for an anchor, and four consecutive anchors are Byzantine.
+func TestSplitLeaderSlotsKeepWaitBound(t *testing.T) {
+	t.Parallel()
+	plan := buildPlan(2*time.Second, buildProfile(0, claim.Approve, infiniteLatency),
+		sendOnlyStatuses, attackRule{Action: actionForge, Receivers: fiveHonest, Endorsees: 1 << 5, blockEdit: blockEdit{ForgedBatchCount: 2}},
+	)
+	plan.MaxNetworkDelay = maxLocalDelay
+	requireOutcome(t, plan, claim.SemanticCommit)
+}
+
+// Seven honest replicas answer, four against three. No ballot of the Byzantine replicas could commit.
+func TestWithheldVotesDoNotDelayCertainAbort(t *testing.T) {
+	t.Parallel()
+	profile := buildProfile(dissenters, claim.Approve, infiniteLatency)
+	profile.Abstaining = 1<<5 | 1<<6
+	require.LessOrEqual(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxUnansweredWait, waitLimit)
+}
+
+// One call of one honest model takes 15 s, while the Byzantine replicas neither vote nor report.
+func TestSlowCallDelaysOnlyItsOwnClaim(t *testing.T) {
+	t.Parallel()
+	var claims []*timedClaim
+	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, firstFour, func(r *timedRun) {
+		startAttack(newCoalition(r), completeRules(sendOnlyStatuses))
+		r.submitClaim(approveQuickly)
+		r.claims[0].replies[12][0].Latency = 15 * time.Second
+		r.runLoad(lightClaimInterval, 5*time.Second, approveQuickly)
+		claims = r.claims
+	})
+	require.NoError(t, err)
+	for _, later := range claims[2:] {
+		require.LessOrEqual(t, later.wait, waitLimit, later.claim.ID)
+	}
+}
+
+// All four replicas spend their budget on signature checks, and withhold the certificates of those
+// blocks for as long as the rounds stay uncollected.
+func TestWithheldCertificatesKeepWaitBound(t *testing.T) {
+	t.Parallel()
+	requireOutcome(t, buildPlan(3*time.Second, buildProfile(0, claim.Approve, infiniteLatency), sendOnlyStatuses, attackRule{
+		Action: actionForge, Receivers: fiveHonest, Endorsees: allHonest, EndorsementInterval: 3 * time.Second, blockEdit: blockEdit{ForgedBatchCount: 60},
+	}), claim.SemanticCommit)
+}
+
+// Three Byzantine replicas show one block to six honest replicas and another to four, and withhold
+// the certificate. Two of the six then lose their disks, one after the other has recovered, and are
+// shown the second block. The simulation fails if that block becomes certifiable too.
+func TestSequentialDiskLossesCertifyOneBlock(t *testing.T) {
+	t.Parallel()
+	const byzantine, firstSide, secondSide = 0b111, 0b1_1111_1000, 0b1_1110_0000_0000
+	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, byzantine, func(r *timedRun) {
+		c := newCoalition(r)
+		startAttack(c, completeRules(attackRule{Action: actionDrop, Senders: 1, Receivers: allReplicas, Kinds: ^getKind("status")}))
+		r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
+		draft := block.Draft{Round: r.machines[3].process.GetRound() + 1, Parents: []replicaset.Set{firstSide | secondSide}}
+		c.injectMessage(0, firstSide, wrapBlock(c.signDraft(draft)), 0)
+		draft.Incarnation++
+		second := wrapBlock(c.signDraft(draft))
+		c.injectMessage(0, secondSide, second, 0)
+		waitUntil(t, r.simulation, 3*time.Second, func() bool { return r.machines[3].process.GetRound() >= draft.Round })
+		require.Positive(t, r.report.Counts[CoverageSplitSlot])
+
+		for _, m := range r.machines[3:5] {
+			r.wipeMachine(m, 0)
+			require.True(t, r.runUntil(func() bool {
+				c.injectMessage(0, 1<<m.index, second, 0)
+				return !m.isUnrecovered
+			}, pollInterval, livenessTimeout))
+		}
+	})
+	require.NoError(t, err)
+}
+
+// The Byzantine replicas agree at once, and report that every timer has run out and that the
+// slow replicas are unreachable.
+func TestFalseReportsChangeNoOutcome(t *testing.T) {
+	t.Parallel()
+	for denying, expected := range map[replicaset.Set]claim.Outcome{0: claim.SemanticCommit, dissenters: claim.Abort} {
+		plan := buildPlan(peakClaimInterval, buildProfile(denying, claim.Approve, 0), attackRule{
+			Action: actionAlter, Receivers: allReplicas, Endorsees: allReplicas, blockEdit: blockEdit{FalsifiesClocks: true, OmittedParents: dissenters},
+		})
+		plan.Slow, plan.SlowLatency = dissenters, 3*time.Second
+		requireOutcome(t, plan, expected)
+	}
+}
+
+// The Byzantine replicas and five honest ones complete each round before a block of the dissenters arrives.
+func TestDistantReplicasStillCount(t *testing.T) {
+	t.Parallel()
+	plan := buildPlan(time.Second, buildProfile(dissenters, claim.Approve, 0), attackRule{Action: actionLoad})
+	plan.Distant, plan.DistantDelay, plan.Slow, plan.SlowLatency = dissenters, 100*time.Millisecond, dissenters, maxModelLatency
+	requireOutcome(t, plan, claim.Abort)
+}
+
+// The Byzantine replicas join a wrong answer early, so that the first dissenter is asked again and
+// agrees before a dissenter of another family has answered.
+func TestRevoteDoesNotEraseDissent(t *testing.T) {
+	t.Parallel()
+	profile := buildProfile(1<<4|1<<11, claim.Approve, 0)
+	profile.Byzantine = [...]ballotReplies{profile.Byzantine[0], {}, {}, {}}
+	plan := buildPlan(peakClaimInterval, profile)
+	plan.Slow, plan.SlowLatency = 1<<11, 7*time.Second
+	requireOutcome(t, plan, claim.Abort)
+}
+
+// Eight honest replicas approve, and the ninth does so only when it is asked again.
+func TestWithheldVotesDoNotPreventRevote(t *testing.T) {
+	t.Parallel()
+	requireOutcome(t, buildPlan(peakClaimInterval, buildProfile(1<<4, claim.Approve, infiniteLatency)), claim.SemanticCommit)
 }

@@ -51,6 +51,8 @@ type submission struct {
 	isAdmitted  bool
 	decision    *claim.Decision
 	isCertified bool
+	// mayExpire is set by the oracle of a timed run.
+	mayExpire bool
 }
 
 type batch struct {

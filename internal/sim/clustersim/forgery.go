@@ -32,7 +32,7 @@ func (s *simulation) forgeBlock(m *machine, encoded []byte) *wire.PeerMessage {
 			addParent(&draft, s.parameters.garbageDepth+1+s.random.Uint64N(5), m.index)
 		}
 	}
-	if s.drawChance(0.1) {
+	if s.drawChance(0.1) || len(s.signed.conflicts) > 0 && s.drawChance(0.3) {
 		draft.Items = append(draft.Items, s.forgeAccusation(original), s.corruptBytes(s.forgeAccusation(original)))
 	}
 	return wrapBlock(block.Sign(draft, s.log.memberships[original.Epoch], m.key))

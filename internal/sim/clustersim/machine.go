@@ -33,6 +33,8 @@ type machine struct {
 	lossTime      time.Duration
 	highestSigned epochRound
 
+	// siteDelay is added to the messages of a machine that is far from all others.
+	siteDelay       time.Duration
 	dispersalOutage dispersalOutage
 	egress, ingress networkInterface
 	// cpuTime is the total of the CPU model, and maxStepTime is that of the longest Advance.

@@ -80,6 +80,11 @@ func shortenRecords(sender *process, response *wire.LogResponse) {
 
 func (s *simulation) sendMessage(sender *process, message replica.Message) {
 	shortenRecords(sender, message.Content.GetLogResponse())
+	// A forgery that all peers get can be certified, and one that only some get splits its slot.
+	mayForge := sender.machine.adversary != nil && message.Peer == replica.Broadcast && message.Content.GetBlock() != nil
+	if mayForge && s.isForging(sender.machine.adversary) {
+		message.Content, mayForge = s.forgeBlock(sender.machine, message.Content.GetBlock()), false
+	}
 	for _, m := range s.machines {
 		isAddressed := message.Peer == replica.Broadcast || message.Peer == m.index
 		if !isAddressed || m.process == nil || !s.isLinked(sender, m.process) || s.drawChance(s.network.lossRate) {
@@ -92,7 +97,7 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 			}
 		}
 		if sender.machine.adversary != nil {
-			if message.Peer == replica.Broadcast && content.GetBlock() != nil && s.isForging(sender.machine.adversary) {
+			if mayForge && s.isForging(sender.machine.adversary) {
 				content = s.forgeBlock(sender.machine, content.GetBlock())
 			}
 			var addedDelay time.Duration
@@ -107,7 +112,7 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 
 // transmitMessage delivers content after its transmission time plus delay.
 func (s *simulation) transmitMessage(sender *machine, receiver *process, content *wire.PeerMessage, delay time.Duration) {
-	delay += s.reserveBandwidth(sender, receiver.machine, content.SizeVT())
+	delay += max(sender.siteDelay, receiver.machine.siteDelay) + s.reserveBandwidth(sender, receiver.machine, content.SizeVT())
 	if route := (link{sender.id, receiver.machine.id}); !s.network.isReordering {
 		delay = max(delay, s.network.lastArrival[route]-s.now)
 		s.network.lastArrival[route] = s.now + delay

@@ -26,7 +26,8 @@ func (p ballotPair) String() string { return fmt.Sprintf("%c%c", "-AD"[p[0]], "-
 
 // compareWithOracle describes each decision that would differ if it had counted every honest ballot
 // that a model gave, or would have given, within the answer window. Byzantine ballots count as the
-// audit bundle shows them, since their authors choose whether they are in time.
+// audit bundle shows them, since their authors choose whether they are in time. It also sets
+// submission.mayExpire.
 func (r *timedRun) compareWithOracle() (mismatches []string) {
 	sources := r.listMachines(func(m *machine) bool {
 		return isHonestMember(m) && isRunning(m) && m.process.GetLedger().NextArchiveRequest() == nil
@@ -47,7 +48,9 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 				}
 			}
 		}
-		complete := r.addTimelyBallots(slices.Clone(counted), r.client.submissions[entry.Decision.ClaimDigest])
+		decided := r.client.submissions[entry.Decision.ClaimDigest]
+		complete := r.addTimelyBallots(slices.Clone(counted), decided)
+		decided.mayExpire = r.lacksTimelyQuorum(complete, decided)
 		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s %s on the ballots %v, although the ballots were %v",
 				entry.Decision.ClaimID, entry.Decision.Outcome, entry.Decision.AbortReason, counted, complete))
@@ -92,6 +95,20 @@ func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) [
 		}
 	}
 	return ballots
+}
+
+// lacksTimelyQuorum reports whether some honest replica has no answer within the window, so that the
+// honest answers alone are no quorum. Such an attempt may wait for the other replicas until it expires.
+func (r *timedRun) lacksTimelyQuorum(ballots []ballotPair, decided *submission) bool {
+	answerCount := 0
+	for replica := range (allReplicas &^ r.byzantine).All() {
+		first, second, times := decided.replies[replica][0], decided.replies[replica][1], decided.requestTimes[replica]
+		if ballots[replica][0] != claim.NoVerdict && first.Latency <= answerWindow ||
+			ballots[replica][1] != claim.NoVerdict && times[1]+second.Latency <= times[0]+answerWindow {
+			answerCount++
+		}
+	}
+	return answerCount < r.getQuorum()
 }
 
 // computeCommittedVerdict returns claim.NoVerdict for an abort. It restates the decision rule for

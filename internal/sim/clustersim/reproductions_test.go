@@ -181,7 +181,7 @@ func TestOneCommitHasBoundedCost(t *testing.T) {
 				})
 			}
 			result := requireOutcome(t, buildPlan(5*time.Second, buildProfile(0, claim.Approve, 0), rules...), claim.SemanticCommit)
-			require.Greater(t, result.MaxStepTime, test.stepLimit/25, "the blocks were not delivered together")
+			require.Positive(t, result.RelayedForgeryCount)
 			require.Less(t, result.MaxStepTime, test.stepLimit)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -16,6 +17,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 )
+
+// maxPlansPerObjective bounds the corpus, and so the time that resuming takes.
+const maxPlansPerObjective = 24
 
 // objectives are the quantities that the search maximizes. The admission delay, the traffic and the
 // CPU time have no bound of their own, but they rise before a bound is exceeded.
@@ -94,7 +98,7 @@ func runSearch(ctx context.Context, directory string, seed uint64) (*corpus, err
 			return err
 		})
 	}
-	return c, group.Wait()
+	return c, errors.Join(group.Wait(), c.removeObsoleteFiles())
 }
 
 func (c *corpus) loadPlans() error {
@@ -118,7 +122,26 @@ func (c *corpus) loadPlans() error {
 	for _, plan := range plansBySeed {
 		group.Go(func() error { return c.addResult(evaluatePlan(plan, Options{})) })
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return c.removeObsoleteFiles()
+}
+
+// removeObsoleteFiles deletes the files of the plans that are no longer among the best.
+func (c *corpus) removeObsoleteFiles() error {
+	for objective := range objectives {
+		paths, err := filepath.Glob(filepath.Join(c.directory, objective+".*.json"))
+		for _, path := range paths {
+			if _, isKept := c.best[objective][strings.Split(filepath.Base(path), ".")[1]]; !isKept && err == nil {
+				err = os.Remove(path)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func readPlan(path string) (attackPlan, error) {
@@ -174,6 +197,12 @@ func (c *corpus) addResult(result planResult) error {
 			c.best[objective] = map[string]planResult{}
 		}
 		c.best[objective][actions] = result
+		if ranked := c.rankResults(objective); len(ranked) > maxPlansPerObjective {
+			delete(c.best[objective], ranked[maxPlansPerObjective].Plan.describeActions())
+		}
+		if _, isKept := c.best[objective][actions]; !isKept {
+			continue
+		}
 		if err := os.WriteFile(c.buildPath(objective, result.Plan), requireValue(json.Marshal(result)), 0o644); err != nil {
 			return err
 		}

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -18,8 +19,9 @@ const (
 
 // The bounds that hold on a timely network, whatever f Byzantine replicas do.
 const (
-	waitLimit  = 10 * time.Second
-	pauseLimit = 2 * time.Second
+	waitLimit           = 10 * time.Second
+	unansweredWaitLimit = 30 * time.Second
+	pauseLimit          = 2 * time.Second
 	// A network that is slower than maxLocalDelay spans sites, and may add multiSiteOverhead to a wait.
 	maxLocalDelay     = 10 * time.Millisecond
 	multiSiteOverhead = 1500 * time.Millisecond
@@ -55,8 +57,9 @@ type timedClaim struct {
 
 // measurement summarizes a timed run.
 type measurement struct {
-	// MaxWait is the longest time from a submission to its certificate.
-	MaxWait time.Duration
+	// MaxWait is the longest time from a submission to its certificate, among the claims that a quorum
+	// of honest replicas answers within the window. MaxUnansweredWait covers the other claims.
+	MaxWait, MaxUnansweredWait time.Duration
 	// NetworkAllowance is the part of a wait that does not count against waitLimit.
 	NetworkAllowance time.Duration
 	// MaxAdmissionDelay is the longest time that an honest replica took to have a claim ordered.
@@ -94,7 +97,7 @@ func runTimed(options Options, maxNetworkDelay time.Duration, byzantine replicas
 		}
 		r.pollProgress()
 		script(r)
-		s.runUntil(r.isEveryClaimCertified, 10*pollInterval, waitLimit+5*time.Second)
+		s.runUntil(r.isEveryClaimCertified, 10*pollInterval, unansweredWaitLimit+time.Second)
 		result = r.measureRun()
 	})
 	return result, err
@@ -181,11 +184,16 @@ func (r *timedRun) measureRun() measurement {
 		RelayedForgeryCount: r.report.Counts[CoverageRelayedByzantineBlock],
 		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(),
 	}
-	if r.parameters.maxNetworkDelay > maxLocalDelay {
+	if slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay }) {
 		result.NetworkAllowance = multiSiteOverhead
 	}
 	for _, c := range r.claims {
-		result.MaxWait, result.MaxAdmissionDelay = max(result.MaxWait, c.wait), max(result.MaxAdmissionDelay, c.admissionDelay)
+		result.MaxAdmissionDelay = max(result.MaxAdmissionDelay, c.admissionDelay)
+		if c.mayExpire {
+			result.MaxUnansweredWait = max(result.MaxUnansweredWait, c.wait)
+		} else {
+			result.MaxWait = max(result.MaxWait, c.wait)
+		}
 		if c.isCertified {
 			result.Outcomes[c.decision.Outcome]++
 		}
@@ -204,6 +212,9 @@ func (m measurement) listFailures() (failures []string) {
 	}
 	if m.MaxWait > waitLimit+m.NetworkAllowance {
 		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))
+	}
+	if m.MaxUnansweredWait > unansweredWaitLimit {
+		failures = append(failures, fmt.Sprintf("a claim without a quorum of timely answers waits for %v", m.MaxUnansweredWait))
 	}
 	if m.MaxPause > pauseLimit {
 		failures = append(failures, fmt.Sprintf("ordering pauses for %v", m.MaxPause))
