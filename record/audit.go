@@ -32,8 +32,8 @@ type AuditVote struct {
 	Replica int `json:"replica"`
 	// Late marks a vote that the decision did not count. Its author's signature covers it, but
 	// the certificate does not.
-	Late   bool             `json:"late"`
-	Answer Answer           `json:"answer"`
+	Late   bool      `json:"late"`
+	Answer Answer    `json:"answer"`
 	Proof  VoteProof `json:"proof"`
 	// Rationale is the model's raw reply if that is valid UTF-8; otherwise RationaleBytes is.
 	// Both are absent if the reply could not be retrieved.

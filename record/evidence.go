@@ -7,8 +7,6 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/block"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // EvidenceVersion is the newest version of the evidence format. Evidence of version 1, which rules
@@ -56,54 +54,6 @@ type VoteProof struct {
 	Item   []byte      `json:"item"`
 	Index  int         `json:"index"`
 	Proof  [][]byte    `json:"proof"`
-}
-
-// NewBlockHeader converts a complete protobuf header.
-func NewBlockHeader(header *wire.BlockHeader) BlockHeader {
-	return BlockHeader{
-		Epoch: header.Epoch, Round: header.Round, Author: header.Author,
-		Incarnation: header.Incarnation, Watermark: header.Watermark, ItemCount: header.ItemCount,
-		ParentsDigest: header.ParentsDigest, PayloadRoot: header.PayloadRoot, Signature: header.Signature,
-	}
-}
-
-// ToWire is the inverse of NewBlockHeader.
-func (h *BlockHeader) ToWire() *wire.BlockHeader {
-	return &wire.BlockHeader{
-		Epoch: h.Epoch, Round: h.Round, Author: h.Author,
-		Incarnation: h.Incarnation, Watermark: h.Watermark, ItemCount: h.ItemCount,
-		ParentsDigest: h.ParentsDigest, PayloadRoot: h.PayloadRoot, Signature: h.Signature,
-	}
-}
-
-// NewVoteProof proves items[index] of the block that has header and items.
-func NewVoteProof(header *wire.BlockHeader, items [][]byte, index int) VoteProof {
-	return VoteProof{Header: NewBlockHeader(header), Item: items[index], Index: index, Proof: block.ProveItem(items, index)}
-}
-
-// NewBlockEquivocation accuses the author of two different blocks of one round and incarnation.
-func NewBlockEquivocation(first, second *wire.BlockHeader) *Evidence {
-	return &Evidence{
-		Version: EvidenceVersion, Kind: EvidenceBlockEquivocation, Replica: int(first.Author),
-		Headers: []BlockHeader{NewBlockHeader(first), NewBlockHeader(second)},
-	}
-}
-
-// NewVoteEquivocation accuses the author of two different votes of one subject and incarnation.
-func NewVoteEquivocation(first, second VoteProof) *Evidence {
-	return &Evidence{
-		Version: EvidenceVersion, Kind: EvidenceVoteEquivocation, Replica: int(first.Header.Author),
-		Votes: []VoteProof{first, second},
-	}
-}
-
-// NewFailedCheck accuses the author of a vote on facts that the policy rejects. policyDocument
-// is the result of checker.Policy.GetDocument.
-func NewFailedCheck(vote VoteProof, facts claim.Facts, policyDocument []byte) *Evidence {
-	return &Evidence{
-		Version: EvidenceVersion, Kind: EvidenceFailedCheck, Replica: int(vote.Header.Author),
-		Votes: []VoteProof{vote}, Facts: &facts, Policy: policyDocument,
-	}
 }
 
 // GetEpoch returns the epoch whose keys the evidence claims to be signed with.

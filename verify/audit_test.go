@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 )
 
 func TestAuditReportsLateVotesAndMissingRationales(t *testing.T) {
@@ -54,7 +55,7 @@ func TestAuditRejectsSubstitutedVotes(t *testing.T) {
 	newVote := func(replica int, subjectMask byte, late bool) AuditVote {
 		vote := newApproval(400000)
 		vote.Subject[0] ^= subjectMask
-		auditVote, err := NewAuditVote(f.signVote(block.Draft{Author: replica, Round: 10}, vote), late)
+		auditVote, err := evidence.NewAuditVote(f.signVote(block.Draft{Author: replica, Round: 10}, vote), late)
 		require.NoError(t, err)
 		return auditVote
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -19,7 +20,7 @@ var (
 func (f *fixture) listValidEvidence() []*record.Evidence {
 	return []*record.Evidence{
 		f.newBlockEquivocation(earlierDraft, block.Draft{Author: 6, Round: 40, Incarnation: 7, Items: [][]byte{[]byte(otherClaimText)}}),
-		record.NewVoteEquivocation(f.signVote(laterDraft, newApproval(100)), f.signVote(earlierDraft, newApproval(200))),
+		evidence.NewVoteEquivocation(f.signVote(laterDraft, newApproval(100)), f.signVote(earlierDraft, newApproval(200))),
 		f.newFailedCheck(newApproval(432501)),
 	}
 }
@@ -52,11 +53,15 @@ func TestHonestBehaviorIsNotEvidence(t *testing.T) {
 	f := newFixture(t, 1)
 	honestVote := f.signVote(earlierDraft, newApproval(432500))
 	accuseWith := func(draft block.Draft, vote *wire.Vote) *record.Evidence {
-		return record.NewVoteEquivocation(honestVote, f.signVote(draft, vote))
+		return evidence.NewVoteEquivocation(honestVote, f.signVote(draft, vote))
 	}
 	restartedDraft := block.Draft{Author: 6, Round: 40, Incarnation: 8}
 	otherSubjectVote := newApproval(432500)
 	otherSubjectVote.Subject = make([]byte, 32)
+	secondBallot := newApproval(100)
+	secondBallot.Ordinal = 2
+	downgraded := accuseWith(laterDraft, secondBallot)
+	downgraded.Version = 1
 	lowerFacts := exampleFacts
 	lowerFacts.ClaimedCents = 60000
 	relayedItem := &wire.Item{Kind: &wire.Item_Accusation{Accusation: wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: newApproval(1)}})}}
@@ -73,12 +78,14 @@ func TestHonestBehaviorIsNotEvidence(t *testing.T) {
 		{f.newBlockEquivocation(earlierDraft, block.Draft{Author: 5, Round: 40, Incarnation: 7}), "author is 5, not replica 6"},
 		{accuseWith(laterDraft, newApproval(432500)), "votes are identical"},
 		{accuseWith(restartedDraft, newApproval(100)), "different incarnations"},
+		{accuseWith(laterDraft, secondBallot), "different ordinals"},
+		{downgraded, "different ordinals"},
 		{accuseWith(laterDraft, otherSubjectVote), "different subjects"},
-		{record.NewVoteEquivocation(honestVote, f.signItem(laterDraft, relayedItem)), "item is not a vote"},
+		{evidence.NewVoteEquivocation(honestVote, f.signItem(laterDraft, relayedItem)), "item is not a vote"},
 		{f.newFailedCheck(newApproval(432500)), "passes the checker"},
 		{f.newFailedCheck(&wire.Vote{Subject: newApproval(0).Subject}), "is an abstention"},
-		{record.NewFailedCheck(honestVote, lowerFacts, policy.GetDocument()), "do not match the subject"},
-		{record.NewFailedCheck(honestVote, exampleFacts, []byte(`{"version":1}`)), "do not match the subject"},
+		{evidence.NewFailedCheck(honestVote, lowerFacts, policy.GetDocument()), "do not match the subject"},
+		{evidence.NewFailedCheck(honestVote, exampleFacts, []byte(`{"version":1}`)), "do not match the subject"},
 		{forger.newFailedCheck(newApproval(432501)), "no valid signature of replica 6"},
 	}
 	for _, testCase := range cases {

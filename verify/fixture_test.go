@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -117,7 +118,7 @@ func newApproval(payoutCents int64) *wire.Vote {
 // signItem returns the proof of item in a block that also holds another claim.
 func (f *fixture) signItem(draft block.Draft, item *wire.Item) record.VoteProof {
 	draft.Items = [][]byte{[]byte(otherClaimText), wire.Encode(item), []byte(otherClaimText + " again")}
-	return record.NewVoteProof(block.Sign(draft, f.membership, f.keys[draft.Author]).Header, draft.Items, 1)
+	return evidence.NewVoteProof(block.Sign(draft, f.membership, f.keys[draft.Author]).Header, draft.Items, 1)
 }
 
 func (f *fixture) signVote(draft block.Draft, vote *wire.Vote) record.VoteProof {
@@ -125,11 +126,11 @@ func (f *fixture) signVote(draft block.Draft, vote *wire.Vote) record.VoteProof 
 }
 
 func (f *fixture) newFailedCheck(vote *wire.Vote) *record.Evidence {
-	return record.NewFailedCheck(f.signVote(block.Draft{Author: 6, Round: 40}, vote), exampleFacts, policy.GetDocument())
+	return evidence.NewFailedCheck(f.signVote(block.Draft{Author: 6, Round: 40}, vote), exampleFacts, policy.GetDocument())
 }
 
 func (f *fixture) newBlockEquivocation(first, second block.Draft) *record.Evidence {
-	return record.NewBlockEquivocation(
+	return evidence.NewBlockEquivocation(
 		block.Sign(first, f.membership, f.keys[first.Author]).Header, block.Sign(second, f.membership, f.keys[second.Author]).Header)
 }
 
@@ -143,7 +144,7 @@ func (f *fixture) newExclusion(evidence *record.Evidence) *Event {
 func (f *fixture) newAudit() *AuditBundle {
 	bundle := &AuditBundle{Version: AuditVersion, Claim: exampleClaim, Policy: policy.GetDocument()}
 	input := decision.Input{Ballots: make([]decision.Ballot, 13)}
-	voteHashes := make([][32]byte, 13)
+	digests := make([]decision.BallotDigests, 13)
 	for replica := range 12 {
 		vote, reply := newApproval(432500-int64(replica)), fmt.Appendf(nil, "reply of replica %d", replica)
 		if replica == 10 {
@@ -151,20 +152,20 @@ func (f *fixture) newAudit() *AuditBundle {
 		}
 		digest := sha256.Sum256(reply)
 		vote.RationaleDigest = digest[:]
-		auditVote, err := NewAuditVote(f.signVote(block.Draft{Author: replica, Round: 9, Incarnation: 1<<63 + 1}, vote), replica == 11)
+		auditVote, err := evidence.NewAuditVote(f.signVote(block.Draft{Author: replica, Round: 9, Incarnation: 1<<63 + 1}, vote), replica == 11)
 		require.NoError(f.t, err)
 		auditVote.SetRationale(reply)
 		bundle.Votes = append(bundle.Votes, auditVote)
 		if !auditVote.Late {
-			input.Ballots[replica] = decision.Ballot{Cast: true, Form: ParseVoteForm(vote)}
-			voteHashes[replica] = sha256.Sum256(auditVote.Proof.Item)
+			input.Ballots[replica] = decision.Ballot{Cast: true, Form: decision.ParseForm(vote)}
+			digests[replica].First = sha256.Sum256(auditVote.Proof.Item)
 		}
 	}
-	bundle.Inputs = NewAuditInputs(input)
+	bundle.Inputs = evidence.NewAuditInputs(input)
 	bundle.Result = f.newResult(claim.Decision{
 		Kind: record.KindDecision, ClaimID: "CLM-1", Attempt: 1, Sequence: 1, Outcome: claim.SemanticCommit, Verdict: claim.Approve,
 		PayoutCents: new(int64(432495)), ReasonCodes: []string{"COVERED_LOSS"}, Supporters: []int{0, 1, 2, 3, 4, 5, 6, 7, 8, 9},
-		ClaimDigest: exampleFacts.ComputeDigest(), VotesDigest: ComputeVotesDigest(input, voteHashes), PolicyDigest: policy.GetDigest(),
+		ClaimDigest: exampleFacts.ComputeDigest(), VotesDigest: decision.ComputeVotesDigest(input, digests), PolicyDigest: policy.GetDigest(),
 	}, 9)
 	return bundle
 }

@@ -170,6 +170,22 @@ func TestRepeatedBlockingMakesDissentersAbstain(t *testing.T) {
 	}
 }
 
+func TestSecondBallotsAffectStandingAndCautionButNoBaseline(t *testing.T) {
+	c := newCommittee(t, "seed: 1")
+	liars := []int{4, 5, 7, 8}
+	c.editVotes = func(votes []calibration.Observation) {
+		for _, replica := range liars {
+			votes[replica].Form, votes[replica].SecondForm = claim.Form{}, wrongForm
+		}
+	}
+	c.observeClaims(12)
+	require.Positive(t, c.GetCaution())
+	c.observeClaims(500)
+	require.Equal(t, liars, c.listAbstaining())
+	require.Zero(t, c.GetReport().Replicas[4].ScoredCount)
+	require.InDelta(t, 0.03, c.getBaseline(1), 0.03)
+}
+
 func TestSilenceAndAbstentionAreNotScored(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	c.editVotes = func(votes []calibration.Observation) {

@@ -68,11 +68,7 @@ func (l *Ledger) BuildAudit(recordIndex uint64) (*verify.AuditBundle, error) {
 
 func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
 	if recordIndex < l.GetLogSize() {
-		records, err := l.readRecords(recordIndex, 1)
-		if err != nil {
-			return nil, err
-		}
-		if entry, err := record.Decode(records[0]); err != nil || entry.Decision != nil {
+		if entry, err := l.readEntry(recordIndex); err != nil || entry.Decision != nil {
 			return entry.Decision, err
 		}
 	}
@@ -86,22 +82,7 @@ func (l *Ledger) findTally(recordIndex uint64) (*wire.Tally, error) {
 			HistoryContext: open.HistoryContext, Votes: l.voteBuffer.convertLocations(open.votes),
 		}, nil
 	}
-	value, err := l.store.Get(buildIndexKey(prefixTally, recordIndex))
-	if err != nil {
-		return nil, err
-	}
-	if value == nil {
-		return nil, fmt.Errorf("tally of record %d: %w", recordIndex, ErrNotArchived)
-	}
-	archiveIndex, err := decodeIndex(value)
-	if err != nil {
-		return nil, err
-	}
-	entry, err := l.readArchiveEntry(archiveIndex)
-	if err == nil && entry.GetTally().GetInput() == nil {
-		err = fmt.Errorf("archive entry %d is not a closed tally", archiveIndex)
-	}
-	return entry.GetTally(), err
+	return l.readArchivedTally(recordIndex)
 }
 
 func (l *Ledger) readPolicyDocument(digest claim.Digest) ([]byte, error) {

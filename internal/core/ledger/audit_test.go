@@ -15,7 +15,7 @@ import (
 func TestAuditHoldsLateVotes(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
-	_, err := f.BuildAudit(0)
+	_, err := f.ReadAudit(0)
 	require.ErrorIs(t, err, ErrNoDecision)
 
 	f.executeRound(listRange(3, 13), encodeVote(subject, approval))

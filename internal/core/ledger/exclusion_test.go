@@ -7,13 +7,14 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
 // newBlockEquivocation returns evidence from two blocks of round, the second of secondIncarnation.
 func (f *fixture) newBlockEquivocation(replica int, round, secondIncarnation uint64) *record.Evidence {
-	return record.NewBlockEquivocation(
+	return evidence.NewBlockEquivocation(
 		f.signDraft(block.Draft{Round: round, Author: replica}).Header,
 		f.signDraft(block.Draft{Round: round, Author: replica, Watermark: 1, Incarnation: secondIncarnation}).Header)
 }
@@ -86,7 +87,7 @@ func TestFalseAccusationsExcludeNobody(t *testing.T) {
 	subject := f.admitClaim("A", 1)
 	proveVote := func(incarnation uint64, form claim.Form) record.VoteProof {
 		signed := f.signDraft(block.Draft{Round: 1, Author: 5, Incarnation: incarnation, Items: [][]byte{encodeVote(subject, form)}})
-		return record.NewVoteProof(signed.Header, signed.Items, 0)
+		return evidence.NewVoteProof(signed.Header, signed.Items, 0)
 	}
 	forged, misattributed, outOfRange := f.newBlockEquivocation(5, 1, 0), f.newBlockEquivocation(5, 1, 0), f.newBlockEquivocation(5, 1, 0)
 	forged.Headers[1].Watermark++
@@ -98,14 +99,14 @@ func TestFalseAccusationsExcludeNobody(t *testing.T) {
 		"misattributed":              misattributed,
 		"out of range":               outOfRange,
 		"blocks across incarnations": f.newBlockEquivocation(5, 1, 1),
-		"votes across incarnations":  record.NewVoteEquivocation(proveVote(0, approval), proveVote(1, denial)),
-		"passing vote":               record.NewFailedCheck(proveVote(0, approval), facts, f.GetPolicy().GetDocument()),
-		"other facts":                record.NewFailedCheck(proveVote(0, approval), otherFacts, f.GetPolicy().GetDocument()),
+		"votes across incarnations":  evidence.NewVoteEquivocation(proveVote(0, approval), proveVote(1, denial)),
+		"passing vote":               evidence.NewFailedCheck(proveVote(0, approval), facts, f.GetPolicy().GetDocument()),
+		"other facts":                evidence.NewFailedCheck(proveVote(0, approval), otherFacts, f.GetPolicy().GetDocument()),
 	} {
 		f.executeAccusation(evidence)
 		require.Zero(t, f.GetLogSize(), name)
 	}
-	f.executeAccusation(record.NewFailedCheck(proveVote(0, overpayment), facts, f.GetPolicy().GetDocument()))
+	f.executeAccusation(evidence.NewFailedCheck(proveVote(0, overpayment), facts, f.GetPolicy().GetDocument()))
 	f.requireExclusion(5, record.EvidenceFailedCheck)
 }
 

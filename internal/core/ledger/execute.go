@@ -51,19 +51,13 @@ type ClientReceipt struct {
 	*wire.BatchReceipt
 }
 
-const (
-	submissionMicroseconds = 40
-	signatureMicroseconds  = 70
-)
-
 // execution is the scratch state of one Execute.
 type execution struct {
 	*Ledger
 	effects Effects
 	// touched lists the tallies that got a vote.
-	touched          []*tally
-	conflicts        []voteConflict
-	wastedCheckCount int
+	touched   []*tally
+	conflicts []voteConflict
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
 	// nextMembership and replacedReplica are set by the command that ends the epoch.

@@ -164,11 +164,30 @@ func (f *fixture) admitClaim(claimID string, attempt int) claim.Digest {
 	return effects.Admitted[0].Subject
 }
 
-func encodeVote(subject claim.Digest, form claim.Form) []byte {
-	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{
+func newVote(subject claim.Digest, form claim.Form) *wire.Vote {
+	return &wire.Vote{
 		Subject: subject[:], Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
 		PromptVersion: "v1", RationaleDigest: subject[:], RationaleSegment: 1, Ordinal: decision.FirstOrdinal, RulesVersion: rules.LatestVersion,
-	}}})
+	}
+}
+
+func encodeVoteItem(vote *wire.Vote) []byte {
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})
+}
+
+func encodeVote(subject claim.Digest, form claim.Form) []byte {
+	return encodeVoteItem(newVote(subject, form))
+}
+
+// encodeSecondBallot returns a second ballot that names the counted first ballot of replica.
+func (f *fixture) encodeSecondBallot(subject claim.Digest, replica int, form claim.Form) []byte {
+	vote := newVote(subject, form)
+	vote.Ordinal, vote.FirstBallotDigest = decision.SecondOrdinal, f.talliesBySubject[subject].findVote(replica, false).itemDigest[:]
+	return encodeVoteItem(vote)
+}
+
+func encodeReportItem(report *wire.Report) []byte {
+	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: report}})
 }
 
 // decideClaim admits an attempt and gives it the same vote of every replica.

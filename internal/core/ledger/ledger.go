@@ -25,6 +25,8 @@ type Options struct {
 	SnapshotInterval uint64
 	// MaxOpenTallies is the number of open tallies at which admission stops.
 	MaxOpenTallies int
+	// MaxOpenClaimBytes is the total size of their claims at which admission stops.
+	MaxOpenClaimBytes uint64
 }
 
 // Ledger is the state machine of one committee on one node.

@@ -57,6 +57,9 @@ func TestMuteReplicaIsDetectedAtALowRate(t *testing.T) {
 		f.executeWatermarks(listRange(0, replicaCount), f.GetAdmissionCount())
 	}
 	require.Equal(t, []int{12}, f.listUnresponsive())
+
+	f.executeCommit(f.signDraft(block.Draft{Round: f.round, Author: 12, Incarnation: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
+	require.Empty(t, f.listUnresponsive(), "a restarted replica is responsive before its first vote")
 }
 
 func TestChangeOfStandingDecidesAContestedTally(t *testing.T) {

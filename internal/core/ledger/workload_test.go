@@ -5,13 +5,15 @@ import (
 	"math/rand/v2"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 
-// executeRandomCommits runs a workload with hot histories, retries, divergence, expiry, pauses, a
-// lying and a mute replica, exclusions and admin commands.
+// executeRandomCommits runs a workload with hot histories, retries, divergence, revotes, reports,
+// expiry, pauses, a lying and a mute replica, exclusions and admin commands.
 func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	const liar, mute = 4, 12
@@ -33,7 +35,8 @@ func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 		}
 		for open := range f.iterateTallies {
 			for replica := range mute {
-				if !f.NeedsVote(open.subject, replica) || random.IntN(3) != 0 {
+				ordinal := f.GetNeededOrdinal(open.subject, replica)
+				if ordinal == 0 || random.IntN(3) != 0 {
 					continue
 				}
 				form := approval
@@ -44,15 +47,30 @@ func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 				if replica == 7 && random.IntN(60) == 0 {
 					form = overpayment
 				}
-				items[replica] = append(items[replica], encodeVote(open.subject, form))
+				item := encodeVote(open.subject, form)
+				if ordinal == decision.SecondOrdinal {
+					item = f.encodeSecondBallot(open.subject, replica, form)
+				}
+				items[replica] = append(items[replica], item)
 			}
 		}
 		admissionCounts = append(admissionCounts, f.GetAdmissionCount())
+		pausedReplica := commit/15%8 + 1
+		report := &wire.Report{
+			RevoteWatermark: admissionCounts[max(0, commit-3)], WindowWatermark: admissionCounts[max(0, commit-7)],
+			UnixMilliseconds: 1_800_000_000_000 + 1000*int64(commit), MaxRulesVersion: rules.LatestVersion,
+		}
+		if commit%15 >= 2 {
+			report.UnreachableMask = 1 << pausedReplica
+		}
+		if commit%15 >= 9 {
+			report.AbsentMask = 1 << pausedReplica
+		}
 		var blocks []*block.Block
 		for author := range replicaCount {
-			if isPaused := commit/15%8 == author-1; !isPaused {
+			if author != pausedReplica {
 				watermark := admissionCounts[max(0, commit-9)]
-				blocks = append(blocks, f.signDraft(block.Draft{Round: f.round, Author: author, Watermark: watermark, Items: items[author]}))
+				blocks = append(blocks, f.signDraft(block.Draft{Round: f.round, Author: author, Watermark: watermark, Items: append(items[author], encodeReportItem(report))}))
 			}
 		}
 		f.round += 4

@@ -32,10 +32,17 @@ func (r naiveRule) computeThreshold() int {
 	return threshold
 }
 
+func (r naiveRule) getLastForm(replica int) claim.Form {
+	if second := r.input.Ballots[replica].SecondForm; second.Verdict != claim.NoVerdict {
+		return second
+	}
+	return r.input.Ballots[replica].Form
+}
+
 func (r naiveRule) listAnswers(matches func(claim.Form) bool) []int {
 	var replicas []int
 	for replica, ballot := range r.input.Ballots {
-		if ballot.Cast && ballot.Standing != decision.Excluded && ballot.Form.Verdict != claim.NoVerdict && matches(ballot.Form) {
+		if ballot.Cast && ballot.Standing != decision.Excluded && r.getLastForm(replica).Verdict != claim.NoVerdict && matches(r.getLastForm(replica)) {
 			replicas = append(replicas, replica)
 		}
 	}
@@ -51,22 +58,32 @@ func fitOneWindow(lower, higher claim.Form) bool {
 		higher.PayoutCents >= lower.PayoutCents && higher.PayoutCents <= lower.PayoutCents+max(100, lower.PayoutCents/50)
 }
 
-func (r naiveRule) isSupported(supporters []int, agree func(lower, higher claim.Form) bool) bool {
-	activeCount := 0
-	var dissenters []int
+func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher claim.Form) bool) bool {
+	supporters := r.listAnswers(func(form claim.Form) bool { return agree(candidate, form) })
+	type dissent struct {
+		family int
+		form   claim.Form
+	}
+	var dissents []dissent
+	firstSupporterCount := 0
 	for _, replica := range r.listAnswers(matchAny) {
-		switch {
-		case r.input.Ballots[replica].Standing != decision.Active:
-		case slices.Contains(supporters, replica):
-			activeCount++
-		default:
-			dissenters = append(dissenters, replica)
+		ballot := r.input.Ballots[replica]
+		if ballot.Standing != decision.Active {
+			continue
+		}
+		if slices.Contains(supporters, replica) && agree(candidate, ballot.Form) {
+			firstSupporterCount++
+		}
+		for _, form := range []claim.Form{ballot.Form, ballot.SecondForm} {
+			if form.Verdict != claim.NoVerdict && !agree(candidate, form) {
+				dissents = append(dissents, dissent{r.families[replica], form})
+			}
 		}
 	}
-	for _, first := range dissenters {
-		for _, second := range dissenters {
-			if r.families[first] != r.families[second] && agree(r.input.Ballots[first].Form, r.input.Ballots[second].Form) {
-				return activeCount >= r.computeThreshold()+1+int(r.input.Caution)
+	for _, first := range dissents {
+		for _, second := range dissents {
+			if first.family != second.family && agree(first.form, second.form) {
+				return firstSupporterCount >= r.computeThreshold()+1+int(r.input.Caution)
 			}
 		}
 	}
@@ -76,11 +93,11 @@ func (r naiveRule) isSupported(supporters []int, agree func(lower, higher claim.
 func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 	var bestLowestCents int64
 	for _, anchor := range r.listAnswers(matchAny) {
-		lowest := r.input.Ballots[anchor].Form
+		lowest := r.getLastForm(anchor)
 		supporters := r.listAnswers(func(form claim.Form) bool { return fitOneWindow(lowest, form) })
 		var amounts []int
 		for _, replica := range supporters {
-			amounts = append(amounts, int(r.input.Ballots[replica].Form.PayoutCents))
+			amounts = append(amounts, int(r.getLastForm(replica).PayoutCents))
 		}
 		sort.Ints(amounts)
 		median := lowest
@@ -88,7 +105,7 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 		isBelowTier := slices.ContainsFunc(r.policy.GetTiers(), func(tier checker.Tier) bool {
 			return median.PayoutCents > tier.AboveCents && len(supporters) < tier.Supporters
 		})
-		if isBelowTier || !r.isSupported(supporters, fitOneWindow) || r.policy.Check(&testFacts, median) != nil {
+		if isBelowTier || !r.isSupported(lowest, fitOneWindow) || r.policy.Check(&testFacts, median) != nil {
 			continue
 		}
 		if len(supporters) > len(best.Supporters) || len(supporters) == len(best.Supporters) && lowest.PayoutCents < bestLowestCents {
@@ -105,7 +122,7 @@ func (r naiveRule) decideOutcome() decision.Result {
 	leadingCount := 0
 	for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 		supporters := r.listAnswers(func(form claim.Form) bool { return form.Verdict == verdict })
-		if r.isSupported(supporters, haveSameVerdict) {
+		if r.isSupported(claim.Form{Verdict: verdict}, haveSameVerdict) {
 			return decision.Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: supporters}
 		}
 		leadingCount = max(leadingCount, len(supporters))

@@ -52,11 +52,20 @@ func drawInput(t *rapid.T, replicaCount, maxAwaitedCount int) decision.Input {
 	drawReplicas := func(maxCount int, label string) []int {
 		return rapid.SliceOfN(rapid.IntRange(0, replicaCount-1), 0, maxCount).Draw(t, label)
 	}
+	for replica := range input.Ballots {
+		if ballot := &input.Ballots[replica]; ballot.Form.PayoutCents != 100_000 && rapid.IntRange(0, 2).Draw(t, "revote") == 2 {
+			ballot.SecondCast, ballot.SecondForm = true, drawBallot(t, noise/2).Form
+		}
+	}
 	for _, replica := range drawReplicas(3, "silent") {
 		input.Ballots[replica] = decision.Ballot{}
 	}
 	for _, replica := range drawReplicas(maxAwaitedCount, "awaited") {
-		input.Ballots[replica] = decision.Ballot{Awaited: true}
+		input.Ballots[replica] = decision.Ballot{}
+		if rapid.Bool().Draw(t, "awaits second ballot") {
+			input.Ballots[replica] = drawBallot(t, noise)
+		}
+		input.Ballots[replica].Awaited = true
 	}
 	for _, replica := range drawReplicas(3, "abstaining") {
 		input.Ballots[replica].Standing = decision.Abstaining
@@ -103,8 +112,11 @@ func TestAwaitedVotesCannotChangeACertainOutcome(t *testing.T) {
 			completed := decision.Input{Ballots: slices.Clone(input.Ballots), Caution: input.Caution}
 			for replica, ballot := range input.Ballots {
 				if ballot.Awaited {
-					completed.Ballots[replica] = drawBallot(t, noise)
-					completed.Ballots[replica].Standing = ballot.Standing
+					if next := &completed.Ballots[replica]; ballot.Cast {
+						next.SecondCast, next.SecondForm = true, drawBallot(t, noise).Form
+					} else {
+						next.Cast, next.Form = true, drawBallot(t, noise).Form
+					}
 					earlyOutcomes[early.Outcome] = true
 				}
 			}
@@ -128,13 +140,13 @@ func TestCommitAgreesWithMostHonestReplicas(t *testing.T) {
 		}
 		agreeingCount, belowCount, aboveCount := 0, 0, 0
 		for _, ballot := range input.Ballots {
-			if ballot.Form.Verdict == result.Form.Verdict &&
-				(result.Outcome == claim.VerdictCommit || decision.Agree(&ballot.Form, &result.Form, policy)) {
+			if form := ballot.GetLastForm(); form.Verdict == result.Form.Verdict &&
+				(result.Outcome == claim.VerdictCommit || decision.Agree(form, &result.Form, policy)) {
 				agreeingCount++
-				if ballot.Form.PayoutCents <= result.Form.PayoutCents {
+				if form.PayoutCents <= result.Form.PayoutCents {
 					belowCount++
 				}
-				if ballot.Form.PayoutCents >= result.Form.PayoutCents {
+				if form.PayoutCents >= result.Form.PayoutCents {
 					aboveCount++
 				}
 			}

@@ -178,8 +178,10 @@ type Tally struct {
 	// The JSON of the claim.HistoryContext that the attempt pins; empty for an original claim.
 	HistoryContext []byte `protobuf:"bytes,15,opt,name=history_context,json=historyContext,proto3" json:"history_context,omitempty"`
 	// The submitter; absent once there is a record.
-	ClientKey     []byte `protobuf:"bytes,20,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
-	TokenName     string `protobuf:"bytes,21,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	ClientKey []byte `protobuf:"bytes,20,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	TokenName string `protobuf:"bytes,21,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
+	// The size of the claim, while the tally is open.
+	ClaimBytes    uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *Tally) GetTokenName() string {
 		return x.TokenName
 	}
 	return ""
+}
+
+func (x *Tally) GetClaimBytes() uint32 {
+	if x != nil {
+		return x.ClaimBytes
+	}
+	return 0
 }
 
 // ItemLocation addresses a payload item in the archive.
@@ -846,7 +855,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x06report\x18\f \x01(\v2\x12.quorate.v1.ReportR\x06report\x12!\n" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
 	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
-	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xe4\x05\n" +
+	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x85\x06\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -868,7 +877,9 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"client_key\x18\x14 \x01(\fR\tclientKey\x12\x1d\n" +
 	"\n" +
-	"token_name\x18\x15 \x01(\tR\ttokenNameB\x0f\n" +
+	"token_name\x18\x15 \x01(\tR\ttokenName\x12\x1f\n" +
+	"\vclaim_bytes\x18\x16 \x01(\rR\n" +
+	"claimBytesB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -121,4 +122,50 @@ func TestMuteEvaluatorNeverReturns(t *testing.T) {
 	})
 	group.Wait()
 	require.False(t, hasReturned)
+}
+
+func TestLateAndRushChooseTheTimeOfTheirVotes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		form, _, reference := newFixture(t, "adversaries: [{replicas: [3], behavior: late}]").requestForm(3, 0)
+		require.Equal(t, reference, form)
+		require.Equal(t, 18*time.Second, time.Since(start).Round(time.Second))
+
+		f := newFixture(t, "adversaries: [{replicas: [3], behavior: rush}]")
+		evaluator := liar.WrapEvaluator(nil, "rush", 3, f.scenario, f.sampler, func() time.Duration { return 0 })
+		abstentionCount := 0
+		for index := range uint64(100) {
+			attempt := &voter.Attempt{Ordinal: 1, Claim: simmodel.GenerateClaim(1, index, 0), Policy: checker.GetDefaultPolicy()}
+			if evaluator.EvaluateAttempt(t.Context(), attempt).Form.Verdict == claim.NoVerdict {
+				abstentionCount++
+			}
+		}
+		require.InDelta(t, 50, abstentionCount, 20)
+		require.Equal(t, 18*time.Second, time.Since(start).Round(time.Second))
+	})
+}
+
+// Four honest replicas are wrong, two of one family are right, and three abstain.
+func TestColludersJoinAnErrorThatOnlyARevoteCommits(t *testing.T) {
+	familyIndexes := liar.ListFamilyIndexes(scenario.GetDefault())
+	rule, err := decision.NewRule(familyIndexes)
+	require.NoError(t, err)
+	facts, policy := simmodel.GenerateClaim(1, 0, 0).GetFacts(), checker.GetDefaultPolicy()
+	reference := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}
+	wrong := claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
+	for _, secondForm := range []claim.Form{reference, wrong} {
+		observation := &liar.Observation{
+			Facts: &facts, Policy: policy, Reference: reference, Families: decision.GroupFamilies(familyIndexes), Liars: 0b1111 << 9,
+			Forms: append([]claim.Form{wrong, wrong, wrong, wrong, reference, reference}, make([]claim.Form, 7)...),
+			Decide: func(forms []claim.Form) decision.Result {
+				var ballots []decision.Ballot
+				for _, form := range forms {
+					ballots = append(ballots, decision.Ballot{Cast: true, Form: form})
+				}
+				return liar.PredictOutcome(rule, ballots, policy, &facts, func(int) claim.Form { return secondForm })
+			},
+		}
+		liar.FindStrategy("collude")(observation)
+		require.Equal(t, secondForm, observation.Forms[12])
+	}
 }

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// Both groups span all four families.
+var nineReplicas, fourReplicas = []int{1, 2, 3, 5, 6, 8, 9, 11, 12}, []int{0, 4, 7, 10}
+
+const fourReplicasMask = 1<<0 | 1<<4 | 1<<7 | 1<<10
+
+func (f *fixture) executeReports(authors []int, report *wire.Report) Effects {
+	return f.executeRound(authors, encodeReportItem(report))
+}
+
+// restartFromSnapshot continues on a ledger that has only the encoded state.
+func (f *fixture) restartFromSnapshot() {
+	_, err := f.SaveSnapshot(nil)
+	require.NoError(f.t, err)
+	f.restartLedger()
+}
+
+func TestDecisionWaitsForAQuorumOfWindowReports(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeReports(listRange(0, replicaCount), &wire.Report{WindowWatermark: 1 << 60})
+	subject := f.admitClaim("A", 1)
+	f.executeRound(nineReplicas, encodeVote(subject, approval))
+	f.round += 100_000
+	f.executeReports(nineReplicas[:8], &wire.Report{WindowWatermark: 1, UnreachableMask: fourReplicasMask})
+	require.Zero(t, f.GetLogSize(), "neither rounds, nor eight reports, nor a report before the admission end the wait")
+
+	f.restartFromSnapshot()
+	f.executeReports(nineReplicas[:8], &wire.Report{})
+	require.Equal(t, []claim.Digest{subject}, f.executeReports(nineReplicas[8:], &wire.Report{WindowWatermark: 1}).Decided)
+	require.Equal(t, nineReplicas, f.verifyAudit(0).Result.Decision.Supporters)
+	require.True(t, f.NeedsVote(subject, 0), "calibration still takes the late votes")
+}
+
+func TestAbstentionsDoNotEndTheWaitForSlowReplicas(t *testing.T) {
+	f := newFixture(t, Options{})
+	slow, hopeless := f.admitClaim("A", 1), f.admitClaim("B", 1)
+	f.executeRound(nineReplicas[:4], encodeVote(slow, abstention), encodeVote(hopeless, approval))
+	f.executeRound(nineReplicas[4:], encodeVote(slow, approval), encodeVote(hopeless, abstention))
+	require.Equal(t, []claim.Digest{hopeless}, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 2}).Decided)
+	f.executeRound(fourReplicas, encodeVote(slow, approval))
+	require.Equal(t, claim.SemanticCommit, f.verifyAudit(1).Result.Decision.Outcome)
+}
+
+func TestUnreachableReplicasDelayOnlyWeakerOutcomes(t *testing.T) {
+	for name, finalReport := range map[string]*wire.Report{
+		"window": {UnreachableMask: fourReplicasMask, WindowWatermark: 2},
+		"absent": {UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask},
+	} {
+		f := newFixture(t, Options{})
+		unanimous, split := f.admitClaim("A", 1), f.admitClaim("B", 1)
+		f.executeRound(nineReplicas[:4], encodeVote(unanimous, approval), encodeVote(split, denial))
+		f.executeRound(nineReplicas[4:], encodeVote(unanimous, approval), encodeVote(split, approval))
+		require.Equal(t, []claim.Digest{unanimous}, f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask}).Closed, name)
+		require.Equal(t, record.FaultBudget{Limit: 4, Unresponsive: 4}, f.GetStatus().FaultBudget, name)
+		require.Equal(t, []claim.Digest{split}, f.executeReports(nineReplicas, finalReport).Closed, name)
+		require.Equal(t, claim.SplitVerdict, f.verifyAudit(1).Result.Decision.AbortReason, name)
+
+		f.executeReports(nineReplicas[:1], &wire.Report{})
+		require.Empty(t, f.listUnresponsive(), name)
+		require.Empty(t, f.executeRound(nineReplicas, encodeVote(f.admitClaim("C", 1), approval)).Decided, name)
+	}
+}
+
+func TestStatusShowsTheNewestReport(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.round = 5
+	f.executeReports([]int{1}, &wire.Report{ModelUnavailable: true, SoftwareVersion: "v2\xff" + strings.Repeat("0", 1000), MaxRulesVersion: 2})
+	f.executeReports([]int{2}, &wire.Report{CertificationStalled: true})
+	f.executeCommit(f.signDraft(block.Draft{Round: 4, Author: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
+	f.restartFromSnapshot()
+	status := f.GetStatus()
+	require.Equal(t, record.FaultBudget{Limit: 4, Stalled: 1, Unavailable: 1, Remaining: 2}, status.FaultBudget)
+	require.Equal(t, "v2"+strings.Repeat("0", MaxSoftwareVersionBytes-3), status.Replicas[1].Version)
+}
+
+func TestWeakerOutcomesExplainThemselves(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeCommand(record.AdminCommand{
+		Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":[]`, `"tiers":[{"above_cents":300000,"supporters":13}]`),
+	})
+	smallApproval := claim.Form{Verdict: claim.Approve, PayoutCents: 100_000, ReasonCodes: approval.ReasonCodes}
+	forms := map[byte]claim.Form{'A': approval, 'a': smallApproval, 'D': denial, 'd': {Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}}
+	for ballots, expected := range map[string]claim.Explanation{
+		"AAAAAAAAAAAA-": {
+			Obstacle: claim.MissedTier, LargestAgreement: 12, Approvals: 12, Missing: 1, Tier: &claim.TierRequirement{AboveCents: 300_000, Supporters: 13},
+		},
+		"DDDDDDDDDdddd": {
+			Obstacle: claim.RivalAnswer, LargestAgreement: 9, Denials: 13,
+			DenialCodes: []claim.VoteCount{{Name: "SUSPECTED_FRAUD", Count: 9}, {Name: "EXCLUDED_PERIL", Count: 4}},
+		},
+		"aaaaaaaaaDDDD": {
+			Obstacle: claim.RivalAnswer, Disagreement: true, LargestAgreement: 9, Approvals: 9, Denials: 4,
+			DenialCodes: []claim.VoteCount{{Name: "SUSPECTED_FRAUD", Count: 4}},
+		},
+		"aaxxxxxxxxxx-": {
+			Obstacle: claim.BelowThreshold, LargestAgreement: 2, Approvals: 2, Abstentions: 10, Missing: 1,
+			AbstentionReasons: []claim.VoteCount{{Name: "failed_check", Count: 10}},
+			FailedRules:       []claim.RuleFailure{{Rule: "ratio", Error: strings.Repeat("e", 256), Count: 10}},
+		},
+	} {
+		subject := f.admitClaim(ballots, 1)
+		for replica := range replicaCount {
+			vote := newVote(subject, forms[ballots[replica]])
+			if ballots[replica] == 'x' {
+				vote.AbstentionReason, vote.FailedRule, vote.FailedRuleError = "failed_check", "ratio\xff", strings.Repeat("e", 1000)
+			}
+			if ballots[replica] != '-' {
+				f.executeRound([]int{replica}, encodeVoteItem(vote))
+			}
+		}
+		f.restartFromSnapshot()
+		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+		expected.Threshold = 9
+		require.Equal(t, &expected, f.verifyAudit(f.GetLogSize()-1).Result.Decision.Explanation, ballots)
+	}
+}

@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestWastedTimeIsBoundedPerAuthor(t *testing.T) {
+	f := newFixture(t, Options{})
+	limits := f.GetRules()
+	replayMicroseconds := limits.Ledger.SignatureMicroseconds + limits.Ledger.SubmissionMicroseconds
+	replayed := encodeBatch(f.signBatch(clientKey, f.newSubmission(newClaim("A", 1))))
+	subject := f.executeCommit(f.signBlock(0, replayed)).Admitted[0].Subject
+
+	var blocks []*block.Block
+	for range 64 {
+		f.round++
+		blocks = append(blocks, f.signBlock(1, slices.Repeat([][]byte{replayed}, 50)...))
+	}
+	effects := f.executeCommit(append(blocks, f.signBlock(1, encodeVote(subject, approval)))...)
+	require.NotEmpty(t, effects.Receipts)
+	require.LessOrEqual(t, uint64(len(effects.Receipts)), limits.Voting.MaxWastedMicroseconds/replayMicroseconds+1)
+	require.False(t, f.NeedsVote(subject, 1), "the votes of the author still count")
+
+	effects = f.executeCommit(blocks...)
+	require.NotEmpty(t, effects.Receipts)
+	require.LessOrEqual(t, uint64(len(effects.Receipts)), limits.Voting.WastedMicrosecondsPerCommit/replayMicroseconds+1)
+	require.Len(t, f.executeRound([]int{2}, slices.Repeat([][]byte{replayed}, 100)...).Receipts, 100, "another author has its own budget")
+}
+
+func TestAdmissionsAreNotWaste(t *testing.T) {
+	f := newFixture(t, Options{})
+	var submissions []*wire.Submission
+	for index := range 100 {
+		submissions = append(submissions, f.newSubmission(newClaim(fmt.Sprint("A", index), 1)))
+	}
+	require.Len(t, f.executeSubmissions(submissions...).Admitted, 100)
+	require.Zero(t, f.state.Replicas[0].WastedMicroseconds)
+}
