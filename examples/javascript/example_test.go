@@ -40,10 +40,42 @@ func replaceReplicaKey(t *testing.T, running *testcluster.Cluster, committee int
 	require.NoError(t, err)
 }
 
-func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
+func skipWithoutNode(t *testing.T) {
 	if _, err := exec.LookPath("node"); err != nil {
 		t.Skip("node is not on PATH")
 	}
+}
+
+// runScript returns the output of script, which finds the exports of verify.mjs in the variable example.
+func runScript(t *testing.T, script string) string {
+	skipWithoutNode(t)
+	const imports = `import * as example from "./verify.mjs"; import { readFileSync } from "node:fs";`
+	output, err := exec.CommandContext(t.Context(), "node", "--input-type=module", "--eval", imports+script).CombinedOutput()
+	require.NoError(t, err, string(output))
+	return string(output)
+}
+
+func TestExampleVerifiesFormat1Certificates(t *testing.T) {
+	const directory = "../../internal/migration/compatibility/testdata/v1-loaded/"
+	results, err := os.ReadFile(directory + "results.jsonl")
+	require.NoError(t, err)
+	require.Equal(t, strings.Repeat("decision\n", bytes.Count(results, []byte("\n"))), runScript(t, `
+		const readText = (name) => readFileSync("`+directory+`" + name, "utf8");
+		const cluster = JSON.parse(readText("deployment/cluster.json"));
+		for (const line of readText("results.jsonl").trim().split("\n")) console.log(example.verifyCertificate(cluster, JSON.parse(line).certificate).kind);`))
+}
+
+func TestExampleHashesDeclaredFacts(t *testing.T) {
+	subject := testcluster.NewClaim(0)
+	var err error
+	subject.DeclaredFacts, err = claim.ParseDeclaredFacts([]byte(`{"zone": "Zürich \"1\"", "age": 7, "items": [{"name": "door", "is_new": false}]}`))
+	require.NoError(t, err)
+	facts := subject.GetFacts()
+	require.Equal(t, facts.ComputeDigest().String()+"\n", runScript(t, `console.log(example.computeClaimDigest(`+string(subject.Encode())+`))`))
+}
+
+func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
+	skipWithoutNode(t)
 	running := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})
 	gateway := api.NewClient(running.GatewayURL, running.Token)
 	runExample := func(gatewayURL string) (string, error) {

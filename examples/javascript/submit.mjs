@@ -7,8 +7,9 @@ import { computeClaimDigest, verifyCertificate } from "./verify.mjs";
 
 const [clusterPath, claimPath] = process.argv.slice(2);
 if (!claimPath) throw new Error("usage: node submit.mjs CLUSTER_JSON CLAIM_JSON");
-const cluster = JSON.parse(readFileSync(clusterPath, "utf8"));
-const claimText = new TextDecoder().decode(readFileSync(claimPath)); // TextDecoder drops a byte-order mark.
+// TextDecoder drops a byte-order mark.
+const [clusterText, claimText] = [clusterPath, claimPath].map((path) => new TextDecoder().decode(readFileSync(path)));
+const cluster = JSON.parse(clusterText);
 
 const response = await fetch(`${process.env.QUORATE_GATEWAY ?? "http://127.0.0.1:8480"}/v1/claims`, {
   method: "POST",

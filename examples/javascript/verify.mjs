@@ -86,12 +86,23 @@ const computeRoot = (record, index, treeSize, proof) => {
  * Returns the claim_digest that a decision on claim has.
  * @type {(claim: any) => string}
  */
-export const computeClaimDigest = ({ claim_id, attempt, loss_date, claimed_cents, coverage, narrative }) => {
+export const computeClaimDigest = ({ claim_id, attempt, loss_date, claimed_cents, coverage, narrative, facts }) => {
   /** @type {(value: number | string) => Buffer} */
   const encodeField = (value) => typeof value === "string"
     ? Buffer.concat([encodeField(Buffer.byteLength(value)), Buffer.from(value)])
     : Buffer.from(value.toString(16).padStart(16, "0"), "hex");
   const fields = [claim_id, attempt ?? 1, loss_date, claimed_cents,
     coverage.type, coverage.limit_cents, coverage.deductible_cents, coverage.effective_from, coverage.effective_to];
-  return computeHash(Buffer.from("quorate/claim/v1\0"), ...fields.map(encodeField), computeHash(Buffer.from(narrative))).toString("hex");
+  const encodedFacts = Object.keys(facts ?? {}).length > 0 ? [encodeField(formatCanonicalJSON(facts))] : [];
+  return computeHash(Buffer.from("quorate/claim/v1\0"), ...fields.map(encodeField), computeHash(Buffer.from(narrative)), ...encodedFacts).toString("hex");
+};
+
+/**
+ * Returns value as RFC 8785 JSON, whose members are sorted by name.
+ * @type {(value: any) => string}
+ */
+const formatCanonicalJSON = (value) => {
+  if (Array.isArray(value)) return `[${value.map(formatCanonicalJSON)}]`;
+  if (value === null || typeof value !== "object") return JSON.stringify(value);
+  return `{${Object.keys(value).sort().map((name) => `${JSON.stringify(name)}:${formatCanonicalJSON(value[name])}`)}}`;
 };

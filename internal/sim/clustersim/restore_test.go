@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/record"
 )
 
 var restoreSeedCount = flag.Uint64("restore-seeds", 18, "number of random restores of the whole cluster")
@@ -325,6 +326,62 @@ func TestNewestDiskIsVoidAfterAcceptedLosses(t *testing.T) {
 		r.wipeMachine(r.machines[3], 0)
 		r.decideClaims(1)
 		require.False(t, r.isForked)
+	})
+}
+
+func TestShownCheckpointKeepsRestoredReplicasFromSigning(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.runFor(time.Minute)
+		r.decideClaims(3)
+
+		// Replicas that are already running still decide a claim, but do not certify it.
+		r.restoreDisks(old, nil)
+		r.waitForAll(isReady)
+		r.isGatewayRunning = true
+		r.runFor(200 * time.Millisecond)
+		r.submitClaim()
+		r.requireHalt()
+		require.EqualValues(t, 2, r.machines[0].process.GetLedger().GetLogSize())
+		require.False(t, r.isForked)
+
+		// Replicas that are starting sign no block, so the newest disk can still join them.
+		r.restoreDisks(make([]*memstore.Store, 4), map[int]time.Duration{3: time.Second})
+		r.requireHalt()
+		require.Zero(t, r.countMachines(func(m *machine) bool { return m.process.GetRound() > 0 }))
+	})
+}
+
+func TestConflictOutlastsARestart(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		r.restoreDisks(make([]*memstore.Store, 4), nil)
+		r.runUnderLoad(10 * time.Second)
+		r.exchangeHistory(&wire.HistoryReport{Checkpoints: [][]byte{r.witnessed.Note}})
+		r.requireHalt()
+		r.restoreDisks(r.backUpDisks(), nil)
+		r.requireHalt()
+		conflict, _ := errors.AsType[*replica.Conflict](r.machines[0].process.GetLogProblem())
+		require.Equal(t, string(r.witnessed.Note), conflict.CertifiedCheckpoint)
+	})
+}
+
+func TestReplicaWithoutCertificatesCountsAgainstTheFaultBudget(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		r.network.intercept = func(receiver *machine, content *wire.PeerMessage, _ func()) bool {
+			return receiver.index == 3 && (content.GetCheckpointSignature() != nil || content.GetCertifiedCheckpoint() != nil)
+		}
+		r.runUnderLoad(10 * time.Second)
+		require.False(t, r.machines[3].process.IsReady())
+		require.Equal(t, record.FaultBudget{Limit: 1, Stalled: 1}, r.machines[0].process.GetStatus().FaultBudget)
+		r.network.intercept = nil
+		r.decideClaims(2)
+		require.Equal(t, 1, r.machines[0].process.GetStatus().FaultBudget.Remaining)
 	})
 }
 
