@@ -73,3 +73,18 @@ func TestRulesReadTheHistoryContext(t *testing.T) {
 	require.Equal(t, &RuleError{Rule: "custom"}, policy.Check(facts, form))
 	require.NotEqual(t, subject, facts.ComputeSubject(policy.GetDigest()), "another context must not turn a vote into evidence")
 }
+
+func TestDefaultPolicyRefusesAnAmendmentOfAnotherLoss(t *testing.T) {
+	for _, changeLoss := range []func(*claim.Facts){
+		func(facts *claim.Facts) { facts.Coverage.Type = "home" },
+		func(facts *claim.Facts) { facts.LossDate = "2027-01-04" },
+	} {
+		facts, form := newFacts(), newForm(claim.Approve, 1000, "COVERED_LOSS")
+		facts.ID, facts.History.Original = facts.ID+"~1", facts.GetSummary()
+		facts.ClaimedCents *= 2
+		require.NoError(t, GetDefaultPolicy().Check(facts, form))
+		changeLoss(facts)
+		require.Equal(t, &RuleError{Rule: "amendment_keeps_the_loss"}, GetDefaultPolicy().Check(facts, form))
+		require.NoError(t, GetDefaultPolicy().CheckVerdict(facts, claim.Deny))
+	}
+}

@@ -104,6 +104,8 @@ func alterValue(value any) any {
 		return !typed
 	case float64:
 		return typed + 1
+	case map[string]any:
+		return map[string]any{}
 	case string:
 		if strings.HasPrefix(typed, "a") {
 			return "b" + typed[1:]

@@ -247,7 +247,7 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "gateway")
 	_, err = f.session.AddClientKey(f.ctx, f.Config.ClientKeys[0].Name, directory, nil)
 	require.ErrorContains(t, err, "already named")
-	require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "branch", directory)), nil)
+	require.True(t, f.requireChanged(f.session.AddClientKey(f.ctx, "branch", directory, nil)))
 	branchClient, err := client.Open(directory, client.Options{})
 	require.NoError(t, err)
 	defer branchClient.Close()
