@@ -17,7 +17,7 @@ const nextRulesVersion = rules.LatestVersion + 1
 var startTime = time.Date(2027, 1, 4, 0, 0, 0, 0, time.UTC)
 
 func encodeClockReport(clock time.Time, maxRulesVersion uint32) []byte {
-	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{UnixMilliseconds: clock.UnixMilli(), MaxRulesVersion: maxRulesVersion}}})
+	return encodeReportItem(&wire.Report{UnixMilliseconds: clock.UnixMilli(), MaxRulesVersion: maxRulesVersion})
 }
 
 func (f *fixture) reportClocks(authors []int, clock time.Time) {

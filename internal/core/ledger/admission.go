@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"strings"
@@ -87,13 +88,14 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	}
 	submitted.History = facts.History
 	opened := newTally(&wire.Tally{
-		AdmissionIndex: e.state.AdmissionCount, ClaimLocation: source.location, SubmissionIndex: source.index,
+		AdmissionIndex: e.state.AdmissionCount, ClaimLocation: source.location, SubmissionIndex: source.index, ClaimBytes: uint32(len(source.Claim)),
 		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(source.TokenName),
 	}, facts, e.policy)
 	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
 	opened.HistoryHead = head[:]
 	opened.isFirstInHistory = state.AdmittedCount == 0
 	e.state.AdmissionCount++
+	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
 	e.addTally(opened)
 	e.effects.Admitted = append(e.effects.Admitted, opened.buildAttempt(submitted))
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, nil
@@ -133,12 +135,18 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 		if err := l.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || l.openTallies.Len() < l.options.MaxOpenTallies {
+		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || !l.isFull() {
 			return refusal
 		}
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
 	}
 	return &receipt
+}
+
+// isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals.
+func (l *Ledger) isFull() bool {
+	return l.openTallies.Len() >= l.options.MaxOpenTallies ||
+		l.state.OpenClaimBytes >= cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
 }
 
 // checkPredecessor returns nil if the client signed with the current head of the history, and knew a

@@ -145,13 +145,18 @@ func TestWrongCommittee(t *testing.T) {
 }
 
 func TestLedgerFull(t *testing.T) {
-	f := newFixture(t, Options{MaxOpenTallies: 2})
-	subject := f.admitClaim("A", 1)
-	f.admitClaim("B", 1)
-	require.Equal(t, "LEDGER_FULL", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("C", 1)))))
-	require.Equal(t, "DUPLICATE", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("B", 1)))))
-	f.executeRound(listRange(0, replicaCount), encodeVote(subject, approval))
-	f.admitClaim("C", 1)
+	claimBytes := uint64(len(newClaim("A", 1).Encode()))
+	for _, options := range []Options{{MaxOpenTallies: 2}, {MaxOpenClaimBytes: 2 * claimBytes}} {
+		options.SnapshotInterval = 1
+		f := newFixture(t, options)
+		subject := f.admitClaim("A", 1)
+		f.admitClaim("B", 1)
+		f.restartLedger()
+		require.Equal(t, "LEDGER_FULL", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("C", 1)))))
+		require.Equal(t, "DUPLICATE", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("B", 1)))))
+		f.executeRound(listRange(0, replicaCount), encodeVote(subject, approval))
+		f.admitClaim("C", 1)
+	}
 }
 
 func TestWithheldAmendmentIsRefusedAfterALaterOne(t *testing.T) {

@@ -39,7 +39,8 @@ func (l *Ledger) writeArchiveEntry(index uint64, encoded []byte, entry *wire.Arc
 // archiveTally reduces a closed tally, in place, to the locations of its claim and votes.
 func (l *Ledger) archiveTally(closed *tally) {
 	closed.Votes = l.voteBuffer.convertLocations(closed.votes)
-	closed.Facts, closed.PolicyDigest = nil, nil
+	l.state.OpenClaimBytes -= uint64(closed.ClaimBytes)
+	closed.Facts, closed.PolicyDigest, closed.ClaimBytes = nil, nil, 0
 	l.appendTallyEntry(closed.Tally)
 }
 

@@ -11,9 +11,6 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// maxResolutionBytes allows a note of the maximum length in which every byte is escaped.
-const maxResolutionBytes = 8 * record.MaxNoteBytes
-
 // resolutionCandidate is a valid request, with the state that it is judged against.
 type resolutionCandidate struct {
 	record.ResolutionRequest
@@ -87,7 +84,7 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 
 func (l *Ledger) parseResolution(submission *wire.Submission) (*resolutionCandidate, *wire.Receipt) {
 	candidate := &resolutionCandidate{policy: l.policy}
-	if len(submission.Resolution) > maxResolutionBytes ||
+	if len(submission.Resolution) > l.GetRules().Ledger.MaxResolutionBytes ||
 		json.Unmarshal(submission.Resolution, &candidate.ResolutionRequest, json.RejectUnknownMembers(true)) != nil {
 		return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, &claim.FieldError{Field: "resolution", Problem: "is malformed"})
 	}

@@ -4,6 +4,11 @@ package rules
 type Ledger struct {
 	// MaxOpenTallies is the number of open tallies at which admission stops.
 	MaxOpenTallies int
+	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
+	// of those claims in memory until its model has answered.
+	MaxOpenClaimBytes uint64
+	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
+	MaxResolutionBytes int
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -23,7 +28,9 @@ type Ledger struct {
 }
 
 var ledgerVersion2 = Ledger{
-	MaxOpenTallies: 200_000,
+	MaxOpenTallies:     200_000,
+	MaxOpenClaimBytes:  384 << 20,
+	MaxResolutionBytes: 32 << 10,
 
 	SnapshotInterval:      600,
 	MaxReplayMicroseconds: 2_000_000,

@@ -5,7 +5,8 @@
 // the replicated state, needs a new version, and the code selects the behavior by that version.
 // A new version takes effect at a certified rules record, once every replica that is not excluded
 // reports that it supports it, or the admin overrides. An attempt keeps the version of its
-// admission. The ledger's golden replay test pins the behavior of each version.
+// admission. The ledger's golden replay test pins the behavior of each version, including the
+// parameters that package calibration and the formats define beside their code.
 //
 // Version 1 has no definition here, because no node executes it. Package verify still checks its documents.
 package rules

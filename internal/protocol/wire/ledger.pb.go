@@ -159,8 +159,10 @@ type LedgerState struct {
 	RetentionHorizonMs int64 `protobuf:"varint,20,opt,name=retention_horizon_ms,json=retentionHorizonMs,proto3" json:"retention_horizon_ms,omitempty"`
 	// The commit that set the horizon.
 	RetentionCommitIndex uint64 `protobuf:"varint,21,opt,name=retention_commit_index,json=retentionCommitIndex,proto3" json:"retention_commit_index,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The sum of claim_bytes over the open tallies.
+	OpenClaimBytes uint64 `protobuf:"varint,22,opt,name=open_claim_bytes,json=openClaimBytes,proto3" json:"open_claim_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -336,6 +338,13 @@ func (x *LedgerState) GetRetentionHorizonMs() int64 {
 func (x *LedgerState) GetRetentionCommitIndex() uint64 {
 	if x != nil {
 		return x.RetentionCommitIndex
+	}
+	return 0
+}
+
+func (x *LedgerState) GetOpenClaimBytes() uint64 {
+	if x != nil {
+		return x.OpenClaimBytes
 	}
 	return 0
 }
@@ -775,7 +784,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xe1\x06\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\x8b\a\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -799,7 +808,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x0fpolicy_log_size\x18\x12 \x01(\x04R\rpolicyLogSize\x12&\n" +
 	"\x0farchive_time_ms\x18\x13 \x01(\x03R\rarchiveTimeMs\x120\n" +
 	"\x14retention_horizon_ms\x18\x14 \x01(\x03R\x12retentionHorizonMs\x124\n" +
-	"\x16retention_commit_index\x18\x15 \x01(\x04R\x14retentionCommitIndex\"E\n" +
+	"\x16retention_commit_index\x18\x15 \x01(\x04R\x14retentionCommitIndex\x12(\n" +
+	"\x10open_claim_bytes\x18\x16 \x01(\x04R\x0eopenClaimBytes\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

@@ -189,6 +189,9 @@ func (this *LedgerState) EqualVT(that *LedgerState) bool {
 	if this.RetentionCommitIndex != that.RetentionCommitIndex {
 		return false
 	}
+	if this.OpenClaimBytes != that.OpenClaimBytes {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -524,6 +527,13 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OpenClaimBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenClaimBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.RetentionCommitIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionCommitIndex))
@@ -1173,6 +1183,9 @@ func (m *LedgerState) SizeVT() (n int) {
 	}
 	if m.RetentionCommitIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionCommitIndex))
+	}
+	if m.OpenClaimBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenClaimBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2208,6 +2221,25 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionCommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenClaimBytes", wireType)
+			}
+			m.OpenClaimBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenClaimBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4097,6 +4129,25 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionCommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OpenClaimBytes", wireType)
+			}
+			m.OpenClaimBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OpenClaimBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

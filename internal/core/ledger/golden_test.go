@@ -1,0 +1,150 @@
+package ledger
+
+import (
+	"bytes"
+	"compress/gzip"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/record"
+)
+
+var updatesGolden = flag.Bool("update", false, "record the golden replay of the latest rules version again; never after its release")
+
+const (
+	goldenSnapshotInterval = 10
+	goldenReplacedReplica  = 12
+)
+
+var goldenReplacementKey = simkeys.DeriveKey("replacement")
+
+// goldenInput is stored, so that later changes to the fixture or the default policy do not change it.
+type goldenInput struct {
+	Config  *cluster.Config
+	Commits [][]goldenBlock
+}
+
+type goldenBlock struct {
+	Author                        int
+	Round, Incarnation, Watermark uint64
+	Items                         [][]byte
+}
+
+// TestGoldenReplay fails if the same commits yield other records, receipts or snapshots than they did
+// when a rules version was released. Such a change, in this module or in a library, needs a new version.
+func TestGoldenReplay(t *testing.T) {
+	for version := uint32(rules.InitialVersion); version <= rules.LatestVersion; version++ {
+		inputPath, expectedPath := fmt.Sprintf("testdata/rules-%d.json.gz", version), fmt.Sprintf("testdata/rules-%d.txt", version)
+		if *updatesGolden && version == rules.LatestVersion {
+			input := recordGoldenInput(t)
+			var compressed bytes.Buffer
+			writer := gzip.NewWriter(&compressed)
+			require.NoError(t, json.MarshalWrite(writer, input))
+			require.NoError(t, writer.Close())
+			require.NoError(t, os.WriteFile(inputPath, compressed.Bytes(), 0o644))
+			require.NoError(t, os.WriteFile(expectedPath, []byte(replayGoldenInput(t, version, input)), 0o644))
+		}
+		compressed, err := os.ReadFile(inputPath)
+		require.NoError(t, err)
+		reader, err := gzip.NewReader(bytes.NewReader(compressed))
+		require.NoError(t, err)
+		var input goldenInput
+		require.NoError(t, json.UnmarshalRead(reader, &input))
+		expected, err := os.ReadFile(expectedPath)
+		require.NoError(t, err)
+		require.Equal(t, string(expected), replayGoldenInput(t, version, input))
+	}
+}
+
+// replayGoldenInput returns the constants of version, and one line for each snapshot.
+func replayGoldenInput(t *testing.T, version uint32, input goldenInput) string {
+	f := newFixture(t, Options{SnapshotInterval: goldenSnapshotInterval})
+	f.config = input.Config
+	f.restartLedger()
+	var transcript strings.Builder
+	fmt.Fprintln(&transcript, strings.ReplaceAll(fmt.Sprintf("%+v", *rules.GetDefinition(version)), " ", "\n"))
+	receipts := sha256.New()
+	for _, commit := range input.Commits {
+		var blocks []*block.Block
+		for _, stored := range commit {
+			blocks = append(blocks, f.signDraft(block.Draft{
+				Author: stored.Author, Round: stored.Round, Incarnation: stored.Incarnation, Watermark: stored.Watermark, Items: stored.Items,
+			}))
+		}
+		effects := f.executeCommit(blocks...)
+		for _, receipt := range effects.Receipts {
+			receipts.Write(wire.Encode(receipt.BatchReceipt))
+		}
+		if effects.EpochEnded {
+			f.keys[goldenReplacedReplica] = goldenReplacementKey
+		}
+		if effects.SnapshotDue {
+			fmt.Fprintf(&transcript, "commit %d: %d records, root %.8x, receipts %.8x, snapshot %.8x\n",
+				f.GetCommitIndex(), f.GetLogSize(), f.GetLogRoot(), receipts.Sum(nil), f.GetSnapshotInfo().Digest)
+		}
+	}
+	return transcript.String()
+}
+
+func recordGoldenInput(t *testing.T) goldenInput {
+	f, all := newFixture(t, Options{SnapshotInterval: goldenSnapshotInterval}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.commitVerdict("verdict")
+	f.decideByHalves("split", 1, approval, denial)
+	f.executeSubmissions(f.newResolution("verdict", 1, overpayment, nil), f.newResolution("verdict", 1, approval, nil))
+	f.executeSubmissions(f.newResolution("verdict~1", 2, denial, newClaim("verdict~1", 1)), f.newSubmission(newClaim("verdict", 2)))
+
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string"}],"tiers":`)})
+	declared := newClaim("declared", 1)
+	declared.DeclaredFacts = `{"currency":"EUR"}`
+	f.executeSubmissions(f.newSubmission(declared))
+	f.executeRandomCommits(1, 140)
+
+	// The first family changes its prompt, and diverges from then on.
+	for index := range 12 {
+		subject := f.admitClaim(fmt.Sprint("drift", index), 1)
+		var drifted wire.Item
+		require.NoError(t, drifted.UnmarshalVT(encodeVote(subject, denial)))
+		drifted.GetVote().PromptVersion = "v2"
+		f.executeRound(all[:4], wire.Encode(&drifted))
+		f.executeRound(all[4:], encodeVote(subject, approval))
+		f.executeWatermarks(all, f.GetAdmissionCount())
+	}
+	f.reportClocks(all, f.GetTime().Add(time.Hour))
+	require.Empty(t, f.setHorizon(f.GetTime()))
+	f.executeCommand(f.newReplacement(goldenReplacedReplica, goldenReplacementKey))
+	f.keys[goldenReplacedReplica] = goldenReplacementKey
+	for index := range goldenSnapshotInterval / 2 {
+		f.decideClaim(fmt.Sprint("epoch", index), 1, approval)
+	}
+
+	kinds := map[string]bool{}
+	for _, entry := range f.listEntries() {
+		kinds[entry.Kind] = true
+	}
+	for _, kind := range []string{record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch} {
+		require.Contains(t, kinds, kind)
+	}
+	input := goldenInput{Config: f.config}
+	for _, blocks := range f.commits {
+		var commit []goldenBlock
+		for _, signed := range blocks {
+			commit = append(commit, goldenBlock{signed.Author, signed.Round, signed.Incarnation, signed.Watermark, signed.Items})
+		}
+		input.Commits = append(input.Commits, commit)
+	}
+	return input
+}
