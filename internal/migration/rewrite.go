@@ -18,6 +18,8 @@ const (
 	keyCertificate = 'M'
 	// keyLargestNote is where a replica of format 2 keeps the largest certified checkpoint.
 	keyLargestNote = 'N'
+	// keyRetained holds the epoch and round before which the replica has no blocks.
+	keyRetained = 'R'
 )
 
 // obsoletePrefixes are the rows of the old DAG, and the old snapshots with their note.
@@ -69,6 +71,8 @@ func (s *source) rewriteStore(note []byte) error {
 		manifest.ImportedLogSize = new(min(s.cut.LogSize, agreed.Size))
 		writeSnapshot(batch, manifest, 0, wire.Encode(placeholder))
 	}
+	// A peer with an empty disk learns from this row that it needs the snapshot.
+	batch.Put([]byte{keyRetained}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, agreed.Epoch), genesisRound+1))
 	batch.Put([]byte{keyCertificate}, note)
 	batch.Put([]byte{keyLargestNote}, note)
 	return errors.Join(batch.Commit(), s.store.Sync())

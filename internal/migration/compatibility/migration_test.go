@@ -25,9 +25,7 @@ func TestMigrationKeepsEverythingThatClientsSaw(t *testing.T) {
 	startNodes(c, 3)
 	c.StopNode(0)
 	c.StopNode(2)
-	startNodes(c, 2)
-	// The replacement of node 3 recorded its address, so this client reaches only the other nodes.
-	startNodes(c, 0)
+	startNodes(c, 0, 2)
 	service, ctx := c.NewClient(), t.Context()
 
 	decided := waitForAdmittedClaims(t, service)
