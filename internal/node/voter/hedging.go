@@ -54,7 +54,7 @@ type hedgeSchedule struct {
 var hedgeSchedules = map[model.Hedging]hedgeSchedule{
 	model.HedgingOff:      {extraCallsPerBallot: 1.5},
 	model.HedgingBalanced: {steps: []hedgeStep{{1.25, 3}, {1.45, 1}, {1.45, 5}, {1.9, 0}}, extraCallsPerBallot: 1.5},
-	model.HedgingFast:     {steps: []hedgeStep{{0.02, 0}, {1, 5}, {1, 4}, {1.1, 2}, {1.1, 1}, {1.1, 0}}, extraCallsPerBallot: 3.5},
+	model.HedgingFast:     {steps: []hedgeStep{{0.02, 0}, {1.05, 5}, {1.1, 4}, {1.18, 2}, {1.18, 1}, {1.18, 0}}, extraCallsPerBallot: 3.5},
 }
 
 // hedgingState decides whether and when extra calls are worth their cost.
@@ -65,12 +65,17 @@ type hedgingState struct {
 	lostRaceCount int
 }
 
-func (h *hedgingState) computeDelay(step hedgeStep) time.Duration {
-	return time.Duration(step.delayFactor * float64(h.latency.median))
+// getTimeUntil returns the time until step is due for a ballot of the given age. Without an
+// estimate of the latency no step is due, and the ballot asks again after the next update.
+func (h *hedgingState) getTimeUntil(step hedgeStep, age time.Duration) time.Duration {
+	if !h.latency.isReliable() {
+		return updateInterval
+	}
+	return time.Duration(step.delayFactor*float64(h.latency.median)) - age
 }
 
 func (h *hedgingState) shouldHedge(subject claim.Digest) bool {
-	return h.latency.isReliable() && (h.lostRaceCount < maxLostRaceCount || subject[0]%gainSamplingInterval == 0)
+	return h.lostRaceCount < maxLostRaceCount || subject[0]%gainSamplingInterval == 0
 }
 
 // addBudget accounts for a new first ballot, which is one of ballotCount in flight.

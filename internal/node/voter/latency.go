@@ -11,7 +11,7 @@ const (
 	// minLatencyStep is the relative change of the estimate per sample. It gives a standard error
 	// of about 4%, and follows a doubling of the latency within about 200 samples.
 	minLatencyStep        = 0.005
-	minLatencySampleCount = 32
+	minLatencySampleCount = 8
 	maxPendingSampleCount = 64
 )
 

@@ -135,7 +135,7 @@ func (r *race) getNextDelay(steps []hedgeStep) time.Duration {
 	// The lower bound prevents a busy loop while timeoutTime stands still just before the deadline.
 	nextDelay := max(r.deadline-e.timeoutTime, updateInterval)
 	if len(steps) > 0 {
-		nextDelay = min(nextDelay, r.startTime+e.hedging.computeDelay(steps[0])-e.now)
+		nextDelay = min(nextDelay, e.hedging.getTimeUntil(steps[0], e.now-r.startTime))
 	}
 	return nextDelay
 }
@@ -145,7 +145,7 @@ func (r *race) startDueHedges(ctx context.Context, steps []hedgeStep) []hedgeSte
 	e := r.evaluator
 	e.lockState()
 	dueCount := 0
-	for dueCount < len(steps) && r.startTime+e.hedging.computeDelay(steps[dueCount]) <= e.now {
+	for dueCount < len(steps) && e.hedging.getTimeUntil(steps[dueCount], e.now-r.startTime) <= 0 {
 		dueCount++
 	}
 	// A hedge would only lengthen a queue at the endpoint. Without a queue, most of the calls that
