@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -49,23 +48,28 @@ func (f *fixture) buildCommits(profile loadProfile, claimCount int) (commits [][
 			next := signing.AdvanceHistoryHead(head, facts.ComputeDigest())
 			head = next[:]
 		}
-		subject := claim.ComputeSubject(facts.ComputeDigest(), 1, f.GetPolicy().GetDigest())
-		for replica := range replicaCount {
-			form := approval
-			form.PayoutCents += int64(replica)
-			votes := &items[commit+1+random.IntN(profile.openCommitCount)][replica]
-			*votes = append(*votes, encodeVote(subject, form))
-		}
 	}
+	// The subject of an amendment depends on what is owed at its admission, so another ledger supplies it.
+	source := newFixture(f.t, Options{})
 	for commit := range items {
 		if submissions[commit] != nil {
 			items[commit][0] = append(items[commit][0], encodeBatch(f.signBatch(clientKey, submissions[commit]...)))
 		}
 		var blocks []*block.Block
 		for author, payload := range items[commit] {
-			blocks = append(blocks, f.signDraft(block.Draft{Round: uint64(commit + 1), Author: author, Items: payload}))
+			blocks = append(blocks, f.signDraft(block.Draft{Round: uint64(commit + 1), Author: author, Items: append(payload, encodeReportItem(&wire.Report{}))}))
 		}
 		commits = append(commits, blocks)
+		effects, err := source.Execute(blocks)
+		require.NoError(f.t, err)
+		for _, attempt := range effects.Admitted {
+			for replica := range replicaCount {
+				form := approval
+				form.PayoutCents += int64(replica)
+				votes := &items[commit+1+random.IntN(profile.openCommitCount)][replica]
+				*votes = append(*votes, encodeVote(attempt.Subject, form))
+			}
+		}
 	}
 	return commits
 }
