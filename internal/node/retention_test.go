@@ -38,16 +38,16 @@ func TestReplacedDiskIsRefilledOnlyBackToTheRetentionHorizon(t *testing.T) {
 	c.waitForMoreResults()
 	retainedIndex := c.countResults() - 1
 
-	c.StopNode(0)
-	c.WipeNode(0)
+	c.StopNode(1)
+	c.WipeNode(1)
 	for range 8 {
 		c.waitForMoreResults()
 	}
 	c.stopLoad()
-	c.StartNode(0)
-	c.WaitUntilNodeReady(0)
-	require.Positive(t, c.readMetric(0, "quorate_state_transfers_total"))
-	require.Eventually(t, func() bool { return c.readMetric(0, "quorate_archive_incomplete") == 0 }, runbookTimeout, 10*time.Millisecond)
+	c.StartNode(1)
+	c.WaitUntilNodeReady(1)
+	require.Positive(t, c.readMetric(1, "quorate_state_transfers_total"))
+	require.Eventually(t, func() bool { return c.readMetric(1, "quorate_archive_incomplete") == 0 }, runbookTimeout, 10*time.Millisecond)
 	retained := c.results[retainedIndex]
 	bundle, err := c.client.GetAudit(c.ctx, retained.Decision.ClaimID)
 	require.NoError(t, err)
