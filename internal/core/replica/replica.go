@@ -93,11 +93,13 @@ type Replica struct {
 
 	ordering
 	history
-	voting       votingState
-	certifier    certifier
-	transfer     *transfer
-	archiveFetch fetcher
-	snapshots    []retainedSnapshot
+	voting    votingState
+	certifier certifier
+	transfer  *transfer
+	// hasUnextendableLog is set once a transfer has found that the log is no prefix of its target.
+	hasUnextendableLog bool
+	archiveFetch       fetcher
+	snapshots          []retainedSnapshot
 
 	now        time.Duration
 	nextTick   time.Duration

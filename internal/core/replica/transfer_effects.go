@@ -8,8 +8,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// startTransfer also works in a halted replica, because a loss acceptance needs a quorum on one log.
 func (r *Replica) startTransfer() {
-	if r.guard.conflict == nil {
+	if !r.hasUnextendableLog {
 		r.transfer = &transfer{faultLimit: r.GetMembership().GetFaultLimit(), fetch: fetcher{peer: r.self}, offerTimes: map[int]time.Duration{}}
 		r.requestSnapshotOffers()
 	}
@@ -31,7 +32,7 @@ func (r *Replica) isAhead(snapshot checkpoint.Checkpoint) bool {
 // handleTransferResponse passes a peer's response to the running transfer, if there is one.
 func (r *Replica) handleTransferResponse(peer int, response *wire.PeerMessage) {
 	t := r.transfer
-	if t == nil || r.guard.conflict != nil {
+	if t == nil {
 		return
 	}
 	switch content := response.GetKind().(type) {
@@ -76,7 +77,7 @@ func (r *Replica) advanceTransfer() {
 		target = t.target
 	}
 	switch {
-	case r.isCaughtUp() && !r.isBeforeGeneration() || r.guard.conflict != nil:
+	case r.isCaughtUp() && !r.isBeforeGeneration() || r.hasUnextendableLog:
 		// A peer still had the blocks, or the log can no longer be extended.
 		r.transfer = nil
 	case target.Note == nil:
@@ -114,9 +115,10 @@ func (r *Replica) importRecords(verified *merklelog.Range) {
 // checkTransferRoot halts the replica unless its log has expectedRoot, and so is a prefix of the target's.
 func (r *Replica) checkTransferRoot(expectedRoot [32]byte) bool {
 	if r.ledger.GetLogRoot() != expectedRoot {
+		r.hasUnextendableLog = true
 		r.haltOnConflict(newCheckpointConflict(r.buildCheckpoint(), r.transfer.target))
 	}
-	return r.guard.conflict == nil
+	return !r.hasUnextendableLog
 }
 
 // leaveConsensus precedes any change to the ledger that does not come from a commit.

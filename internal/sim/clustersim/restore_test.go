@@ -265,7 +265,12 @@ func (r *restore) runRandomRestore() (outcome string) {
 		return "continued"
 	}
 
-	r.runUnderLoad(lateStartDelay + 10*time.Second)
+	if r.drawChance(0.3) {
+		// Without load the old disks fork the DAG, but not the log.
+		r.runFor(lateStartDelay + 10*time.Second)
+	} else {
+		r.runUnderLoad(lateStartDelay + 10*time.Second)
+	}
 	require.False(r.t, r.isForked && r.isGatewayRunning, "a quorum has contradicted the checkpoint of a running gateway")
 	r.isGatewayRunning = true
 	r.runFor(15 * time.Second)
@@ -277,6 +282,14 @@ func (r *restore) runRandomRestore() (outcome string) {
 		r.decideClaims(2)
 		require.False(r.t, r.isForked)
 		return "continued after a late holder"
+	}
+	if haltedCount := r.countMachines(isHalted); haltedCount < len(r.machines) {
+		// The replicas that have not halted hold the newest data, so the runbook repeats the restore.
+		require.Greater(r.t, haltedCount, r.getFaultLimit(), r.describeMachines())
+		r.restoreDisks(disks, nil)
+		r.decideClaims(2)
+		require.False(r.t, r.isForked)
+		return "halted and restored again"
 	}
 	r.requireHalt()
 	if outcome = "halted"; r.isForked {
@@ -351,6 +364,30 @@ func TestShownCheckpointKeepsRestoredReplicasFromSigning(t *testing.T) {
 		r.restoreDisks(make([]*memstore.Store, 4), map[int]time.Duration{3: time.Second})
 		r.requireHalt()
 		require.Zero(t, r.countMachines(func(m *machine) bool { return m.process.GetRound() > 0 }))
+	})
+}
+
+// The empty replicas learn of the fork in the middle of their state transfer, and must still finish it.
+func TestEmptyDisksJoinTheChosenSideOfAFork(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 4, func(r *restore) {
+		r.decideClaims(1)
+		r.restoreDisks(make([]*memstore.Store, 4), nil)
+		r.runUnderLoad(40 * time.Second)
+		r.isGatewayRunning = true
+		r.requireHalt()
+		r.network.intercept = func(_ *machine, content *wire.PeerMessage, deliver func()) bool {
+			if content.GetLogResponse() != nil {
+				r.scheduleAfter(700*time.Millisecond, deliver)
+			}
+			return content.GetLogResponse() != nil
+		}
+		r.restoreDisks([]*memstore.Store{r.machines[0].store, nil, nil, nil}, nil)
+		r.runFor(20 * time.Second)
+		for _, m := range r.machines {
+			require.Equal(t, r.machines[0].process.GetLedger().GetCommitIndex(), m.process.GetLedger().GetCommitIndex())
+		}
+		r.acceptLoss(memstore.New())
 	})
 }
 
