@@ -2,6 +2,7 @@ package adversary
 
 import (
 	"crypto/ed25519"
+	"math"
 	"slices"
 	"time"
 
@@ -17,10 +18,12 @@ import (
 //   - It sends its blocks to just enough honest replicas for a certificate, and answers no fetch. The
 //     other f honest replicas must fetch them, so its slots get split support and are decided late.
 //   - It sends them late, so that its peers wait for it whenever it is the leader.
+//   - In each round, it asks the other honest replicas for all rounds that they keep.
 //   - It spends its whole budget, half on bytes and half on signatures that fail their check.
 func newDisrupter(self identity, s *scenario.Scenario) behavior {
 	config := self.getConsensusConfig()
 	omitted := self.listHonestReplicas(s, cluster.ComputeFaultLimit(config.ReplicaCount))
+	flooded := self.listHonestReplicas(s, config.ReplicaCount)[len(omitted):]
 	forged := wrapBatch(&wire.SubmissionBatch{
 		ClientKey: self.Cluster.ClientKeys[0].PublicKey, Submissions: []*wire.Submission{{}}, Signature: ed25519.Sign(self.Key, nil),
 	})
@@ -31,6 +34,11 @@ func newDisrupter(self identity, s *scenario.Scenario) behavior {
 	return behavior{
 		takeItems: repeatItems(time.Second*time.Duration(config.MaxBlockCost)/time.Duration(config.CostPerSecond)*3/4, items...),
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
+			if own := message.GetAcknowledgement(); own != nil && slices.Contains(flooded, peer) {
+				next.Send(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{
+					Epoch: own.Epoch, FirstRound: own.Round - min(own.Round-1, config.GarbageDepth), LastRound: own.Round, MaxBytes: math.MaxUint64,
+				}}})
+			}
 			switch message.GetKind().(type) {
 			case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement:
 				if !slices.Contains(omitted, peer) {

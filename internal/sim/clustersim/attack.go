@@ -18,7 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// An attack ends when it has signed maxForgedBytes or injected maxInjectedCount messages, which
+// An attack ends when it has signed maxForgedBytes or injected or requested maxInjectedCount messages, which
 // bounds the memory and the time of one run.
 const (
 	maxForgedBytes   = 160 << 20
@@ -77,11 +77,20 @@ func (a *attack) startRound() {
 			if rule.Action == actionLoad {
 				a.submitLoad(rule, a.machines[sender].process)
 			}
+			for count := 0; rule.Action == actionFetch && count < rule.Count && a.hasBudget(); count++ {
+				a.injectedCount += (rule.Receivers&^a.byzantine).Count() * max(1, -rule.RoundOffset) * productionReplicaCount
+				request := &wire.SyncRequest{FirstRound: a.getTargetRound(rule), LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
+				a.injectMessage(sender, rule.Receivers&^a.byzantine, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}, 0)
+			}
 			for count := 0; rule.Action == actionForge && count < rule.Count && a.hasBudget(); count++ {
 				a.forgeBlock(ruleIndex, sender)
 			}
 		}
 	}
+}
+
+func (a *attack) getTargetRound(rule *attackRule) uint64 {
+	return uint64(max(int(a.round)+rule.RoundOffset, 2))
 }
 
 func (a *attack) submitLoad(rule *attackRule, p *process) {
@@ -105,7 +114,7 @@ func (a *attack) submitLoad(rule *attackRule, p *process) {
 // slots that may be empty.
 func (a *attack) forgeBlock(ruleIndex, author int) {
 	rule := &a.rules[ruleIndex]
-	round := uint64(max(int(a.round)+rule.RoundOffset, 2))
+	round := a.getTargetRound(rule)
 	parents := a.honestAuthors[round-1]
 	for other := range (allReplicas &^ a.byzantine).All() {
 		if parents.Count() < a.getQuorum() {

@@ -28,7 +28,8 @@ type mutator struct {
 
 func drawPlan(random *rand.Rand) attackPlan {
 	m := &mutator{random: random, plan: attackPlan{Profiles: make([]claimProfile, 1)}}
-	m.plan.Byzantine = m.drawSubset(allReplicas, 4)
+	// Consecutive replicas are consecutive leaders.
+	m.plan.Byzantine = drawElement(random, []replicaset.Set{0b1111, m.drawSubset(allReplicas, 4)})
 	runAll(m.listWorkloadSetters())
 	runAll(m.listProfileSetters(&m.plan.Profiles[0]))
 	for range random.IntN(4) {
@@ -72,7 +73,7 @@ func (m *mutator) applyMutation(donor attackPlan) {
 
 func (m *mutator) addRule() {
 	rule := attackRule{Action: drawElement(m.random, []attackAction{
-		actionDrop, actionDrop, actionDelay, actionDelay, actionHold, actionLoad, actionDrop, actionReplay, actionFalsify, actionIgnore, actionAlter, actionAlter, actionForge, actionForge, actionForge, actionLoad,
+		actionDrop, actionDrop, actionDelay, actionDelay, actionHold, actionFetch, actionLoad, actionDrop, actionReplay, actionFalsify, actionIgnore, actionAlter, actionAlter, actionForge, actionForge, actionForge, actionLoad,
 	})}
 	runAll(m.listRuleSetters(&rule))
 	m.insertRule(rule)
@@ -171,6 +172,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 		actionIgnore:  {setKinds},
 		actionDelay:   {setKinds, setDelay, setDelay},
 		actionHold:    {setKinds, setDelay, setDelay},
+		actionFetch:   {setRoundOffset},
 		actionLoad:    {setLoad, setLoad},
 		actionReplay:  {setKinds, setDelay, setCount},
 		actionFalsify: {setKinds, setSalt},

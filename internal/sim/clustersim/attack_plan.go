@@ -61,6 +61,8 @@ const (
 	// actionForge makes each of Senders sign Count more blocks with the rule's blockEdit, RoundOffset
 	// rounds from the current one, and send them to Receivers after Delay.
 	actionForge attackAction = "forge"
+	// actionFetch asks Receivers Count times for everything from RoundOffset on.
+	actionFetch attackAction = "fetch"
 	// actionLoad keeps the rounds at full speed with the items of the rule's blockEdit, as many as
 	// the budget of Senders allows.
 	actionLoad attackAction = "load"

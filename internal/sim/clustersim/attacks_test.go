@@ -19,7 +19,7 @@ func TestStarvedReplicasStillCount(t *testing.T) {
 		attackRule{Action: actionLoad, blockEdit: blockEdit{PaddingBytes: 1 << 17}},
 		attackRule{Action: actionDrop, Receivers: fourHonest, Kinds: ^getKind("status")},
 	)
-	plan.MaxNetworkDelay, plan.Slow, plan.SlowLatency = 40*time.Millisecond, fourHonest, maxModelLatency
+	plan.MaxNetworkDelay, plan.Slow, plan.SlowLatency = 40*time.Millisecond, fourHonest, answerWindow
 	require.Positive(t, requireOutcome(t, plan, claim.Abort).RelayedForgeryCount)
 }
 

@@ -204,6 +204,9 @@ func (s *simulation) advanceProcess(p *process) {
 	var output replica.Output
 	var err error
 	cost := p.inputCost + s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
+	for _, message := range output.Messages {
+		cost += messageCost + time.Duration(message.Content.SizeVT())*byteCost
+	}
 	p.inputCost, p.machine.cpuTime, p.machine.maxStepTime = 0, p.machine.cpuTime+cost, max(p.machine.maxStepTime, cost)
 	if err != nil {
 		s.handleFailure(p.machine, err)

@@ -13,6 +13,8 @@ import (
 // maxDetectionDelay is the longest that a process takes to notice a silent peer.
 const maxDetectionDelay = 3 * time.Second
 
+const maxMemoBytes = 32 << 20
+
 // link is a direction between two machine IDs.
 type link struct{ sender, receiver int }
 
@@ -30,8 +32,9 @@ type network struct {
 	rewrite func(sender, receiver *machine, content *wire.PeerMessage) *wire.PeerMessage
 	// decoded memoizes Replica.Decode for valid blocks, and blocks memoizes block.Decode. Otherwise
 	// hashing each block at each receiver would dominate the run time.
-	decoded map[encodingKey]replica.Inbound
-	blocks  map[encodingKey]*block.Block
+	decoded   map[encodingKey]replica.Inbound
+	blocks    map[encodingKey]*block.Block
+	memoBytes int
 }
 
 // encodingKey identifies the bytes of an encoded block by their address. They never change once sent.
@@ -55,6 +58,12 @@ func (s *simulation) decodeBlock(content *wire.PeerMessage) *block.Block {
 		return nil
 	}
 	if s.network.blocks[key] == nil {
+		// Each served block is a new copy, which the memos would otherwise keep for the whole run.
+		if s.network.memoBytes += key.length + 1<<10; s.network.memoBytes > maxMemoBytes {
+			clear(s.network.blocks)
+			clear(s.network.decoded)
+			s.network.memoBytes = 0
+		}
 		s.network.blocks[key], _ = block.Decode(content.GetBlock())
 	}
 	return s.network.blocks[key]

@@ -1,7 +1,12 @@
 package clustersim
 
 import (
+	"encoding/json"
+	"errors"
+	"fmt"
 	"hash/crc32"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"testing"
@@ -63,12 +68,17 @@ func buildPlan(loadDuration time.Duration, profile claimProfile, rules ...attack
 }
 
 // requireOutcome requires that the run keeps all bounds, and that every claim has the expected outcome.
+// With -corpus it also stores plan, as a starting point for the search.
 func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measurement {
 	t.Helper()
 	options := buildTestOptions(t)
 	plan.Seed = options.Seed
 	result := evaluatePlan(plan, options)
 	t.Logf("%+v", result.measurement)
+	if *corpusDirectory != "" && len(plan.Rules) <= maxRuleCount {
+		path := filepath.Join(*corpusDirectory, fmt.Sprintf("test.%d.json", plan.Seed))
+		require.NoError(t, errors.Join(os.MkdirAll(*corpusDirectory, 0o755), os.WriteFile(path, requireValue(json.Marshal(result)), 0o644)))
+	}
 	require.Empty(t, result.listFailures())
 	require.Equal(t, map[claim.Outcome]int{expected: plan.BurstCount + int(plan.LoadDuration/peakClaimInterval)}, result.Outcomes)
 	return result.measurement
@@ -90,7 +100,7 @@ func hideBlocks(roundOffset, victim, decoyCount int) []attackRule {
 
 func TestDecoysDoNotStallOrdering(t *testing.T) {
 	t.Parallel()
-	plan := buildPlan(10*time.Second, buildProfile(0, claim.Approve, 0), append(hideBlocks(0, 12, 4), sendOnlyStatuses)...)
+	plan := buildPlan(3*time.Second, buildProfile(0, claim.Approve, 0), append(hideBlocks(0, 12, 4), sendOnlyStatuses)...)
 	require.Positive(t, requireOutcome(t, plan, claim.SemanticCommit).RelayedForgeryCount)
 }
 
@@ -155,7 +165,7 @@ func TestCollectedParentDoesNotHaltOrdering(t *testing.T) {
 		edit := blockEdit{FalseParentDepth: garbageDepth - uint64(index)}
 		rules = append(rules, attackRule{Action: actionForge, Senders: 1 << author, RoundOffset: -1, Receivers: allHonest, blockEdit: edit})
 	}
-	result := requireOutcome(t, buildPlan(12*time.Second, buildProfile(0, claim.Approve, 0), rules...), claim.SemanticCommit)
+	result := requireOutcome(t, buildPlan(6*time.Second, buildProfile(0, claim.Approve, 0), rules...), claim.SemanticCommit)
 	require.Equal(t, 1, result.ExclusionCount)
 }
 

@@ -21,12 +21,13 @@ import (
 // maxPlansPerObjective bounds the corpus, and so the time that resuming takes.
 const maxPlansPerObjective = 24
 
-// objectives are the quantities that the search maximizes. The admission delay, the traffic and the
+// objectives are the quantities that the search maximizes. The admission delay and spread, the traffic and the
 // CPU time have no bound of their own, but they rise before a bound is exceeded.
 var objectives = map[string]func(planResult) float64{
 	"wait":      func(r planResult) float64 { return (r.MaxWait - r.NetworkAllowance).Seconds() },
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
+	"spread":    func(r planResult) float64 { return r.MaxAdmissionSpread.Seconds() },
 	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches)) },
 	"traffic":   func(r planResult) float64 { return float64(r.MaxSentBytes) / r.Duration.Seconds() },
 	"cpu":       func(r planResult) float64 { return r.MaxCPUTime.Seconds() / r.Duration.Seconds() },
@@ -160,7 +161,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "wait", "pause", "pause", "admission", "admission", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "wait", "wait", "pause", "pause", "admission", "spread", "spread", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)

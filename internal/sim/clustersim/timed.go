@@ -64,6 +64,8 @@ type measurement struct {
 	NetworkAllowance time.Duration
 	// MaxAdmissionDelay is the longest time that an honest replica took to have a claim ordered.
 	MaxAdmissionDelay time.Duration
+	// MaxAdmissionSpread is the longest time between the admissions of one claim at two honest replicas.
+	MaxAdmissionSpread time.Duration
 	// MaxPause is the longest time for which an honest replica executed no commit while a claim
 	// waited to be ordered.
 	MaxPause time.Duration
@@ -189,6 +191,9 @@ func (r *timedRun) measureRun() measurement {
 	}
 	for _, c := range r.claims {
 		result.MaxAdmissionDelay = max(result.MaxAdmissionDelay, c.admissionDelay)
+		for index := range (allReplicas &^ r.byzantine &^ r.impaired).All() {
+			result.MaxAdmissionSpread = max(result.MaxAdmissionSpread, c.requestTimes[index][0]-c.submitTime-c.admissionDelay)
+		}
 		if c.mayExpire {
 			result.MaxUnansweredWait = max(result.MaxUnansweredWait, c.wait)
 		} else {
