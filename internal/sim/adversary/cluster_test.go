@@ -44,7 +44,8 @@ func TestClaimsCommitBesideAdversary(t *testing.T) {
 			bundle, err := caller.GetAudit(ctx, testcluster.NewClaim(0).ID)
 			require.NoError(t, err)
 			for _, vote := range bundle.Votes {
-				isWithheld := behavior == "withhold" && vote.Replica == adversaryIndex
+				// A rusher that abstains has not waited for a reply.
+				isWithheld := vote.Replica == adversaryIndex && (behavior == "withhold" || behavior == "rush" && vote.Answer.RationaleDigest == "")
 				require.Equal(t, isWithheld, vote.Rationale == nil, "rationale of replica %d", vote.Replica)
 			}
 		})
