@@ -48,8 +48,9 @@ func (m meteredModel) Ask(ctx context.Context, call model.Call) (model.Reply, er
 type committeeResult struct{ p99Seconds, callCount, modelSeconds, payableShare float64 }
 
 // simulateCommittee runs 13 evaluators and the decision rule at peak rate, in virtual time and
-// without second ballots. models is the value of a scenario's key "models".
-func simulateCommittee(t *testing.T, models string, deadReplicas []int, claimCount int) (result committeeResult) {
+// without second ballots. models is the value of a scenario's key "models". The last burstCount claims
+// arrive together.
+func simulateCommittee(t *testing.T, models string, deadReplicas []int, claimCount, burstCount int) (result committeeResult) {
 	parsed, err := scenario.Parse([]byte("models: {rationale_bytes: 0, " + models + "}"))
 	require.NoError(t, err)
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
@@ -76,7 +77,9 @@ func simulateCommittee(t *testing.T, models string, deadReplicas []int, claimCou
 		var ballots sync.WaitGroup
 		random := rand.New(rand.NewPCG(1, 2))
 		for index := range claimCount {
-			time.Sleep(time.Duration(random.ExpFloat64() / parsed.Load.Rate * float64(time.Second)))
+			if index < claimCount-burstCount {
+				time.Sleep(time.Duration(random.ExpFloat64() / parsed.Load.Rate * float64(time.Second)))
+			}
 			subject, start := simmodel.GenerateClaim(1, uint64(index), 0), time.Now()
 			tally := newSimulatedTally(rule, subject, deadReplicas)
 			tallies.Store(subject, tally)
@@ -152,14 +155,25 @@ func (s *simulatedTally) addBallot(replica int, form claim.Form) (outcome claim.
 }
 
 func TestDefaultHedgingCutsTheTailWithinItsCost(t *testing.T) {
-	result := simulateCommittee(t, "", nil, 1500)
-	require.Less(t, result.p99Seconds, 5.2)
-	require.Less(t, result.callCount, 18.0)
-	require.Less(t, result.modelSeconds, 34.0)
+	for _, burstCount := range []int{0, 1200} {
+		result := simulateCommittee(t, "", nil, 1500, burstCount)
+		require.Less(t, result.p99Seconds, 5.2)
+		require.Less(t, result.callCount, 18.0)
+		require.Less(t, result.modelSeconds, 34.0)
+	}
 }
 
 func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
-	require.Less(t, simulateCommittee(t, "defaults: {latency_persistence: 1}", nil, 1500).callCount, 15.5)
+	require.Less(t, simulateCommittee(t, "defaults: {latency_persistence: 1}", nil, 1500, 0).callCount, 15.5)
+}
+
+func TestEarlyLossesOfABurstDoNotStopHedging(t *testing.T) {
+	state := hedgingState{latency: latencyEstimator{median: 2 * time.Second}}
+	for range 10 * maxLostRaceCount {
+		state.recordRace(time.Minute, false)
+	}
+	require.True(t, state.shouldHedge(time.Minute+time.Second, claim.Digest{1}))
+	require.False(t, state.shouldHedge(time.Minute+2*time.Second, claim.Digest{1}))
 }
 
 // TestPrintHedgingFrontier prints the table that scripts/plot_hedging.py draws.
@@ -168,7 +182,7 @@ func TestPrintHedgingFrontier(t *testing.T) {
 		t.Skip("a measurement; set -frontier-claims to run it")
 	}
 	printRow := func(series, settings, defaults string, deadReplicas []int) {
-		result := simulateCommittee(t, fmt.Sprintf("settings: {%s}, defaults: {%s}", settings, defaults), deadReplicas, *frontierClaimCount)
+		result := simulateCommittee(t, fmt.Sprintf("settings: {%s}, defaults: {%s}", settings, defaults), deadReplicas, *frontierClaimCount, 0)
 		fmt.Printf("%s\t%s\t%d\t%.2f\t%.1f\t%.1f\t%.2f\n", series, cmp.Or(defaults, "default"), len(deadReplicas),
 			result.p99Seconds, result.callCount, result.modelSeconds, 100*result.payableShare)
 	}

@@ -61,8 +61,11 @@ var hedgeSchedules = map[model.Hedging]hedgeSchedule{
 type hedgingState struct {
 	latency latencyEstimator
 	// spentCount is baseBudget less the extra calls that may start now, so the budget starts full.
-	spentCount    float64
+	spentCount float64
+	// lostRaceCount is the number of races since a hedge last won, up to maxLostRaceCount. The last
+	// of them ended at lostRaceTime.
 	lostRaceCount int
+	lostRaceTime  time.Duration
 }
 
 // getTimeUntil returns the time until step is due for a ballot of the given age. Without an
@@ -74,8 +77,19 @@ func (h *hedgingState) getTimeUntil(step hedgeStep, age time.Duration) time.Dura
 	return time.Duration(step.delayFactor*float64(h.latency.median)) - age
 }
 
-func (h *hedgingState) shouldHedge(subject claim.Digest) bool {
-	return h.lostRaceCount < maxLostRaceCount || subject[0]%gainSamplingInterval == 0
+func (h *hedgingState) recordRace(now time.Duration, isWonByHedge bool) {
+	if isWonByHedge {
+		h.lostRaceCount = 0
+	} else if h.lostRaceCount < maxLostRaceCount {
+		h.lostRaceCount++
+		h.lostRaceTime = now
+	}
+}
+
+// shouldHedge lets a series of lost races take effect only after a median latency. The hedges of
+// a burst start together, so they lose many races before the first of them can win.
+func (h *hedgingState) shouldHedge(now time.Duration, subject claim.Digest) bool {
+	return h.lostRaceCount < maxLostRaceCount || now-h.lostRaceTime < h.latency.median || subject[0]%gainSamplingInterval == 0
 }
 
 // addBudget accounts for a new first ballot, which is one of ballotCount in flight.

@@ -155,7 +155,7 @@ func (r *race) startDueHedges(ctx context.Context, steps []hedgeStep) []hedgeSte
 	if e.now-r.startTime < e.hedging.latency.median/2 {
 		isQueuing = e.limiter.learnedLimit != 0
 	}
-	mayHedge := !isQueuing && !r.hasFailedCall.Load() && e.hedging.shouldHedge(r.attempt.Subject)
+	mayHedge := !isQueuing && !r.hasFailedCall.Load() && e.hedging.shouldHedge(e.now, r.attempt.Subject)
 	e.mutex.Unlock()
 	if dueCount > 0 && mayHedge {
 		progress := e.config.GetProgress(r.attempt)
@@ -197,10 +197,10 @@ func (r *race) shouldStopAtDecision() bool {
 }
 
 func (e *ModelEvaluator) recordHedgedRace(isWonByHedge bool) {
-	e.mutex.Lock()
+	e.lockState()
 	defer e.mutex.Unlock()
-	if e.hedging.lostRaceCount++; isWonByHedge {
-		e.hedging.lostRaceCount = 0
+	e.hedging.recordRace(e.now, isWonByHedge)
+	if isWonByHedge {
 		e.metrics.hedgeWins.Inc()
 	}
 }
