@@ -37,3 +37,20 @@ func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
 		require.NoError(t, f.ctx.Err(), "ReadTimeout must end the call before the caller's context does")
 	})
 }
+
+func TestDroppedAuditNeedsAnHonestWitness(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
+		for _, test := range []struct {
+			nodeCount   int
+			expectedErr error
+		}{{faultLimit, nil}, {faultLimit + 1, ErrDropped}} {
+			f.setScript(0, test.nodeCount, interceptMethod("GetAudit", func(scriptedCall) (any, error) {
+				return nil, status.Error(codes.OutOfRange, "dropped")
+			}))
+			_, err := f.newClient(clientKey, Options{}).GetAudit(f.ctx, "A")
+			require.ErrorIs(t, err, test.expectedErr)
+		}
+	})
+}

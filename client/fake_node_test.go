@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/verify"
 )
 
 // script is the behavior of a fakeNode. Its zero value is honest.
@@ -209,7 +210,7 @@ func (n *fakeNode) GetStatus(context.Context, *wire.StatusRequest) (*wire.Status
 func (n *fakeNode) GetAudit(_ context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(mustGet(n.committee.ledger.BuildAudit(request.RecordIndex))))}, nil
+	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(verify.NewAuditBundle(mustGet(n.committee.ledger.ReadAudit(request.RecordIndex)))))}, nil
 }
 
 func (n *fakeNode) GetRationale(_ context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -93,16 +95,19 @@ func (c *committee) readQueue(ctx context.Context, request *wire.QueueRequest) (
 	if err != nil {
 		return queuePart{}, err
 	}
-	part := queuePart{total: agreed.Total}
-	for indexes := range slices.Chunk(agreed.RecordIndexes, maxRecordCount) {
-		records, err := hedgedCall[[]*provenRecord]{
-			ranking: c.readRanking,
-			call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
-		}.callNodes(ctx, c)
-		if err != nil {
-			return queuePart{}, err
-		}
-		part.records = append(part.records, records...)
+	// Each record needs its own proof, which is most of the cost of a page, so the chunks run concurrently.
+	part := queuePart{records: make([]*provenRecord, len(agreed.RecordIndexes)), total: agreed.Total}
+	fetches, ctx := errgroup.WithContext(ctx)
+	for start := 0; start < len(part.records); start += maxRecordCount {
+		fetches.Go(func() error {
+			indexes := agreed.RecordIndexes[start:min(start+maxRecordCount, len(part.records))]
+			records, err := hedgedCall[[]*provenRecord]{
+				ranking: c.readRanking,
+				call:    func(ctx context.Context, n *node) ([]*provenRecord, error) { return n.getRecords(ctx, indexes) },
+			}.callNodes(ctx, c)
+			copy(part.records[start:], records)
+			return err
+		})
 	}
-	return part, nil
+	return part, fetches.Wait()
 }

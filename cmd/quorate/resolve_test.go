@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -25,7 +26,10 @@ func (m firstAttemptRefuser) Ask(ctx context.Context, call model.Call) (model.Re
 }
 
 func TestTokensQueueResolveAndPayments(t *testing.T) {
-	running := testcluster.Start(t, testcluster.Options{IsReal: true, ConfigureNode: func(_ int, options *node.Options) {
+	// Under a policy with facts, the gateway must fetch the claim of a resolution from the nodes.
+	policy, err := checker.ParsePolicy(append([]byte(`{"facts":[{"name":"vehicle_count","type":"int"}],`), checker.GetDefaultPolicy().GetDocument()[1:]...))
+	require.NoError(t, err)
+	running := testcluster.Start(t, testcluster.Options{IsReal: true, Policy: policy, ConfigureNode: func(_ int, options *node.Options) {
 		options.Model = firstAttemptRefuser{options.Model}
 	}})
 	t.Setenv("QUORATE_GATEWAY", running.GatewayURL)
@@ -46,8 +50,13 @@ func TestTokensQueueResolveAndPayments(t *testing.T) {
 
 	t.Setenv("QUORATE_TOKEN", requireOutput("", "token add intake --scope submit,audit"))
 	require.Regexp(t, `"outcome":"abort".*"token_name":"intake"`, requireOutput(subject, "submit -"))
-	require.Contains(t, requireOutput(strings.Replace(subject, `"A"`, `"B"`, 1), "submit - --retry-aborted --csv"), "B,,2,semantic_commit")
-	require.Contains(t, requireOutput("", "audit B --attempt 1"), `"outcome":"abort"`)
+	const table = "claim_id,loss_date,claimed_cents,coverage.type,coverage.limit_cents,coverage.deductible_cents,coverage.effective_from," +
+		"coverage.effective_to,narrative,facts.vehicle_count\nB,2027-01-03,482500,auto,2500000,50000,2026-06-01,2027-05-31,Rear-ended.,2\n"
+	refusal, err := executeCommandLine(t, strings.Replace(subject, `"A"`, `"C","facts":{"color":"red"}`, 1), "submit", "-", "--csv")
+	require.Error(t, err)
+	require.Regexp(t, `facts\.color.*HTTP 400`, refusal)
+	require.Contains(t, requireOutput(table, "submit - --retry-aborted --csv"), "B,,2,semantic_commit")
+	require.Regexp(t, `"vehicle_count":2.*"outcome":"abort"`, requireOutput("", "audit B --attempt 1"))
 	requireError("the claim is unknown", "audit B --attempt 3")
 	requireError(`needs "read"`, "queue")
 
