@@ -10,7 +10,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
-	"github.com/lorvane/quorate/verify"
 )
 
 // ErrNoDecision means that the log has no decision at the requested index.
@@ -55,15 +54,6 @@ func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		*ballots = append(*ballots, auditVote)
 	}
 	return audit, nil
-}
-
-// BuildAudit is ReadAudit as a bundle without a certificate.
-func (l *Ledger) BuildAudit(recordIndex uint64) (*verify.AuditBundle, error) {
-	audit, err := l.ReadAudit(recordIndex)
-	if err != nil {
-		return nil, err
-	}
-	return verify.NewAuditBundle(audit), nil
 }
 
 func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {

@@ -86,9 +86,11 @@ func (e *execution) settleTally(open *tally) error {
 	return nil
 }
 
-// isComplete reports whether a decided tally has stopped waiting for late first ballots.
+// isComplete reports whether a decided tally has stopped waiting for late first ballots. It waits
+// for an unreachable replica as long as a weaker outcome does. The tallies with dissent would otherwise
+// close together after all others, which calibration would take for a drift.
 func (l *Ledger) isComplete(open *tally) bool {
-	return l.isExpired(open) || open.getMissingMask()&l.conditions.reachableMask == 0
+	return l.isExpired(open) || open.getMissingMask()&l.conditions.recentMask == 0
 }
 
 // emitDecisions appends the decisions at the front of a history's queue to the log.
