@@ -41,7 +41,9 @@ or without a gateway, and then follows the runbook.
   refill the other nodes, and one failed its own replay. The likely cause is two certificates for one
   slot. No wrong certificate followed. Isolating the sides would need each to know the other's log
   before any block passes, so the runbook falls back to that node's backup instead, and the test does too.
-- With those two changes, all 2,000 seeds passed.
+- In 21 of 2,000 seeds, a node below the accepted commit never entered the new generation, because
+  its DAG was from the other side of a fork. It now takes the generation's snapshot by state transfer.
+- With these changes, all 2,000 seeds passed.
 - Four of eleven mutants survived the random runs, and each got a scripted test.
 
 One defect was found by reading the runbook against the code. A halted node refused state transfers,

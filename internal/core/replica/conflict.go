@@ -81,7 +81,7 @@ func (r *Replica) describeFailure() error {
 		}
 		return conflict
 	}
-	if _, found := errors.AsType[*Conflict](r.err); found {
+	if _, found := errors.AsType[*Conflict](r.err); found || errors.Is(r.err, ledger.ErrUnsupportedRules) {
 		return r.err
 	}
 	return fmt.Errorf("storage failed: %w", r.err)

@@ -21,7 +21,8 @@ func (r *Replica) acceptLoss(encoded []byte) error {
 		return err
 	}
 	r.guard = logGuard{ledger: r.ledger, unreplayed: r.guard.unreplayed}
-	r.logProgress, r.reporter.notes, r.transfer = stallDetector{}, [2][]byte{}, nil
+	r.logProgress, r.reporter.notes = stallDetector{}, [2][]byte{}
+	r.transfer, r.hasUnextendableLog = nil, false
 	r.recovery.discardProvenRounds()
 	r.certifier.startGeneration(next.GetGeneration())
 

@@ -98,8 +98,9 @@ func (r *Replica) advanceHistory() {
 	if !r.hasCompletedColdStart() {
 		r.coldStart.advanceState(r.now, r.GetMembership(), r.countKnownPeers(), hasCaughtUp)
 	}
-	// A replay cannot cross the start of an earlier generation, whose acceptance nobody keeps.
-	if r.epochs.Load().GetGeneration() > 1 && r.isBeforeGeneration() && r.transfer == nil {
+	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
+	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
+	if r.isBeforeGeneration() && r.transfer == nil {
 		r.startTransfer()
 	}
 }
