@@ -106,6 +106,9 @@ expect_failure no-memory-bound "$simulation_package" TestUnreferencedBlocksUseBo
 replace_text internal/core/consensus/propose.go 'return parents[:length]' 'return parents[:min(length, 1)]'
 expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplicasStillCount
 
+replace_text internal/core/voting/timers.go 'canVote && step <= pauseThreshold' 'true'
+expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutageAbortsNothing
+
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'
 replace_text client/quorum_read.go 'quorum := r.committee.quorum;' 'quorum := 1;'
 expect_failure read-from-one-node ./client TestReadDoesNotTrustFewerThanAQuorum
@@ -127,6 +130,15 @@ expect_failure revote-erases-dissent "$simulation_package" TestRevoteDoesNotEras
 
 replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
 expect_failure revote-awaits-withheld-votes "$simulation_package" TestWithheldVotesDoNotPreventRevote
+
+replace_text internal/core/replica/cold_start.go 'now >= c.deadline' 'true'
+expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksContinueFromFourCurrentOnes
+
+replace_text internal/core/replica/cold_start.go '&& hasCaughtUp {' '{'
+expect_failure sign-below-shown-checkpoint "$simulation_package" TestShownCheckpointKeepsRestoredReplicasFromSigning
+
+replace_text internal/core/replica/replica.go 'ledger.ProtectRecords(store)' 'store'
+expect_failure replay-overwrites-records "$simulation_package" TestReplayUnderOtherRulesChangesNoRecord
 
 replace_text internal/core/replica/transfer.go 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil' 'VerifyRange(logRange, t.target.Size, t.target.Root); err != nil && false'
 expect_failure unverified-records "$simulation_package" TestStateTransferRejectsFalseData

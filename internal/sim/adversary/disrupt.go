@@ -12,14 +12,14 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-// newDisrupter combines the actions that delay ordering most in the search of package clustersim.
+// newDisrupter combines the actions that have delayed ordering most, in simulation and on real processes.
 // None of them is evidence.
 //
 //   - It sends its blocks to just enough honest replicas for a certificate, and answers no fetch. The
 //     other f honest replicas must fetch them, so its slots get split support and are decided late.
 //   - It sends them late, so that its peers wait for it whenever it is the leader.
 //   - In each round, it asks the other honest replicas for all rounds that they keep.
-//   - It spends its whole budget, half on bytes and half on signatures that fail their check.
+//   - It spends most of its budget, half on bytes and half on signatures that fail their check.
 func newDisrupter(self identity, s *scenario.Scenario) behavior {
 	config := self.getConsensusConfig()
 	omitted := self.listHonestReplicas(s, cluster.ComputeFaultLimit(config.ReplicaCount))

@@ -11,4 +11,8 @@
 // Byzantine replicas plus replicas that have not recovered from a disk loss never exceed f. A
 // Byzantine replica runs the production code too: it misbehaves by running twice under one key,
 // and by altering its votes, messages and replies.
+//
+// A timed run (timed.go) instead has the production parameters, a timely network and a model of
+// bandwidth and CPU. Its Byzantine replicas follow an attackPlan, and an oracle checks every decision.
+// search.go mutates such plans. docs/simulation.md lists the commands.
 package clustersim

@@ -35,6 +35,7 @@ const (
 	dissenters = fourHonest
 )
 
+// buildTestOptions derives the seed from the name of the test, so that parallel runs have different keys.
 func buildTestOptions(t *testing.T) Options {
 	return buildOptions(uint64(crc32.ChecksumIEEE([]byte(t.Name()))), productionReplicaCount)
 }

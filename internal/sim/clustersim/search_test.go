@@ -20,7 +20,7 @@ var (
 
 // TestSearch looks for the worst attack of four replicas:
 //
-//	go test ./internal/sim/clustersim -run TestSearch -timeout 0 -v -corpus DIRECTORY -search-time 1h
+//	go test ./internal/sim/clustersim -run 'TestSearch$' -timeout 0 -v -corpus DIRECTORY -search-time 1h
 func TestSearch(t *testing.T) {
 	if *corpusDirectory == "" {
 		t.Skip("-corpus is not set")
@@ -51,4 +51,20 @@ func TestPlan(t *testing.T) {
 	result := evaluatePlan(plan, buildOptions(plan.Seed, 0))
 	t.Logf("%+v", result)
 	require.Empty(t, result.listFailures())
+}
+
+func TestSearchResumesFromCorpus(t *testing.T) {
+	t.Parallel()
+	stored := &corpus{directory: t.TempDir(), best: map[string]map[string]planResult{}}
+	plan := stored.drawCandidate(rand.New(rand.NewPCG(1, 0)))
+	plan.BurstCount, plan.LoadDuration = 0, 2*peakClaimInterval
+	require.NoError(t, stored.addResult(evaluatePlan(plan, Options{})))
+	require.Zero(t, stored.failureCount)
+	require.NotEmpty(t, stored.best["admission"])
+
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	resumed, err := runSearch(ctx, stored.directory, 0)
+	require.NoError(t, err)
+	require.Equal(t, stored.best, resumed.best)
 }

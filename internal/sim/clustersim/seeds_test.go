@@ -30,6 +30,13 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); !*usesEd25519 {
 		installHashSignatures()
 	}
+	// A run uses one goroutine, so a few that overlap show the race detector all shared state.
+	if selection := flag.Lookup("test.run").Value; testing.Short() && selection.String() == "" {
+		*seedCount = 8
+		if err := selection.Set("^TestSeeds$"); err != nil {
+			panic(err)
+		}
+	}
 	// A run allocates quickly and retains little.
 	debug.SetGCPercent(400)
 	m.Run()
