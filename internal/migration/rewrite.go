@@ -18,8 +18,9 @@ const (
 	keyCertificate = 'M'
 	// keyLargestNote is where a replica of format 2 keeps the largest certified checkpoint.
 	keyLargestNote = 'N'
-	// keyRetained holds the epoch and round before which the replica has no blocks.
+	// keyRetained holds prefixBlock, and the epoch and round before which the replica has no blocks.
 	keyRetained = 'R'
+	prefixBlock = 'B'
 )
 
 // obsoletePrefixes are the rows of the old DAG, and the old snapshots with their note.
@@ -72,7 +73,7 @@ func (s *source) rewriteStore(note []byte) error {
 		writeSnapshot(batch, manifest, 0, wire.Encode(placeholder))
 	}
 	// A peer with an empty disk learns from this row that it needs the snapshot.
-	batch.Put([]byte{keyRetained}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, agreed.Epoch), genesisRound+1))
+	batch.Put([]byte{keyRetained}, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixBlock}, agreed.Epoch), genesisRound+1))
 	batch.Put([]byte{keyCertificate}, note)
 	batch.Put([]byte{keyLargestNote}, note)
 	return errors.Join(batch.Commit(), s.store.Sync())
