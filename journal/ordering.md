@@ -74,6 +74,24 @@ instead of 600, and the elision codec was deleted.
   late stays one timeout behind, and is then missed as the next leader, however long the timeout is. It
   now stops waiting once f+1 authors have omitted the leader.
 
+## Serving peers
+
+Each peer could make a node read and send 64 MiB a second, so a request of 30 bytes in every round was
+an attack. The limit is now 8 MiB, and a refusal is answered at once, so that an honest peer moves to
+the next source. The table has three alternating runs of `adversaries/disrupt.yaml --rate 11 --duration 25s`,
+on 32 cores with a load average of 110 to 175. Only its first two rows are clear of that noise.
+
+| | 64 MiB/s | 8 MiB/s |
+|---|---|---|
+| Consensus traffic for each claim | 48, 96, 63 MB | 22, 24, 23 MB |
+| Largest node | 1,372, 1,499, 1,429 MiB | 933, 930, 1,065 MiB |
+| Longest pause between decisions | 2.4, 1.9, 1.8 s | 1.9, 1.4, 1.1 s |
+| Latency, p99 | 11.0, 7.6, 9.3 s | 8.9, 6.8, 8.5 s |
+| Admission, p99 | 4.1, 2.0, 3.7 s | 4.1, 1.2, 4.0 s |
+
+Serving each block once for free was considered. A Byzantine peer could then have every honest node
+send it every block, which is about as much traffic as before.
+
 ## Payload hashing
 
 The hand-written Merkle root took 40, 56 and 49 µs for 100 items of 150 bytes, and the library takes 76, 98

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -116,6 +118,11 @@ func (r *Replica) applyLedgerEffects(effects ledger.Effects) {
 
 func (r *Replica) updateExclusions() {
 	for peer := range r.peers {
-		r.core.SetExcluded(peer, r.ledger.IsExcluded(peer))
+		isExcluded, servedRate := r.ledger.IsExcluded(peer), rate.Limit(servedBytesPerSecond)
+		if isExcluded {
+			servedRate = excludedBytesPerSecond
+		}
+		r.core.SetExcluded(peer, isExcluded)
+		r.peers[peer].budget.SetLimitAt(r.getLimiterTime(), servedRate)
 	}
 }

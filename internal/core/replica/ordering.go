@@ -80,6 +80,7 @@ func (r *Replica) tickOrdering() {
 	}
 	for peer := range r.peers {
 		r.requestRecoveryReport(peer)
+		r.serveSnapshotChunks(peer)
 	}
 	r.probeSyncChannels()
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -134,4 +135,32 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	require.EqualValues(t, lastRound-1, f.core.GetCommittedRound())
 	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
 	require.Greater(t, requestCount, 2)
+}
+
+func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.completeRounds(30)
+	info, err := f.ledger.SaveSnapshot(f.core.GetPosition())
+	require.NoError(t, err)
+	f.output.Messages = nil
+	request := &wire.SyncRequest{FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
+	for range requestsPerSecond / 2 {
+		receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}})
+	}
+	roundCount := 0
+	for _, message := range f.output.Messages {
+		if message.Content.GetRoundCertificate() != nil {
+			roundCount++
+		}
+	}
+	require.LessOrEqual(t, roundCount, servedBurstBytes/roundReadBytes)
+	require.True(t, f.output.Messages[len(f.output.Messages)-1].Content.GetSyncResponse().GetIsTruncated(), "the refusal needs no timeout")
+
+	f.output.Messages = nil
+	chunkRequest := &wire.SnapshotChunkRequest{CommitIndex: info.CommitIndex}
+	receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: chunkRequest}})
+	require.Empty(t, f.output.Messages)
+	f.now += tickInterval
+	f.tickOrdering()
+	require.True(t, slices.ContainsFunc(f.output.Messages, func(m Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
 }

@@ -111,7 +111,7 @@ func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
 	}
 	require.NotEmpty(t, r.output.Messages)
-	require.LessOrEqual(t, len(r.output.Messages), servedBytesPerSecond/block.MaxPayloadBytes+1)
+	require.LessOrEqual(t, len(r.output.Messages), servedBurstBytes/block.MaxPayloadBytes+1)
 }
 
 // The ledger skips the rest of a block after too many forged batches, so a flood of them could

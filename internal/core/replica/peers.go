@@ -16,7 +16,10 @@ type peerState struct {
 	status     *wire.PeerStatus
 	statusTime time.Duration
 	// budget limits the bytes that the peer's requests make this replica read and send.
-	budget *rate.Limiter
+	budget      *rate.Limiter
+	requestRate *rate.Limiter
+	// requestedChunks holds the responses, still without data, that wait for the budget.
+	requestedChunks []*wire.SnapshotChunk
 }
 
 // statusLifetime is how long a status describes a peer that has sent no newer one.
@@ -25,7 +28,8 @@ const statusLifetime = 6 * tickInterval
 func newPeerStates(replicaCount int) []peerState {
 	peers := make([]peerState, replicaCount)
 	for index := range peers {
-		peers[index].budget = rate.NewLimiter(servedBytesPerSecond, servedBytesPerSecond)
+		peers[index].budget = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
+		peers[index].requestRate = rate.NewLimiter(requestsPerSecond, requestsPerSecond)
 	}
 	return peers
 }

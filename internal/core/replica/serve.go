@@ -7,10 +7,14 @@ import (
 )
 
 const (
-	// servedBytesPerSecond limits the responses to one peer. Requests over the limit are dropped.
-	servedBytesPerSecond = 64 << 20
-	// requestCostBytes is charged for every request, and so limits their rate as well.
-	requestCostBytes = 32 << 10
+	// servedBytesPerSecond limits what one peer can make this replica read and send. A peer that
+	// needs more asks the others in rotation, and the f+1 honest holders of any block together
+	// serve more than f Byzantine authors can get certified.
+	servedBytesPerSecond, servedBurstBytes = 8 << 20, 16 << 20
+	// excludedBytesPerSecond still lets an excluded replica catch up, so that it can be reinstated.
+	excludedBytesPerSecond = 1 << 20
+	// requestsPerSecond limits the requests and reports of one peer. The surplus is dropped.
+	requestsPerSecond = 256
 	// A log request covers the records up to the next multiple of logSegmentRecords, so that the
 	// requester knows where its next request begins. A segment of decisions has about 2 MiB.
 	logSegmentRecords         = 4096
@@ -29,38 +33,49 @@ func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
 	case *wire.PeerMessage_SyncRequest:
 		r.serveSync(peer, content.SyncRequest)
 	case *wire.PeerMessage_SnapshotOfferRequest:
-		if r.certifier.snapshot.Note != nil {
+		if r.certifier.snapshot.Note != nil && r.hasBudget(peer) {
 			offer := &wire.SnapshotOffer{Checkpoint: r.certifier.snapshot.Note, EpochCertificates: r.GetEpochCertificates()}
 			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
-		r.serveSnapshotChunk(peer, content.SnapshotChunkRequest)
+		if state, requested := &r.peers[peer], content.SnapshotChunkRequest; len(state.requestedChunks) < maxRequestedChunks {
+			state.requestedChunks = append(state.requestedChunks, &wire.SnapshotChunk{CommitIndex: requested.GetCommitIndex(), Offset: requested.GetOffset()})
+		}
+		r.serveSnapshotChunks(peer)
 	case *wire.PeerMessage_LogRequest:
 		r.serveLog(peer, content.LogRequest)
 	case *wire.PeerMessage_ArchiveRequest:
+		if !r.hasBudget(peer) {
+			return
+		}
 		if response, err := r.ledger.ServeArchive(content.ArchiveRequest); r.checkStorageError(err) && response != nil {
 			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}
 }
 
-// serveSnapshotChunk answers with empty data for a snapshot that it lacks, which moves the
-// requester to the next peer without a timeout. serveLog does the same with an empty range.
-func (r *Replica) serveSnapshotChunk(peer int, request *wire.SnapshotChunkRequest) {
-	data, err := r.ledger.ReadSnapshot(request.GetCommitIndex(), request.GetOffset())
-	if r.checkStorageError(err) {
-		chunk := &wire.SnapshotChunk{CommitIndex: request.GetCommitIndex(), Offset: request.GetOffset(), Data: data}
-		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+// serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
+// requester to the next peer without a timeout. Requests over the budget wait for a later tick,
+// because the requester may need the whole snapshot from one peer.
+func (r *Replica) serveSnapshotChunks(peer int) {
+	for state := &r.peers[peer]; len(state.requestedChunks) > 0 && r.hasBudget(peer); state.requestedChunks = state.requestedChunks[1:] {
+		chunk := state.requestedChunks[0]
+		var err error
+		if chunk.Data, err = r.ledger.ReadSnapshot(chunk.CommitIndex, chunk.Offset); r.checkStorageError(err) {
+			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+		}
 	}
 }
 
+// serveLog answers with an empty range if it lacks the records or the budget, which moves the
+// requester to the next peer.
 func (r *Replica) serveLog(peer int, request *wire.LogRequest) {
 	first, treeSize := request.GetFirstIndex(), request.GetTreeSize()
 	sendRange := func(logRange *wire.LogRange) {
 		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
 		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	if first >= treeSize || treeSize > r.ledger.GetLogSize() {
+	if first >= treeSize || treeSize > r.ledger.GetLogSize() || !r.hasBudget(peer) {
 		sendRange(nil)
 		return
 	}
@@ -84,13 +99,9 @@ func (r *Replica) sendResponse(peer int, response *wire.PeerMessage) {
 	r.sendMessage(peer, response)
 }
 
-// chargeRequest reports whether the peer's budget admits one more request.
+// chargeRequest reports whether the peer's request rate admits one more request.
 func (r *Replica) chargeRequest(peer int) bool {
-	if !r.hasBudget(peer) {
-		return false
-	}
-	r.chargeBytes(peer, requestCostBytes)
-	return true
+	return r.peers[peer].requestRate.AllowN(r.getLimiterTime(), 1)
 }
 
 func (r *Replica) hasBudget(peer int) bool {
@@ -98,7 +109,7 @@ func (r *Replica) hasBudget(peer int) bool {
 }
 
 func (r *Replica) chargeBytes(peer, byteCount int) {
-	r.peers[peer].budget.ReserveN(r.getLimiterTime(), byteCount)
+	r.peers[peer].budget.ReserveN(r.getLimiterTime(), min(byteCount, servedBurstBytes))
 }
 
 // getLimiterTime maps the host's monotonic time to the absolute time that rate.Limiter takes.

@@ -7,7 +7,9 @@ import (
 )
 
 const (
-	maxSyncResponseBytes = 8 << 20
+	maxSyncResponseBytes = 4 << 20
+	// roundReadBytes is charged for reading the certificate of a round, whether or not it is sent.
+	roundReadBytes = 8 << 10
 	// maxSyncRounds bounds the rounds of a response beyond those that the request describes.
 	maxSyncRounds = 128
 )
@@ -49,9 +51,10 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 		if r.hasCoreOfEpoch(request.Epoch) && round > r.core.GetGarbageRound() && r.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
-		if !r.chargeRequest(peer) {
+		if !r.hasBudget(peer) {
 			return true
 		}
+		r.chargeBytes(peer, roundReadBytes)
 		certificate, err := r.blocks.readCertificate(epochRound{request.Epoch, round})
 		if !r.checkStorageError(err) || certificate == nil && index >= describedCount {
 			return false
