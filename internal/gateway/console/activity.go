@@ -22,6 +22,7 @@ const (
 	latencyWindowCount = int(time.Minute / sampleInterval)
 	maxLatency         = time.Hour
 	maxDecisionCount   = 20
+	maxQueueRowCount   = 500
 	// maxEventCount applies to each kind, so that frequent recalibrations do not displace an exclusion.
 	maxEventCount = 100
 )
@@ -34,8 +35,9 @@ type Report struct {
 	Committees []record.Status    `json:"committees"`
 	Decisions  []observedDecision `json:"decisions"`
 	Events     []observedEvent    `json:"events"`
-	// QueueLength is the number of histories that need a person.
-	QueueLength uint64 `json:"queue_length"`
+	// Queue holds the maxQueueRowCount oldest of the QueueLength histories that need a person.
+	Queue       []observedDecision `json:"queue"`
+	QueueLength uint64             `json:"queue_length"`
 	// Nodes, by committee, and NotReadyReason are the gateway's current view. They are not sampled.
 	Nodes          [][]client.NodeHealth `json:"nodes"`
 	NotReadyReason string                `json:"not_ready_reason,omitzero"`
@@ -69,6 +71,10 @@ type observedDecision struct {
 	Decision         claim.Decision `json:"decision"`
 }
 
+func newObservedDecision(decision claim.Decision) observedDecision {
+	return observedDecision{max(0, decision.Time.UnixMilli()), decision}
+}
+
 type observedEvent struct {
 	TimeMilliseconds int64  `json:"time_ms,omitzero"`
 	Committee        int    `json:"committee"`
@@ -90,6 +96,7 @@ type activity struct {
 	decisions                    []observedDecision
 	events                       []observedEvent
 	eventCounts                  map[string]int // by kind, including the dropped events
+	queue                        []observedDecision
 	queueLength                  uint64
 	statusErr, feedErr, queueErr error
 }
@@ -121,7 +128,7 @@ func (a *activity) addPage(page client.Page) {
 		if result.Certificate.Index >= a.startLogSizes[getCommittee(&result.Certificate)] {
 			a.counts[result.Decision.Outcome]++
 		}
-		a.decisions = appendBounded(a.decisions, observedDecision{max(0, result.Decision.Time.UnixMilli()), result.Decision}, maxDecisionCount)
+		a.decisions = appendBounded(a.decisions, newObservedDecision(result.Decision), maxDecisionCount)
 	}
 	for _, event := range page.Events {
 		observed := observedEvent{
@@ -136,6 +143,13 @@ func (a *activity) addPage(page client.Page) {
 			oldest := slices.IndexFunc(a.events, func(kept observedEvent) bool { return kept.Kind == observed.Kind })
 			a.events = slices.Delete(a.events, oldest, oldest+1)
 		}
+	}
+}
+
+func (a *activity) setQueue(page client.QueuePage) {
+	a.queue, a.queueLength = nil, page.Total
+	for _, item := range page.Items {
+		a.queue = append(a.queue, newObservedDecision(*item.Record.Decision))
 	}
 }
 
@@ -171,7 +185,7 @@ func (a *activity) takeSample(now time.Time, statuses []record.Status, statusErr
 func (a *activity) buildReport() Report {
 	built := Report{
 		Samples: slices.Clone(a.samples), Latency: computeQuantiles(a.latencies.Merge()), Committees: a.statuses,
-		Decisions: listNewestFirst(a.decisions), Events: listNewestFirst(a.events), QueueLength: a.queueLength,
+		Decisions: listNewestFirst(a.decisions), Events: listNewestFirst(a.events), Queue: listNewestFirst(a.queue), QueueLength: a.queueLength,
 	}
 	if err := cmp.Or(a.statusErr, a.feedErr, a.queueErr); err != nil {
 		built.Error = err.Error()

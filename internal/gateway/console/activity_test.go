@@ -49,6 +49,16 @@ func TestUnreachableNodeCountsAgainstFaultBudgetBetweenSamples(t *testing.T) {
 	}
 }
 
+func TestQueueKeepsItsReleasedOrder(t *testing.T) {
+	a, page := newStartedActivity(), client.QueuePage{Total: 2}
+	for _, claimID := range []string{"old", "new"} {
+		page.Items = append(page.Items, client.QueueItem{Event: verify.Event{Record: record.Entry{Decision: &claim.Decision{ClaimID: claimID}}}})
+	}
+	a.setQueue(page)
+	a.setQueue(page)
+	require.Equal(t, []string{"new", "old"}, listClaimIDs(a.buildReport().Queue))
+}
+
 func TestRecordsBeforeStartDoNotCountAsThroughput(t *testing.T) {
 	a := newStartedActivity()
 	a.addDecision("old", claim.SemanticCommit, 9)

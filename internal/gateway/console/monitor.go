@@ -38,7 +38,7 @@ func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
 	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.takeSample) })
-	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.countQueue) })
+	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.readQueue) })
 	group.Go(func() { repeatUntilDone(ctx, feedInterval, monitor.readFeed) })
 	return monitor, func() {
 		cancel()
@@ -51,11 +51,11 @@ func (m *Monitor) takeSample(ctx context.Context) {
 	m.updateActivity(func(a *activity) { a.takeSample(time.Now(), statuses, err) })
 }
 
-func (m *Monitor) countQueue(ctx context.Context) {
-	page, err := m.source.ReadQueue(ctx, "", 1)
+func (m *Monitor) readQueue(ctx context.Context) {
+	page, err := m.source.ReadQueue(ctx, "", maxQueueRowCount)
 	m.updateActivity(func(a *activity) {
 		if a.queueErr = err; err == nil {
-			a.queueLength = page.Total
+			a.setQueue(page)
 		}
 	})
 }
