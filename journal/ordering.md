@@ -73,6 +73,14 @@ instead of 600, and the elision codec was deleted.
 - **Waiting out each timeout.** Writing the liveness argument showed that a node which completes a round
   late stays one timeout behind, and is then missed as the next leader, however long the timeout is. It
   now stops waiting once f+1 authors have omitted the leader.
+- **Holding 16 MiB of unaccepted blocks for each author.** The simulation's search hid full blocks behind
+  a parent that does not exist. When that round was collected, 40 MiB were accepted at once, and ordering
+  paused for 2.03 s while three honest nodes fetched them. With a bound of two full blocks the pause is
+  0.52 s, and the slowest claim takes 9.91 s instead of 11.53 s. A first response of 512 KiB instead of
+  128 KiB helped in one such attack and hurt in another, and was not kept.
+- **A leader timeout of two median rounds.** Four consecutive late leaders, with four honest nodes 38 ms
+  away, paused ordering for 1.5 s. One median round plus 20 ms gives 0.99 s. It moved the slowest claim
+  of the previous attack to 10.03 s.
 
 ## Serving peers
 

@@ -37,9 +37,10 @@ func (c Config) computePayloadCost(items [][]byte) (cost int) {
 }
 
 const (
-	// maxUnacceptedCost bounds the held blocks of one author that are not accepted. It thereby also
-	// bounds what the author can withhold and then have delivered in a single commit.
-	maxUnacceptedCost = 16 << 20
+	// The held blocks of one author that are not accepted may cost as much as maxUnacceptedBlocks
+	// full blocks. This also bounds what the author can withhold and then release at once, which
+	// other replicas would have to fetch and execute before they could continue.
+	maxUnacceptedBlocks = 2
 	// exclusionDelayRounds covers the blocks that a replica signs before it executes its own exclusion.
 	exclusionDelayRounds = 8
 )
@@ -81,21 +82,22 @@ func (c *Core) mayHoldUncertified(b *block.Block) bool {
 	if c.excluded.Contains(b.Author) && b.Round > c.exclusionRounds[b.Author] || len(b.Items) == 0 {
 		return len(b.Items) == 0
 	}
-	cost, heldCost := c.config.computePayloadCost(b.Items), 0
-	for _, state := range c.dag.rounds {
-		if (state.held &^ state.accepted).Contains(b.Author) {
-			heldCost += state.slots[b.Author].cost
-		}
-	}
-	return cost <= c.config.MaxBlockCost && heldCost+cost <= maxUnacceptedCost
+	cost := c.config.computePayloadCost(b.Items)
+	return cost <= c.config.MaxBlockCost && c.computeUnacceptedCost(b.Author)+cost <= maxUnacceptedBlocks*c.config.MaxBlockCost
 }
 
-// computeOwnBudget leaves half of maxUnacceptedCost unused, for receivers that are slightly behind.
-func (c *Core) computeOwnBudget(now time.Duration) int {
-	remainingCost := maxUnacceptedCost / 2
-	for _, own := range c.ListOwnBlocks() {
-		remainingCost -= c.dag.getRound(own.Round).slots[own.Author].cost
+func (c *Core) computeUnacceptedCost(author int) (cost int) {
+	for _, state := range c.dag.rounds {
+		if (state.held &^ state.accepted).Contains(author) {
+			cost += state.slots[author].cost
+		}
 	}
+	return cost
+}
+
+// computeOwnBudget leaves one of maxUnacceptedBlocks unused, for receivers that are slightly behind.
+func (c *Core) computeOwnBudget(now time.Duration) int {
+	remainingCost := (maxUnacceptedBlocks-1)*c.config.MaxBlockCost - c.computeUnacceptedCost(c.config.Self)
 	return min(remainingCost, int(c.budgets[c.config.Self].TokensAt(getLimiterTime(now))))
 }
 

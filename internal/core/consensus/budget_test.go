@@ -24,7 +24,7 @@ func TestUnacceptedBlocksAreBoundedForEachAuthor(t *testing.T) {
 	for f.offerPayload(round, 1, large) {
 		round++
 	}
-	require.EqualValues(t, maxUnacceptedCost/f.config.ComputeItemCost(large), round-2)
+	require.EqualValues(t, maxUnacceptedBlocks*f.config.MaxBlockCost/f.config.ComputeItemCost(large), round-2)
 	require.True(t, f.offerPayload(round, 2, large))
 }
 
@@ -46,12 +46,12 @@ func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
 				f.AddAcknowledgement(f.now, signed)
 				for author := range signed.Authors.All() {
 					acknowledgedCosts[author] += f.dag.getRound(signed.Round).slots[author].cost
+					f.AddCertificate(f.now, f.signCertificate(f.dag.getRound(signed.Round).slots[author].block))
 				}
 			}
 		}
 		state := f.dag.getRound(proposal.Round)
 		require.True(t, state.acknowledged[0].Contains(2), "round %d", proposal.Round)
-		f.AddCertificate(f.now, f.signCertificate(state.slots[0].block, state.slots[2].block))
 		f.takeCommits()
 	}
 	sustainedCost := float64(f.config.CostPerSecond) * f.now.Seconds()

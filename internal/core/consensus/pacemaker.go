@@ -42,7 +42,7 @@ func (p *pacemaker) recordQuorum(now time.Duration, round uint64) {
 // rounds, so a longer delay shows that an honest leader was missed, and the timeout then doubles
 // every two rounds. It depends on rounds and not on time, so an outage does not raise it.
 func (c *Core) computeLeaderTimeout() time.Duration {
-	timeout := max(c.config.MinLeaderTimeout, 2*c.pacemaker.medianRoundDelay)
+	timeout := max(c.config.MinLeaderTimeout, c.pacemaker.medianRoundDelay+SyncDelay)
 	if backoffRound := c.committedRound + 2*uint64(c.membership.GetFaultLimit()) + 4; c.quorumRound > backoffRound {
 		timeout <<= min((c.quorumRound-backoffRound+1)/2, 10)
 	}
