@@ -8,6 +8,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -124,7 +125,8 @@ func (e *execution) reinstateReplica(index int) error {
 // startEpoch runs after the last block of the commit, because all of them are of the old epoch.
 func (e *execution) startEpoch() {
 	e.membership = e.nextMembership
-	e.state.Epoch, e.state.HighestRound = e.membership.Epoch, 0
+	e.state.Epoch = e.membership.Epoch
+	e.state.HighestRound -= e.state.HighestRound % checkpoint.RoundsPerGeneration
 	for _, replica := range e.state.Replicas {
 		replica.FirstAccountableRound, replica.UsedEvidenceRounds, replica.ReportRound = 0, nil, 0
 	}

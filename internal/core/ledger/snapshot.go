@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"iter"
@@ -29,6 +30,12 @@ func (l *Ledger) GetSnapshotInfo() SnapshotInfo {
 
 // GetPosition returns the consensus position of that snapshot; nil is the start of the epoch.
 func (l *Ledger) GetPosition() *wire.ConsensusPosition { return l.position }
+
+// GetStartPosition returns the position from which consensus continues that snapshot. It requires
+// that no commit has followed the snapshot. An epoch starts at the first round of the log generation.
+func (l *Ledger) GetStartPosition() *wire.ConsensusPosition {
+	return cmp.Or(l.position, &wire.ConsensusPosition{GenesisRound: l.state.HighestRound})
+}
 
 // SaveSnapshot makes the current state the one that Open returns. It does not sync.
 func (l *Ledger) SaveSnapshot(position *wire.ConsensusPosition) (SnapshotInfo, error) {

@@ -3,9 +3,9 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -13,7 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// epochRound orders rounds across epochs, each of which starts again at round 1.
+// epochRound orders rounds across epochs, each of which starts again at the first round of the log generation.
 type epochRound struct {
 	epoch uint32
 	round uint64
@@ -48,6 +48,10 @@ type blockStore struct {
 	// highest holds the header of each author's highest block, or nil.
 	highest  []*wire.BlockHeader
 	retained epochRound
+	// certificateCount numbers the rows of acknowledgements, so that a round is read in the order in
+	// which it was written. After a loss of more than f disks, the acknowledgements that certify one slot
+	// may include a second certificate of another. A replay and a peer must then choose the first one.
+	certificateCount uint64
 }
 
 func openBlockStore(store kv.Store, state *ledger.Ledger, replicaCount int) (*blockStore, error) {
@@ -79,15 +83,18 @@ func buildBlockKey(epoch uint32, reference block.Reference) []byte {
 // has the high byte of its author there, which is 0.
 const certificateMarker = 0xff
 
+func buildCertificateKey(round epochRound, rowNumber uint64) []byte {
+	return binary.BigEndian.AppendUint64(append(round.toKey(), certificateMarker), rowNumber)
+}
+
 func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*block.Block) error {
 	if len(certificates)+len(blocks) == 0 {
 		return nil
 	}
 	batch := s.store.NewBatch()
 	for _, certificate := range certificates {
-		value := wire.Encode(certificate.ToWire())
-		digest, key := sha256.Sum256(value), epochRound{certificate[0].Epoch, certificate[0].Round}.toKey()
-		batch.Put(append(append(key, certificateMarker), digest[:]...), value)
+		batch.Put(buildCertificateKey(epochRound{certificate[0].Epoch, certificate[0].Round}, s.certificateCount), wire.Encode(certificate.ToWire()))
+		s.certificateCount++
 	}
 	for _, added := range blocks {
 		value := added.Encoded
@@ -114,8 +121,7 @@ func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, 
 
 // readCertificate returns all stored acknowledgements of a round, or nil.
 func (s *blockStore) readCertificate(round epochRound) (result block.RoundCertificate, err error) {
-	lower := append(round.toKey(), certificateMarker)
-	upper := append(bytes.Clone(lower), bytes.Repeat([]byte{0xff}, sha256.Size+1)...)
+	lower, upper := buildCertificateKey(round, 0), buildCertificateKey(round, math.MaxUint64)
 	err = s.scanRows(lower, upper, func(certificate block.RoundCertificate, _ []*block.Block) { result = certificate })
 	return result, err
 }
@@ -156,6 +162,8 @@ type storedRound struct {
 
 func (s *blockStore) decodeRow(target *storedRound, key, value []byte) (err error) {
 	if key[epochRoundKeyLength] == certificateMarker {
+		// A DAG is scanned before any row is added to it.
+		s.certificateCount = max(s.certificateCount, binary.BigEndian.Uint64(key[epochRoundKeyLength+1:])+1)
 		var message wire.RoundCertificate
 		if err := message.UnmarshalVTUnsafe(value); err != nil {
 			return err

@@ -7,11 +7,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// roundsPerGeneration separates the DAGs of two log generations. The blocks and acknowledgements
-// of the lost rounds still have valid signatures, so a new generation must not reuse those rounds.
-// Generation 0 has two ranges, because the migration from format 1 also starts a new DAG.
-const roundsPerGeneration = 1 << 40
-
 // acceptLoss adopts the generation that an encoded loss acceptance starts, if it is a new one. That
 // voids every certified checkpoint that the replica has seen, and so releases a halted replica.
 func (r *Replica) acceptLoss(encoded []byte) error {
@@ -73,5 +68,5 @@ func (r *Replica) enterGeneration() {
 	}
 	r.leaveConsensus()
 	r.ledger.SkipCommit()
-	r.saveSnapshot(&wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * roundsPerGeneration})
+	r.saveSnapshot(&wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration})
 }

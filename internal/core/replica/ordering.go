@@ -43,7 +43,7 @@ func (r *Replica) openOrdering() (err error) {
 // can be traced to cluster.json.
 func (r *Replica) startEpoch() {
 	if r.core == nil && !r.ledger.IsImporting() && r.findMembership(r.ledger.GetMembership().Epoch) != nil {
-		r.startOrdering(r.ledger.GetPosition())
+		r.startOrdering(r.ledger.GetStartPosition())
 	}
 }
 

@@ -14,7 +14,11 @@ import (
 )
 
 const (
-	// MaxGeneration leaves each generation its own range of 2^40 rounds below 2^53.
+	// RoundsPerGeneration separates the DAGs of two log generations. The blocks and acknowledgements
+	// of the lost rounds still have valid signatures, so no epoch of a new generation reuses those rounds.
+	// Generation 0 has two ranges, because the migration from format 1 also starts a new DAG.
+	RoundsPerGeneration = 1 << 40
+	// MaxGeneration keeps every round below 2^53.
 	MaxGeneration = 1<<13 - 2
 	// maxLossAcceptanceBytes has space for all admin signatures and a thousand epochs.
 	maxLossAcceptanceBytes = 64 << 10

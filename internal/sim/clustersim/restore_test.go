@@ -166,8 +166,8 @@ func (r *restore) requireHalt() {
 }
 
 // acceptLoss follows the runbook. Unless a quorum has halted at one commit, it keeps only the data of
-// the first replica, or else its backup. It then accepts that log, and erases each voided replica.
-func (r *restore) acceptLoss(backup *memstore.Store) {
+// the first replica. It then accepts that log, and erases each voided replica.
+func (r *restore) acceptLoss() {
 	r.t.Helper()
 	findQuorumState := func() *wire.HistoryState {
 		states := r.exchangeHistory(&wire.HistoryReport{})
@@ -180,16 +180,10 @@ func (r *restore) acceptLoss(backup *memstore.Store) {
 		return first
 	}
 	r.runFor(2 * time.Second)
-	for _, kept := range []*memstore.Store{r.machines[0].store.Clone(), backup} {
-		if findQuorumState() != nil {
-			break
-		}
-		// A disk that holds blocks of both sides of a fork may stop its node, or fail to fill the others.
-		if _, err := r.replayDisk(kept.Clone(), func(*replica.Config) {}); err == nil {
-			r.restoreDisks(append([]*memstore.Store{kept}, make([]*memstore.Store, len(r.machines)-1)...), nil)
-			r.runFor(20 * time.Second)
-			r.requireHalt()
-		}
+	if findQuorumState() == nil {
+		r.restoreDisks(append([]*memstore.Store{r.machines[0].store.Clone()}, make([]*memstore.Store, len(r.machines)-1)...), nil)
+		r.runFor(20 * time.Second)
+		r.requireHalt()
 	}
 	state := findQuorumState()
 	require.NotNil(r.t, state, r.describeMachines())
@@ -202,6 +196,8 @@ func (r *restore) acceptLoss(backup *memstore.Store) {
 	// One replica is enough, because it passes the acceptance on.
 	requireValue(r.machines[0].process.ExchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()}))
 	r.runFor(10 * time.Second)
+	// The acceptance may have voided a key change.
+	r.scheduleConnectionUpdate(0)
 	for _, m := range r.listMachines(isHalted) {
 		require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away", r.describeMachines())
 		r.wipeMachine(m, 0)
@@ -295,7 +291,7 @@ func (r *restore) runRandomRestore() (outcome string) {
 	if outcome = "halted"; r.isForked {
 		outcome = "halted after a fork"
 	}
-	r.acceptLoss(backups[1][0])
+	r.acceptLoss()
 	return outcome
 }
 
@@ -330,7 +326,7 @@ func TestNewestDiskIsVoidAfterAcceptedLosses(t *testing.T) {
 			r.isGatewayRunning = false
 			r.restoreDisks(r.backUpDisks(), nil)
 			r.requireHalt()
-			r.acceptLoss(old[0])
+			r.acceptLoss()
 		}
 		r.restoreDisks(append(r.backUpDisks()[:3], newest[3]), nil)
 		r.runUnderLoad(restoreColdStartWait)
@@ -387,7 +383,7 @@ func TestEmptyDisksJoinTheChosenSideOfAFork(t *testing.T) {
 		for _, m := range r.machines {
 			require.Equal(t, r.machines[0].process.GetLedger().GetCommitIndex(), m.process.GetLedger().GetCommitIndex())
 		}
-		r.acceptLoss(memstore.New())
+		r.acceptLoss()
 	})
 }
 
@@ -442,5 +438,36 @@ func TestReplayUnderOtherRulesChangesNoRecord(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, r.records, requireValue(state.ReadRange(0, r.witnessed.Size, r.witnessed.Size)).Records)
 		}
+	})
+}
+
+// A lost epoch shares all keys but one with the epoch that repeats it, so its certificates would be
+// valid in the new DAG if that had the same rounds.
+func TestRepeatedEpochReusesNoRoundOfTheLostEpoch(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		listRoundsOfNextEpoch := func() (rounds []uint64) {
+			r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+				if acknowledgement := content.GetAcknowledgement(); acknowledgement.GetEpoch() == 1 {
+					rounds = append(rounds, acknowledgement.Round)
+				}
+				return false
+			}
+			r.admin.sequence = 0
+			r.replaceReplica(3)
+			waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetCertified().Epoch == 1 })
+			r.admin.isOutstanding, r.network.intercept = false, nil
+			return rounds
+		}
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		lostRounds := listRoundsOfNextEpoch()
+		lostEpochs := r.machines[0].process.GetEpochCertificates()
+		r.restoreDisks(old, nil)
+		r.runFor(time.Second + time.Millisecond)
+		r.exchangeHistory(&wire.HistoryReport{EpochCertificates: lostEpochs})
+		r.requireHalt()
+		r.acceptLoss()
+		require.Greater(t, slices.Min(listRoundsOfNextEpoch()), slices.Max(lostRounds))
 	})
 }
