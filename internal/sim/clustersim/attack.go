@@ -78,7 +78,7 @@ func (a *attack) startRound() {
 				a.submitLoad(rule, a.machines[sender].process)
 			}
 			for count := 0; rule.Action == actionFetch && count < rule.Count && a.hasBudget(); count++ {
-				a.injectedCount += (rule.Receivers&^a.byzantine).Count() * max(1, -rule.RoundOffset) * productionReplicaCount
+				a.injectedCount += (rule.Receivers &^ a.byzantine).Count() * max(1, -rule.RoundOffset) * productionReplicaCount
 				request := &wire.SyncRequest{FirstRound: a.getTargetRound(rule), LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
 				a.injectMessage(sender, rule.Receivers&^a.byzantine, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}, 0)
 			}
