@@ -93,6 +93,7 @@ func (s *simulation) failWrite(m *machine, skippedCount int, isCounted func() bo
 		if skippedCount--; skippedCount >= 0 {
 			return memstore.NoFault
 		}
+		m.process.hasFailedWrite = true
 		return fault
 	})
 }

@@ -67,7 +67,9 @@ type process struct {
 	// hasNewHighestRound is set once this process has signed above all earlier ones.
 	hasNewHighestRound bool
 	hasDetectedLoss    bool
-	observed           observation
+	// hasFailedWrite is set by an injected failure, which the next Advance reports.
+	hasFailedWrite bool
+	observed       observation
 }
 
 func (m *machine) String() string { return fmt.Sprintf("replica %d (machine %d)", m.index, m.id) }
@@ -258,7 +260,9 @@ func (s *simulation) restartMachine(m *machine, outage time.Duration) {
 }
 
 func (s *simulation) performOutput(p *process, output replica.Output) {
-	s.observeProcess(p)
+	if !p.hasFailedWrite {
+		s.observeProcess(p)
+	}
 	for _, attempt := range output.Attempts {
 		s.scheduleVote(p, attempt)
 	}

@@ -62,7 +62,7 @@ func (s *simulation) attemptRead(h *history, handle func(*wire.ClaimState)) {
 		}
 		p := m.process
 		s.scheduleOnProcess(p, s.drawNetworkDelay(), func() {
-			if p.IsReady() {
+			if p.IsReady() && !p.hasFailedWrite {
 				addReply(m, requireValue(p.GetLedger().Lookup(h.originalID)))
 			}
 		})

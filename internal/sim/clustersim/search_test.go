@@ -5,6 +5,7 @@ import (
 	"flag"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -67,4 +68,21 @@ func TestSearchResumesFromCorpus(t *testing.T) {
 	resumed, err := runSearch(ctx, stored.directory, 0)
 	require.NoError(t, err)
 	require.Equal(t, stored.best, resumed.best)
+}
+
+// The search found these plans, which paused ordering for 2.0 and 1.5 s. journal/attack-search.md
+// describes them.
+func TestSearchedPlansPauseOrderingBriefly(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"released-backlog", "late-leaders"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			plan, err := readPlan(filepath.Join("testdata", name+".json"))
+			require.NoError(t, err)
+			result, err := runPlan(plan, Options{})
+			require.NoError(t, err)
+			require.Empty(t, result.Mismatches)
+			require.Less(t, result.MaxPause, 1250*time.Millisecond)
+		})
+	}
 }
