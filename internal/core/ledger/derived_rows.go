@@ -116,7 +116,7 @@ func (l *Ledger) indexEncodedRecord(encoded []byte, recordIndex uint64) error {
 	return l.indexRecord(entry, recordIndex)
 }
 
-// readRow returns nil if claimID has no decision.
+// readRow returns nil if claimID has no record. The row of an overturn has a resolution and no attempt.
 func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
 	if row := l.changedRows[claimID]; row != nil {
 		return row, nil
@@ -126,7 +126,7 @@ func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
 		return nil, err
 	}
 	row := &wire.ClaimRow{}
-	if err := row.UnmarshalVTUnsafe(value); err != nil || len(row.Attempts) == 0 {
+	if err := row.UnmarshalVTUnsafe(value); err != nil || len(row.Attempts) == 0 && row.ResolutionRecordIndex == nil {
 		return nil, fmt.Errorf("the stored row of claim %q is corrupt", claimID)
 	}
 	return row, nil

@@ -95,7 +95,7 @@ func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount i
 		return nil, err
 	}
 	if len(indexes) < maxCount {
-		indexes = append(indexes, history.LatestRecordIndex)
+		indexes = append(indexes, getNewestIndex(history))
 	}
 	return indexes, decodeError
 }

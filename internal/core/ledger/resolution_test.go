@@ -155,3 +155,26 @@ func TestDeclaredFactsAreValidatedAndNeededForAResolution(t *testing.T) {
 	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("earlier", 1, approval, nil))),
 		"a claim from before the declaration is checked under the policy that it pinned")
 }
+
+// The row of an overturn has no attempt, and the history's newest record is then no decision.
+func TestOverturnIsReadableFromTheStore(t *testing.T) {
+	f := newFixture(t, Options{SnapshotInterval: 1})
+	f.decideClaim("A", 1, approval)
+	carried := newClaim("A~fraud", 1)
+	carried.ClaimedCents++
+	overturn := f.newResolution("A~fraud", 1, denial, carried)
+	f.executeSubmissions(overturn)
+	f.restartLedger()
+	require.Equal(t, "DUPLICATE", getStatusName(t, f.executeSubmissions(overturn)))
+	require.Equal(t, "RESOLVED", getStatusName(t, f.executeSubmissions(f.newSubmission(carried))))
+}
+
+func TestAmendmentSeesAnOverturnAsThePreviousClaim(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decideClaim("A", 1, approval)
+	carried := newClaim("A~fraud", 1)
+	carried.ClaimedCents++
+	f.executeSubmissions(f.newResolution("A~fraud", 1, denial, carried))
+	admitted := f.executeSubmissions(f.newSubmission(newClaim("A~appeal", 1))).Admitted[0]
+	require.Equal(t, carried.GetSummary(), admitted.Claim.History.Previous)
+}

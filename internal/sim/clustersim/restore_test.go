@@ -165,6 +165,21 @@ func (r *restore) requireHalt() {
 	}
 }
 
+// continueWithReadyQuorum reports whether a quorum is ready. It then erases the halted replicas, and
+// requires that the committee has kept every certified record.
+func (r *restore) continueWithReadyQuorum() bool {
+	if r.countMachines(isReady) < r.getQuorum() {
+		return false
+	}
+	for _, m := range r.listMachines(isHalted) {
+		require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away")
+		r.wipeMachine(m, 0)
+	}
+	r.decideClaims(2)
+	require.False(r.t, r.isForked)
+	return true
+}
+
 // acceptLoss follows the runbook. Unless a quorum has halted at one commit, it keeps only the data of
 // the first replica. It then accepts that log, and erases each voided replica.
 func (r *restore) acceptLoss() {
@@ -183,6 +198,10 @@ func (r *restore) acceptLoss() {
 	if findQuorumState() == nil {
 		r.restoreDisks(append([]*memstore.Store{r.machines[0].store.Clone()}, make([]*memstore.Store, len(r.machines)-1)...), nil)
 		r.runFor(20 * time.Second)
+		// If only the DAG has forked, that data may hold every certified record.
+		if r.continueWithReadyQuorum() {
+			return
+		}
 		r.requireHalt()
 	}
 	state := findQuorumState()
@@ -270,13 +289,7 @@ func (r *restore) runRandomRestore() (outcome string) {
 	require.False(r.t, r.isForked && r.isGatewayRunning, "a quorum has contradicted the checkpoint of a running gateway")
 	r.isGatewayRunning = true
 	r.runFor(15 * time.Second)
-	if r.countMachines(isReady) >= r.getQuorum() {
-		for _, m := range r.listMachines(isHalted) {
-			require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away")
-			r.wipeMachine(m, 0)
-		}
-		r.decideClaims(2)
-		require.False(r.t, r.isForked)
+	if r.continueWithReadyQuorum() {
 		return "continued after a late holder"
 	}
 	if haltedCount := r.countMachines(isHalted); haltedCount < len(r.machines) {
