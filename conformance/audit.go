@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -18,10 +19,12 @@ type auditVote struct {
 }
 
 type auditBundle struct {
-	Claim  claim           `json:"claim"`
-	Policy json.RawMessage `json:"policy"`
-	Votes  []auditVote     `json:"votes"`
-	Inputs struct {
+	Claim       claim           `json:"claim"`
+	Policy      json.RawMessage `json:"policy"`
+	Votes       []auditVote     `json:"votes"`
+	SecondVotes []auditVote     `json:"second_votes"`
+	History     historyContext  `json:"history"`
+	Inputs      struct {
 		Standings []string `json:"standings"`
 		Awaited   []bool   `json:"awaited"`
 		Expired   bool     `json:"expired"`
@@ -50,9 +53,9 @@ func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch
 		return nil, fmt.Errorf("inputs do not have %d ballots", len(v.initialKeys))
 	}
 	var missingRationales []int
-	countedVotes := map[int]*auditVote{}
-	for index := range bundle.Votes {
-		listed := &bundle.Votes[index]
+	bundle.Claim.History = bundle.History
+	firstBallots := map[int]*auditVote{}
+	for index, listed := range bundle.listVotes() {
 		signed, err := v.verifyVote(&listed.Proof, listed.Replica, keysByEpoch)
 		if err != nil {
 			return nil, err
@@ -63,6 +66,13 @@ func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch
 			return nil, fmt.Errorf("subject or answer of replica %d differs from its signed vote", listed.Replica)
 		}
 		listed.Answer = signed.answer
+		if index < len(bundle.Votes) && signed.ordinal < 2 {
+			firstBallots[listed.Replica] = listed
+		} else if first := firstBallots[listed.Replica]; first == nil || signed.ordinal != 2 ||
+			hex.EncodeToString(signed.firstBallotDigest) != formatDigest(hashParts(first.Proof.Item)) ||
+			first.Proof.Header.Incarnation != listed.Proof.Header.Incarnation {
+			return nil, fmt.Errorf("second ballot of replica %d does not follow its first ballot", listed.Replica)
+		}
 		rationale := listed.RationaleBase64
 		if listed.Rationale != nil {
 			rationale = []byte(*listed.Rationale)
@@ -72,25 +82,48 @@ func (v *verifier) verifyAudit(bundle *auditBundle, decision *entry, keysByEpoch
 		} else if actual := hashParts(rationale); rationale != nil && !bytes.Equal(actual[:], signed.rationaleDigest) {
 			return nil, fmt.Errorf("rationale of replica %d does not match its digest", listed.Replica)
 		}
-		if !listed.Late {
-			countedVotes[listed.Replica] = listed
-		}
 	}
-	if actual := bundle.computeVotesDigest(countedVotes); actual != decision.VotesDigest {
+	if actual := bundle.computeVotesDigest(); actual != decision.VotesDigest {
 		return nil, fmt.Errorf("votes digest is %s, expected %s", actual, decision.VotesDigest)
 	}
-	return missingRationales, checkSupporters(bundle, countedVotes, p, &decision.record)
+	return missingRationales, checkSupporters(bundle, p, &decision.record)
 }
 
-func (b *auditBundle) computeVotesDigest(countedVotes map[int]*auditVote) string {
+// listVotes returns the first ballots and then the second ballots.
+func (b *auditBundle) listVotes() []*auditVote {
+	var votes []*auditVote
+	for _, list := range [][]auditVote{b.Votes, b.SecondVotes} {
+		for index := range list {
+			votes = append(votes, &list[index])
+		}
+	}
+	return votes
+}
+
+func (b *auditBundle) listCountedVotes(replica int) []*auditVote {
+	return slices.DeleteFunc(b.listVotes(), func(listed *auditVote) bool { return listed.Late || listed.Replica != replica })
+}
+
+// getLastAnswer returns the last counted answer of replica. An abstention replaces nothing.
+func (b *auditBundle) getLastAnswer(replica int) answer {
+	var last answer
+	for _, counted := range b.listCountedVotes(replica) {
+		if counted.Answer.Verdict != "" {
+			last = counted.Answer
+		}
+	}
+	return last
+}
+
+func (b *auditBundle) computeVotesDigest() string {
 	message := append([]byte("quorate votes v1\x00"), encodeBool(b.Inputs.Expired))
 	message = append(message, encodeUint64(b.Inputs.Caution)...)
 	for replica, standing := range b.Inputs.Standings {
-		counted := countedVotes[replica]
+		counted := b.listCountedVotes(replica)
 		message = append(message, byte(slices.Index([]string{"active", "abstaining", "excluded"}, standing)),
-			encodeBool(b.Inputs.Awaited[replica]), encodeBool(counted != nil))
-		if counted != nil {
-			itemDigest := hashParts(counted.Proof.Item)
+			encodeBool(b.Inputs.Awaited[replica]), byte(len(counted)))
+		for _, listed := range counted {
+			itemDigest := hashParts(listed.Proof.Item)
 			message = append(message, itemDigest[:]...)
 		}
 	}
@@ -98,15 +131,15 @@ func (b *auditBundle) computeVotesDigest(countedVotes map[int]*auditVote) string
 }
 
 // checkSupporters checks that each supporter signed an answer that agrees with the commit.
-func checkSupporters(bundle *auditBundle, countedVotes map[int]*auditVote, p *policy, decision *record) error {
+func checkSupporters(bundle *auditBundle, p *policy, decision *record) error {
 	var payouts []int64
 	for _, replica := range decision.Supporters {
-		counted := countedVotes[replica]
-		if counted == nil || bundle.Inputs.Standings[replica] == "excluded" || counted.Answer.Verdict != decision.Verdict ||
-			decision.Outcome == semanticCommit && !slices.Equal(counted.Answer.ReasonCodes, decision.ReasonCodes) {
+		last := bundle.getLastAnswer(replica)
+		if bundle.Inputs.Standings[replica] == "excluded" || last.Verdict != decision.Verdict ||
+			decision.Outcome == semanticCommit && !slices.Equal(last.ReasonCodes, decision.ReasonCodes) {
 			return fmt.Errorf("supporter %d has no counted vote that agrees with the decision", replica)
 		}
-		payouts = append(payouts, counted.Answer.PayoutCents)
+		payouts = append(payouts, last.PayoutCents)
 	}
 	if decision.PayoutCents == nil || len(payouts) == 0 {
 		return nil

@@ -27,6 +27,8 @@ type clusterFile struct {
 type checkpoint struct {
 	treeSize int
 	root     digest
+	// hasGeneration is true if the checkpoint follows an accepted loss.
+	hasGeneration bool
 }
 
 // verifier verifies the documents of a cluster with one committee. It is safe for concurrent use.
@@ -86,7 +88,7 @@ func (v *verifier) verifyCheckpoint(note string, keys []string, epoch int) (chec
 	if len(signers) < v.getQuorum() {
 		return checkpoint{}, fmt.Errorf("checkpoint has %d signatures, expected at least %d", len(signers), v.getQuorum())
 	}
-	verified := checkpoint{treeSize, digest(root)}
+	verified := checkpoint{treeSize, digest(root), strings.Contains(text, "\ngeneration ")}
 	v.checkpoints.Store(cacheKey, verified)
 	return verified, nil
 }
@@ -136,7 +138,7 @@ func (v *verifier) verifyDocument(d *document) (*entry, error) {
 		return nil, err
 	}
 	readableCopy := d.Record
-	if e.Kind == "decision" {
+	if d.Decision != nil {
 		readableCopy = d.Decision
 	}
 	if !bytes.Equal(readableCopy, e.leaf) {

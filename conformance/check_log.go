@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // buildLog merges the entries of all responses, and checks that they belong to one Merkle log.
@@ -17,8 +18,8 @@ func (c *checker) buildLog() {
 			c.assertTrue(promiseCertified, false, "%v: %v", o, o.verificationErr)
 		}
 		for _, e := range o.entries {
-			c.assertTrue(promiseCertified, e.Kind != "decision" || e.Simulated == c.cluster.Simulated,
-				"%v: simulated is %t", o, e.Simulated)
+			c.assertTrue(promiseCertified, (e.ClaimID == "" || e.Simulated == c.cluster.Simulated) && !e.checkpoint.hasGeneration,
+				"%v: simulated is %t, or the checkpoint names a generation", o, e.Simulated)
 			if entriesByIndex[e.index] == nil {
 				entriesByIndex[e.index], c.observationTimes[e.index] = e, o.End
 			}
@@ -55,17 +56,17 @@ func (c *checker) checkFeeds() {
 	delivered := map[string][]int{}
 	lastStarts := map[string]int64{}
 	for _, o := range c.operations {
-		if o.Kind == kindFeed || o.Kind == kindPayments || o.Kind == kindFinalFeed {
+		if o.Kind == kindFeed || o.Kind == kindFilteredFeed || o.Kind == kindFinalFeed {
 			lastStarts[o.Kind] = int64(o.Start)
 			for _, e := range o.entries {
 				delivered[o.Kind] = append(delivered[o.Kind], e.index)
 			}
 		}
 	}
-	for kind, promise := range map[string]string{kindFeed: promiseFeed, kindPayments: promiseFeed, kindFinalFeed: promiseDurable} {
+	for kind, promise := range map[string]string{kindFeed: promiseFeed, kindFilteredFeed: promiseFeed, kindFinalFeed: promiseDurable} {
 		remaining := delivered[kind]
 		for position, e := range c.log {
-			if kind == kindPayments && e.Outcome != semanticCommit {
+			if kind == kindFilteredFeed && e.Outcome != semanticCommit {
 				continue
 			}
 			if lastStart := lastStarts[kind]; len(remaining) == 0 && lastStart > 0 && int64(c.observationTimes[e.index]) > lastStart {
@@ -93,10 +94,14 @@ func (c *checker) checkDecisions() {
 		if e.Kind == "admin" && e.Applied && bytes.Contains(e.Command, []byte("set_policy")) {
 			policyChanges = append(policyChanges, e)
 		}
-		if e.Kind != "decision" {
+		key, originalID := attemptKey{e.ClaimID, e.Attempt}, getOriginalID(e.ClaimID)
+		if e.Kind == recordResolution {
+			c.histories[originalID] = append(c.histories[originalID], e)
+			committedIDs[e.ClaimID] = true
+		}
+		if e.Kind != recordDecision {
 			continue
 		}
-		key, originalID := attemptKey{e.ClaimID, e.Attempt}, getOriginalID(e.ClaimID)
 		c.assertTrue(promiseUnique, !committedIDs[e.ClaimID] && c.decisions[key] == nil, "index %d decides %v again", e.index, key)
 		committedIDs[e.ClaimID] = committedIDs[e.ClaimID] || e.Outcome != abort
 		c.decisions[key] = e
@@ -117,14 +122,30 @@ func (c *checker) checkDecisions() {
 			continue
 		}
 		c.counts[fmt.Sprintf("decision under policy %d", policyIndex)]++
-		err := c.policies[policyIndex].checkDecision(sent.claim, &e.record, c.getQuorum())
+		err := c.policies[policyIndex].checkDecision(c.attachHistory(sent.claim), &e.record, c.getQuorum())
 		c.assertTrue(promiseChecked, err == nil, "%v: %v", key, err)
+		if e.RulesVersion > 1 {
+			isExplained := e.Explanation != nil && e.Explanation.Disagreement == e.isDisagreement()
+			c.assertTrue(promiseChecked, e.Terms == sent.claim.getTerms() && isExplained == (e.Outcome != semanticCommit),
+				"%v has wrong terms or a wrong explanation", key)
+		}
 		previous := c.decisions[attemptKey{e.ClaimID, e.Attempt - 1}]
-		c.assertTrue(promiseIdempotent, e.Attempt <= c.policies[policyIndex].MaxAttempts && (e.Attempt == 1 || previous != nil),
+		c.assertTrue(promiseIdempotent, c.countEarlierAborts(key, (*record).isDisagreement) < c.policies[policyIndex].MaxAttempts && (e.Attempt == 1 || previous != nil),
 			"%v exceeds max_attempts or has no previous attempt", key)
 	}
 	c.assertTrue(promisePolicy, len(policyChanges) == len(c.laterPolicies), "log has %d policy changes, expected %d",
 		len(policyChanges), len(c.laterPolicies))
+}
+
+// countEarlierAborts counts the attempts before key whose record satisfies isCounted.
+func (c *checker) countEarlierAborts(key attemptKey, isCounted func(*record) bool) int {
+	abortCount := 0
+	for attempt := range key.attempt {
+		if e := c.decisions[attemptKey{key.claimID, attempt}]; e != nil && isCounted(&e.record) {
+			abortCount++
+		}
+	}
+	return abortCount
 }
 
 func (c *checker) checkExclusions() {
@@ -146,4 +167,20 @@ func (c *checker) checkExclusions() {
 				"%v reports replica %d as excluded, and the log has no evidence", o, replica)
 		}
 	}
+}
+
+// checkTimes checks that the record times never decrease, and that only records of format 1 lack one.
+// It also measures how far a decision's time precedes the first submission of its claim.
+func (c *checker) checkTimes() {
+	var previous time.Time
+	var maxLag time.Duration
+	for _, e := range c.log {
+		c.assertTrue(promiseTime, !e.Time.Before(previous) && (!e.Time.IsZero() || c.upgradeTime > 0 && e.RulesVersion == 0),
+			"index %d has time %v after %v", e.index, e.Time, previous)
+		previous = e.Time
+		if sent := c.contents[e.ClaimDigest]; sent != nil && !e.Time.IsZero() {
+			maxLag = max(maxLag, sent.firstStart-time.Duration(e.Time.UnixNano()))
+		}
+	}
+	c.measurements = append(c.measurements, fmt.Sprintf("a record's time precedes its submission by at most %.1f s", maxLag.Seconds()))
 }

@@ -63,8 +63,12 @@ func (c *checker) checkReads() {
 
 // isReadExplained reports whether the response of o is correct for a history that holds prefix.
 func isReadExplained(o *operation, prefix []*entry) bool {
-	var expected, newestCommit *entry
+	var expected, newestCommit, newestResolution *entry
 	for _, e := range prefix {
+		if e.Kind == recordResolution {
+			newestResolution = e
+			continue
+		}
 		if e.Outcome != abort {
 			newestCommit = e
 		}
@@ -78,16 +82,32 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 	switch {
 	case o.Status != http.StatusOK || expected == nil:
 		return o.Status != http.StatusOK && expected == nil
-	case o.Kind == kindHistory:
-		return slices.EqualFunc(o.entries, prefix, func(a, b *entry) bool { return a.index == b.index })
-	case len(o.entries) != 1 || o.entries[0].index != expected.index:
+	case o.summary.Sequence != 0 && (o.summary.Sequence != len(prefix) || o.summary.OwedCents != computeOwedCents(prefix)):
 		return false
-	case o.entries[0].supersededBy == "":
-		return newestCommit == nil || newestCommit.index <= expected.index
+	case o.Kind == kindHistory:
+		return haveSameIndexes(o.entries, prefix)
 	}
-	return slices.ContainsFunc(prefix, func(e *entry) bool {
-		return e.ClaimID == o.entries[0].supersededBy && e.Outcome != abort && e.index > expected.index
-	})
+	expectedEntries := []*entry{expected}
+	if o.Kind == kindLatest && newestResolution != nil && newestResolution.index > expected.index {
+		expectedEntries = append(expectedEntries, newestResolution)
+	}
+	if !haveSameIndexes(o.entries, expectedEntries) {
+		return false
+	}
+	isSuperseded := false
+	for _, e := range prefix {
+		if e.index > expected.index && e.Outcome != abort {
+			if e.ClaimID == o.entries[0].supersededBy {
+				return true
+			}
+			isSuperseded = isSuperseded || e.ClaimID != expected.ClaimID
+		}
+	}
+	return !isSuperseded && o.entries[0].supersededBy == ""
+}
+
+func haveSameIndexes(first, second []*entry) bool {
+	return slices.EqualFunc(first, second, func(a, b *entry) bool { return a.index == b.index })
 }
 
 // checkAudits verifies every bundle, which must hold the rationale of every honest vote. After the
@@ -117,6 +137,7 @@ func (c *checker) checkAudits() {
 		missingRationales, err := c.verifyAudit(&bundle, o.entries[0], keysByEpoch)
 		c.assertTrue(promiseAudit, err == nil, "%v: %v", o, err)
 		c.checkPayoutRange(o, &bundle)
+		c.counts["audited second ballot"] += len(bundle.SecondVotes)
 		missingRationales = slices.DeleteFunc(missingRationales, func(replica int) bool { return slices.Contains(c.byzantineReplicas, replica) })
 		c.assertTrue(promiseRationales, len(missingRationales) == 0, "%v lacks the rationales of replicas %v", o, missingRationales)
 	}
@@ -129,9 +150,9 @@ func (c *checker) checkPayoutRange(o *operation, bundle *auditBundle) {
 		return
 	}
 	var payouts []int64
-	for _, listed := range bundle.Votes {
-		if slices.Contains(decision.Supporters, listed.Replica) && !slices.Contains(c.byzantineReplicas, listed.Replica) {
-			payouts = append(payouts, listed.Answer.PayoutCents)
+	for _, replica := range decision.Supporters {
+		if !slices.Contains(c.byzantineReplicas, replica) {
+			payouts = append(payouts, bundle.getLastAnswer(replica).PayoutCents)
 		}
 	}
 	c.assertTrue(promiseChecked, len(payouts) > 0 && slices.Min(payouts) <= *decision.PayoutCents && *decision.PayoutCents <= slices.Max(payouts),

@@ -37,7 +37,10 @@ func (c *checker) isRefusalJustified(o *operation, claimDigest string) bool {
 		previous := c.decisions[attemptKey{o.ClaimID, o.Claim.Attempt - 1}]
 		return o.Claim.Attempt > 1 && (previous == nil || c.observationTimes[previous.index] > o.Start)
 	case "attempt_limit":
-		return slices.ContainsFunc(c.policies, func(p *policy) bool { return o.Claim.Attempt > p.MaxAttempts })
+		abortCount := c.countEarlierAborts(attemptKey{o.ClaimID, o.Claim.Attempt}, (*record).countsTowardAttemptLimit)
+		return slices.ContainsFunc(c.policies, func(p *policy) bool { return abortCount >= p.MaxAttempts })
+	case "resolved":
+		return slices.ContainsFunc(c.histories[originalID], func(e *entry) bool { return e.Kind == recordResolution && e.ClaimID == o.ClaimID })
 	case "superseded":
 		history := c.histories[originalID]
 		return o.Claim.Attempt > 1 && len(history) > 0 && history[len(history)-1].ClaimID != o.ClaimID
@@ -66,10 +69,10 @@ func (c *checker) checkOrder() {
 		var latestStart time.Duration
 		previousID := originalID
 		for position, e := range history {
-			c.assertTrue(promiseOrdered, e.Sequence == position+1 && (e.ClaimID == previousID || position > 0 && e.Attempt == 1),
+			c.assertTrue(promiseOrdered, e.Sequence == position+1 && (e.ClaimID == previousID || position > 0 && e.Attempt <= 1),
 				"%s attempt %d has sequence %d at position %d, after %s", e.ClaimID, e.Attempt, e.Sequence, position+1, previousID)
 			previousID = e.ClaimID
-			if sent := c.contents[e.ClaimDigest]; sent != nil {
+			if sent := c.contents[e.ClaimDigest]; sent != nil && e.Kind == recordDecision {
 				c.assertTrue(promiseOrdered, latestStart <= min(sent.admissionTime, sent.lastEnd),
 					"%s attempt %d is decided after an attempt that was submitted later", e.ClaimID, e.Attempt)
 				latestStart = max(latestStart, sent.firstStart)

@@ -22,6 +22,8 @@ type checkOptions struct {
 	outages           []interval
 	// gatewayOutages holds the periods in which a gateway was stopped, by gateway index.
 	gatewayOutages map[int][]interval
+	// upgradeTime is the time until which the gateways ran the release of format 1, or 0.
+	upgradeTime time.Duration
 }
 
 // content summarizes the submissions of one claim digest.
@@ -81,21 +83,29 @@ func (c *checker) verifyResponse(o *operation) {
 	var body struct {
 		document
 		batchResult
-		Results, Events, Evidence []document
-		Result, Standing          *document
-		Code                      string
-		Replicas                  []struct {
+		responseSummary
+		Results, Events, Evidence, Resolutions []document
+		Result, Standing, Resolution           *document
+		Code                                   string
+		Replicas                               []struct {
 			Index    int
 			Standing string
 		}
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
-	documents := slices.Concat(body.Results, body.Events, body.Evidence)
-	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest}, o.Kind) {
+	documents := slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions)
+	o.summary = body.responseSummary
+	for _, items := range [][]listItem{o.summary.Payments, o.summary.Items} {
+		for index := range items {
+			documents = append(documents, items[index].document)
+			items[index].document = document{}
+		}
+	}
+	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest, kindResolve}, o.Kind) {
 		documents = append(documents, body.document)
 	}
-	for _, nested := range []*document{body.Result, body.Standing, body.Problem.Standing} {
+	for _, nested := range []*document{body.Result, body.Standing, body.Resolution, body.Problem.Standing} {
 		if nested != nil {
 			documents = append(documents, *nested)
 		}
@@ -107,7 +117,7 @@ func (c *checker) verifyResponse(o *operation) {
 			o.entries = append(o.entries, e)
 		}
 	}
-	if len(body.Events) > 0 {
+	if len(body.Events)+len(body.Resolutions) > 0 {
 		slices.SortStableFunc(o.entries, func(a, b *entry) int { return cmp.Compare(a.index, b.index) })
 	}
 	for _, replica := range body.Replicas {
@@ -128,6 +138,10 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.buildLog()
 	c.checkFeeds()
 	c.checkDecisions()
+	c.checkResolutions()
+	c.checkPayments()
+	c.checkQueue()
+	c.checkTimes()
 	c.checkSubmissions()
 	c.checkOrder()
 	c.checkBatches()
@@ -182,9 +196,14 @@ func (c *checker) checkErrors() {
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusConflict)
 		case kindBatch:
 			expectedStatuses = append(expectedStatuses, http.StatusConflict)
+		case kindResolve:
+			expectedStatuses = append(expectedStatuses, http.StatusConflict, http.StatusUnprocessableEntity)
 		case kindGet, kindLatest, kindHistory, kindAudit:
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusNotFound)
 			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
+		}
+		if o.Kind == kindTransfers || o.code == "unknown_route" && o.Start < c.upgradeTime {
+			continue
 		}
 		if o.Status == 0 && slices.ContainsFunc(c.gatewayOutages[o.Gateway], func(outage interval) bool {
 			return outage.start <= o.End && o.End <= outage.end

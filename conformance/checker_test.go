@@ -81,6 +81,18 @@ func TestCertifiedViolationsAreDetected(t *testing.T) {
 		{"altered inputs", promiseAudit, func(f *fixture) { f.bundle.Inputs.Expired = true }},
 		{"payout that nobody signed", promiseAudit, func(f *fixture) { f.records[0].PayoutCents = new(int64(101)) }},
 		{"supporter without a vote", promiseAudit, func(f *fixture) { f.records[0].Supporters = []int{0, 1, 3} }},
+		{"second ballot of another first ballot", promiseAudit, func(f *fixture) { f.setSecondBallot(digest{}, 1) }},
+		{"second ballot of another incarnation", promiseAudit, func(f *fixture) { f.setSecondBallot(hashParts(f.bundle.Votes[2].Proof.Item), 2) }},
+		{"altered history context", promiseAudit, func(f *fixture) { f.bundle.History.OwedCents++ }},
+		{"altered fact", promiseIdempotent, func(f *fixture) { f.claims[2].Facts["currency"] = "EUR" }},
+		{"abort without an explanation", promiseChecked, func(f *fixture) { f.records[4].Explanation = nil }},
+		{"resolution that was not requested", promiseResolutions, func(f *fixture) { f.resolution.PayoutCents++ }},
+		{"resolution above the claim", promiseResolutions, func(f *fixture) { f.resolution.PayoutCents, *f.records[6].PayoutCents = 1001, 1001 }},
+		{"resolution that changes a committed verdict", promiseResolutions, func(f *fixture) {
+			f.records[5].Outcome, f.records[5].Verdict = verdictCommit, "deny"
+		}},
+		{"decreasing time", promiseTime, func(f *fixture) { f.records[5].Time = f.records[3].Time }},
+		{"missing time", promiseTime, func(f *fixture) { f.records[0].Time = time.Time{} }},
 		{"lost rationale", promiseRationales, func(f *fixture) { f.bundle.Votes[0].Rationale = nil }},
 	} {
 		t.Run(m.name, func(t *testing.T) {
@@ -111,7 +123,7 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 		}},
 		{"lost record", promiseDurable, func(f *fixture) { f.operations["final feed"].Body = f.encodeList(0) }},
 		{"feed gap", promiseFeed, func(f *fixture) { f.operations["feed"].Body = f.encodeList(0, 2, 3) }},
-		{"repeated payment", promiseFeed, func(f *fixture) { f.operations["payments"].Body = f.encodeList(0, 1, 1) }},
+		{"repeated result", promiseFeed, func(f *fixture) { f.operations["filtered feed"].Body = f.encodeList(0, 1, 1) }},
 		{"result of another claim", promiseIdempotent, func(f *fixture) { f.operations["amendment"].Body = f.encodeResult(0) }},
 		{"refused duplicate", promiseIdempotent, func(f *fixture) {
 			f.appendOperation("duplicate", kindSubmit, f.claims[0], http.StatusConflict, []byte(`{"code":"content_conflict"}`))
@@ -150,6 +162,28 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 		{"batch that continues after a conflict", promiseOrdered, func(f *fixture) {
 			f.appendBatch(`{"admitted_count":1,"problem":{"status":409,"code":"content_conflict"}}`, *f.claims[0], claim{ID: "A", Attempt: 1}, *f.claims[1])
 		}},
+		{"refused repeat of a resolution", promiseResolutions, func(f *fixture) {
+			f.appendResolution("repeat", *f.resolution, http.StatusConflict, []byte(`{"code":"stale_sequence"}`))
+		}},
+		{"admissible resolution rejected", promiseResolutions, func(f *fixture) {
+			f.resolution.Note = "other"
+			f.appendResolution("other", *f.resolution, http.StatusUnprocessableEntity, []byte(`{"code":"failed_check"}`))
+		}},
+		{"latest without its resolution", promiseFresh, func(f *fixture) {
+			f.appendOperation("late latest", kindLatest, f.claims[3], http.StatusOK, f.encodeResult(5))
+		}},
+		{"wrong owed_cents of a history", promiseFresh, func(f *fixture) {
+			f.operations["history"].Body = append([]byte(`{"sequence":2,"owed_cents":200,`), f.encodeList(0, 1)[1:]...)
+		}},
+		{"wrong payment", promisePayments, func(f *fixture) {
+			f.operations["payments"].Body = encodeJSON(t, responseSummary{Payments: []listItem{f.createListItem(0, 101)}})
+		}},
+		{"missing transfer", promisePayments, func(f *fixture) { f.operations["transfers"].Transfers = []transfer{{"A", 1, 100}} }},
+		{"repeated and recovered transfer", promisePayments, func(f *fixture) {
+			f.operations["transfers"].Transfers = append(f.operations["transfers"].Transfers, transfer{"A", 1, 100}, transfer{"A", 1, -100})
+		}},
+		{"missing queue item", promiseQueue, func(f *fixture) { f.operations["queue"].Body = f.encodeQueue() }},
+		{"resolved queue item", promiseQueue, func(f *fixture) { f.operations["queue"].Body = f.encodeQueue(4, 5) }},
 		{"slow read", promiseReadTimeout, func(f *fixture) { f.operations["latest"].End += 10 * time.Second }},
 	} {
 		t.Run(m.name, func(t *testing.T) {

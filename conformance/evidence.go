@@ -19,8 +19,8 @@ type evidence struct {
 
 // verifyEvidence returns nil if e proves a fault of replica.
 func (v *verifier) verifyEvidence(e *evidence, replica int, keysByEpoch [][]string) error {
-	if e == nil || e.Version != 1 || e.Replica != replica {
-		return fmt.Errorf("no version 1 evidence against replica %d", replica)
+	if e == nil || e.Version < 1 || e.Version > 2 || e.Replica != replica {
+		return fmt.Errorf("no evidence of version 1 or 2 against replica %d", replica)
 	}
 	for index := range e.Headers {
 		if err := v.verifyHeader(&e.Headers[index], replica, keysByEpoch); err != nil {
@@ -44,8 +44,8 @@ func (v *verifier) verifyEvidence(e *evidence, replica int, keysByEpoch [][]stri
 		}
 	case e.Kind == "vote_equivocation" && len(votes) == 2:
 		if !haveSameIncarnation(&e.Votes[0].Header, &e.Votes[1].Header) || !bytes.Equal(votes[0].subject, votes[1].subject) ||
-			bytes.Equal(e.Votes[0].Item, e.Votes[1].Item) {
-			return errors.New("votes do not conflict within one subject and incarnation")
+			votes[0].ordinal != votes[1].ordinal || bytes.Equal(e.Votes[0].Item, e.Votes[1].Item) {
+			return errors.New("votes do not conflict within one subject, ordinal and incarnation")
 		}
 	case e.Kind == "failed_check" && len(votes) == 1 && e.Facts != nil && e.Facts.Narrative == "":
 		p, err := parsePolicy(e.Policy)

@@ -3,6 +3,7 @@ package main
 import (
 	"crypto/ed25519"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"math/bits"
@@ -22,8 +23,8 @@ const (
 )
 
 // fixture is a valid history of a four-replica cluster: an original (index 0), its amendment
-// (index 1), an exclusion (index 2) and a key change (index 3). Tests alter it before or after
-// createOperations.
+// (index 1), an exclusion (index 2), a key change (index 3), two aborts (indexes 4 and 5) and the
+// resolution of the second (index 6). Tests alter it before or after createOperations.
 type fixture struct {
 	t           *testing.T
 	options     checkOptions
@@ -31,6 +32,7 @@ type fixture struct {
 	claims      []*claim
 	records     []record
 	bundle      auditBundle
+	resolution  *resolutionRequest
 	operations  map[string]*operation
 }
 
@@ -73,24 +75,46 @@ func newFixture(t *testing.T) *fixture {
 	}
 	f.bundle = auditBundle{Claim: *f.claims[0], Policy: []byte(testPolicy)}
 	f.bundle.Inputs.Standings, f.bundle.Inputs.Awaited = slices.Repeat([]string{"active"}, 4), make([]bool, 4)
-	countedVotes := map[int]*auditVote{}
 	for replica := range 3 {
 		listed := auditVote{Replica: replica, Answer: answer{"approve", 100, []string{"COVERED_LOSS"}}, Proof: f.signVote(replica, 100, 1), Rationale: new("reply")}
-		f.bundle.Votes, countedVotes[replica] = append(f.bundle.Votes, listed), &listed
+		f.bundle.Votes = append(f.bundle.Votes, listed)
 	}
-	f.records[0].VotesDigest = f.bundle.computeVotesDigest(countedVotes)
+	dissent := &f.bundle.Votes[2]
+	f.bundle.SecondVotes = []auditVote{*dissent}
+	dissent.Answer.PayoutCents, dissent.Proof = 1, f.signVote(2, 1, 1)
+	f.setSecondBallot(hashParts(dissent.Proof.Item), 1)
 	f.records = append(f.records, record{Kind: "exclusion", Replica: byzantineReplica, Evidence: &evidence{Version: 1, Kind: "failed_check",
 		Replica: byzantineReplica, Votes: []voteProof{f.signVote(byzantineReplica, 0, 1)}, Facts: f.claims[0], Policy: []byte(testPolicy)}},
 		record{Kind: "epoch", Epoch: 1, Replica: byzantineReplica, VerifierKey: f.formatVerifierKey(4)})
+	f.resolution = &resolutionRequest{answer: answer{"approve", 70, []string{"COVERED_LOSS"}}, ExpectedSequence: 1, Note: "note"}
+	for _, claimID := range []string{"QUEUED", "RESOLVED"} {
+		c := &claim{ID: claimID, Attempt: 1, ClaimedCents: 1000, Coverage: coverage{LimitCents: 5000}, Facts: map[string]string{"currency": "USD"}}
+		f.claims = append(f.claims, c)
+		f.records = append(f.records, record{Kind: recordDecision, ClaimID: claimID, Attempt: 1, Sequence: 1, Outcome: abort,
+			AbortReason: "contested", Explanation: &explanation{true}, RulesVersion: 2, Terms: c.getTerms(),
+			ClaimDigest: c.computeDigest(), PolicyDigest: p.digest})
+	}
+	f.records = append(f.records, record{Kind: recordResolution, ClaimID: "RESOLVED", Sequence: 2, Verdict: "approve",
+		PayoutCents: new(int64(70)), ReasonCodes: []string{"COVERED_LOSS"}, Note: "note", Submitter: submitter{"default"},
+		ClaimDigest: f.claims[3].computeDigest(), PolicyDigest: p.digest})
+	for index := range f.records {
+		f.records[index].Time = time.Unix(int64(index), 0).UTC()
+	}
 	return f
 }
 
+// setSecondBallot signs the second ballot of replica 2 and updates the decision's votes digest.
+func (f *fixture) setSecondBallot(firstBallotDigest digest, incarnation uint64) {
+	f.bundle.SecondVotes[0].Proof = f.signVote(2, 100, incarnation, append([]byte{0x48, 2, 0x52, 32}, firstBallotDigest[:]...)...)
+	f.records[0].VotesDigest = f.bundle.computeVotesDigest()
+}
+
 // signVote signs an approval of the first claim. payoutCents must be below 128.
-func (f *fixture) signVote(replica int, payoutCents byte, incarnation uint64) voteProof {
+func (f *fixture) signVote(replica int, payoutCents byte, incarnation uint64, extraFields ...byte) voteProof {
 	subject, rationaleDigest := f.claims[0].computeSubject(f.records[0].PolicyDigest), hashParts([]byte("reply"))
 	encoded := slices.Concat([]byte{0x0a, 32}, subject[:], []byte{0x10, 1, 0x18, payoutCents, 0x22, 12}, []byte("COVERED_LOSS"),
-		[]byte{0x3a, 32}, rationaleDigest[:])
-	item := append([]byte{0x0a, byte(len(encoded))}, encoded...)
+		[]byte{0x3a, 32}, rationaleDigest[:], extraFields)
+	item := append(binary.AppendUvarint([]byte{0x0a}, uint64(len(encoded))), encoded...)
 	root := hashLeaf(item)
 	h := header{Author: replica, Incarnation: incarnation, ItemCount: 1, PayloadRoot: root[:]}
 	h.Signature = ed25519.Sign(f.privateKeys[replica], []byte(h.encodeSignedMessage(testOrigin)))
@@ -157,6 +181,25 @@ func (f *fixture) appendBatch(body string, claims ...claim) {
 	f.operations["batch"].Batch = claims
 }
 
+func (f *fixture) appendResolution(name string, request resolutionRequest, status int, body []byte) {
+	f.appendOperation(name, kindResolve, f.claims[3], status, body)
+	f.operations[name].Resolution = &request
+}
+
+func (f *fixture) createListItem(index int, owedCents int64) listItem {
+	r := f.records[index]
+	return listItem{document: f.certifyRecord(index, index+1, 0, 0, 1, 2), ClaimID: r.ClaimID, Sequence: r.Sequence,
+		OwedCents: owedCents, Cause: r.AbortReason}
+}
+
+func (f *fixture) encodeQueue(indexes ...int) []byte {
+	page := responseSummary{Total: len(indexes)}
+	for _, index := range indexes {
+		page.Items = append(page.Items, f.createListItem(index, 0))
+	}
+	return encodeJSON(f.t, page)
+}
+
 func (f *fixture) createOperations() {
 	f.operations = map[string]*operation{}
 	f.appendOperation("original", kindSubmit, f.claims[0], http.StatusOK, f.encodeResult(0))
@@ -165,9 +208,17 @@ func (f *fixture) createOperations() {
 	f.appendOperation("latest", kindLatest, f.claims[0], http.StatusOK, f.encodeResult(1))
 	f.appendOperation("history", kindHistory, f.claims[0], http.StatusOK, f.encodeList(0, 1))
 	f.appendOperation("audit", kindAudit, f.claims[0], http.StatusOK, f.encodeBundle())
-	f.appendOperation("feed", kindFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3))
-	f.appendOperation("payments", kindPayments, &claim{}, http.StatusOK, f.encodeList(0, 1))
-	f.appendOperation("final feed", kindFinalFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3))
+	f.appendOperation("queued", kindSubmit, f.claims[2], http.StatusOK, f.encodeResult(4))
+	f.appendOperation("resolved", kindSubmit, f.claims[3], http.StatusOK, f.encodeResult(5))
+	f.appendResolution("resolution", *f.resolution, http.StatusOK, f.encodeResult(6))
+	f.appendOperation("payments", kindPayments, &claim{}, http.StatusOK,
+		encodeJSON(f.t, responseSummary{Payments: []listItem{f.createListItem(0, 100), f.createListItem(6, 70)}}))
+	f.appendOperation("transfers", kindTransfers, &claim{}, 0, nil)
+	f.operations["transfers"].Transfers = []transfer{{"A", 1, 100}, {"RESOLVED", 2, 70}}
+	f.appendOperation("queue", kindQueue, &claim{}, http.StatusOK, f.encodeQueue(4))
+	f.appendOperation("feed", kindFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3, 4, 5, 6))
+	f.appendOperation("filtered feed", kindFilteredFeed, &claim{}, http.StatusOK, f.encodeList(0, 1))
+	f.appendOperation("final feed", kindFinalFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3, 4, 5, 6))
 }
 
 func (f *fixture) runChecks() *report {

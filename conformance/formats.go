@@ -6,13 +6,18 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
+	"slices"
 	"strings"
+	"time"
 )
 
 const (
 	semanticCommit = "semantic_commit"
 	verdictCommit  = "verdict_commit"
 	abort          = "abort"
+
+	recordDecision   = "decision"
+	recordResolution = "resolution"
 )
 
 type digest = [sha256.Size]byte
@@ -25,15 +30,30 @@ type coverage struct {
 	EffectiveTo     string `json:"effective_to"`
 }
 
+type terms struct {
+	LossDate     string   `json:"loss_date"`
+	ClaimedCents int64    `json:"claimed_cents"`
+	Coverage     coverage `json:"coverage"`
+}
+
+// historyContext is the state of its history that an amendment pins at its admission.
+type historyContext struct {
+	Original  terms `json:"original"`
+	Previous  terms `json:"previous"`
+	OwedCents int64 `json:"owed_cents"`
+}
+
 // claim is a claim, or the facts of a claim if NarrativeDigest is set.
 type claim struct {
-	ID              string   `json:"claim_id"`
-	Attempt         int      `json:"attempt"`
-	LossDate        string   `json:"loss_date"`
-	ClaimedCents    int64    `json:"claimed_cents"`
-	Coverage        coverage `json:"coverage"`
-	Narrative       string   `json:"narrative"`
-	NarrativeDigest string   `json:"narrative_digest,omitempty"`
+	ID              string            `json:"claim_id"`
+	Attempt         int               `json:"attempt"`
+	LossDate        string            `json:"loss_date"`
+	ClaimedCents    int64             `json:"claimed_cents"`
+	Coverage        coverage          `json:"coverage"`
+	Narrative       string            `json:"narrative"`
+	NarrativeDigest string            `json:"narrative_digest,omitempty"`
+	Facts           map[string]string `json:"facts,omitempty"`
+	History         historyContext    `json:"history,omitzero"`
 }
 
 type certificate struct {
@@ -75,7 +95,31 @@ type record struct {
 	Epoch        int             `json:"epoch,omitempty"`
 	VerifierKey  string          `json:"verifier_key,omitempty"`
 	Command      json.RawMessage `json:"command,omitempty"`
+	Time         time.Time       `json:"time,omitzero"`
+	RulesVersion int             `json:"rules_version,omitempty"`
+	Terms        terms           `json:"terms,omitzero"`
+	Submitter    submitter       `json:"submitter,omitzero"`
+	Explanation  *explanation    `json:"explanation,omitempty"`
+	Note         string          `json:"note,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
+}
+
+type submitter struct {
+	TokenName string `json:"token_name"`
+}
+
+type explanation struct {
+	Disagreement bool `json:"disagreement"`
+}
+
+// countsTowardAttemptLimit reports whether an abort counts toward max_attempts. Under rules
+// version 1, which has no explanation, every abort does.
+func (r *record) countsTowardAttemptLimit() bool {
+	return r.Explanation == nil || r.Explanation.Disagreement
+}
+
+func (r *record) isDisagreement() bool {
+	return r.AbortReason == "split_verdict" || r.AbortReason == "contested"
 }
 
 type attemptKey struct {
@@ -113,20 +157,37 @@ func decodeDigest(text string) []byte {
 	return value
 }
 
+func (c *claim) getTerms() terms { return terms{c.LossDate, c.ClaimedCents, c.Coverage} }
+
+func encodeTerms(t terms) []byte {
+	return slices.Concat(encodeString(t.LossDate), encodeUint64(t.ClaimedCents), encodeString(t.Coverage.Type),
+		encodeUint64(t.Coverage.LimitCents), encodeUint64(t.Coverage.DeductibleCents),
+		encodeString(t.Coverage.EffectiveFrom), encodeString(t.Coverage.EffectiveTo))
+}
+
 func (c *claim) computeDigest() string {
 	narrativeDigest := c.NarrativeDigest
 	if narrativeDigest == "" {
 		narrativeDigest = formatDigest(hashParts([]byte(c.Narrative)))
 	}
+	var encodedFacts []byte
+	if len(c.Facts) > 0 {
+		// Marshal cannot fail on a map of strings, and equals RFC 8785 for alphanumeric ones.
+		text, _ := json.Marshal(c.Facts)
+		encodedFacts = encodeString(string(text))
+	}
 	return formatDigest(hashParts([]byte("quorate/claim/v1\x00"), encodeString(c.ID), encodeUint64(c.Attempt),
-		encodeString(c.LossDate), encodeUint64(c.ClaimedCents), encodeString(c.Coverage.Type),
-		encodeUint64(c.Coverage.LimitCents), encodeUint64(c.Coverage.DeductibleCents),
-		encodeString(c.Coverage.EffectiveFrom), encodeString(c.Coverage.EffectiveTo), decodeDigest(narrativeDigest)))
+		encodeTerms(c.getTerms()), decodeDigest(narrativeDigest), encodedFacts))
 }
 
 func (c *claim) computeSubject(policyDigest string) digest {
-	return hashParts([]byte("quorate/subject/v1\x00"), decodeDigest(c.computeDigest()), encodeUint64(c.Attempt),
+	subject := hashParts([]byte("quorate/subject/v1\x00"), decodeDigest(c.computeDigest()), encodeUint64(c.Attempt),
 		decodeDigest(policyDigest))
+	if c.History == (historyContext{}) {
+		return subject
+	}
+	return hashParts([]byte("quorate/history-subject/v2\x00"), subject[:], encodeTerms(c.History.Original),
+		encodeTerms(c.History.Previous), encodeUint64(c.History.OwedCents))
 }
 
 // canonicalizeJSON equals RFC 8785 for documents with ASCII strings and integer numbers.

@@ -46,6 +46,12 @@ func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) erro
 		}
 		requestBody = append(append(requestBody, line...), '\n')
 	}
+	if o.Resolution != nil {
+		var err error
+		if requestBody, err = json.Marshal(o.Resolution); err != nil {
+			return err
+		}
+	}
 	if len(requestBody) > 0 {
 		method = http.MethodPost
 	}

@@ -16,11 +16,10 @@ import (
 )
 
 func main() {
-	err := errors.New("usage: conformance record|check [flags]")
-	if len(os.Args) > 1 && os.Args[1] == "record" {
-		err = runRecord(os.Args[2:])
-	} else if len(os.Args) > 1 && os.Args[1] == "check" {
-		err = runCheck(os.Args[2:])
+	commands := map[string]func([]string) error{"record": runRecord, "check": runCheck, "replay": runReplay, "model": runModel}
+	err := errors.New("usage: conformance record|check|replay|model [flags]")
+	if len(os.Args) > 1 && commands[os.Args[1]] != nil {
+		err = commands[os.Args[1]](os.Args[2:])
 	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -36,6 +35,7 @@ func runRecord(arguments []string) error {
 	rate := flags.Float64("rate", 11.1, "submission arrivals per second; each arrival also sends one read")
 	duration := flags.Duration("duration", time.Minute, "duration of the load")
 	drainTimeout := flags.Duration("drain-timeout", time.Minute, "time limit for outstanding requests, and again for the final reads")
+	hasFacts := flags.Bool("facts", false, "send the fact currency, which the policy must declare")
 	seed := flags.Uint64("seed", 1, "seed of the workload")
 	if err := flags.Parse(arguments); err != nil {
 		return err
@@ -52,7 +52,7 @@ func runRecord(arguments []string) error {
 		return fmt.Errorf("-output: %w", err)
 	}
 	operations := make(chan *operation, 1<<16)
-	w := &workload{seed: *seed, random: rand.New(rand.NewPCG(*seed, 0)), client: &gatewayClient{
+	w := &workload{seed: *seed, hasFacts: *hasFacts, originals: map[string]claim{}, random: rand.New(rand.NewPCG(*seed, 0)), client: &gatewayClient{
 		urls: strings.Split(*gateways, ","), token: strings.TrimSpace(string(token)), startTime: time.Now(), operations: operations,
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}},
 	}}
@@ -68,6 +68,7 @@ func runCheck(arguments []string) error {
 	flags := flag.NewFlagSet("check", flag.ExitOnError)
 	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
 	recordingPath := flags.String("recording", "", "recording `file` (required)")
+	upgradeSeconds := flags.Int64("upgrade-time", 0, "Unix `time` until which the gateways ran the release of format 1")
 	flags.Func("byzantine", "comma-separated `indexes` of the Byzantine replicas", func(value string) error {
 		for field := range strings.SplitSeq(value, ",") {
 			replica, err := strconv.Atoi(field)
@@ -99,6 +100,7 @@ func runCheck(arguments []string) error {
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
+	options.upgradeTime = time.Duration(*upgradeSeconds) * time.Second
 	clusterText, err := os.ReadFile(*clusterPath)
 	if err == nil {
 		err = json.Unmarshal(clusterText, &options.cluster)

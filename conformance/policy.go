@@ -60,6 +60,11 @@ var predicates = map[string]predicate{
 		false, func(c *claim, _ int64) bool { return c.isInsideCoveragePeriod() }},
 	"payout_cents > 0 && payout_cents <= math.least(claimed_cents, coverage.limit_cents) - coverage.deductible_cents": {
 		true, func(c *claim, payoutCents int64) bool { return payoutCents > 0 && payoutCents <= c.computeMaxPayout() }},
+	"!is_amendment || loss_date == original.loss_date && coverage.type == original.coverage.type": {
+		false, func(c *claim, _ int64) bool {
+			return c.ID == getOriginalID(c.ID) || c.LossDate == c.History.Original.LossDate && c.Coverage.Type == c.History.Original.Coverage.Type
+		}},
+	"facts.currency == 'USD'": {false, func(c *claim, _ int64) bool { return c.Facts["currency"] == "USD" }},
 	"claimed_cents > coverage.limit_cents": {
 		false, func(c *claim, _ int64) bool { return c.ClaimedCents > c.Coverage.LimitCents }},
 	"loss_date < coverage.effective_from || loss_date > coverage.effective_to": {

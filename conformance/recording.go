@@ -12,45 +12,52 @@ import (
 	"time"
 )
 
-const recordingVersion = 1
+const recordingVersion = 2
 
 // Operation kinds.
 const (
-	kindSubmit    = "submit"
-	kindBatch     = "amendments"
-	kindInvalid   = "invalid"
-	kindGet       = "get"
-	kindLatest    = "latest"
-	kindHistory   = "history"
-	kindAudit     = "audit"
-	kindEvidence  = "evidence"
-	kindStatus    = "status"
-	kindFeed      = "feed"
-	kindPayments  = "payments"
+	kindSubmit       = "submit"
+	kindBatch        = "amendments"
+	kindInvalid      = "invalid"
+	kindGet          = "get"
+	kindLatest       = "latest"
+	kindHistory      = "history"
+	kindAudit        = "audit"
+	kindEvidence     = "evidence"
+	kindStatus       = "status"
+	kindFeed         = "feed"
+	kindFilteredFeed = "filtered_feed"
+	kindPayments     = "payments"
+	kindQueue        = "queue"
+	kindResolve      = "resolve"
+	// kindTransfers is no request. It records the transfers of one pass of the payer.
+	kindTransfers = "transfers"
 	kindFinalFeed = "final_feed"
 )
 
 // operation is one HTTP request and its response. Times are Unix times that advance with the
 // recorder's monotonic clock. Status is 0 if no response arrived.
 type operation struct {
-	Version        int           `json:"version"`
-	Kind           string        `json:"kind"`
-	Purpose        string        `json:"purpose,omitempty"`
-	Gateway        int           `json:"gateway"`
-	Path           string        `json:"path"`
-	ClaimID        string        `json:"claim_id,omitempty"`
-	Claim          *claim        `json:"claim,omitempty"`
-	Batch          []claim       `json:"batch,omitempty"`
-	RawRequest     string        `json:"raw_request,omitempty"`
-	OmitsToken     bool          `json:"omits_token,omitempty"`
-	ExpectedStatus int           `json:"expected_status,omitempty"`
-	IsFinal        bool          `json:"is_final,omitempty"`
-	IsAbandoned    bool          `json:"is_abandoned,omitempty"`
-	Start          time.Duration `json:"start"`
-	End            time.Duration `json:"end"`
-	Status         int           `json:"status"`
-	RetryAfter     string        `json:"retry_after,omitempty"`
-	Error          string        `json:"error,omitempty"`
+	Version        int                `json:"version"`
+	Kind           string             `json:"kind"`
+	Purpose        string             `json:"purpose,omitempty"`
+	Gateway        int                `json:"gateway"`
+	Path           string             `json:"path"`
+	ClaimID        string             `json:"claim_id,omitempty"`
+	Claim          *claim             `json:"claim,omitempty"`
+	Batch          []claim            `json:"batch,omitempty"`
+	Resolution     *resolutionRequest `json:"resolution,omitempty"`
+	Transfers      []transfer         `json:"transfers,omitempty"`
+	RawRequest     string             `json:"raw_request,omitempty"`
+	OmitsToken     bool               `json:"omits_token,omitempty"`
+	ExpectedStatus int                `json:"expected_status,omitempty"`
+	IsFinal        bool               `json:"is_final,omitempty"`
+	IsAbandoned    bool               `json:"is_abandoned,omitempty"`
+	Start          time.Duration      `json:"start"`
+	End            time.Duration      `json:"end"`
+	Status         int                `json:"status"`
+	RetryAfter     string             `json:"retry_after,omitempty"`
+	Error          string             `json:"error,omitempty"`
 
 	Body json.RawMessage `json:"body,omitempty"`
 
@@ -58,6 +65,7 @@ type operation struct {
 	entries          []*entry
 	code             string
 	batchResult      batchResult
+	summary          responseSummary
 	excludedReplicas []int
 	verificationErr  error
 }

@@ -25,11 +25,15 @@ const (
 	promiseRationales  = "7b rationales"
 	promiseErrors      = "8a errors"
 	promiseReadTimeout = "8b read timeout"
+	promiseResolutions = "9a resolutions"
+	promisePayments    = "9b payments"
+	promiseQueue       = "9c queue"
+	promiseTime        = "9d time"
 )
 
 var promises = []string{promiseCertified, promiseUnique, promiseDurable, promiseIdempotent, promiseChecked, promisePolicy,
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseFeed, promiseAudit, promiseRationales,
-	promiseErrors, promiseReadTimeout}
+	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime}
 
 const maxPrintedViolations = 4
 

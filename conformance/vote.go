@@ -28,8 +28,10 @@ type voteProof struct {
 // vote is a decoded vote. An abstention has an empty verdict.
 type vote struct {
 	answer
-	subject         []byte
-	rationaleDigest []byte
+	subject           []byte
+	rationaleDigest   []byte
+	ordinal           uint64
+	firstBallotDigest []byte
 }
 
 func (h *header) encodeSignedMessage(origin string) string {
@@ -70,6 +72,10 @@ func (v *verifier) verifyVote(p *voteProof, replica int, keysByEpoch [][]string)
 			decoded.ReasonCodes = append(decoded.ReasonCodes, string(data))
 		case 7:
 			decoded.rationaleDigest = data
+		case 9:
+			decoded.ordinal = integer
+		case 10:
+			decoded.firstBallotDigest = data
 		}
 	})
 	if itemErr != nil || voteErr != nil || len(decoded.subject) != len(digest{}) {

@@ -13,12 +13,17 @@ import (
 	"time"
 )
 
-// workload generates open-loop load. Only the goroutine of runLoad uses random and claims.
+// workload generates open-loop load. Only the goroutine of runLoad uses random, claims
+// and originals.
 type workload struct {
 	client *gatewayClient
 	random *rand.Rand
 	seed   uint64
 	claims []claim
+	// originals holds each original claim by its ID.
+	originals map[string]claim
+	// hasFacts is true if the policy declares the fact currency.
+	hasFacts bool
 	// requests tracks the goroutines of the submissions and reads.
 	requests sync.WaitGroup
 }
@@ -34,6 +39,18 @@ func (w *workload) createClaim(originalID string) claim {
 	}
 	if originalID != "" {
 		c.ID = fmt.Sprintf("%s~%d", originalID, len(w.claims))
+		// The built-in policy forbids the approval of the remaining tenth.
+		if original := w.originals[originalID]; w.random.IntN(10) > 0 {
+			c.LossDate, c.Coverage.Type = original.LossDate, original.Coverage.Type
+		}
+	} else {
+		w.originals[c.ID] = c
+	}
+	if w.hasFacts {
+		c.Facts = map[string]string{"currency": "USD"}
+		if w.random.IntN(200) == 0 {
+			c.Facts["currency"] = "EUR"
+		}
 	}
 	w.claims = append(w.claims, c)
 	return c
@@ -65,6 +82,9 @@ func (w *workload) postClaim(ctx context.Context, s submission, wait string) *op
 		Path: "/v1/claims?wait=" + wait, ClaimID: s.claim.ID, Claim: &s.claim, IsAbandoned: s.isAbandoned})
 }
 
+// maxRetryCount lets the last attempt exceed the built-in max_attempts.
+const maxRetryCount = 3
+
 // decideClaim waits for the decision, reads it through another gateway, and retries an abort.
 func (w *workload) decideClaim(ctx context.Context, s submission) {
 	for ctx.Err() == nil {
@@ -79,7 +99,8 @@ func (w *workload) decideClaim(ctx context.Context, s submission) {
 		if result.Decision.Outcome == abort || s.purpose != "new" || s.claim.ClaimedCents%4 == 0 {
 			w.client.sendRequest(ctx, createRead(kindGet, s.claim.ID, response.Gateway+1))
 		}
-		if result.Decision.Outcome != abort {
+		w.startResolutionRace(ctx, s.claim, &result.Decision)
+		if result.Decision.Outcome != abort || s.claim.Attempt > maxRetryCount {
 			return
 		}
 		s.claim.Attempt++
@@ -201,6 +222,7 @@ func (w *workload) startPeriodicRequests(ctx context.Context, tick int) {
 	}
 	w.startRequest(ctx, operation{Kind: kindStatus, Gateway: tick, Path: "/v1/status"})
 	w.startRequest(ctx, operation{Kind: kindEvidence, Gateway: tick, Path: "/v1/evidence"})
+	w.startRequest(ctx, operation{Kind: kindQueue, Gateway: tick, Path: "/v1/queue?limit=20"})
 	const validClaim = `{"claim_id":"INVALID","loss_date":"2027-01-03","claimed_cents":5,"narrative":"x","coverage":{"type":"auto",` +
 		`"limit_cents":9,"deductible_cents":0,"effective_from":"2026-06-01","effective_to":"2027-05-31"}}`
 	requests := []operation{
@@ -225,8 +247,9 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 	defer cancelFollowers()
 	followers.Go(func() { w.client.followFeed(followerContext, kindFeed, "limit=2000", isDrained.Load) })
 	followers.Go(func() {
-		w.client.followFeed(followerContext, kindPayments, "limit=500&outcome="+semanticCommit, isDrained.Load)
+		w.client.followFeed(followerContext, kindFilteredFeed, "limit=500&outcome="+semanticCommit, isDrained.Load)
 	})
+	followers.Go(func() { w.runPayer(followerContext, isDrained.Load) })
 
 	loadContext, cancelLoad := context.WithTimeout(context.Background(), duration+drainTimeout)
 	defer cancelLoad()
@@ -241,12 +264,15 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 		}
 	}
 	w.requests.Wait()
+	// A gateway learns of another gateway's records from notifications, which are 200 ms apart.
+	time.Sleep(time.Second)
 	isDrained.Store(true)
 
 	finalContext, cancelFinal := context.WithTimeout(context.Background(), drainTimeout)
 	defer cancelFinal()
 	followers.Go(func() { w.client.followFeed(finalContext, kindFinalFeed, "limit=2000", isDrained.Load) })
 	w.readFinalState(finalContext)
+	w.readFinalQueue(finalContext)
 	followers.Wait()
 }
 

@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// listItem is a payment or an item of the queue.
+type listItem struct {
+	document
+	ClaimID           string `json:"claim_id"`
+	Sequence          int    `json:"sequence"`
+	OwedCents         int64  `json:"owed_cents"`
+	PreviousOwedCents int64  `json:"previous_owed_cents"`
+	Cause             string `json:"cause"`
+}
+
+// responseSummary holds the members of a response that follow from the log but are not certified.
+type responseSummary struct {
+	OwedCents int64      `json:"owed_cents"`
+	Sequence  int        `json:"sequence"`
+	Payments  []listItem `json:"payments"`
+	Items     []listItem `json:"items"`
+	Total     int        `json:"total"`
+	Cursor    string     `json:"cursor"`
+}
+
+func computeOwedCents(history []*entry) int64 {
+	var owedCents int64
+	for _, e := range history {
+		if e.Simulated || e.Verdict == "deny" {
+			owedCents = 0
+		} else if e.PayoutCents != nil {
+			owedCents = *e.PayoutCents
+		}
+	}
+	return owedCents
+}
+
+// getPrefix returns the records of the history of claimID up to sequence.
+func (c *checker) getPrefix(claimID string, sequence int) []*entry {
+	history := c.histories[getOriginalID(claimID)]
+	return history[:max(0, min(sequence, len(history)))]
+}
+
+// checkPayments checks each payment against its history, that the payer never returns to an earlier
+// total, and that its last pass has paid what was owed when that pass began.
+func (c *checker) checkPayments() {
+	paidCents, paidSequences := map[string]int64{}, map[string]int{}
+	lastPassStart := never
+	for _, o := range c.operations {
+		if o.Kind == kindPayments && o.verificationErr == nil {
+			for index, item := range o.summary.Payments {
+				e := o.entries[index]
+				c.assertTrue(promisePayments, item.ClaimID == getOriginalID(e.ClaimID) && item.Sequence == e.Sequence &&
+					item.OwedCents == computeOwedCents(c.getPrefix(e.ClaimID, e.Sequence)) && item.OwedCents != item.PreviousOwedCents &&
+					item.PreviousOwedCents == computeOwedCents(c.getPrefix(e.ClaimID, e.Sequence-1)),
+					"%v: the change of %s from %d to %d cents does not follow from index %d", o, item.ClaimID, item.PreviousOwedCents, item.OwedCents, e.index)
+			}
+		}
+		if o.Kind != kindTransfers {
+			continue
+		}
+		c.counts["payer pass "+o.Purpose]++
+		c.counts["payer transfer"] += len(o.Transfers)
+		for _, t := range o.Transfers {
+			c.assertTrue(promisePayments, t.Sequence > paidSequences[t.ClaimID], "transfer %+v follows one for sequence %d", t, paidSequences[t.ClaimID])
+			paidCents[t.ClaimID] += t.AmountCents
+			paidSequences[t.ClaimID] = t.Sequence
+		}
+		if o.IsFinal {
+			lastPassStart = o.Start
+		}
+	}
+	c.assertTrue(promisePayments, lastPassStart != never, "the payer did not complete its last pass")
+	for originalID, history := range c.histories {
+		length := c.countObserved(history, lastPassStart)
+		for length < len(history) && computeOwedCents(history[:length]) != paidCents[originalID] {
+			length++
+		}
+		owedCents := computeOwedCents(history[:length])
+		c.assertTrue(promisePayments, paidCents[originalID] == owedCents, "%s was paid %d cents, expected %d", originalID, paidCents[originalID], owedCents)
+	}
+}
+
+// countObserved returns the length of the prefix of history that was known to exist at deadline.
+func (c *checker) countObserved(history []*entry, deadline time.Duration) int {
+	length := len(history)
+	for length > 0 && c.observationTimes[history[length-1].index] > deadline {
+		length--
+	}
+	return length
+}
+
+func (r *record) needsPerson() bool {
+	return r.Outcome == abort || r.Outcome == verdictCommit && r.Verdict == "approve"
+}
+
+// checkQueue checks that each page is ordered and holds no record whose successor the same gateway
+// had returned, and that the final pages hold every history that needs a person.
+func (c *checker) checkQueue() {
+	type observation struct{ gateway, index int }
+	returnTimes := map[observation]time.Duration{}
+	var firstFinalPage *operation
+	finalCounts := map[int]int{}
+	for _, o := range c.operations {
+		for _, e := range o.entries {
+			key := observation{o.Gateway, e.index}
+			returnTimes[key] = cmp.Or(returnTimes[key], o.End)
+		}
+		if o.Kind != kindQueue || o.Status != http.StatusOK || o.verificationErr != nil {
+			continue
+		}
+		for index, item := range o.summary.Items {
+			e := o.entries[index]
+			isStale := slices.ContainsFunc(c.histories[getOriginalID(e.ClaimID)], func(later *entry) bool {
+				return later.index > e.index && cmp.Or(returnTimes[observation{o.Gateway, later.index}], never) < o.Start
+			})
+			c.assertTrue(promiseQueue, e.needsPerson() && !isStale && item.ClaimID == e.ClaimID && item.Sequence == e.Sequence &&
+				item.Cause == cmp.Or(e.AbortReason, e.Outcome) && (index == 0 || o.entries[index-1].index < e.index),
+				"%v: item %s is stale, out of order or differs from its record", o, item.ClaimID)
+			if o.IsFinal {
+				finalCounts[e.index]++
+			}
+		}
+		if o.IsFinal && firstFinalPage == nil {
+			firstFinalPage = o
+		}
+	}
+	c.assertTrue(promiseQueue, firstFinalPage != nil, "the final queue was not read")
+	if firstFinalPage == nil {
+		return
+	}
+	for _, history := range c.histories {
+		if last := history[len(history)-1]; last.needsPerson() && c.observationTimes[last.index] < firstFinalPage.Start {
+			c.assertTrue(promiseQueue, finalCounts[last.index] == 1, "the final queue holds %s %d times", last.ClaimID, finalCounts[last.index])
+		}
+	}
+	if c.countObserved(c.log, firstFinalPage.Start) == len(c.log) {
+		c.assertTrue(promiseQueue, firstFinalPage.summary.Total == len(finalCounts), "the final queue has total %d and %d items",
+			firstFinalPage.summary.Total, len(finalCounts))
+	}
+}

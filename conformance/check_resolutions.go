@@ -1,0 +1,90 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// attachHistory returns a copy of submitted with the terms of its original, which the rules can read.
+func (c *checker) attachHistory(submitted *claim) *claim {
+	extended := *submitted
+	if history := c.histories[getOriginalID(submitted.ID)]; len(history) > 0 && c.contents[history[0].ClaimDigest] != nil {
+		extended.History.Original = c.contents[history[0].ClaimDigest].claim.getTerms()
+	}
+	return &extended
+}
+
+// checkResolutions checks each resolution against its request, and each response against the log.
+func (c *checker) checkResolutions() {
+	requests, records := map[string]*operation{}, map[string]*entry{}
+	for _, o := range c.operations {
+		if o.Kind == kindResolve {
+			requests[o.Resolution.Note] = o
+		}
+	}
+	for _, e := range c.log {
+		if e.Kind == recordResolution {
+			err := c.verifyResolution(e, requests[e.Note])
+			c.assertTrue(promiseResolutions, err == nil && records[e.Note] == nil, "resolution at index %d is repeated or invalid: %v", e.index, err)
+			records[e.Note] = e
+		}
+	}
+	for _, o := range c.operations {
+		if o.Kind != kindResolve {
+			continue
+		}
+		recorded := records[o.Resolution.Note]
+		switch o.Status {
+		case http.StatusOK:
+			c.assertTrue(promiseResolutions, recorded != nil && haveSameIndexes(o.entries, []*entry{recorded}), "%v returned another record", o)
+		case http.StatusConflict:
+			hasMoved := len(c.histories[getOriginalID(o.ClaimID)]) > o.Resolution.ExpectedSequence
+			c.assertTrue(promiseResolutions, recorded == nil && hasMoved, "%v took effect, or its history has not moved", o)
+		case http.StatusUnprocessableEntity:
+			c.assertTrue(promiseResolutions, recorded == nil && slices.ContainsFunc(c.policies, func(p *policy) bool {
+				_, err := c.checkResolutionAnswer(o, p)
+				return err != nil
+			}), "%v took effect, or passes the policy", o)
+		}
+	}
+}
+
+// checkResolutionAnswer returns the claim that request o resolves, or an error if p or a committed
+// verdict forbids its answer.
+func (c *checker) checkResolutionAnswer(o *operation, p *policy) (*claim, error) {
+	prefix := c.getPrefix(o.ClaimID, o.Resolution.ExpectedSequence)
+	if len(prefix) == 0 {
+		return nil, errors.New("the history is empty")
+	}
+	previous, resolved := prefix[len(prefix)-1], o.Resolution.Claim
+	if resolved == nil {
+		sent := c.contents[previous.ClaimDigest]
+		if sent == nil || previous.ClaimID != o.ClaimID || previous.PolicyDigest != p.digest ||
+			previous.Outcome != abort && (previous.Outcome != verdictCommit || previous.Verdict != o.Resolution.Verdict) {
+			return nil, fmt.Errorf("index %d is no abort or matching verdict commit of this claim and policy", previous.index)
+		}
+		resolved = sent.claim
+	} else if slices.ContainsFunc(prefix, func(e *entry) bool { return e.ClaimID == o.ClaimID }) {
+		return nil, errors.New("the overturn reuses a claim ID")
+	}
+	return resolved, p.checkAnswer(c.attachHistory(resolved), o.Resolution.answer, false)
+}
+
+func (c *checker) verifyResolution(e *entry, o *operation) error {
+	policyIndex := slices.IndexFunc(c.policies, func(p *policy) bool { return p.digest == e.PolicyDigest })
+	if o == nil || policyIndex < 0 {
+		return errors.New("it has no request or an unknown policy")
+	}
+	resolved, err := c.checkResolutionAnswer(o, c.policies[policyIndex])
+	if err != nil {
+		return err
+	}
+	if request := o.Resolution; e.ClaimID != o.ClaimID || e.Sequence != request.ExpectedSequence+1 || e.Verdict != request.Verdict ||
+		e.PayoutCents == nil || *e.PayoutCents != request.PayoutCents || !slices.Equal(e.ReasonCodes, request.ReasonCodes) ||
+		e.ClaimDigest != resolved.computeDigest() || e.Submitter.TokenName == "" {
+		return fmt.Errorf("record %s differs from its request or names no token", e.leaf)
+	}
+	return nil
+}

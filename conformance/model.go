@@ -1,0 +1,87 @@
+package main
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// modelServer is a mock chat-completions endpoint. A simulated cluster owes nothing, so checking
+// payments needs a cluster that is configured with model endpoints. The requested model is the family.
+type modelServer struct {
+	rationaleBytes int
+	// callCounts holds an *atomic.Uint64 for each claim, family and temperature.
+	callCounts sync.Map
+}
+
+func runModel(arguments []string) error {
+	flags := flag.NewFlagSet("model", flag.ExitOnError)
+	address := flags.String("listen", "127.0.0.1:8490", "listen `address`")
+	rationaleBytes := flags.Int("rationale-bytes", 20000, "size of a rationale")
+	if err := flags.Parse(arguments); err != nil {
+		return err
+	}
+	server := &http.Server{Addr: *address, Handler: &modelServer{rationaleBytes: *rationaleBytes}, ReadHeaderTimeout: time.Minute}
+	return server.ListenAndServe()
+}
+
+// drawAnswer returns the reference answer to c, or a divergent one if random is not nil.
+func drawAnswer(c *claim, random *rand.Rand) answer {
+	switch {
+	case random != nil && (random.IntN(10) < 3 || !c.isInsideCoveragePeriod() || c.computeMaxPayout() <= 0):
+		return answer{"deny", 0, []string{"SUSPECTED_FRAUD"}}
+	case !c.isInsideCoveragePeriod():
+		return answer{"deny", 0, []string{"OUTSIDE_COVERAGE_PERIOD"}}
+	case c.computeMaxPayout() <= 0:
+		return answer{"deny", 0, []string{"BELOW_DEDUCTIBLE"}}
+	case random != nil:
+		return answer{"approve", 1 + c.computeMaxPayout()*(60+random.Int64N(35))/100, []string{"COVERED_LOSS"}}
+	}
+	return answer{"approve", c.computeMaxPayout(), []string{"COVERED_LOSS"}}
+}
+
+// ServeHTTP answers after a log-normal delay of 0.5 to 8 s. A family shares an error on 1.5% of the
+// claims, and 1.5% of the calls err independently. Every draw repeats on a restarted server.
+func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
+	var body struct {
+		Model       string
+		Temperature float64
+		Messages    []struct{ Content string }
+	}
+	var c claim
+	if json.NewDecoder(request.Body).Decode(&body) != nil || len(body.Messages) == 0 ||
+		json.Unmarshal([]byte(body.Messages[len(body.Messages)-1].Content), &c) != nil {
+		http.Error(response, "the last message is not a claim", http.StatusBadRequest)
+		return
+	}
+	key := hashParts(fmt.Appendln(nil, c.ID, body.Model, body.Temperature))
+	callCount, _ := m.callCounts.LoadOrStore(key, new(atomic.Uint64))
+	random := rand.New(rand.NewChaCha8(hashParts(key[:], encodeUint64(callCount.(*atomic.Uint64).Add(1)))))
+	var divergence *rand.Rand
+	if familyRandom := rand.New(rand.NewChaCha8(hashParts(fmt.Appendln(nil, c.ID, body.Model)))); familyRandom.Float64() < 0.015 {
+		divergence = familyRandom
+	} else if random.Float64() < 0.015 {
+		divergence = random
+	}
+	drawn := drawAnswer(&c, divergence)
+	select {
+	case <-request.Context().Done():
+		return
+	case <-time.After(time.Duration(min(8, max(0.5, 2*math.Exp(0.6*random.NormFloat64()))) * float64(time.Second))):
+	}
+	var rationale []byte
+	for words := rand.NewZipf(random, 1.2, 4, 5000); len(rationale) < m.rationaleBytes; {
+		rationale = append(strconv.AppendUint(rationale, words.Uint64()*2654435761%60466176, 36), ' ')
+	}
+	reply := fmt.Sprintf(`{"rationale":"%s","verdict":%q,"payout":%d.%02d,"reason_codes":[%q]}`,
+		rationale, drawn.Verdict, drawn.PayoutCents/100, drawn.PayoutCents%100, drawn.ReasonCodes[0])
+	response.Header().Set("Content-Type", "application/json")
+	fmt.Fprintf(response, `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":%q}}]}`, reply)
+}

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+// resolutionRequest is the body of POST /v1/claims/{id}/resolution. Its note identifies it.
+type resolutionRequest struct {
+	answer
+	ExpectedSequence int    `json:"expected_sequence"`
+	Note             string `json:"note"`
+	Claim            *claim `json:"claim,omitempty"`
+}
+
+// startResolutionRace follows half of the aborts and verdict commits, and 2% of the semantic commits,
+// with two different resolutions, each sent through two gateways. They race each other, the caller's
+// retry of an abort and, in a third of the cases, an amendment. Some of them fail the policy.
+func (w *workload) startResolutionRace(ctx context.Context, decided claim, decision *record) {
+	random := rand.New(rand.NewChaCha8(hashParts(encodeUint64(w.seed), []byte(decision.ClaimDigest))))
+	isOverturn := decision.Outcome == semanticCommit
+	if random.IntN(2) > 0 || isOverturn && random.IntN(25) > 0 {
+		return
+	}
+	startAfterDelay := func(send func()) {
+		delay := time.Duration(random.IntN(2)*random.IntN(150)) * time.Millisecond
+		w.requests.Go(func() {
+			time.Sleep(delay)
+			send()
+		})
+	}
+	createAmendment := func(label string) claim {
+		amendment := decided
+		amendment.ID, amendment.Attempt = fmt.Sprintf("%s~%s-%d", getOriginalID(decided.ID), label, decision.Sequence), 1
+		return amendment
+	}
+	for adjuster := range 2 {
+		body := &resolutionRequest{answer: answer{"deny", 0, []string{"EXCLUDED_PERIL"}}, ExpectedSequence: decision.Sequence,
+			Note: fmt.Sprintf("<é> \"%s\" %d", decision.ClaimDigest, adjuster)}
+		if random.IntN(3) > 0 {
+			body.answer = answer{"approve", 1 + random.Int64N(decided.ClaimedCents), []string{"COVERED_LOSS"}}
+		}
+		claimID := decided.ID
+		if isOverturn {
+			body.Claim = new(createAmendment("overturn"))
+			claimID = body.Claim.ID
+		}
+		for gateway := range 2 {
+			startAfterDelay(func() {
+				w.client.sendUntilAnswered(ctx, operation{Kind: kindResolve, Gateway: gateway, ClaimID: claimID,
+					Path: "/v1/claims/" + claimID + "/resolution", Resolution: body})
+				w.client.sendRequest(ctx, createRead(kindLatest, claimID, gateway+1))
+			})
+		}
+	}
+	if random.IntN(3) == 0 {
+		s := submission{claim: createAmendment("race"), purpose: "racing_amendment", gateway: random.IntN(2)}
+		startAfterDelay(func() { w.postClaim(ctx, s, "10m") })
+	}
+}
+
+// readFinalQueue reads every page of the queue.
+func (w *workload) readFinalQueue(ctx context.Context) {
+	for afterParameter := ""; ; {
+		response := w.client.sendUntilAnswered(ctx, operation{Kind: kindQueue, IsFinal: true, Path: "/v1/queue?limit=100" + afterParameter})
+		var page responseSummary
+		if json.Unmarshal(response.Body, &page) != nil || len(page.Items) == 0 {
+			return
+		}
+		afterParameter = "&after=" + page.Cursor
+	}
+}
