@@ -54,3 +54,21 @@ vLLM's `chat_completion/protocol.py` at d5dba2d7; llama.cpp's server README at 0
 
 The schema excludes no valid answer: it has both verdicts, every code, and a number of any size. It
 omits `minItems` and `multipleOf`, which not every hosted model accepts; the canonicalizer enforces both.
+
+## Replies of other servers
+
+Thirty scripted replies and failures, modelled on public reports about seven kinds of server, each
+lost the vote or, in one case, committed a denial of a claim that the server had cut. Only `stop` had
+counted as a normal finish, as the table above says; the usual synonyms now count too.
+
+The OpenAI SDK was replaced by `net/http` and one struct. Its types hold only string content, and its
+retry loop hid each failure from the outage detector and the concurrency limit for 7 s.
+
+No JSON repair library is used for the reply, because repairing would also close a cut-off object.
+The canonicalizer blanks the rationale, which has no effect on the form, and parses strictly again.
+A JSON number has no locale, so `1.230` is now accepted, while the text `"1.230"` is not.
+
+A cut prompt is detected from the reported token count, since no tokenizer is available for every
+model. A lower bound of one token per word catches a cut of about a third or more of English prose.
+A count next to a power of two catches smaller cuts to a default context, at the price of a needless
+abstention at 9 exact lengths around each. `context_tokens` makes the check exact.

@@ -53,7 +53,7 @@ func newWordClass(prefix string, words []string) wordClass {
 	return class
 }
 
-// appendProse appends exactly size bytes of sentences that need no JSON e N escaping.
+// appendProse appends exactly size bytes of sentences that need no JSON escaping.
 func appendProse(text []byte, random stream, size int) []byte {
 	start, end := len(text), len(text)+size
 	buffer := slices.Grow(text, size+proseSlackBytes)[:end+proseSlackBytes]

@@ -1,0 +1,61 @@
+# Hedging
+
+**Problem.** The p99 at peak was 7.2 s, of which the service added 0.1 s. The aim was 5.2 s for at
+most 18 calls and 34 model-seconds a claim, and 3.5 s for 42 model-seconds with one setting.
+
+## The schedule
+
+A throwaway Monte Carlo model (12,000 claims; a node learns of a vote after 0.3 s) ran 1,200 steps of
+random local search for each row. Each cell is the p99 of the models' wait, calls and model-seconds.
+
+| schedule | healthy | four dead |
+|---|---|---|
+| one call | 7.09 s, 13.0, 30.8 | 8.00 s, 9.0, 21.3 |
+| first guess: hedges at 2.5 and 3.5 s | 4.85 s, 18.4, 33.5 | 6.32 s, 13.5, 24.1 |
+| best by time alone: 3.0, 3.55 and 3.57 s | 4.91 s, 17.8, 32.8 | 6.03 s, 14.1, 24.4 |
+| best by time and missing supporters, 3 steps | 4.68 s, 17.8, 33.4 | 5.54 s, 17.1, 26.2 |
+| the same, 5 steps | 4.64 s, 17.7, 33.2 | 5.13 s, 19.9, 27.5 |
+| for speed, first guess: 0, 1.5, 2 and 2.5 s | 3.28 s, 35.6, 43.2 | 4.13 s, 25.4, 32.4 |
+| for speed, best by time alone | 3.36 s, 33.6, 41.6 | 4.08 s, 24.9, 32.1 |
+| for speed, best with missing supporters | 3.28 s, 32.5, 41.6 | 3.83 s, 29.0, 34.0 |
+| the same, but first calls outlive the decision | 3.68 s, 29.9, 41.6 | 4.31 s, 26.5, 31.8 |
+
+Reading the tally gains 5% at equal calls, for one read-only query of the ledger. Byzantine replicas
+can use it only to change how much of the budget is spent. `balanced` is a rounding of the fourth and
+fifth rows to four steps, and `fast` of the eighth. The last row is why `fast` stops first calls.
+docs/hedging.md has the figures of the production code in virtual time.
+
+## On real processes
+
+Each row is one run of about 1,900 claims (3,225 for `peak`) on 32 cores that other work kept at a
+load average of 55 to 160, so the latencies are upper bounds. The p99 of so few claims is itself noisy.
+
+| scenario | p99 | payable | calls | model-seconds |
+|---|---|---|---|---|
+| `healthy`, two seeds | 5.27 s, 5.20 s | 99.7%, 99.8% | 17.3, 16.7 | 33.1, 32.8 |
+| `peak`, with its burst (9.3 s at a load average of 184) | 5.91 s | 99.8% | 17.8 | 33.4 |
+| `fast` (4.11 and 4.18 s on a busier machine) | 3.76 s | 99.8% | 30.8 | 40.3 |
+| `four-dead` | 6.56 s | 93.8% | 18.3 | 27.6 |
+| the same, second ballots alone | 8.25 s | 93.7% | 9.7 | 22.5 |
+| the same, `latency_persistence: 0.5` | 8.61 s | 93.7% | 18.7 | 31.8 |
+| the same, `latency_persistence: 1` | 9.37 s | 93.1% | 11.2 | 24.9 |
+| the same, `fast_error_bias: 3` | 6.63 s | 93.5% | 18.3 | 27.7 |
+| `four-dead-drift` | 7.29 s | 81.2% | 19.3 | 29.0 |
+| `four-poison` | 9.82 s | 82.1% | 24.0 | 38.8 |
+| `four-late` (10.10 s on a busier machine) | 9.66 s | 93.7% | 22.7 | 37.2 |
+
+Hedges alone leave the payable share with four dead at 85.4%, and second ballots alone lengthen the
+p99, so each mechanism has its own effect. `fast` misses 3.5 s: within 42 model-seconds the search
+found nothing below 3.28 s, and admission and ordering add at least 0.27 s.
+
+## What went wrong
+
+- **Replies arrive sorted by latency in a burst.** Any statistic over the most recent replies then
+  sees only fast ones first. The median estimator avoids that by examining calls in start order. The
+  rule that stops hedging after 64 lost races did not, and switched hedging off in the middle of a
+  burst: 4.95 s against 4.72 s once the rule waits for one median latency.
+- The first version dropped the hedges of every ballot that started before 32 latency samples
+  existed. It now needs 8, and such a ballot keeps its steps. I expected that to explain the p99 of
+  `fast`; it moved it only from 4.18 to 4.11 s, and the rest was the machine's load.
+- Delays are multiples of the median, and not quantiles: a quantile would hedge a fixed share of
+  the calls even at constant latency, and hedges censor the upper quantiles.
