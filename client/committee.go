@@ -33,9 +33,11 @@ type committee struct {
 	nodes   []*node
 
 	epochs atomic.Pointer[epochchain.Chain]
-	// epochsMutex serializes the changes of epochs, witnessed and the connections, and guards the flags.
-	epochsMutex             sync.Mutex
-	isClosed, hasSaveFailed bool
+	// epochsMutex serializes the changes of epochs, witnessed and the connections, and guards isClosed.
+	epochsMutex sync.Mutex
+	isClosed    bool
+	// saveError is set from a failed write of the witnessed checkpoint until a write succeeds.
+	saveError atomic.Pointer[error]
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]

@@ -41,10 +41,13 @@ func (c *committee) learnGeneration(encodedAcceptance []byte) error {
 	if next == c.epochs.Load() {
 		return err
 	}
+	if err := c.saveWitnessLocked(next, &witnessedCheckpoint{}); err != nil {
+		return err
+	}
 	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
 		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size)
 	c.adoptChainLocked(next)
-	c.storeWitnessedLocked(&witnessedCheckpoint{})
+	c.witnessed.Store(&witnessedCheckpoint{})
 	c.records.Purge()
 	for _, n := range c.nodes {
 		n.certifiedSize.Store(0)

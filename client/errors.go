@@ -22,7 +22,10 @@ var (
 	ErrUnavailable = errors.New("no quorum answered in time")
 	// ErrModelsUnavailable means that a new claim was refused before it was signed, because fewer
 	// than a quorum of replicas have a model that answers. It also matches ErrUnavailable.
-	ErrModelsUnavailable error = modelsUnavailableError{}
+	ErrModelsUnavailable error = refusalError("too few models are available, so new claims are refused")
+	// ErrCheckpointNotSaved means that the client cannot write to Options.EpochDirectory. It refuses
+	// all calls until it can. The error also matches ErrUnavailable.
+	ErrCheckpointNotSaved error = refusalError("the client cannot save its verified checkpoint")
 	// ErrKeyRevoked means that the committee does not accept the client's key. A retry cannot succeed.
 	ErrKeyRevoked = errors.New("the nodes refuse the client key, which was revoked or never added; get a new one with quorate admin add-client-key")
 	// ErrGenesisMismatch means that a quorum of nodes runs with another cluster.json than the client.
@@ -35,12 +38,11 @@ var (
 	ErrDropped = errors.New("the claim and its votes were dropped at the retention horizon; only the certified record remains")
 )
 
-type modelsUnavailableError struct{}
+// refusalError matches ErrUnavailable and has a text of its own.
+type refusalError string
 
-func (modelsUnavailableError) Unwrap() error { return ErrUnavailable }
-func (modelsUnavailableError) Error() string {
-	return "too few models are available, so new claims are refused"
-}
+func (refusalError) Unwrap() error   { return ErrUnavailable }
+func (e refusalError) Error() string { return string(e) }
 
 // unavailableError matches both ErrUnavailable and its cause.
 type unavailableError struct{ cause error }
@@ -95,4 +97,14 @@ type ConflictError struct {
 
 func (e *ConflictError) Error() string {
 	return e.Code + ": " + cmp.Or(e.Detail, conflictDescriptions[e.Code])
+}
+
+// OverturnError means that a claim ID has no decision, because a person's resolution introduced it.
+// It also matches ErrNotFound.
+type OverturnError struct{ Resolution *verify.Event }
+
+func (*OverturnError) Unwrap() error { return ErrNotFound }
+
+func (*OverturnError) Error() string {
+	return "claim_id belongs to an overturning resolution, so it has no decision and no votes; an export with claims holds its claim"
 }

@@ -20,8 +20,12 @@ var ErrLogConflict = errors.New("the nodes' log lacks or contradicts certified r
 
 var errLogUnconfirmed = status.Error(codes.Unavailable, "the node's log does not include the checkpoint that this client has verified")
 
-// getWitnessError returns ErrLogConflict if more than f nodes, and so an honest one, have halted.
+// getWitnessError returns ErrCheckpointNotSaved while the client's disk fails, and ErrLogConflict if
+// more than f nodes, and so an honest one, have halted.
 func (c *committee) getWitnessError() error {
+	if err := c.saveError.Load(); err != nil {
+		return *err
+	}
 	haltedCount := c.countNodes(func(n *node) bool { return n.isHalted.Load() })
 	if haltedCount < c.witnessCount {
 		return nil

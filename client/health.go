@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -153,17 +154,25 @@ func (c *committee) checkAccess() error {
 }
 
 // checkModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.
+// The model of a replica that f+1 nodes report as excluded does not count, because its votes do not.
 func (c *committee) checkModels() error {
-	var responsiveCount, availableCount int
+	var (
+		responsiveCount     int
+		available, excluded replicaset.Set
+		exclusionCounts     [64]int
+	)
 	for _, n := range c.nodes {
 		if report := n.getReport(); report != nil {
-			if responsiveCount++; !report.ModelUnavailable {
-				availableCount++
+			responsiveCount++
+			available.SetMember(n.index, !report.ModelUnavailable)
+			for replica := range replicaset.Set(report.ExcludedReplicas).All() {
+				exclusionCounts[replica]++
+				excluded.SetMember(replica, exclusionCounts[replica] >= c.witnessCount)
 			}
 		}
 	}
-	if responsiveCount >= c.quorum && availableCount < c.quorum {
-		return fmt.Errorf("%w; %d of the %d replicas of committee %d can answer, and %d are required",
+	if availableCount := (available &^ excluded).Count(); responsiveCount >= c.quorum && availableCount < c.quorum {
+		return fmt.Errorf("%w; %d of the %d replicas of committee %d can answer and are not excluded, and %d are required",
 			ErrModelsUnavailable, availableCount, len(c.nodes), c.index, c.quorum)
 	}
 	return nil

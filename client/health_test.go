@@ -55,3 +55,16 @@ func TestNewClaimsNeedAQuorumOfModels(t *testing.T) {
 		require.Equal(t, []string{"A"}, f.listAdmittedIDs())
 	})
 }
+
+func TestModelsOfExcludedReplicasDoNotCount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		exclusion := script{editNotification: func(notification *wire.Notification) { notification.ExcludedReplicas = 1<<63 | 1<<(faultLimit+1) - 1 }}
+		f.setScript(0, faultLimit, exclusion)
+		c := f.newClient(clientKey, Options{})
+		require.NoError(t, c.CheckReady(), "f nodes prove no exclusion")
+		f.setScript(0, faultLimit+1, exclusion)
+		f.waitUntil(func() bool { return c.CheckReady() != nil })
+		require.ErrorIs(t, c.CheckReady(), ErrModelsUnavailable)
+	})
+}

@@ -33,6 +33,31 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	return nil, nil
 }
 
+// CheckLossAcceptance returns nil if encoded, apart from its signatures, is the current result of
+// DraftLossAcceptance or has already taken effect. Each admin must call it before signing, because
+// nodes obey an acceptance even while they are serving.
+func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
+	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
+	if err != nil {
+		return err
+	}
+	draft, err := c.DraftLossAcceptance(ctx, committee)
+	if err != nil {
+		return err
+	}
+	encodeUnsigned := func(signed checkpoint.LossAcceptance) []byte {
+		signed.Signatures = nil
+		return signed.Encode()
+	}
+	if current := c.committees[committee].epochs.Load().Acceptance; current != nil && current.Generation == acceptance.Generation {
+		draft = encodeUnsigned(*current)
+	}
+	if !bytes.Equal(draft, encodeUnsigned(*acceptance)) {
+		return errors.New("the nodes' log has changed since the loss acceptance was drafted, so it was not signed or sent; delete the proposal")
+	}
+	return nil
+}
+
 // DeliverLossAcceptance gives a signed result of DraftLossAcceptance to the nodes, and returns once
 // the committee serves the new log generation. It sends nothing if the draft is out of date.
 func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
@@ -43,14 +68,10 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 	if err := errors.Join(c.checkCommittee(committee), acceptance.Verify(c.config, c.config.GetOrigin(committee))); err != nil {
 		return err
 	}
-	draft, err := c.DraftLossAcceptance(ctx, committee)
-	if err != nil {
+	if err := c.CheckLossAcceptance(ctx, committee, encoded); err != nil {
 		return err
 	}
 	target := c.committees[committee]
-	if acceptance.Signatures = nil; target.getGeneration() < acceptance.Generation && !bytes.Equal(draft, acceptance.Encode()) {
-		return errors.New("the nodes' log has changed since the loss acceptance was drafted, so it was not sent")
-	}
 	for target.getGeneration() < acceptance.Generation || !target.hasResponsiveQuorum() || target.getCertifiedSize() < acceptance.Size {
 		target.collectStates(ctx, encoded)
 		if err := c.sleepUnlessClosed(ctx, watchRetryInterval); err != nil {

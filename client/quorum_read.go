@@ -50,6 +50,16 @@ func selectAttempt(claimID string, attempt int) selector {
 	}
 }
 
+func selectResolution(claimID string) selector {
+	return selector{
+		getIndex:   func(state *wire.ClaimState) *uint64 { return state.ResolutionRecordIndex },
+		isAdmitted: func(state *wire.ClaimState) bool { return state.ResolutionRecordIndex != nil },
+		matches: func(proven *provenRecord) bool {
+			return proven.entry.Resolution != nil && proven.entry.Resolution.ClaimID == claimID
+		},
+	}
+}
+
 // selectHistory selects the decisions and the resolutions in the history of claimID.
 func selectHistory(claimID string) selector {
 	originalID := claim.GetOriginalID(claimID)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -14,11 +15,15 @@ import (
 // Get returns the commit of claimID, or else its latest abort. SupersededBy names the claim ID of
 // the history's newest commit or resolution if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
+// For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
-		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID))
+		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID), selectResolution(claimID))
+		if errors.Is(err, ErrNotFound) && newest[2] != nil && newest[2].entry.Resolution.Overturns {
+			return nil, &OverturnError{new(newest[2].buildEvent())}
+		}
 		if err != nil {
 			return nil, err
 		}

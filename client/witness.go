@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -19,6 +21,8 @@ type witnessedCheckpoint struct {
 	checkpoint.Checkpoint
 	note string
 }
+
+const saveRetryInterval = time.Second
 
 var errInconsistentLog = errors.New("the log does not extend the checkpoint that this client has verified before")
 
@@ -45,22 +49,44 @@ func (c *committee) loadWitness(directory string) error {
 		return fmt.Errorf("%s holds no valid checkpoint of this cluster; copy that directory from another gateway, or delete it: %w",
 			deployment.GetWitnessDirectory(directory, c.index), err)
 	}
+	// A directory that is not writable is reported before any claim is admitted.
+	return c.writeWitness(c.epochs.Load(), c.witnessed.Load())
+}
+
+func (c *committee) writeWitness(chain *epochchain.Chain, witnessed *witnessedCheckpoint) error {
+	directory := c.client.options.EpochDirectory
+	if directory == "" {
+		return nil
+	}
+	saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
+	if err := deployment.WriteWitness(directory, c.index, chain.GetGeneration(), witnessed.Size, saved); err != nil {
+		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetWitnessDirectory(directory, c.index), err)
+	}
 	return nil
 }
 
-// storeWitnessedLocked requires epochsMutex. If the disk fails, the client keeps serving, and the
-// checkpoint binds it only until it restarts.
-func (c *committee) storeWitnessedLocked(witnessed *witnessedCheckpoint) {
-	if options, chain := c.client.options, c.epochs.Load(); options.EpochDirectory != "" && !c.isClosed {
-		saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
-		err := deployment.WriteWitness(options.EpochDirectory, c.index, chain.GetGeneration(), witnessed.Size, saved)
-		if err != nil && !c.hasSaveFailed {
-			options.Logger.Error("cannot save the verified checkpoint; after a restart this client would not detect a shorter log",
-				"committee", c.index, "error", err)
-		}
-		c.hasSaveFailed = err != nil
+// saveWitnessLocked requires epochsMutex. After an error the client refuses all calls until the
+// directory is writable again, because a restart would forget what it has returned.
+func (c *committee) saveWitnessLocked(chain *epochchain.Chain, witnessed *witnessedCheckpoint) error {
+	if c.isClosed {
+		return newUnavailableError(context.Cause(c.client.lifetime))
 	}
-	c.witnessed.Store(witnessed)
+	err := c.writeWitness(chain, witnessed)
+	if err == nil {
+		c.saveError.Store(nil)
+	} else if c.saveError.Swap(&err) == nil {
+		c.client.options.Logger.Error("refusing all requests", "committee", c.index, "error", err)
+		c.client.workers.Go(c.retrySave)
+	}
+	return err
+}
+
+func (c *committee) retrySave() {
+	for c.saveError.Load() != nil && c.client.sleepUnlessClosed(c.client.lifetime, saveRetryInterval) == nil {
+		c.epochsMutex.Lock()
+		_ = c.saveWitnessLocked(c.epochs.Load(), c.witnessed.Load()) // saveError holds the result.
+		c.epochsMutex.Unlock()
+	}
 }
 
 // witnessCheckpoint proves that a verified checkpoint from n is consistent with the witnessed one,
@@ -77,21 +103,27 @@ func (n *node) witnessCheckpoint(ctx context.Context, received *witnessedCheckpo
 			// The next call shows the witnessed checkpoint to the node, which then halts.
 			n.hasConfirmedLog.Store(false)
 		}
-		if err != nil || received.Size <= previous.Size || c.replaceWitnessed(previous, received) {
+		if err != nil || received.Size <= previous.Size {
+			return err
+		}
+		if isReplaced, err := c.replaceWitnessed(previous, received); isReplaced || err != nil {
 			return err
 		}
 	}
 }
 
 // replaceWitnessed reports false if a concurrent call has replaced previous.
-func (c *committee) replaceWitnessed(previous, next *witnessedCheckpoint) bool {
+func (c *committee) replaceWitnessed(previous, next *witnessedCheckpoint) (isReplaced bool, err error) {
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
 	if c.witnessed.Load() != previous {
-		return false
+		return false, nil
 	}
-	c.storeWitnessedLocked(next)
-	return true
+	if err := c.saveWitnessLocked(c.epochs.Load(), next); err != nil {
+		return false, err
+	}
+	c.witnessed.Store(next)
+	return true, nil
 }
 
 // proveConsistency returns nil if the shorter log of two checkpoints is a prefix of the longer one.

@@ -102,3 +102,41 @@ func TestDamagedWitnessIsReported(t *testing.T) {
 		require.ErrorContains(t, err, witnessDirectory+" holds no valid checkpoint")
 	})
 }
+
+func TestClientThatCannotSaveItsWitnessRefusesUntilItCan(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f, directory := newFixture(t), t.TempDir()
+		c := f.newClient(clientKey, Options{EpochDirectory: directory})
+		f.decideClaim(c, newClaim("a"))
+		// Unlike a permission, a file in place of the directory also stops the superuser.
+		witnessDirectory := deployment.GetWitnessDirectory(directory, 0)
+		require.NoError(t, os.RemoveAll(witnessDirectory))
+		require.NoError(t, os.WriteFile(witnessDirectory, nil, 0o600))
+
+		pending := mustGet(c.Submit(f.ctx, newClaim("b")))
+		ctx, cancel := context.WithTimeout(f.ctx, 2*saveRetryInterval)
+		defer cancel()
+		_, err := pending.Wait(ctx)
+		require.ErrorIs(t, err, ErrPending)
+		_, submitError := c.Submit(f.ctx, newClaim("c"))
+		_, readError := c.Get(f.ctx, "b")
+		for _, err := range []error{submitError, readError, c.CheckReady()} {
+			require.ErrorIs(t, err, ErrCheckpointNotSaved)
+			require.ErrorContains(t, err, "make "+witnessDirectory+" writable")
+		}
+
+		require.NoError(t, os.Remove(witnessDirectory))
+		result := mustGet(pending.Wait(f.ctx))
+		require.Equal(t, result.Certificate.Checkpoint, mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
+		require.NoError(t, c.CheckReady())
+	})
+}
+
+func TestClientNeedsAWritableDirectory(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		directory := t.TempDir()
+		require.NoError(t, os.Symlink("absent/directory", deployment.GetWitnessDirectory(directory, 0)))
+		_, err := New(newFixture(t).config, clientKey, Options{EpochDirectory: directory})
+		require.ErrorIs(t, err, ErrCheckpointNotSaved)
+	})
+}

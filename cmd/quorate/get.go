@@ -2,11 +2,13 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/cli/display"
 )
 
@@ -38,7 +40,11 @@ unknown or still pending, or if no quorum answers.`,
 		case isLatest:
 			return printClaimRead(command, claimID, gateway.GetLatestState, display.WriteLatestState, isJSON)
 		default:
-			return printClaimRead(command, claimID, gateway.Get, display.WriteResult, isJSON)
+			err := printClaimRead(command, claimID, gateway.Get, display.WriteResult, isJSON)
+			if overturn, isOverturn := errors.AsType[*client.OverturnError](err); isOverturn {
+				return printBody(command, overturn.Resolution, display.WriteResolution, isJSON)
+			}
+			return err
 		}
 	}
 	return command
@@ -50,6 +56,10 @@ func printClaimRead[Body any](command *cobra.Command, claimID string, read func(
 	if err != nil {
 		return fmt.Errorf("get %q: %w", claimID, err)
 	}
+	return printBody(command, body, write, isOneLine)
+}
+
+func printBody[Body any](command *cobra.Command, body Body, write func(io.Writer, Body) error, isOneLine bool) error {
 	if isOneLine {
 		return display.WriteJSON(command.OutOrStdout(), body)
 	}

@@ -62,10 +62,7 @@ Repeating the command returns the same record.`,
 		if err != nil {
 			return fmt.Errorf("resolve %q: %w", request.ClaimID, err)
 		}
-		if *isJSON {
-			return display.WriteJSON(command.OutOrStdout(), event)
-		}
-		return display.WriteResolution(command.OutOrStdout(), event)
+		return printBody(command, event, display.WriteResolution, *isJSON)
 	}
 	return command
 }

@@ -18,6 +18,7 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), minAdmissionTimeout)
 	defer cancel()
 	admittedCount, err := h.client.SubmitAmendments(ctx, subjects)
+	err = r.redactConflict(err)
 	response := &api.AmendmentsResponse{AdmittedCount: admittedCount}
 	if err == nil || admittedCount == 0 {
 		return response, err

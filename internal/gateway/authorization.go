@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -34,6 +35,15 @@ func (r *request) requireScope(scope deployment.Scope) error {
 		return fmt.Errorf("%w: the request needs %q, and token %q has %q", api.ErrForbidden, scope, r.token.Name, r.token.Scopes)
 	}
 	return nil
+}
+
+// redactConflict removes the standing decision from a conflict unless the caller may read it. A
+// caller that can only submit could otherwise read any commit by submitting its claim ID.
+func (r *request) redactConflict(err error) error {
+	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && r.requireScope(deployment.ScopeRead) != nil {
+		return &client.ConflictError{Code: conflict.Code, Detail: conflict.Detail}
+	}
+	return err
 }
 
 func describeToken(r *request) (any, error) { return r.token, nil }

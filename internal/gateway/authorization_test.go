@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"net/http"
 	"strings"
 	"testing"
@@ -42,6 +43,19 @@ func TestScopesAndRevocations(t *testing.T) {
 		_, err = tokens.RevokeTokens(string(scope)+"-only", false)
 		require.NoError(t, err)
 		f.requireProblem(f.sendWithAuthorization("Bearer "+secret, http.MethodGet, "/v1/token", nil), http.StatusUnauthorized, api.CodeUnauthorized)
+	}
+
+	// A conflict shows the standing decision only to a token that may read it.
+	f.decideClaim(newClaim("B", 1, payNarrativePrefix+"5000"))
+	f.decideClaim(newClaim("B~1", 1, payNarrativePrefix+"5000"))
+	for name, scopes := range map[string][]deployment.Scope{"writer": {deployment.ScopeSubmit}, "reader": {deployment.ScopeSubmit, deployment.ScopeRead}} {
+		secret, err := tokens.AddToken(name, scopes, false)
+		require.NoError(t, err)
+		for _, path := range []string{"/v1/claims", "/v1/amendments"} {
+			received := f.sendWithAuthorization("Bearer "+secret, http.MethodPost, path, bytes.NewReader(newClaim("B~1", 1, "other").Encode()))
+			problem := f.requireProblem(received, http.StatusConflict, client.CodeContentConflict)
+			require.Equal(t, name == "reader", problem.Standing != nil, name)
+		}
 	}
 
 	adminConfig, err := deployment.LoadAdmin(deployment.GetAdminDirectory(f.Directory))

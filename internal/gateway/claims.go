@@ -31,7 +31,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	defer cancelAdmission()
 	pending, err := h.client.Submit(admissionContext, subject)
 	if err != nil {
-		return nil, err
+		return nil, r.redactConflict(err)
 	}
 	h.metrics.admissionDuration.Observe(time.Since(start).Seconds())
 
@@ -55,6 +55,15 @@ func serveClaimRead[Body any](read func(ctx context.Context, claimID string) (Bo
 		}
 		return body, err
 	}
+}
+
+// readClaimRecord returns the result of claimID, or the overturning resolution that introduced it.
+func (h *handler) readClaimRecord(ctx context.Context, claimID string) (any, error) {
+	result, err := h.client.Get(ctx, claimID)
+	if overturn, isOverturn := errors.AsType[*client.OverturnError](err); isOverturn {
+		return overturn.Resolution, nil
+	}
+	return result, err
 }
 
 func (h *handler) readAudit(r *request) (any, error) {

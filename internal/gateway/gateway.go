@@ -1,5 +1,4 @@
-// Package gateway serves the HTTP API. It is stateless: every answer comes from package client,
-// which has verified it.
+// Package gateway serves the HTTP API. Every answer comes from package client, which has verified it.
 package gateway
 
 import (

@@ -93,8 +93,13 @@ func TestResolutionsEmptyTheQueue(t *testing.T) {
 	f.decideClaim(newClaim("unpriced~1", 1, delayNarrative))
 	require.Empty(t, f.listQueuedIDs())
 
-	_, err = f.api.Resolve(t.Context(), newApproval("paid~appeal", 1, 7000), newClaim("paid~appeal", 1, "text"))
+	appeal, err := f.api.Resolve(t.Context(), newApproval("paid~appeal", 1, 7000), newClaim("paid~appeal", 1, "text"))
 	require.NoError(t, err)
+	var overturn *client.OverturnError
+	_, err = f.api.Get(t.Context(), "paid~appeal")
+	require.ErrorAs(t, err, &overturn)
+	require.Equal(t, appeal.Record, overturn.Resolution.Record)
+	f.requireVerifiable("/v1/claims/paid~appeal")
 	for claimID, expected := range map[string]string{"aborted": `abort "" 1000 2`, "paid": `semantic_commit "paid~appeal" 7000 2`} {
 		latest, err := f.api.GetLatestState(t.Context(), claimID)
 		require.NoError(t, err)

@@ -52,7 +52,7 @@ func (h *handler) listRoutes() []route {
 	return []route{
 		{method: http.MethodPost, path: "/v1/claims", scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
 		{method: http.MethodPost, path: "/v1/amendments", scope: deployment.ScopeSubmit, serve: h.submitAmendments},
-		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.Get)},
+		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.readClaimRecord)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, parameters: []string{"attempt"}, serve: h.readAudit},

@@ -114,6 +114,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
 			Headroom: new(s.node.getHeadroom()), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
+			ExcludedReplicas: uint64(current.rationaleState.Excluded),
 		}
 		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
 			notification.ShardRebuildProgress = &progress

@@ -35,7 +35,10 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		return nil, false, err
 	}
 	isDelivered = true
-	for index := range losses {
+	for index, loss := range losses {
+		if err := s.client.CheckLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode()); err != nil {
+			return nil, false, fmt.Errorf("committee %d: %w", loss.Committee, err)
+		}
 		losses[index].Acceptance.AddSignature(s.config.Key)
 		isDelivered = isDelivered && len(losses[index].Acceptance.Signatures) >= threshold
 	}

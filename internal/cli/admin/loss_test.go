@@ -3,6 +3,7 @@ package admin_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
@@ -82,6 +84,15 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 	witness := c.NewClient()
 	_, err = witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
+
+	// With this signature, the author of the file could void the log of a serving cluster.
+	forged := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1}
+	require.NoError(t, os.WriteFile(proposalPath, fmt.Appendf(nil, `[{"committee":0,"acceptance":%s}]`, forged.Encode()), 0o600))
+	runInSession(t, secondDirectory, func(ctx context.Context, session *admin.Session) {
+		_, _, err := session.AcceptLoss(ctx, proposalPath)
+		require.ErrorContains(t, err, "it was not signed")
+	})
+	require.NoError(t, os.Remove(proposalPath))
 
 	restartWithEmptyDisks(c)
 	require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)

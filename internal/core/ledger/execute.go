@@ -74,7 +74,9 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	e := &execution{Ledger: l}
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
-		replica.WastedMicroseconds -= min(replica.WastedMicroseconds, l.GetRules().Voting.WastedMicrosecondsPerCommit)
+		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
+			*wasted -= min(*wasted, l.GetRules().Voting.WastedMicrosecondsPerCommit)
+		}
 	}
 	for _, delivered := range blocks {
 		l.state.HighestRound = max(l.state.HighestRound, delivered.Round)
@@ -155,9 +157,14 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 
 // executeSignedItem executes a batch, an accusation or an admin command, and charges the author for
 // the share of the estimated time that had no effect. An author could otherwise fill every block with
-// forged or replayed signatures. A client resends a batch that gets no receipt.
+// forged or replayed signatures. A client resends a batch that gets no receipt. Batches have a budget of
+// their own, so that a client that uses it up cannot block the command that revokes its key.
 func (e *execution) executeSignedItem(author *wire.ReplicaState, itemIndex int, item *wire.Item, byteCount int) (retained bool, err error) {
-	if author.WastedMicroseconds > e.GetRules().Voting.MaxWastedMicroseconds {
+	wasted := &author.WastedDocumentMicroseconds
+	if item.GetSubmissions() != nil {
+		wasted = &author.WastedMicroseconds
+	}
+	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
 		return false, nil
 	}
 	countEffects := func() uint64 { return e.state.AdmissionCount + e.GetLogSize() }
@@ -174,6 +181,6 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, itemIndex int, 
 	limits := &e.GetRules().Ledger
 	microseconds := e.state.ReplayMicroseconds - startMicroseconds + limits.ItemMicroseconds + uint64(byteCount)/limits.PayloadBytesPerMicrosecond
 	wastedCount := requestCount - min(requestCount, countEffects()-startEffectCount)
-	author.WastedMicroseconds += microseconds * wastedCount / requestCount
+	*wasted += microseconds * wastedCount / requestCount
 	return retained, err
 }

@@ -10,10 +10,10 @@ const (
 	voteFieldNumber        = 1
 	submissionsFieldNumber = 2
 	reportFieldNumber      = 5
-	// minSubmissionBytes is below the size of any valid claim.
-	minSubmissionBytes = 128
+	// minSubmissionBytes is below the size of any valid claim or resolution.
+	minSubmissionBytes = 96
 	// batchFieldCount covers the other fields of a batch, and one submission of any size.
-	batchFieldCount = 5
+	batchFieldCount = 6
 )
 
 // IsItemDecodable reports whether the cost of decoding and executing a payload item is

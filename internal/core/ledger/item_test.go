@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 func TestItemsOfTinyElementsAreNotDecoded(t *testing.T) {
@@ -30,5 +32,15 @@ func TestExcludedReplicaCannotForceSnapshots(t *testing.T) {
 	items := make([][]byte, 16_000)
 	for range 20 {
 		require.False(t, f.executeRound([]int{3}, items...).SnapshotDue)
+	}
+}
+
+// A gateway batches the requests of all its callers, so an ignored batch would fail them all.
+func TestBatchOfTheSmallestValidRequestsIsDecoded(t *testing.T) {
+	f := newFixture(t, Options{})
+	request := record.ResolutionRequest{ClaimID: "A", ExpectedSequence: 1, Verdict: claim.Deny, ReasonCodes: []string{"X"}}
+	require.NoError(t, request.Validate())
+	for _, count := range []int{1, 2, 500} {
+		require.Len(t, f.executeSubmissions(slices.Repeat([]*wire.Submission{{Resolution: request.Encode()}}, count)...).Receipts, 1, count)
 	}
 }

@@ -8,7 +8,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 func TestWastedTimeIsBoundedPerAuthor(t *testing.T) {
@@ -42,4 +44,15 @@ func TestAdmissionsAreNotWaste(t *testing.T) {
 	}
 	require.Len(t, f.executeSubmissions(submissions...).Admitted, 100)
 	require.Zero(t, f.state.Replicas[0].WastedMicroseconds)
+}
+
+func TestClientCannotBlockItsOwnRevocation(t *testing.T) {
+	f := newFixture(t, Options{})
+	duplicates := slices.Repeat([]*wire.Submission{f.newSubmission(newClaim("A", 1))}, 1500)
+	f.executeRound([]int{0}, encodeBatch(f.signBatch(clientKey, duplicates...)))
+	require.Empty(t, f.executeSubmissions(duplicates[0]).Receipts, "the batches of replica 0 must have exceeded their budget")
+	f.executeRound([]int{0}, f.encodeCommand(adminKey, record.AdminCommand{
+		Sequence: 1, Action: record.ActionRevokeClientKey, PublicKey: signing.GetPublicKey(clientKey),
+	}))
+	require.False(t, f.GetClients().ContainsKey(signing.GetPublicKey(clientKey)))
 }

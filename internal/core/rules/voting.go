@@ -3,8 +3,9 @@ package rules
 // Voting holds the constants that determine which items of an author count.
 type Voting struct {
 	// An author wastes execution time with batches, accusations and admin commands that have no
-	// effect. While its estimated waste exceeds MaxWastedMicroseconds, only its votes and reports are
-	// executed. Each commit forgives WastedMicrosecondsPerCommit.
+	// effect. Batches have one budget, and the other two kinds share another. While the estimated waste
+	// of a budget exceeds MaxWastedMicroseconds, its items are ignored. Each commit forgives
+	// WastedMicrosecondsPerCommit.
 	MaxWastedMicroseconds       uint64
 	WastedMicrosecondsPerCommit uint64
 	// AccusationMicroseconds is the estimated time to check one piece of evidence.

@@ -105,9 +105,20 @@ func readClaim[Response any](ctx context.Context, c *Client, claimID, suffix str
 	return sendRequest[Response](ctx, c, "/v1/claims/"+claimID+suffix, nil, 0)
 }
 
-// Get returns the commit of claimID, or else its latest abort.
+// Get returns the commit of claimID, or else its latest abort. For the ID of an overturning resolution
+// it returns a *client.OverturnError.
 func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
-	return readClaim[verify.Result](ctx, c, claimID, "")
+	response, err := readClaim[struct {
+		verify.Result
+		Record *record.Entry `json:"record"`
+	}](ctx, c, claimID, "")
+	switch {
+	case err != nil:
+		return nil, err
+	case response.Record != nil:
+		return nil, &client.OverturnError{Resolution: &verify.Event{Record: *response.Record, Certificate: response.Certificate}}
+	}
+	return &response.Result, nil
 }
 
 // GetLatest returns the newest commit in the history of claimID, or else the newest abort.

@@ -217,6 +217,8 @@ type Notification struct {
 	ShardRebuildProgress *float32 `protobuf:"fixed32,5,opt,name=shard_rebuild_progress,json=shardRebuildProgress,proto3,oneof" json:"shard_rebuild_progress,omitempty"`
 	// The node's model endpoint keeps failing.
 	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
+	// Bit i is set if the node's ledger has excluded replica i.
+	ExcludedReplicas uint64 `protobuf:"varint,7,opt,name=excluded_replicas,json=excludedReplicas,proto3" json:"excluded_replicas,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *Notification) GetModelUnavailable() bool {
 		return x.ModelUnavailable
 	}
 	return false
+}
+
+func (x *Notification) GetExcludedReplicas() uint64 {
+	if x != nil {
+		return x.ExcludedReplicas
+	}
+	return 0
 }
 
 // BatchReceipt is the ledger's response to one execution of a batch.
@@ -1464,14 +1473,15 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xb9\x02\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\xe6\x02\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
 	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12+\n" +
-	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailableB\v\n" +
+	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
+	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicasB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progress\"\x9f\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +

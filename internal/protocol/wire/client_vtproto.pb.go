@@ -95,6 +95,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.ModelUnavailable != that.ModelUnavailable {
 		return false
 	}
+	if this.ExcludedReplicas != that.ExcludedReplicas {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -778,6 +781,11 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludedReplicas != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedReplicas))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ModelUnavailable {
 		i--
@@ -1924,6 +1932,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.ModelUnavailable {
 		n += 2
 	}
+	if m.ExcludedReplicas != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcludedReplicas))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2592,6 +2603,25 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ModelUnavailable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedReplicas", wireType)
+			}
+			m.ExcludedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcludedReplicas |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5295,6 +5325,25 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ModelUnavailable = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludedReplicas", wireType)
+			}
+			m.ExcludedReplicas = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcludedReplicas |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -37,10 +37,12 @@ type ReplicaState struct {
 	Report            *Report `protobuf:"bytes,12,opt,name=report,proto3" json:"report,omitempty"`
 	ReportRound       uint64  `protobuf:"varint,13,opt,name=report_round,json=reportRound,proto3" json:"report_round,omitempty"`
 	ReportIncarnation uint64  `protobuf:"fixed64,14,opt,name=report_incarnation,json=reportIncarnation,proto3" json:"report_incarnation,omitempty"`
-	// The estimated execution time of the replica's recent items that had no effect.
+	// The estimated execution time of the replica's recent batches that had no effect.
 	WastedMicroseconds uint64 `protobuf:"varint,15,opt,name=wasted_microseconds,json=wastedMicroseconds,proto3" json:"wasted_microseconds,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The same for its accusations and admin commands.
+	WastedDocumentMicroseconds uint64 `protobuf:"varint,16,opt,name=wasted_document_microseconds,json=wastedDocumentMicroseconds,proto3" json:"wasted_document_microseconds,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -146,6 +148,13 @@ func (x *ReplicaState) GetReportIncarnation() uint64 {
 func (x *ReplicaState) GetWastedMicroseconds() uint64 {
 	if x != nil {
 		return x.WastedMicroseconds
+	}
+	return 0
+}
+
+func (x *ReplicaState) GetWastedDocumentMicroseconds() uint64 {
+	if x != nil {
+		return x.WastedDocumentMicroseconds
 	}
 	return 0
 }
@@ -842,7 +851,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xda\x03\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x9c\x04\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -855,7 +864,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x06report\x18\f \x01(\v2\x12.quorate.v1.ReportR\x06report\x12!\n" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
 	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
-	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x85\x06\n" +
+	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicroseconds\x12@\n" +
+	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x85\x06\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +

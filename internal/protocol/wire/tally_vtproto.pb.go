@@ -66,6 +66,9 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 	if this.WastedMicroseconds != that.WastedMicroseconds {
 		return false
 	}
+	if this.WastedDocumentMicroseconds != that.WastedDocumentMicroseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -404,6 +407,13 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WastedDocumentMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WastedDocumentMicroseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.WastedMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WastedMicroseconds))
@@ -1127,6 +1137,9 @@ func (m *ReplicaState) SizeVT() (n int) {
 	if m.WastedMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WastedMicroseconds))
 	}
+	if m.WastedDocumentMicroseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WastedDocumentMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1724,6 +1737,25 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WastedMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WastedDocumentMicroseconds", wireType)
+			}
+			m.WastedDocumentMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WastedDocumentMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3892,6 +3924,25 @@ func (m *ReplicaState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WastedMicroseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WastedDocumentMicroseconds", wireType)
+			}
+			m.WastedDocumentMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WastedDocumentMicroseconds |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
