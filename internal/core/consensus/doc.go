@@ -24,7 +24,8 @@
 //
 //  1. Call NextCommit until it returns false, and execute each commit.
 //  2. Call NextProposal and NextAcknowledgement. Sign each result, pass it to AddBlock or
-//     AddAcknowledgement, and return to step 1, until both return nothing.
+//     AddAcknowledgement, and return to step 1, until both return nothing. This step may also
+//     precede step 1.
 //  3. Before each of these steps, call TakeEffects and store what it returns. Send a signed message
 //     only after everything that was returned before it is durable.
 //

@@ -15,9 +15,17 @@ const (
 	maxCommitsPerAdvance = 256
 )
 
+// maxUnexecutedRounds separates the normal distance between the quorum round and the last commit
+// from that of a replay.
+const maxUnexecutedRounds = 6
+
 // advanceConsensus stores accepted blocks, executes commits, proposes and acknowledges, until none of
 // them enables another. It reports whether it stopped early, with commits left to execute.
 func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
+	// Execution is never deferred twice in a row, so no stream of blocks can starve it.
+	if r.isExecutionDeferred = !r.isExecutionDeferred && r.signBeforeExecution(); r.isExecutionDeferred {
+		return true
+	}
 	for r.core != nil && r.err == nil {
 		// Blocks are written before the ledger rows and signatures that follow from them, and
 		// the store makes writes durable in order.
@@ -26,14 +34,33 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 			return true
 		}
 		r.advanceRecovery()
-		if r.core != nil {
-			r.core.RestrictSigning(r.recovery.computeSigningLimits(r.getActiveMembership().Epoch))
-		}
-		if !r.proposeBlock() && !r.acknowledgeBlocks() {
+		if r.core == nil || !r.signNextMessage() {
 			break
 		}
 	}
 	return false
+}
+
+// signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did.
+func (r *Replica) signNextMessage() bool {
+	r.core.RestrictSigning(r.recovery.computeSigningLimits(r.getActiveMembership().Epoch))
+	return r.proposeBlock() || r.acknowledgeBlocks()
+}
+
+// signBeforeExecution signs the messages that are due while a commit awaits execution, and reports
+// whether there were any. The host sends them first, so that a round takes the longer of execution
+// and transmission instead of their sum. It requires queued items, because an unexecuted commit counts
+// as pending work and would keep an idle committee at the fast pace.
+func (r *Replica) signBeforeExecution() (hasSigned bool) {
+	if r.core == nil || !r.ready || r.mempool.isEmpty() || !r.core.HasCommit() ||
+		r.core.GetQuorumRound() > r.core.GetCommittedRound()+maxUnexecutedRounds {
+		return false
+	}
+	r.applyConsensusEffects()
+	for r.err == nil && r.signNextMessage() {
+		hasSigned = true
+	}
+	return hasSigned
 }
 
 func (r *Replica) applyConsensusEffects() {

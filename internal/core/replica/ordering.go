@@ -20,6 +20,8 @@ type ordering struct {
 	proposer proposer
 	recovery recovery
 	catchUp  catchUp
+	// isExecutionDeferred is set if the last Advance returned before it executed a commit.
+	isExecutionDeferred bool
 	// accusedAt holds the time of the last accusation of each replica.
 	accusedAt map[int]time.Duration
 }
