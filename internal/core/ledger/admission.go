@@ -3,7 +3,6 @@ package ledger
 import (
 	"bytes"
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"strings"
 
@@ -18,23 +17,24 @@ type submissionSource struct {
 	batch    *wire.SubmissionBatch
 	location *wire.ItemLocation
 	index    uint32
+	parsed   *parsedClaim
 }
 
 // executeSubmissions judges each submission of a batch, and reports whether any was admitted.
 // A batch without a valid signature gets no receipt: otherwise any replica could make every
 // node send a refusal for a client's pending batch number.
-func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatch) (bool, error) {
-	if len(batch.GetSubmissions()) == 0 || len(batch.ClientKey) != ed25519.PublicKeySize {
+func (e *execution) executeSubmissions(position itemPosition, batch *wire.SubmissionBatch) (bool, error) {
+	if !isVerifiable(batch) {
 		return false, nil
 	}
 	e.state.ReplayMicroseconds += e.GetRules().Ledger.SignatureMicroseconds
-	digest := signing.HashSubmissionBatch(batch)
-	if !signing.Verify(batch.ClientKey, signing.DomainSubmission, e.membership.Origin, digest, batch.Signature) {
+	verified := e.getVerifiedBatch(position, batch)
+	if !verified.hasValidSignature {
 		return false, nil
 	}
 	// The decoded key aliases the block, which an open tally must not keep in memory.
 	batch.ClientKey = bytes.Clone(batch.ClientKey)
-	location := &wire.ItemLocation{ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(itemIndex)}
+	location := &wire.ItemLocation{ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(position.index)}
 	hasAdmission := false
 	receipts := make([]*wire.Receipt, len(batch.Submissions))
 	unauthorized := &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED}
@@ -43,7 +43,7 @@ func (e *execution) executeSubmissions(itemIndex int, batch *wire.SubmissionBatc
 		receipts[index] = unauthorized
 		if isAuthorized {
 			var err error
-			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index)}); err != nil {
+			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index), &verified.claims[index]}); err != nil {
 				return false, err
 			}
 			hasAdmission = hasAdmission || receipts[index].Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED
@@ -68,9 +68,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if len(source.Resolution) > 0 {
 		return e.executeResolution(source)
 	}
-	submitted, err := claim.Parse(source.Claim)
-	if err != nil {
-		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM}, nil //nolint:nilerr // The receipt reports it.
+	submitted, facts := source.parsed.claim, source.parsed.facts
+	if submitted == nil {
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM}, nil
 	}
 	if e.config.FindCommittee(submitted.ID) != e.committee {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}, nil
@@ -79,7 +79,6 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if err != nil {
 		return nil, err
 	}
-	facts := submitted.GetFacts()
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
 		return refusal, nil
 	}

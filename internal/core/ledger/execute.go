@@ -54,7 +54,8 @@ type ClientReceipt struct {
 // execution is the scratch state of one Execute.
 type execution struct {
 	*Ledger
-	effects Effects
+	effects       Effects
+	verifications batchVerifications
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
@@ -71,7 +72,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l}
+	e := &execution{Ledger: l, verifications: l.startVerifications(blocks)}
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
@@ -138,7 +139,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		case *wire.Item_Report:
 			e.executeReport(delivered, kind.Report)
 		default:
-			retained, err = e.executeSignedItem(author, index, &item, len(encoded))
+			retained, err = e.executeSignedItem(author, itemPosition{delivered, index}, &item, len(encoded))
 		}
 		if err != nil {
 			return err
@@ -159,7 +160,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 // the share of the estimated time that had no effect. An author could otherwise fill every block with
 // forged or replayed signatures. A client resends a batch that gets no receipt. Batches have a budget of
 // their own, so that a client that uses it up cannot block the command that revokes its key.
-func (e *execution) executeSignedItem(author *wire.ReplicaState, itemIndex int, item *wire.Item, byteCount int) (retained bool, err error) {
+func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPosition, item *wire.Item, byteCount int) (retained bool, err error) {
 	wasted := &author.WastedDocumentMicroseconds
 	if item.GetSubmissions() != nil {
 		wasted = &author.WastedMicroseconds
@@ -172,7 +173,7 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, itemIndex int, 
 	switch kind := item.Kind.(type) {
 	case *wire.Item_Submissions:
 		requestCount = max(1, uint64(len(kind.Submissions.GetSubmissions())))
-		retained, err = e.executeSubmissions(itemIndex, kind.Submissions)
+		retained, err = e.executeSubmissions(position, kind.Submissions)
 	case *wire.Item_Accusation:
 		e.executeAccusation(kind.Accusation)
 	case *wire.Item_Admin:
