@@ -40,6 +40,11 @@ func (f orderingFixture) signBlock(round uint64, author int) *block.Block {
 
 // completeRounds lets the peers complete all rounds up to lastRound without replica 0.
 func (f orderingFixture) completeRounds(lastRound uint64) {
+	f.receiveRounds(lastRound)
+	f.advanceConsensus()
+}
+
+func (f orderingFixture) receiveRounds(lastRound uint64) {
 	for round := f.core.GetQuorumRound() + 1; round <= lastRound; round++ {
 		var digests []byte
 		for author := range peerSet.All() {
@@ -53,7 +58,6 @@ func (f orderingFixture) completeRounds(lastRound uint64) {
 			f.core.AddAcknowledgement(f.now, acknowledgement)
 		}
 	}
-	f.advanceConsensus()
 }
 
 // takeSyncRequests returns the sync requests of the next step by peer.
@@ -94,6 +98,22 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	require.True(t, f.mempool.isEmpty())
 	f.completeRounds(f.config.Consensus.GarbageDepth + 2)
 	require.Equal(t, [][]byte{item}, f.mempool.client.items)
+}
+
+func TestBlockIsSentBeforeExecutionButCannotStarveIt(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.coldStart.state, f.recovery.state, f.ready = coldStartComplete, recoverySettled, true
+	f.mempool.client.pushItem([]byte{})
+	f.receiveRounds(2)
+	require.True(t, f.advanceConsensus())
+	require.Zero(t, f.core.GetCommittedRound())
+	require.True(t, f.output.Sync)
+	require.NotNil(t, f.output.Messages[0].Content.GetBlock())
+
+	f.mempool.client.pushItem([]byte{})
+	f.receiveRounds(4)
+	require.False(t, f.advanceConsensus())
+	require.EqualValues(t, 3, f.core.GetCommittedRound())
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
