@@ -92,7 +92,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	}, facts, e.policy)
 	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
 	opened.HistoryHead = head[:]
-	opened.isFirstInHistory = state.AdmittedCount == 0
+	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.AdmissionCount++
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
 	e.addTally(opened)

@@ -37,13 +37,12 @@ func TestOnlyExecutedBatchesAreVerifiedInAdvance(t *testing.T) {
 	replayed := encodeBatch(f.signBatch(clientKey, f.newSubmission(newClaim("A", 1))))
 	f.executeCommit(f.signBlock(0, replayed))
 	const batchCount = 500
-	for range 2 {
-		flood := f.signBlock(1, slices.Repeat([][]byte{replayed}, batchCount)...)
-		verificationCount := len(f.startVerifications([]*block.Block{flood}))
-		require.Positive(t, verificationCount)
-		require.Less(t, verificationCount, batchCount)
-		require.Len(t, f.executeCommit(flood).Receipts, verificationCount)
-	}
+	flood := f.signBlock(1, slices.Repeat([][]byte{replayed}, batchCount)...)
+	verificationCount := len(f.startVerifications([]*block.Block{flood}))
+	require.Positive(t, verificationCount)
+	require.Less(t, verificationCount, batchCount)
+	require.Len(t, f.executeCommit(flood).Receipts, verificationCount)
+	require.Empty(t, f.startVerifications([]*block.Block{flood}))
 }
 
 func TestBatchIsJudgedByTheClientsAtItsPositionInTheCommit(t *testing.T) {

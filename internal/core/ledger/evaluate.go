@@ -79,7 +79,7 @@ func (e *execution) decideOnCastBallots(open *tally) {
 }
 
 func (e *execution) recordResult(open *tally, awaitedMask uint64, result decision.Result) {
-	open.Input = e.buildStoredInput(open, awaitedMask)
+	open.Input, open.claim = e.buildStoredInput(open, awaitedMask), nil
 	open.Pending = &wire.PendingDecision{
 		Outcome: string(result.Outcome), AbortReason: string(result.AbortReason),
 		Verdict: uint32(result.Form.Verdict), PayoutCents: result.Form.PayoutCents, ReasonCodes: result.Form.ReasonCodes,

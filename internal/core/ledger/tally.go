@@ -24,6 +24,9 @@ type tally struct {
 	isTouched bool
 	// isFirstInHistory saves a read. It is false after a restart.
 	isFirstInHistory bool
+	// claim saves reading a whole archived block for a second ballot. It is nil after the decision, and
+	// after a restart. The host shares it, so it is immutable.
+	claim *claim.Claim
 
 	policy        *checker.Policy
 	facts         claim.Facts
@@ -68,9 +71,6 @@ func (t *tally) getNeededOrdinal(replica int) uint32 {
 
 // buildAttempt returns the request for a first ballot. submitted may be nil.
 func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
-	if submitted != nil {
-		submitted.History = t.facts.History
-	}
 	return &Attempt{
 		Subject: t.subject, AdmissionIndex: t.AdmissionIndex, Claim: submitted, Policy: t.policy,
 		RulesVersion: t.RulesVersion, Ordinal: decision.FirstOrdinal,

@@ -36,11 +36,15 @@ func (l *Ledger) FindRevote(subject claim.Digest, replica int) (*Attempt, error)
 }
 
 func readAttempt(reader *claimReader, open *tally, replica int) (*Attempt, error) {
-	submitted, err := reader.readClaim(open.Tally)
-	if err != nil && !errors.Is(err, ErrNotArchived) {
-		return nil, err
+	attempt := open.buildAttempt(open.claim)
+	if attempt.Claim == nil {
+		archived, err := reader.readClaim(open.Tally)
+		if err == nil {
+			archived.History, attempt.Claim = open.facts.History, archived
+		} else if !errors.Is(err, ErrNotArchived) {
+			return nil, err
+		}
 	}
-	attempt := open.buildAttempt(submitted)
 	if first := open.findVote(replica, false); first != nil {
 		attempt.Ordinal = decision.SecondOrdinal
 		attempt.FirstBallotDigest, attempt.FirstBallotIncarnation = slices.Clone(first.itemDigest[:]), first.incarnation
