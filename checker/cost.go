@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp/syntax"
+	"slices"
 	"strings"
 
 	"cel.dev/cel-go/cel"
@@ -25,6 +26,9 @@ const (
 	// regexStepsPerCostUnit converts steps of the regular expression engine to CEL's cost units.
 	regexStepsPerCostUnit = 8
 )
+
+// listExtremumOverloads are math.greatest and math.least of a list, which CEL estimates at one unit.
+var listExtremumOverloads = []string{"math_@max_list_int", "math_@min_list_int"}
 
 // estimateCost returns an upper bound of the cost of evaluating checked.
 func estimateCost(environment *cel.Env, checked *cel.Ast, variables variableSet) (uint64, error) {
@@ -73,7 +77,7 @@ func (e *costEstimator) EstimateCallCost(function, overload string, target *cost
 	}
 	estimate := &cost.CallEstimate{}
 	switch {
-	case function == sumFunction:
+	case function == sumFunction || slices.Contains(listExtremumOverloads, overload):
 		estimate.Max = getMaxSize(operands[0]) + 1
 	case function == overloads.Matches:
 		// CEL's estimate follows the length of the pattern, but the 8 characters of x{1000}y

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
@@ -42,4 +43,25 @@ func TestShadowedNamesStillSelectTheirRules(t *testing.T) {
 		require.Equal(t, &RuleError{Rule: "custom"}, policy.CheckPayout(newFacts(), excessive))
 		require.NoError(t, policy.CheckVerdict(newFacts(), claim.Approve), "a verdict has no payout to check")
 	}
+}
+
+func TestCostBoundCoversListsOfFacts(t *testing.T) {
+	parseWithList := func(expression string) (*Policy, error) {
+		return parseEdited(`"rules": [`, fmt.Sprintf(
+			`"facts": [{"name": "a", "type": "int", "list": true, "max_items": %d}], "rules": [{"name": "custom", "expression": %q},`, maxItemsLimit, expression))
+	}
+	for _, function := range []string{"sum", "math.greatest", "math.least"} {
+		_, err := parseWithList(function + "(facts.a) > 0")
+		require.NoError(t, err)
+		_, err = parseWithList("facts.a.all(x, " + function + "(facts.a) > 0)")
+		assert.ErrorContains(t, err, "cost", function)
+	}
+
+	// The estimate charges one unit for a reference to a list, whatever its length.
+	policy, err := parseWithList("facts.a.all(x, size(facts.a) > 0)")
+	require.NoError(t, err)
+	facts := newFacts()
+	facts.DeclaredFacts = claim.DeclaredFacts(`{"a":[` + strings.Repeat("1000,", maxItemsLimit-1) + "1000]}")
+	allocationCount := testing.AllocsPerRun(1, func() { require.NoError(t, policy.Check(facts, newForm(claim.Approve, 1000, "COVERED_LOSS"))) })
+	require.Less(t, allocationCount, float64(maxPolicyCost))
 }

@@ -62,17 +62,24 @@ func declareFact(fact Fact, scalarType FactType, selectScalar func(any) any) var
 	}
 }
 
+// factConverter computes the value of one variable from the decoded facts.
+type factConverter func(members map[string]any) ref.Val
+
 // readDeclaredFacts decodes the claim's facts once for each check. It validates them again, because
 // the facts in an accusation were never admitted and the cost bound assumes the declared sizes.
-func readDeclaredFacts(getValue func(members map[string]any) ref.Val) func(*ruleInput) ref.Val {
+// It also converts each variable once, because the bound charges a constant for a reference.
+func readDeclaredFacts(convert factConverter) func(*ruleInput) ref.Val {
 	return func(input *ruleInput) ref.Val {
-		if !input.hasDecodedFacts {
+		if input.factValues == nil {
 			input.declaredFacts, input.declaredFactsError = input.policy.decodeFacts(input.facts.DeclaredFacts)
-			input.hasDecodedFacts = true
+			input.factValues = map[*factConverter]ref.Val{}
 		}
 		if input.declaredFactsError != nil {
 			return types.WrapErr(input.declaredFactsError)
 		}
-		return getValue(input.declaredFacts)
+		if input.factValues[&convert] == nil {
+			input.factValues[&convert] = convert(input.declaredFacts)
+		}
+		return input.factValues[&convert]
 	}
 }

@@ -97,7 +97,8 @@ type ruleInput struct {
 	facts  *claim.Facts
 	form   claim.Form
 
-	hasDecodedFacts    bool
+	// factValues is nil until the facts are decoded.
+	factValues         map[*factConverter]ref.Val
 	declaredFacts      map[string]any
 	declaredFactsError error
 }

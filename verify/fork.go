@@ -50,6 +50,9 @@ func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entr
 	}
 	if claimID, sequence, ok := entry.GetHistoryPosition(); ok {
 		addValue("the history of claim %s has two different records with sequence %d", claim.GetOriginalID(claimID), sequence, digest)
+		if entry.Resolution != nil || entry.Decision.Outcome == claim.SemanticCommit {
+			addValue("claim %[1]s has a resolution and another final answer", claimID, 0, digest)
+		}
 	}
 	addValue("%s has two different records at index %d", signed.Origin, certificate.Index, digest)
 	const rootConflict = "%s has two different roots for its first %d records"

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
 )
 
 func (f *fixture) verifyTogether(documents ...any) error {
@@ -58,6 +59,15 @@ func TestForksAreReported(t *testing.T) {
 		}
 		require.ErrorIs(t, f.verifyTogether(map[string]any{"events": []*Event{first, second}}), ErrFork)
 	}
+}
+
+func TestResolutionAndSemanticCommitOfOneClaimAreAFork(t *testing.T) {
+	f := newFixture(t, 1)
+	committed, resolved := f.newExampleLog(2), f.newExampleLog(6)
+	resolved.entries[5] = record.Entry{Kind: record.KindResolution, Resolution: &record.Resolution{ClaimID: "CLM-0", Sequence: 3, Verdict: claim.Approve}}
+	require.ErrorIs(t, f.verifyTogether(committed.certifyRecord(0, 2), resolved.certifyRecord(5, 6)), ErrFork)
+	committed.entries[0].Decision.Outcome, committed.entries[0].Decision.PayoutCents = claim.VerdictCommit, nil
+	require.NoError(t, f.verifyTogether(committed.certifyRecord(0, 2), resolved.certifyRecord(5, 6)))
 }
 
 func TestResponsesMustFollowFromTheirRecords(t *testing.T) {

@@ -8,8 +8,10 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -26,11 +28,19 @@ type agreement struct {
 	ownHeader *wire.BlockHeader
 	// conversionError is the reason why the node's own cut is not a candidate, if it is not.
 	conversionError error
+	// changeCount counts the changes of all statuses, and changeCounts those of each replica.
+	changeCount  int
+	changeCounts map[int]int
+	// convertedReplicas holds the replicas whose cut this node has tried to convert.
+	convertedReplicas replicaset.Set
+	// clients holds the client keys as of the node's own cut, and history its newest certified checkpoint.
+	clients ledger.ClientSet
+	history *wire.HistoryReport
 }
 
 func newAgreement(old *source) (*agreement, error) {
 	own := &wire.MigrationStatus{Cut: old.cut, MinLogSize: old.cut.LogSize, Candidates: make([]string, old.getMembership().GetSize())}
-	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own}
+	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own, changeCounts: map[int]int{}, clients: old.buildGenesis().State.Clients}
 	if old.manifest.ImportedLogSize != nil {
 		// An interrupted state transfer leaves records without their archive entries.
 		own.Cut = nil
@@ -39,22 +49,34 @@ func newAgreement(old *source) (*agreement, error) {
 	if a.ownHeader, err = old.readHeader(uint32(old.config.Replica)); err != nil {
 		return nil, err
 	}
+	if a.history, err = old.readHistory(); err != nil {
+		return nil, err
+	}
 	return a, a.recordStatus(old.config.Replica, own)
 }
 
+// recordStatus bounds the delay and the work that a Byzantine peer causes. An honest peer has one cut.
+// Its status changes once for the cut of each replica, and for its signature and its note.
 func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) error {
-	previous := a.statuses[replica]
+	if !status.EqualVT(a.statuses[replica]) && a.changeCounts[replica] < a.getMembership().GetSize()+2 {
+		a.changeCounts[replica]++
+		a.changeCount++
+	}
 	a.statuses[replica] = status
 	if a.provesRollback(status.RequesterHeader) {
 		// This node's own log no longer shows what it may have signed.
 		a.own.MinLogSize = max(a.own.MinLogSize, status.MinLogSize)
 	}
-	if status.Cut == nil || status.Cut.EqualVT(previous.GetCut()) {
+	if status.Cut == nil || a.convertedReplicas.Contains(replica) {
 		return nil
 	}
+	a.convertedReplicas.Add(replica)
 	converted, err := a.convertCut(status.Cut)
 	if err == nil {
 		a.own.Candidates[replica] = string(converted.checkpoint.FormatText())
+		if status == a.own {
+			a.clients = converted.clients
+		}
 	} else if !errors.Is(err, errUnavailable) {
 		return err
 	} else if status == a.own {

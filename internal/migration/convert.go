@@ -17,7 +17,7 @@ import (
 const (
 	// Format 2 continues with rounds and commit indexes that no format 1 cluster can have reached,
 	// so that no old signature is mistaken for a new one.
-	genesisRound     = 1 << 40
+	genesisRound     = checkpoint.RoundsPerGeneration
 	firstCommitIndex = 1 << 40
 
 	snapshotVersion = 2
@@ -35,6 +35,7 @@ type conversion struct {
 	snapshot   []byte
 	// closingEntries continue the archive with the tallies that were decided but still took votes.
 	closingEntries []*wire.ArchiveEntry
+	clients        []*wire.AuthorizedClient
 }
 
 // converter advances a format 1 snapshot through the records and archive entries that follow it.
@@ -85,11 +86,14 @@ func (s *source) convertCut(cut *wire.MigrationCut) (*conversion, error) {
 	if err := c.applyArchive(cut.ArchiveSize); err != nil {
 		return nil, err
 	}
+	if err := c.checkCut(cut.LogSize); err != nil {
+		return nil, err
+	}
 	root, err := s.computeLogRoot(cut.LogSize)
 	if err != nil {
 		return nil, err
 	}
-	converted := &conversion{}
+	converted := &conversion{clients: c.state.Clients}
 	if converted.closingEntries, err = c.closeDecidedTallies(); err != nil {
 		return nil, err
 	}
@@ -100,6 +104,29 @@ func (s *source) convertCut(cut *wire.MigrationCut) (*conversion, error) {
 		StateDigest: sha256.Sum256(converted.snapshot), StateLength: uint64(len(converted.snapshot)),
 	}
 	return converted, nil
+}
+
+// checkCut refuses a cut that no execution has passed, which only a Byzantine peer reports. Its
+// conversion would drop the claims and votes of certified decisions, or archive tallies without records.
+func (c *converter) checkCut(logSize uint64) error {
+	unadmittedCount := 0
+	for _, indexes := range c.tailDecisions {
+		unadmittedCount += len(indexes)
+	}
+	for _, admitted := range c.tallies {
+		if admitted.decision != nil && *admitted.RecordIndex >= c.base.LogSize {
+			unadmittedCount--
+		}
+	}
+	if unadmittedCount > 0 {
+		return fmt.Errorf("%w: its archive lacks the claims of %d decisions", errUnavailable, unadmittedCount)
+	}
+	for recordIndex := range c.closedRecords {
+		if recordIndex >= logSize {
+			return fmt.Errorf("%w: its archive has the tally of record %d, and its log has %d records", errUnavailable, recordIndex, logSize)
+		}
+	}
+	return nil
 }
 
 // buildSnapshot copies the fields that keep their meaning. The others concern the old rounds.

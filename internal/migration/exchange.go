@@ -38,16 +38,20 @@ const (
 // service answers the peers that are migrating.
 type service struct {
 	rpc.UnimplementedMigrationServiceServer
-	getStatus func(requester uint32) (*wire.MigrationStatus, error)
+	getStatus func(context.Context, *wire.MigrationRequest) (*wire.MigrationStatus, error)
 }
 
-func (s *service) GetMigrationStatus(_ context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
-	return s.getStatus(request.Replica)
+func (s *service) GetMigrationStatus(ctx context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
+	return s.getStatus(ctx, request)
 }
 
 // RegisterService lets a node of format 2 give the note of its migration to a peer that starts late.
-func RegisterService(server *grpc.Server, store kv.Store) {
-	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(uint32) (*wire.MigrationStatus, error) {
+// applyHistory receives the checkpoint that the peer shows.
+func RegisterService(server *grpc.Server, store kv.Store, applyHistory func(context.Context, *wire.HistoryReport) (*wire.HistoryState, error)) {
+	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(ctx context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
+		if _, err := applyHistory(ctx, request.History); err != nil {
+			return nil, err
+		}
 		certificate, err := store.Get([]byte{keyCertificate})
 		return &wire.MigrationStatus{Certificate: certificate}, err
 	}})
@@ -94,16 +98,17 @@ func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNot
 }
 
 func (e *exchange) startServer() (*grpc.Server, error) {
+	// A client would take a refused handshake for the revocation of its key. It finds no service instead.
 	server, err := transport.NewServer(e.config.Key, func(key ed25519.PublicKey) bool {
 		_, isReplica := e.getMembership().FindReplica(key)
-		return isReplica
+		return isReplica || e.clients.ContainsKey(key) || e.config.Cluster.IsAdminKey(key)
 	}, grpc.WaitForHandlers(true))
 	if err != nil {
 		return nil, err
 	}
-	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(requester uint32) (status *wire.MigrationStatus, err error) {
+	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(_ context.Context, request *wire.MigrationRequest) (status *wire.MigrationStatus, err error) {
 		status = proto.CloneOf(e.published.Load())
-		status.RequesterHeader, err = e.readHeader(requester)
+		status.RequesterHeader, err = e.readHeader(request.Replica)
 		return status, err
 	}})
 	listener, err := net.Listen("tcp", e.config.ListenAddress)
@@ -117,15 +122,15 @@ func (e *exchange) startServer() (*grpc.Server, error) {
 func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) error {
 	lastArrivalTime, unchangedCount := time.Now(), 0
 	for {
-		previous := maps.Clone(e.statuses)
+		peerCount, changeCount := len(e.statuses), e.changeCount
 		pollError := e.pollPeers(ctx)
 		if errors.Is(pollError, errStore) {
 			return pollError
 		}
-		if len(e.statuses) > len(previous) {
+		if len(e.statuses) > peerCount {
 			lastArrivalTime = time.Now()
 		}
-		if unchangedCount++; !maps.EqualFunc(previous, e.statuses, (*wire.MigrationStatus).EqualVT) {
+		if unchangedCount++; e.changeCount > changeCount {
 			unchangedCount = 0
 		}
 		hasWaited := len(e.statuses) == e.getMembership().GetSize() || time.Since(lastArrivalTime) >= e.config.ColdStartWait
@@ -141,7 +146,8 @@ func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) 
 			return errors.Join(e.describeFailure(), e.conversionError)
 		}
 		if unchangedCount%reportedPollCount == reportedPollCount-1 {
-			logger.Warn("the migration needs a quorum of nodes that run this release; stop every node of the previous release and upgrade it", "error", pollError)
+			logger.Warn("the migration needs a quorum of nodes that run this release and hold data of format 1",
+				"log_sizes", e.listLogSizes(), "unreachable", pollError)
 		}
 		if !delay.Sleep(ctx, pollInterval) {
 			return ctx.Err()
@@ -159,7 +165,7 @@ func (e *exchange) pollPeers(ctx context.Context) error {
 	var group sync.WaitGroup
 	for index, peer := range e.peers {
 		group.Go(func() {
-			replies[index], errs[index] = peer.GetMigrationStatus(ctx, &wire.MigrationRequest{Replica: uint32(e.config.Replica)})
+			replies[index], errs[index] = peer.GetMigrationStatus(ctx, &wire.MigrationRequest{Replica: uint32(e.config.Replica), History: e.history})
 		})
 	}
 	group.Wait()
@@ -173,12 +179,15 @@ func (e *exchange) pollPeers(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-func (e *exchange) describeFailure() error {
-	var sizes []string
+func (e *exchange) listLogSizes() (sizes []string) {
 	for _, replica := range slices.Sorted(maps.Keys(e.statuses)) {
 		sizes = append(sizes, fmt.Sprintf("%d:%d", replica, e.statuses[replica].GetCut().GetLogSize()))
 	}
+	return sizes
+}
+
+func (e *exchange) describeFailure() error {
 	return fmt.Errorf("no quorum can sign one log (replica:records %v), and nothing was changed. Start all nodes. "+
-		"If some were restored from backups, replace their data/store with a copy from the stopped node that has the most records. "+
-		"Otherwise run the previous release on all nodes for a minute without submissions, stop them, and start this release again", sizes)
+		"If some are empty or were restored, follow \"Restore backups of format 1\" in docs/runbooks.md. "+
+		"Otherwise run the previous release on all nodes for a minute without submissions, stop them, and start this release again", e.listLogSizes())
 }

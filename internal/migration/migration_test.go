@@ -1,11 +1,20 @@
 package migration
 
 import (
+	"context"
+	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/config/deployment"
@@ -14,6 +23,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 )
 
 // openSources opens a copy of each node of the fixture. Node 1 is behind the other three.
@@ -142,4 +152,53 @@ func TestDecisionInputOfThirteenReplicasIsFound(t *testing.T) {
 	expected := &wire.DecisionInput{CastMask: 1<<4 | 1<<0 | 1<<2 | 1<<7, AwaitedMask: 1<<1 | 1<<12, ExcludedMask: 1 << 9, AbstainingMask: 1 << 2, Caution: 2}
 	decided.decision = &claim.Decision{VotesDigest: computeVotesDigest(expected, itemDigests)}
 	require.True(t, expected.EqualVT(findDecisionInput(decided, []standings{{}, {excludedMask: 1 << 9, abstainingMask: 1 << 2}}, 13)))
+}
+
+// Every honest node converts a peer's cut, so a cut that no execution passes would count as genuine.
+func TestCutWhoseLogAndArchiveDisagreeIsNotConverted(t *testing.T) {
+	old := openSources(t)[0]
+	base, err := old.readSnapshot(old.cut.SnapshotCommitIndex)
+	require.NoError(t, err)
+	for _, cut := range []*wire.MigrationCut{
+		{LogSize: old.cut.LogSize, ArchiveSize: base.State.ArchiveSize}, {LogSize: base.LogSize, ArchiveSize: old.cut.ArchiveSize},
+	} {
+		cut.SnapshotCommitIndex = old.cut.SnapshotCommitIndex
+		_, err := old.convertCut(cut)
+		require.ErrorIs(t, err, errUnavailable, cut)
+	}
+}
+
+// fakePeer answers a poll without a network.
+type fakePeer func() *wire.MigrationStatus
+
+func (p fakePeer) GetMigrationStatus(context.Context, *wire.MigrationRequest, ...grpc.CallOption) (*wire.MigrationStatus, error) {
+	return p(), nil
+}
+
+func TestPeerThatKeepsChangingItsStatusDoesNotStallTheMigration(t *testing.T) {
+	const faultyReplica = 1
+	sources, exchanges, peers := openSources(t), map[int]*exchange{}, map[int]rpc.MigrationServiceClient{}
+	var pollCount atomic.Uint64
+	peers[faultyReplica] = fakePeer(func() *wire.MigrationStatus {
+		count := pollCount.Add(1)
+		return &wire.MigrationStatus{Cut: sources[count%2].cut, MinLogSize: count}
+	})
+	for _, replica := range []int{0, 2, 3} {
+		state, err := newAgreement(sources[replica])
+		require.NoError(t, err)
+		e := &exchange{agreement: state}
+		e.published.Store(proto.CloneOf(e.own))
+		exchanges[replica], peers[replica] = e, fakePeer(e.published.Load)
+	}
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var group errgroup.Group
+		for replica, e := range exchanges {
+			e.peers = maps.Clone(peers)
+			delete(e.peers, replica)
+			group.Go(func() error { return e.pollUntilCertified(ctx, slog.New(slog.DiscardHandler)) })
+		}
+		require.NoError(t, group.Wait())
+	})
 }

@@ -46,8 +46,9 @@ type source struct {
 	config   *deployment.NodeConfig
 	store    kv.Store
 	manifest *wire.LedgerManifest
-	// memberships holds the certified epochs.
-	memberships []*cluster.Membership
+	// memberships holds the certified epochs, and epochCertificates proves them.
+	memberships       []*cluster.Membership
+	epochCertificates [][]byte
 	// cut is the furthest position that the node has executed.
 	cut *wire.MigrationCut
 }
@@ -108,7 +109,8 @@ func (s *source) loadMemberships() error {
 		return err
 	}
 	s.memberships = []*cluster.Membership{membership}
-	for _, encoded := range append(certificates, saved[min(len(certificates), len(saved)):]...) {
+	s.epochCertificates = slices.Concat(certificates, saved[min(len(certificates), len(saved)):])
+	for _, encoded := range s.epochCertificates {
 		var certificate verify.Certificate
 		if err = json.Unmarshal(encoded, &certificate); err == nil {
 			membership, err = verify.AdvanceEpoch(membership, &certificate)
@@ -134,6 +136,15 @@ func (s *source) verifyNote(note []byte) (checkpoint.Checkpoint, error) {
 		return parsed, err
 	}
 	return checkpoint.Verify(note, s.findMembership(parsed.Epoch))
+}
+
+// readHistory returns the note of the newest certified snapshot, or nil. Format 1 stored no later one.
+func (s *source) readHistory() (*wire.HistoryReport, error) {
+	note, err := s.store.Get([]byte{keySnapshotNote})
+	if note == nil {
+		return nil, err
+	}
+	return &wire.HistoryReport{Checkpoints: [][]byte{note}, EpochCertificates: s.epochCertificates}, nil
 }
 
 // listSnapshots returns the commit index of each stored snapshot, and 0 for the genesis state.

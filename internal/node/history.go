@@ -22,10 +22,14 @@ const ConflictFileName = "conflict.json"
 // ExchangeHistory is the only client call that a node answers while it is not ready, because a
 // client's checkpoint must reach it before it signs, and a loss acceptance while it is halted.
 func (s *clientService) ExchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
-	n := s.node
-	if !n.isClientKey(transport.GetCallerKey(ctx)) {
+	if !s.node.isClientKey(transport.GetCallerKey(ctx)) {
 		return nil, errNotClient
 	}
+	return s.applyHistory(ctx, report)
+}
+
+func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	n := s.node
 	if size := report.SizeVT(); size > replica.MaxHistoryReportBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "the report has %d bytes; the limit is %d", size, replica.MaxHistoryReportBytes)
 	}

@@ -111,7 +111,7 @@ func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	defer cancel()
 	membership, err := cluster.Config.NewMembership(0)
 	require.NoError(t, err)
-	connection, err := transport.Dial(membership.Replicas[0].Address, cluster.Gateway.Key, membership.Keys[0])
+	connection, err := transport.Dial(membership.Replicas[0].Address, cluster.Gateway.Key, membership.Keys[0], transport.WithGenesis(membership.GenesisDigest))
 	require.NoError(t, err)
 	defer connection.Close()
 	submitBatch := func() codes.Code {

@@ -208,9 +208,10 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	}
 	defer server.Stop()
 	n.mesh.Register(server)
-	migration.RegisterService(server, n.store)
+	clients := newClientService(n, fail)
+	migration.RegisterService(server, n.store, clients.applyHistory)
 	n.rationales.Register(server)
-	rpc.RegisterClientServiceServer(server, newClientService(n, fail))
+	rpc.RegisterClientServiceServer(server, clients)
 	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
 

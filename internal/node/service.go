@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -33,6 +35,8 @@ const (
 var (
 	errNotReady  = status.Error(codes.Unavailable, "the node is recovering")
 	errNotClient = status.Error(codes.PermissionDenied, "the TLS key is neither a client key nor an admin key")
+
+	errOutdatedClient = status.Error(codes.FailedPrecondition, "the client is of format 1; upgrade the gateway or the program to the nodes' release")
 )
 
 // clientService implements rpc.ClientServiceServer.
@@ -42,12 +46,14 @@ type clientService struct {
 	queries    *semaphore.Weighted
 	storeReads *semaphore.Weighted
 	// fail stops the node.
-	fail func(error)
+	fail              func(error)
+	outdatedClientLog rate.Sometimes
 }
 
 func newClientService(n *node, fail func(error)) *clientService {
 	return &clientService{
 		node: n, fail: fail, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
+		outdatedClientLog: rate.Sometimes{Interval: time.Minute},
 	}
 }
 

@@ -46,6 +46,11 @@ func TestClientServiceRefusesInvalidCalls(t *testing.T) {
 	requireCode(codes.NotFound)(service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: 1 << 63}))
 	requireCode(codes.InvalidArgument)(service.GetRationale(ctx, &wire.RationaleRequest{Author: 4, Digest: make([]byte, 32)}))
 
+	// Like a client of format 1, this connection presents no genesis digest.
+	stream, err := service.Watch(ctx, &wire.WatchRequest{})
+	require.NoError(t, err)
+	requireCode(codes.FailedPrecondition)(stream.Recv())
+
 	requireCode(codes.PermissionDenied)(dialFirstNode(t, c, c.Nodes[1].Key).Lookup(ctx, lookup))
 	_, unknownKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)

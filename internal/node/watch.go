@@ -101,6 +101,11 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
+	// The ledger admits no batch of a format 1 client. Without this stream, such a client is not ready.
+	if !transport.HasGenesis(ctx) {
+		s.outdatedClientLog.Do(func() { s.node.logger.Warn("refusing a client", "error", errOutdatedClient) })
+		return errOutdatedClient
+	}
 	queue, unregister, err := s.node.sessions.registerSession(string(transport.GetCallerKey(ctx)), request.Session)
 	if err != nil {
 		return err

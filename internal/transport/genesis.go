@@ -29,9 +29,14 @@ func (c genesisCredentials) GetRequestMetadata(context.Context, ...string) (map[
 
 func (genesisCredentials) RequireTransportSecurity() bool { return true }
 
+// HasGenesis reports whether the caller of a gRPC handler has presented a genesis digest.
+func HasGenesis(ctx context.Context) bool {
+	return len(metadata.ValueFromIncomingContext(ctx, genesisHeader)) > 0
+}
+
 // RequireGenesis is an option of NewServer that refuses every call that presents a digest other
 // than genesisDigest, and passes the caller's key and digest to reportMismatch, which must not
-// block. A client of the first release presents no digest, and is served.
+// block. A client of the first release presents no digest, and passes; see HasGenesis.
 func RequireGenesis(genesisDigest string, reportMismatch func(callerKey ed25519.PublicKey, callerDigest string)) grpc.ServerOption {
 	return genesisOption{digest: genesisDigest, reportMismatch: reportMismatch}
 }

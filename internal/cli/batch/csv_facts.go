@@ -15,7 +15,6 @@ const factPrefix = "facts."
 // findFactField returns the field of a heading such as "facts.currency", or nil for a heading
 // without that prefix. The policy gives the type: the cell 007 may be a number or a string.
 func findFactField(heading string, options *ReadOptions) (*field, error) {
-	normalized := normalizeHeading(heading)
 	if !strings.HasPrefix(strings.ToLower(strings.TrimSpace(heading)), factPrefix) {
 		return nil, nil
 	}
@@ -26,19 +25,37 @@ func findFactField(heading string, options *ReadOptions) (*field, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the policy that declares the type of this fact: %w", err)
 	}
-	for _, fact := range policy.GetFacts() {
-		if normalizeHeading(factPrefix+fact.Name) != normalized {
-			continue
-		}
-		parse := func(target *parsedRow, cell string, options *ReadOptions) (err error) {
-			if cell != "" {
-				target.facts[fact.Name], err = parseFact(fact, cell, options)
-			}
-			return err
-		}
-		return &field{name: factPrefix + fact.Name, isOptional: !fact.Required, parse: parse}, nil
+	fact, err := matchFact(heading, policy.GetFacts())
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("%.64q is not a fact that the policy declares", heading)
+	parse := func(target *parsedRow, cell string, options *ReadOptions) (err error) {
+		if cell != "" {
+			target.facts[fact.Name], err = parseFact(fact, cell, options)
+		}
+		return err
+	}
+	return &field{name: factPrefix + fact.Name, isOptional: !fact.Required, parse: parse}, nil
+}
+
+// matchFact prefers an exact name, because two names may differ only in their underscores.
+func matchFact(heading string, facts []checker.Fact) (checker.Fact, error) {
+	var matches []checker.Fact
+	for _, fact := range facts {
+		if strings.EqualFold(factPrefix+fact.Name, strings.TrimSpace(heading)) {
+			return fact, nil
+		}
+		if normalizeHeading(factPrefix+fact.Name) == normalizeHeading(heading) {
+			matches = append(matches, fact)
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return checker.Fact{}, fmt.Errorf("%.64q is not a fact that the policy declares", heading)
+	case 1:
+		return matches[0], nil
+	}
+	return checker.Fact{}, fmt.Errorf("%.64q matches %d facts; write the exact name, such as %s", heading, len(matches), factPrefix+matches[0].Name)
 }
 
 func parseFact(fact checker.Fact, cell string, options *ReadOptions) (any, error) {

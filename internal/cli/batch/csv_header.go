@@ -170,7 +170,7 @@ func (h *header) resolveColumns(options *ReadOptions) error {
 			return fmt.Errorf("row %d: column %s: %.64q is not a claim field; remove the column or pass --ignore-unknown-columns",
 				h.rowNumber, formatColumnLetters(index), h.headings[index])
 		}
-		if column != nil && slices.Contains(h.columns[:index], column) {
+		if column != nil && slices.ContainsFunc(h.columns[:index], func(earlier *field) bool { return earlier != nil && earlier.name == column.name }) {
 			return fmt.Errorf("row %d: %s is a duplicate", h.rowNumber, h.describeColumn(index))
 		}
 	}

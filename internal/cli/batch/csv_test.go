@@ -84,3 +84,18 @@ func TestFactColumnsAreTypedByThePolicy(t *testing.T) {
 		"row 2 A: column A (facts.policy_number): is empty", `row 3 B: column E (facts.tags): "a;b" is not JSON`, "row 4 C: facts.tags.0: must be an integer")
 	requirePrefixes(t, describeRows("facts.color,"+csvHeader, options), `fatal: row 1: column A: "facts.color" is not a fact`)
 }
+
+func TestEachFactHasOneUnambiguousColumn(t *testing.T) {
+	options := ReadOptions{LoadPolicy: func() (*checker.Policy, error) {
+		return checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte("{"),
+			[]byte(`{"facts": [{"name": "part_1_12", "type": "int"}, {"name": "part_11_2", "type": "int"}],`), 1))
+	}}
+	requirePrefixes(t, describeRows("facts.part_1_12,facts.part_1_12,"+csvHeader, options), "fatal: row 1: column B (facts.part_1_12) is a duplicate")
+	requirePrefixes(t, describeRows("Facts.Part 112,"+csvHeader, options), `fatal: row 1: column A: "Facts.Part 112" matches 2 facts`)
+	var declared []claim.DeclaredFacts
+	for row, err := range ReadRows(strings.NewReader("facts.part_11_2,"+csvHeader+"7,"+formatCSVRow("A")), options) {
+		require.NoError(t, errors.Join(err, row.Err))
+		declared = append(declared, row.Claim.DeclaredFacts)
+	}
+	require.Equal(t, []claim.DeclaredFacts{`{"part_11_2":7}`}, declared)
+}

@@ -163,9 +163,7 @@ func (l *Ledger) ImportArchive(response *wire.ArchiveResponse) (accepted bool, e
 		l.writeArchiveEntry(gap.EndIndex, encoded, &entry)
 		if gap.EndIndex > 0 && entry.PreviousTimeMs < l.state.RetentionHorizonMs {
 			// The peers have deleted all earlier entries, or will.
-			if err := l.dropArchivePrefix(gap.EndIndex); err != nil {
-				return false, err
-			}
+			l.dropArchivePrefix(gap.EndIndex)
 			break
 		}
 		if gap.EndIndex == gap.FirstIndex {

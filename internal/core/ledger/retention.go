@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -72,9 +74,7 @@ func (l *Ledger) applyRetention(oldestSnapshotCommitIndex uint64) error {
 	if oldest := l.openTallies.Front(); searchErr != nil || oldest != nil && oldest.Value.(*tally).ClaimLocation.ArchiveIndex < end {
 		return searchErr
 	}
-	if err := l.dropArchivePrefix(end); err != nil {
-		return err
-	}
+	l.dropArchivePrefix(end)
 	return l.commitWithManifest()
 }
 
@@ -95,36 +95,66 @@ func (l *Ledger) isEntryExpired(index uint64) (bool, error) {
 }
 
 // dropArchivePrefix adds the deletion of the entries below end to the batch and to the manifest.
-func (l *Ledger) dropArchivePrefix(end uint64) error {
-	header, err := l.findLastArchivedHeader(end)
-	if err != nil {
-		return err
-	}
-	if header != nil {
-		l.dropSharedBlocks(header)
-	}
+func (l *Ledger) dropArchivePrefix(end uint64) {
 	l.getBatch().DeleteRange(buildIndexKey(prefixArchive, 0), buildIndexKey(prefixArchive, end))
 	l.manifest.FirstRetainedIndex = end
 	l.manifest.Gaps = slices.DeleteFunc(l.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex <= end })
 	for _, gap := range l.manifest.Gaps {
 		gap.FirstIndex = max(gap.FirstIndex, end)
 	}
-	return nil
 }
 
-// findLastArchivedHeader returns the header of the last block that the node holds below end, or nil.
-func (l *Ledger) findLastArchivedHeader(end uint64) (*wire.BlockHeader, error) {
-	for ; ; end-- {
-		for _, gap := range slices.Backward(l.manifest.Gaps) {
-			if gap.FirstIndex < end && end <= gap.EndIndex {
-				end = gap.FirstIndex
-			}
-		}
-		if end <= l.manifest.FirstRetainedIndex {
-			return nil, nil
-		}
-		if entry, err := l.readStoredEntry(end - 1); err != nil || entry.GetBlock() != nil {
-			return entry.GetBlock().GetHeader(), err
-		}
+// PruneSharedBlocks deletes the shared blocks that only dropped archive entries have referred to. The
+// host must already have deleted its own rows of all blocks before firstRound of epoch.
+func (l *Ledger) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
+	if l.shared.sweptIndex == l.manifest.FirstRetainedIndex {
+		return nil
 	}
+	retainedKeys, end, err := l.listFirstSharedBlocks()
+	if err != nil {
+		return err
+	}
+	if hostEnd := buildSharedRoundKey(epoch, firstRound); end == "" || hostEnd < end {
+		end = hostEnd
+	} else {
+		l.shared.sweptIndex = l.manifest.FirstRetainedIndex
+	}
+	start := slices.Min(append(slices.Collect(maps.Keys(retainedKeys)), end))
+	batch := l.getBatch()
+	batch.DeleteRange([]byte{prefixSharedBlock}, []byte(start))
+	err = l.store.Scan([]byte(start), []byte(end), func(key, _ []byte) bool {
+		if !retainedKeys[string(key)] {
+			batch.Delete(slices.Clone(key))
+		}
+		return true
+	})
+	return cmp.Or(err, l.commitBatch())
+}
+
+// listFirstSharedBlocks returns a key end that is above the blocks of all dropped entries, or "" if
+// the archive has no block. retainedKeys includes each key below end that a retained entry refers to.
+// Both follow from the rule that no block is delivered GarbageDepth rounds below an earlier one.
+func (l *Ledger) listFirstSharedBlocks() (retainedKeys map[string]bool, end string, err error) {
+	var decodeError error
+	retainedKeys, depth, scanEnd := map[string]bool{}, l.GetRules().Ordering.GarbageDepth, ""
+	err = l.store.Scan(buildIndexKey(prefixArchive, l.manifest.FirstRetainedIndex), []byte{prefixArchive + 1}, func(_, value []byte) bool {
+		var entry wire.ArchiveEntry
+		if decodeError = entry.UnmarshalVTUnsafe(value); decodeError != nil || entry.GetBlock() == nil {
+			return decodeError == nil
+		}
+		if blockID := entry.GetBlock().SharedBlockId; blockID != nil {
+			retainedKeys[string(buildNameKey(prefixSharedBlock, blockID))] = true
+		}
+		header := entry.GetBlock().Header
+		if end == "" {
+			end, scanEnd = buildSharedRoundKey(header.Epoch, header.Round+depth), buildSharedRoundKey(header.Epoch, header.Round+2*depth)
+		}
+		return buildSharedRoundKey(header.Epoch, header.Round) < scanEnd
+	})
+	return retainedKeys, end, cmp.Or(err, decodeError)
+}
+
+// buildSharedRoundKey returns the lower bound of the keys of a round's shared blocks.
+func buildSharedRoundKey(epoch uint32, round uint64) string {
+	return string(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32([]byte{prefixSharedBlock}, epoch), round))
 }

@@ -38,10 +38,9 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	f.reportClocks(all, startTime)
 	require.False(t, f.decideNarratedClaim("A"))
 	require.True(t, f.decideNarratedClaim("B"))
-	f.round += maxDeliveryLagRounds
 	f.decideClaim("C", 1, abstention)
 	f.reportClocks(all, startTime.Add(2*time.Hour))
-	f.decideNarratedClaim("D")
+	require.True(t, f.decideNarratedClaim("D"))
 	require.True(t, f.holdsNarrative("A"), "nothing is dropped by default")
 
 	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))
@@ -49,6 +48,9 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()-1))
 	require.Zero(t, f.manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
+	require.NoError(t, f.PruneSharedBlocks(0, 1))
+	require.True(t, f.holdsNarrative("B"), "the host still replays and serves that block")
+	require.NoError(t, f.PruneSharedBlocks(0, f.round))
 
 	joined := newFixture(t, f.options)
 	joined.catchUp(f, 3)

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -24,8 +23,6 @@ const (
 	maxSharingQuota       = 16 * block.MaxEncodedBytes
 	// rememberedBlockCount covers the blocks between a snapshot and the newest round.
 	rememberedBlockCount = 4096
-	// maxDeliveryLagRounds is at least the garbage depth of consensus, below which no block is delivered or served.
-	maxDeliveryLagRounds = 256
 )
 
 type sharedBlocks struct {
@@ -33,6 +30,8 @@ type sharedBlocks struct {
 	quotas []int
 	// knownIDs holds recent block IDs whose rows exist.
 	knownIDs *simplelru.LRU[string, struct{}]
+	// sweptIndex is the first retained archive index for which PruneSharedBlocks has nothing left to do.
+	sweptIndex uint64
 }
 
 func newSharedBlocks(replicaCount int) sharedBlocks {
@@ -91,11 +90,4 @@ func (l *Ledger) restoreItems(archived *wire.ArchivedBlock) error {
 	}
 	archived.Items, archived.SharedBlockId = selectItems(stored.Items, archived.ItemIndexes), nil
 	return nil
-}
-
-// dropSharedBlocks deletes the shared blocks that cannot have been delivered after lastDropped.
-func (l *Ledger) dropSharedBlocks(lastDropped *wire.BlockHeader) {
-	end := binary.BigEndian.AppendUint32([]byte{prefixSharedBlock}, lastDropped.Epoch)
-	end = binary.BigEndian.AppendUint64(end, lastDropped.Round-min(lastDropped.Round, maxDeliveryLagRounds))
-	l.getBatch().DeleteRange([]byte{prefixSharedBlock}, end)
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -22,4 +23,16 @@ func TestCertificatesAreReadInWriteOrderAcrossRestarts(t *testing.T) {
 	actual, err := r.blocks.readCertificate(epochRound{0, 1})
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
+	const highestRound = 100
+	f := newOrderingFixture(t)
+	f.completeRounds(highestRound)
+	reopened, err := Open(f.config, f.store, 0)
+	require.NoError(t, err)
+	reopened.startEpoch()
+	request, expected := reopened.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
+	require.Equal(t, expected, request.CertifiedAuthors)
+	require.Equal(t, expected, request.HeldAuthors)
 }

@@ -55,4 +55,5 @@ func (r *Replica) pruneHistory() {
 func (r *Replica) pruneBefore(oldest retainedSnapshot) {
 	r.checkStorageError(r.ledger.PruneSnapshots(oldest.commitIndex))
 	r.checkStorageError(r.blocks.pruneRounds(oldest.firstRound))
+	r.checkStorageError(r.ledger.PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
 }

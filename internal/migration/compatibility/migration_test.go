@@ -2,13 +2,25 @@ package compatibility
 
 import (
 	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -86,4 +98,38 @@ func waitForAdmittedClaims(t *testing.T, service *client.Client) map[string]veri
 		}
 	}
 	return decided
+}
+
+// A node of format 1 takes no part in the cold start, so the empty nodes could begin a second log.
+func TestEmptyNodesHaltBesideANodeOfFormat1(t *testing.T) {
+	t.Parallel()
+	c := loadStoredCluster(t, loadedFixture)
+	genesis, err := c.Config.NewMembership(0)
+	require.NoError(t, err)
+	c.StartNode(0)
+	for index, node := range c.Nodes {
+		// An epoch certificate would show a checkpoint by itself, and the replaced replica needs one.
+		if index > 0 && genesis.Keys[index].Equal(node.Key.Public()) {
+			c.WipeNode(index)
+			require.NoError(t, os.Remove(filepath.Join(node.Directory, "epochs-0.jsonl")))
+			c.StartNode(index)
+		}
+	}
+	service, err := client.New(c.Config, c.Gateway.Key, client.Options{})
+	require.NoError(t, err)
+	defer service.Close()
+	require.Eventually(t, func() bool { return errors.Is(service.CheckReady(), client.ErrLogConflict) }, time.Minute, 50*time.Millisecond)
+}
+
+func TestMigratingNodeDoesNotReportTheClientKeyAsRevoked(t *testing.T) {
+	t.Parallel()
+	c := loadStoredCluster(t, loadedFixture)
+	c.StartNode(0)
+	connection, err := transport.Dial(c.Nodes[0].ListenAddress, c.Gateway.Key, signing.GetPublicKey(c.Nodes[0].Key))
+	require.NoError(t, err)
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	_, err = rpc.NewClientServiceClient(connection).GetStatus(ctx, &wire.StatusRequest{}, grpc.WaitForReady(true))
+	require.Equal(t, codes.Unimplemented, status.Code(err), err)
 }

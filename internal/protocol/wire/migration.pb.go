@@ -22,8 +22,11 @@ const (
 )
 
 type MigrationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replica       uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Replica uint32                 `protobuf:"varint,1,opt,name=replica,proto3" json:"replica,omitempty"`
+	// The requester's newest certified checkpoint. It keeps nodes that have started with empty
+	// directories from beginning another log.
+	History       *HistoryReport `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -63,6 +66,13 @@ func (x *MigrationRequest) GetReplica() uint32 {
 		return x.Replica
 	}
 	return 0
+}
+
+func (x *MigrationRequest) GetHistory() *HistoryReport {
+	if x != nil {
+		return x.History
+	}
+	return nil
 }
 
 // MigrationCut is a position in the execution of a format 1 ledger.
@@ -231,9 +241,10 @@ var File_quorate_v1_migration_proto protoreflect.FileDescriptor
 const file_quorate_v1_migration_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/migration.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\",\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\"a\n" +
 	"\x10MigrationRequest\x12\x18\n" +
-	"\areplica\x18\x01 \x01(\rR\areplica\"\x80\x01\n" +
+	"\areplica\x18\x01 \x01(\rR\areplica\x123\n" +
+	"\ahistory\x18\x02 \x01(\v2\x19.quorate.v1.HistoryReportR\ahistory\"\x80\x01\n" +
 	"\fMigrationCut\x122\n" +
 	"\x15snapshot_commit_index\x18\x01 \x01(\x04R\x13snapshotCommitIndex\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12!\n" +
@@ -267,16 +278,18 @@ var file_quorate_v1_migration_proto_goTypes = []any{
 	(*MigrationRequest)(nil), // 0: quorate.v1.MigrationRequest
 	(*MigrationCut)(nil),     // 1: quorate.v1.MigrationCut
 	(*MigrationStatus)(nil),  // 2: quorate.v1.MigrationStatus
-	(*BlockHeader)(nil),      // 3: quorate.v1.BlockHeader
+	(*HistoryReport)(nil),    // 3: quorate.v1.HistoryReport
+	(*BlockHeader)(nil),      // 4: quorate.v1.BlockHeader
 }
 var file_quorate_v1_migration_proto_depIdxs = []int32{
-	1, // 0: quorate.v1.MigrationStatus.cut:type_name -> quorate.v1.MigrationCut
-	3, // 1: quorate.v1.MigrationStatus.requester_header:type_name -> quorate.v1.BlockHeader
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: quorate.v1.MigrationRequest.history:type_name -> quorate.v1.HistoryReport
+	1, // 1: quorate.v1.MigrationStatus.cut:type_name -> quorate.v1.MigrationCut
+	4, // 2: quorate.v1.MigrationStatus.requester_header:type_name -> quorate.v1.BlockHeader
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_migration_proto_init() }
@@ -285,6 +298,7 @@ func file_quorate_v1_migration_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
