@@ -100,7 +100,7 @@ expect_violation unverified-certificates liveness 4
 replace_text internal/core/consensus/decide.go 'supporters.Count() > c.membership.GetFaultLimit()' 'supporters.Count() >= c.quorum'
 expect_violation indirect-rule-needs-quorum agreement 4
 
-replace_text internal/core/consensus/budget.go 'heldCost+cost <= maxUnacceptedCost' 'heldCost >= 0'
+replace_text internal/core/consensus/budget.go 'maxUnacceptedBlocks = 2' 'maxUnacceptedBlocks = 1000'
 expect_failure no-memory-bound "$simulation_package" TestUnreferencedBlocksUseBoundedMemory
 
 replace_text internal/core/consensus/propose.go 'return parents[:length]' 'return parents[:min(length, 1)]'

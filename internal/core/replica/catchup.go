@@ -183,13 +183,25 @@ func (r *Replica) requestFromEachPeer() {
 	for offset := range c.channels {
 		peer := (firstPeer + offset) % len(c.channels)
 		if lastRound := r.findNeededRound(peer); lastRound > 0 {
-			spacing := max(r.core.ComputeSyncSpacing(), c.computeCongestionSpacing(r.now, r.getActiveMembership().GetFaultLimit()))
-			if !c.isDue(r.now, c.channels[c.lastPeer].requestTime+spacing) {
+			if !c.isDue(r.now, r.computeNextRequestTime()) {
 				return
 			}
 			r.requestSync(peer, lastRound)
 		}
 	}
+}
+
+// computeNextRequestTime spaces a request only from those that are outstanding, because one that
+// has been answered can cause no duplicate. A backlog is thus fetched at the speed of the link.
+func (r *Replica) computeNextRequestTime() time.Duration {
+	c, spacing := &r.catchUp, r.core.ComputeSyncSpacing()
+	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(r.now, r.getActiveMembership().GetFaultLimit())
+	for _, channel := range c.channels {
+		if channel.isOutstanding {
+			nextTime = max(nextTime, channel.requestTime+spacing)
+		}
+	}
+	return nextTime
 }
 
 // findNeededRound returns the last round of the request that is due to peer, or 0.
