@@ -72,14 +72,15 @@ func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) erro
 	}
 	a.convertedReplicas.Add(replica)
 	converted, err := a.convertCut(status.Cut)
-	if err == nil {
+	switch {
+	case err == nil:
 		a.own.Candidates[replica] = string(converted.checkpoint.FormatText())
 		if status == a.own {
 			a.clients = converted.clients
 		}
-	} else if !errors.Is(err, errUnavailable) {
+	case !errors.Is(err, errUnavailable):
 		return err
-	} else if status == a.own {
+	case status == a.own:
 		a.conversionError = err
 	}
 	return nil
