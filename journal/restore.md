@@ -27,7 +27,7 @@ Options without numbers were weighed by argument and not built.
 | The digest on a connection | A header that the server checks | Inside the TLS certificate: the caller would see only a handshake alert, not the cause. |
 
 Saving the checkpoint before a record is returned costs 3.9 to 5.5 ms for each checkpoint, not for
-each claim (three runs on a shared virtual disk). If the write fails, the client logs an error and keeps serving.
+each claim (three runs on a shared virtual disk). If the write fails, the client refuses all calls until it succeeds.
 
 ## What the simulation found
 
@@ -38,9 +38,8 @@ or without a gateway, and then follows the runbook.
   learned that they had signed the last round, had lost those blocks, and would not sign others. Peers
   now return a requester's own uncertified blocks.
 - In 2 of 2,000 seeds, a disk that had met the other side of a fork could not be reused: one did not
-  refill the other nodes, and one failed its own replay. The likely cause is two certificates for one
-  slot. No wrong certificate followed. Isolating the sides would need each to know the other's log
-  before any block passes, so the runbook falls back to that node's backup instead, and the test does too.
+  refill the other nodes, and one failed its own replay. No wrong certificate followed. The runbook and
+  the test first fell back to that node's backup; [the review](format-2-review.md) found a cause and removed that.
 - In 21 of 2,000 seeds, a node below the accepted commit never entered the new generation, because
   its DAG was from the other side of a fork. It now takes the generation's snapshot by state transfer.
 - With these changes, all 2,000 seeds passed.

@@ -46,10 +46,10 @@ func (s *service) GetMigrationStatus(ctx context.Context, request *wire.Migratio
 }
 
 // RegisterService lets a node of format 2 give the note of its migration to a peer that starts late.
-// applyHistory receives the checkpoint that the peer shows.
-func RegisterService(server *grpc.Server, store kv.Store, applyHistory func(context.Context, *wire.HistoryReport) (*wire.HistoryState, error)) {
+// observePeer receives the checkpoint that the peer shows.
+func RegisterService(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error) {
 	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(ctx context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
-		if _, err := applyHistory(ctx, request.History); err != nil {
+		if err := observePeer(ctx, request.History); err != nil {
 			return nil, err
 		}
 		certificate, err := store.Get([]byte{keyCertificate})

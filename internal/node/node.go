@@ -209,7 +209,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	defer server.Stop()
 	n.mesh.Register(server)
 	clients := newClientService(n, fail)
-	migration.RegisterService(server, n.store, clients.applyHistory)
+	migration.RegisterService(server, n.store, clients.observeMigratingPeer)
 	n.rationales.Register(server)
 	rpc.RegisterClientServiceServer(server, clients)
 	n.connectPeers(n.replica.GetMembership())

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,6 +49,8 @@ type clientService struct {
 	// fail stops the node.
 	fail              func(error)
 	outdatedClientLog rate.Sometimes
+	// migratingPeer is the last peer that reported data of format 1 before this node was ready.
+	migratingPeer atomic.Pointer[int]
 }
 
 func newClientService(n *node, fail func(error)) *clientService {
@@ -59,13 +62,14 @@ func newClientService(n *node, fail func(error)) *clientService {
 
 // authorizeCaller runs on every call, so a revoked key loses access on open connections too.
 func (s *clientService) authorizeCaller(ctx context.Context) error {
+	current := s.node.view.Load()
 	switch {
-	case !s.node.view.Load().ready:
+	case !current.ready:
 		return errNotReady
 	case !s.node.isClientKey(transport.GetCallerKey(ctx)):
 		return errNotClient
 	}
-	return nil
+	return s.checkMigratingPeer(current)
 }
 
 // queryLedger runs read under the node's lock if the node is ready and the caller is authorized.
