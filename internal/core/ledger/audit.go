@@ -81,7 +81,7 @@ func (l *Ledger) readPolicyDocument(digest claim.Digest) ([]byte, error) {
 	}
 	document, err := l.store.Get(buildNameKey(prefixPolicy, digest[:]))
 	if err == nil && document == nil {
-		err = fmt.Errorf("the store lacks policy %s", digest)
+		err = fmt.Errorf("%w %s", errUnknownPolicy, digest)
 	}
 	return document, err
 }

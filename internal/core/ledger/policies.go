@@ -30,7 +30,10 @@ func (l *Ledger) storePolicy(policy *checker.Policy) {
 	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
 }
 
-// loadPolicy returns a policy that the log has adopted.
+var errUnknownPolicy = errors.New("the store lacks policy")
+
+// loadPolicy returns a policy that the log has adopted. If cluster.json was edited under format 1, no
+// node has the first policy, and the current one takes its place.
 func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 	if digest == l.policy.GetDigest() {
 		return l.policy, nil
@@ -39,6 +42,9 @@ func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 		return cached, nil
 	}
 	document, err := l.readPolicyDocument(digest)
+	if errors.Is(err, errUnknownPolicy) {
+		return l.policy, nil
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -178,3 +178,17 @@ func TestAmendmentSeesAnOverturnAsThePreviousClaim(t *testing.T) {
 	admitted := f.executeSubmissions(f.newSubmission(newClaim("A~appeal", 1))).Admitted[0]
 	require.Equal(t, carried.GetSummary(), admitted.Claim.History.Previous)
 }
+
+// Format 1 ignored an edit of the policy in cluster.json after the first snapshot, so a migrated log
+// can hold decisions whose policy no node has.
+func TestDecisionWhosePolicyIsLostCanBeResolved(t *testing.T) {
+	f := newFixture(t, Options{SnapshotInterval: 1})
+	f.decideClaim("A", 1, abstention)
+	edited := editDefaultPolicy(`"payout_cents == 0"`, `"0 == payout_cents"`)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: edited})
+	f.config = new(*f.config)
+	f.config.Policy = edited
+	f.restartLedger()
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A", 1, approval, nil))))
+	require.Equal(t, f.GetPolicy().GetDigest(), f.getLastEntry().Resolution.PolicyDigest)
+}
