@@ -11,7 +11,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
-	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -31,8 +30,8 @@ type agreement struct {
 	// changeCount counts the changes of all statuses, and changeCounts those of each replica.
 	changeCount  int
 	changeCounts map[int]int
-	// convertedReplicas holds the replicas whose cut this node has tried to convert.
-	convertedReplicas replicaset.Set
+	// convertedCuts holds, by replica, the cut that this node has tried to convert, or nil.
+	convertedCuts []*wire.MigrationCut
 	// clients holds the client keys as of the node's own cut, and history its newest certified checkpoint.
 	clients ledger.ClientSet
 	history *wire.HistoryReport
@@ -41,6 +40,7 @@ type agreement struct {
 func newAgreement(old *source) (*agreement, error) {
 	own := &wire.MigrationStatus{Cut: old.cut, MinLogSize: old.cut.LogSize, Candidates: make([]string, old.getMembership().GetSize())}
 	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own, changeCounts: map[int]int{}, clients: old.buildGenesis().State.Clients}
+	a.convertedCuts = make([]*wire.MigrationCut, len(own.Candidates))
 	if old.manifest.ImportedLogSize != nil {
 		// An interrupted state transfer leaves records without their archive entries.
 		own.Cut = nil
@@ -67,10 +67,16 @@ func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) erro
 		// This node's own log no longer shows what it may have signed.
 		a.own.MinLogSize = max(a.own.MinLogSize, status.MinLogSize)
 	}
-	if status.Cut == nil || a.convertedReplicas.Contains(replica) {
+	if status.Cut == nil || a.convertedCuts[replica] != nil {
 		return nil
 	}
-	a.convertedReplicas.Add(replica)
+	// Nodes often stop at the same cut, and each conversion reads everything since the snapshot.
+	equalIndex := slices.IndexFunc(a.convertedCuts, status.Cut.EqualVT)
+	a.convertedCuts[replica] = status.Cut
+	if equalIndex >= 0 {
+		a.own.Candidates[replica] = a.own.Candidates[equalIndex]
+		return nil
+	}
 	converted, err := a.convertCut(status.Cut)
 	switch {
 	case err == nil:
