@@ -8,6 +8,86 @@ linters:
   settings:
     depguard:
       rules:
+        formats:
+          list-mode: lax
+          files:
+            - "!$test"
+            - "**/{checker,claim,cluster,record,verify}/*.go"
+            - "**/internal/protocol/**"
+          allow:
+            - github.com/lorvane/quorate/checker
+            - github.com/lorvane/quorate/claim
+            - github.com/lorvane/quorate/cluster
+            - github.com/lorvane/quorate/record
+            - github.com/lorvane/quorate/verify
+            - github.com/lorvane/quorate/internal/protocol/
+          deny:
+            - {pkg: github.com/lorvane/quorate/, desc: the offline verifier links only the formats}
+            - {pkg: google.golang.org/grpc, desc: this layer opens no connection}
+            - {pkg: github.com/cockroachdb/pebble, desc: this layer opens no database}
+        core:
+          list-mode: lax
+          files:
+            - "!$test"
+            - "**/internal/core/**"
+          allow:
+            - github.com/lorvane/quorate/checker
+            - github.com/lorvane/quorate/claim
+            - github.com/lorvane/quorate/cluster
+            - github.com/lorvane/quorate/record
+            - github.com/lorvane/quorate/verify
+            - github.com/lorvane/quorate/internal/protocol/
+            - github.com/lorvane/quorate/internal/core/
+          deny:
+            - {pkg: github.com/lorvane/quorate/, desc: the core depends only on the formats}
+            - {pkg: google.golang.org/grpc, desc: this layer opens no connection}
+            - {pkg: github.com/cockroachdb/pebble, desc: this layer opens no database}
+        ledger:
+          files: ["!$test", "**/internal/core/ledger/**"]
+          deny:
+            - {pkg: github.com/lorvane/quorate/verify, desc: the verifier checks what the ledger produces}
+        transport:
+          list-mode: lax
+          files:
+            - "!$test"
+            - "**/internal/{concurrency,config,rpc,transport}/**"
+          allow:
+            - github.com/lorvane/quorate/checker
+            - github.com/lorvane/quorate/claim
+            - github.com/lorvane/quorate/cluster
+            - github.com/lorvane/quorate/record
+            - github.com/lorvane/quorate/internal/concurrency/
+            - github.com/lorvane/quorate/internal/protocol/
+            - github.com/lorvane/quorate/internal/rpc
+          deny:
+            - {pkg: github.com/lorvane/quorate/, desc: configuration and transport know no node}
+        clients:
+          list-mode: lax
+          files:
+            - "!$test"
+            - "**/client/*.go"
+            - "**/internal/gateway/**"
+          allow:
+            - github.com/lorvane/quorate/checker
+            - github.com/lorvane/quorate/claim
+            - github.com/lorvane/quorate/cluster
+            - github.com/lorvane/quorate/record
+            - github.com/lorvane/quorate/client
+            - github.com/lorvane/quorate/verify
+            - github.com/lorvane/quorate/internal/concurrency/
+            - github.com/lorvane/quorate/internal/config/
+            - github.com/lorvane/quorate/internal/gateway
+            - github.com/lorvane/quorate/internal/protocol/
+            - github.com/lorvane/quorate/internal/rpc
+            - github.com/lorvane/quorate/internal/transport
+          deny:
+            - {pkg: github.com/lorvane/quorate/, desc: a client contains no part of a node}
+        node:
+          files: ["!$test", "**/internal/{migration,node}/**"]
+          deny:
+            - {pkg: github.com/lorvane/quorate/client, desc: a node does not depend on its callers}
+            - {pkg: github.com/lorvane/quorate/internal/cli/, desc: a node does not depend on its callers}
+            - {pkg: github.com/lorvane/quorate/internal/gateway, desc: a node does not depend on its callers}
         production:
           files:
             - "!$test"
