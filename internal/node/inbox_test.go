@@ -57,7 +57,7 @@ func TestInboxBoundsDecodedBytes(t *testing.T) {
 	emptyItems.Block.Items = make([][]byte, elementCount)
 	for elementBytes, message := range map[uintptr]replica.Inbound{
 		unsafe.Sizeof(wire.Acknowledgement{}): {Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: request}}},
-		unsafe.Sizeof([]byte{}):              emptyItems,
+		unsafe.Sizeof([]byte{}):               emptyItems,
 	} {
 		var messages inbox
 		waitingBytes := 0

@@ -7,7 +7,7 @@ import (
 	"sync"
 )
 
-// ReleaseVersion, if set before any node starts, replaces the module version that Go has recorded.
+// ReleaseVersion replaces the module version that Go has recorded. Release builds set it with -ldflags.
 var ReleaseVersion string
 
 var readModuleVersion = sync.OnceValue(func() string {
