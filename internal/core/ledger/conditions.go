@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
@@ -39,6 +40,12 @@ func (l *Ledger) computeConditions() conditions {
 		if !l.isReportedByQuorum(index, (*wire.Report).GetAbsentMask) {
 			current.recentMask |= bit
 		}
+	}
+	// A commit shows that a quorum is connected. Reports against more than f replicas are therefore
+	// outdated or describe a partial partition, and would abort attempts on the ballots of a minority.
+	includedMask := (uint64(1)<<len(l.state.Replicas) - 1) &^ current.excludedMask
+	if bits.OnesCount64(includedMask&^current.reachableMask) > l.membership.GetFaultLimit() {
+		current.reachableMask, current.recentMask = includedMask, includedMask
 	}
 	return current
 }

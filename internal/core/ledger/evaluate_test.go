@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -128,4 +130,70 @@ func TestWeakerOutcomesExplainThemselves(t *testing.T) {
 		expected.Threshold = 9
 		require.Equal(t, &expected, f.verifyAudit(f.GetLogSize()-1).Result.Decision.Explanation, ballots)
 	}
+}
+
+// Each of the seven replicas is unheard by another five honest ones, and the Byzantine replicas 0 to 3
+// report all seven. The remaining six replicas are no quorum.
+func TestDecisionWaitsForAQuorumEvenIfMoreAreReportedUnreachable(t *testing.T) {
+	const firstHonest, firstUnheard, honestCount = 4, 6, 9
+	f := newFixture(t, Options{})
+	for author := range replicaCount {
+		var mask uint64
+		for peer := firstUnheard; peer < replicaCount; peer++ {
+			if author < firstHonest || (peer-author+honestCount)%honestCount >= 4 {
+				mask |= 1 << peer
+			}
+		}
+		f.executeReports([]int{author}, &wire.Report{UnreachableMask: mask, AbsentMask: mask})
+	}
+	require.Equal(t, listRange(firstUnheard, replicaCount), f.listUnresponsive())
+	subject := f.admitClaim("A", 1)
+	f.executeRound(listRange(0, firstHonest), encodeVote(subject, abstention))
+	require.Empty(t, f.executeRound(listRange(firstHonest, firstUnheard), encodeVote(subject, approval)).Decided)
+	f.executeRound(listRange(firstUnheard, replicaCount), encodeVote(subject, approval))
+	require.Equal(t, claim.SemanticCommit, f.verifyAudit(0).Result.Decision.Outcome)
+}
+
+// The ballots arrive one at a time in a random order, and no timer runs out.
+func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
+	smallApproval := claim.Form{Verdict: claim.Approve, PayoutCents: 100_000, ReasonCodes: approval.ReasonCodes}
+	outcomeCounts, earlyCount, revoteCount := map[claim.Outcome]int{}, 0, 0
+	for seed := range uint64(150) {
+		f, random := newFixture(t, Options{}), rand.New(rand.NewPCG(seed, 0))
+		drawForm := func() claim.Form {
+			return []claim.Form{denial, smallApproval, abstention, approval}[min(random.IntN(10), 3)]
+		}
+		subject := f.admitClaim("A", 1)
+		open, ballots := f.talliesBySubject[subject], make([]decision.Ballot, replicaCount)
+		for replica := range ballots {
+			ballots[replica] = decision.Ballot{Cast: true, Form: drawForm(), SecondCast: true, SecondForm: drawForm()}
+		}
+		for f.GetLogSize() == 0 {
+			switch replica := random.IntN(replicaCount); f.GetNeededOrdinal(subject, replica) {
+			case decision.FirstOrdinal:
+				f.executeRound([]int{replica}, encodeVote(subject, ballots[replica].Form))
+			case decision.SecondOrdinal:
+				f.executeRound([]int{replica}, f.encodeSecondBallot(subject, replica, ballots[replica].SecondForm))
+				revoteCount++
+			default:
+				require.NotZero(t, open.getOutstandingMask()&(1<<replicaCount-1), "seed %d: the tally has all ballots and no decision", seed)
+			}
+		}
+		for replica := range ballots {
+			if !hasReplica(open.RevoteMask, replica) {
+				ballots[replica].SecondCast, ballots[replica].SecondForm = false, claim.Form{}
+			}
+		}
+		expected, _ := f.rule.Evaluate(decision.Input{Ballots: ballots}, open.policy, &open.facts)
+		decided := f.listEntries()[0].Decision
+		require.Equal(t, expected.Outcome, decided.Outcome, "seed %d", seed)
+		require.Equal(t, expected.Form.Verdict, decided.Verdict, "seed %d", seed)
+		outcomeCounts[decided.Outcome]++
+		if f.IsOpen(subject) {
+			earlyCount++
+		}
+	}
+	require.Len(t, outcomeCounts, 3)
+	require.Greater(t, earlyCount, 10)
+	require.Greater(t, revoteCount, 10)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"flag"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -14,6 +15,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -44,7 +46,8 @@ type goldenBlock struct {
 }
 
 // TestGoldenReplay fails if the same commits yield other records, receipts or snapshots than they did
-// when a rules version was released. Such a change, in this module or in a library, needs a new version.
+// when a rules version was released, or if a tally asks for a revote, is decided or closes in another
+// commit. Such a change, in this module or in a library, needs a new version.
 func TestGoldenReplay(t *testing.T) {
 	for version := uint32(rules.InitialVersion); version <= rules.LatestVersion; version++ {
 		inputPath, expectedPath := fmt.Sprintf("testdata/rules-%d.json.gz", version), fmt.Sprintf("testdata/rules-%d.txt", version)
@@ -76,7 +79,7 @@ func replayGoldenInput(t *testing.T, version uint32, input goldenInput) string {
 	f.restartLedger()
 	var transcript strings.Builder
 	fmt.Fprintln(&transcript, strings.ReplaceAll(fmt.Sprintf("%+v", *rules.GetDefinition(version)), " ", "\n"))
-	receipts := sha256.New()
+	receipts, tallyEvents := sha256.New(), sha256.New()
 	for _, commit := range input.Commits {
 		var blocks []*block.Block
 		for _, stored := range commit {
@@ -88,15 +91,40 @@ func replayGoldenInput(t *testing.T, version uint32, input goldenInput) string {
 		for _, receipt := range effects.Receipts {
 			receipts.Write(wire.Encode(receipt.BatchReceipt))
 		}
+		fmt.Fprintln(tallyEvents, effects.Revotes, effects.Decided, effects.Closed)
 		if effects.EpochEnded {
 			f.keys[goldenReplacedReplica] = goldenReplacementKey
 		}
 		if effects.SnapshotDue {
-			fmt.Fprintf(&transcript, "commit %d: %d records, root %.8x, receipts %.8x, snapshot %.8x\n",
-				f.GetCommitIndex(), f.GetLogSize(), f.GetLogRoot(), receipts.Sum(nil), f.GetSnapshotInfo().Digest)
+			fmt.Fprintf(&transcript, "commit %d: %d records, root %.8x, receipts %.8x, tallies %.8x, snapshot %.8x\n",
+				f.GetCommitIndex(), f.GetLogSize(), f.GetLogRoot(), receipts.Sum(nil), tallyEvents.Sum(nil), f.GetSnapshotInfo().Digest)
 		}
 	}
 	return transcript.String()
+}
+
+// executeEveryEndOfAWait leaves a unanimous, a split and an unanswered tally without the ballots of four
+// replicas, and then establishes one fact in each commit.
+func (f *fixture) executeEveryEndOfAWait() {
+	const passed = math.MaxUint64
+	unreachable, absent := &wire.Report{UnreachableMask: fourReplicasMask}, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask}
+	tooManyAbsent := &wire.Report{UnreachableMask: fourReplicasMask | 1<<1, AbsentMask: fourReplicasMask | 1<<1}
+	for sequenceIndex, reports := range [][]*wire.Report{
+		{tooManyAbsent, unreachable, absent},
+		{{RevoteWatermark: passed}, {WindowWatermark: passed}, unreachable, absent},
+		{unreachable, {}, {WindowWatermark: passed}},
+	} {
+		for claimIndex, forms := range [][]claim.Form{{approval}, {approval, denial}, {abstention, approval, approval, approval, approval}} {
+			subject := f.admitClaim(fmt.Sprintf("wait%d-%d", sequenceIndex, claimIndex), 1)
+			for index, replica := range nineReplicas {
+				f.executeRound([]int{replica}, encodeVote(subject, forms[index%len(forms)]))
+			}
+		}
+		for _, report := range append(reports, &wire.Report{}) {
+			f.executeReports(nineReplicas, report)
+		}
+		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
+	}
 }
 
 func recordGoldenInput(t *testing.T) goldenInput {
@@ -106,6 +134,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	f.decideByHalves("split", 1, approval, denial)
 	f.executeSubmissions(f.newResolution("verdict", 1, overpayment, nil), f.newResolution("verdict", 1, approval, nil))
 	f.executeSubmissions(f.newResolution("verdict~1", 2, denial, newClaim("verdict~1", 1)), f.newSubmission(newClaim("verdict", 2)))
+	f.executeEveryEndOfAWait()
 
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string"}],"tiers":`)})
 	declared := newClaim("declared", 1)

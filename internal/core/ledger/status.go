@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -43,11 +44,12 @@ func (l *Ledger) GetStatus() record.Status {
 		if l.IsExcluded(index) {
 			scores.Reason = reasonEvidence
 		}
+		isReachable := !l.IsExcluded(index) && !l.isReportedByQuorum(index, (*wire.Report).GetUnreachableMask)
 		status.Replicas = append(status.Replicas, record.ReplicaStatus{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
 			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason,
-			Responsive: hasReplica(current.reachableMask, index) && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
+			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
 			Stalled:    newest.GetCertificationStalled(),
 			Divergence: scores.Divergence, ScoredCount: scores.ScoredCount, DivergentCount: scores.DivergentCount,
 			PromptVersion: scores.PromptVersion, ModelAvailable: !newest.GetModelUnavailable(),
