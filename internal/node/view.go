@@ -74,6 +74,7 @@ func (n *node) captureView(previous *view) *view {
 func (n *node) publishView(current *view) {
 	previous := n.view.Swap(current)
 	n.rationales.SetLedgerState(current.rationaleState)
+	n.relay.SetExcluded(current.rationaleState.Excluded)
 	if current.certifiedChanged != previous.certifiedChanged {
 		close(previous.certifiedChanged)
 	}

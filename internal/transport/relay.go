@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -49,18 +50,24 @@ type Relay struct {
 
 	mutex  sync.Mutex
 	routes [cluster.MaxReplicaCount]route
+	// excluded replicas are neither given tunnels nor used as intermediate nodes.
+	excluded replicaset.Set
+	// tunnelBudgets holds a token bucket for each caller and target.
+	tunnelBudgets map[[2]int]*rate.Limiter
 }
 
 // route is what the probe of one peer has found.
 type route struct {
 	hasDirectPathFailed bool
-	// ctx ends when hasDirectPathFailed changes.
+	// ctx ends when hasDirectPathFailed changes, or one of firstHops is excluded.
 	ctx    context.Context
 	cancel context.CancelFunc
 	// neighbors are the replicas to which the peer offers tunnels.
 	neighbors replicaset.Set
-	// tunnelCount is the number of tunnels that were dialed to the peer since ctx began.
+	// tunnelCount is the number of tunnels that were dialed to the peer since ctx began, and firstHops
+	// holds their intermediate nodes.
 	tunnelCount int
+	firstHops   replicaset.Set
 	// heartbeatCount is the number of heartbeats on the current probe connection.
 	heartbeatCount int
 }
@@ -69,6 +76,7 @@ type route struct {
 // override those of the membership.
 func NewRelay(self int, key ed25519.PrivateKey, addresses map[int]string) *Relay {
 	relay := &Relay{self: self, key: key, connections: newQuota(func(ed25519.PublicKey) bool { return true }, maxRelayConnections, 0)}
+	relay.tunnelBudgets = map[[2]int]*rate.Limiter{}
 	relay.links = NewLinks(LinksConfig{Self: self, Key: key, Addresses: addresses, Run: relay.runProbe})
 	for peer := range relay.routes {
 		relay.routes[peer] = newRoute(false)
@@ -83,6 +91,19 @@ func newRoute(hasDirectPathFailed bool) route {
 
 // SetMembership follows changes of keys and addresses. It does not block.
 func (r *Relay) SetMembership(membership *cluster.Membership) { r.links.SetMembership(membership) }
+
+// SetExcluded follows the exclusions of the ledger. It does not block.
+func (r *Relay) SetExcluded(excluded replicaset.Set) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.excluded = excluded
+	for peer := range r.routes {
+		if current := &r.routes[peer]; current.firstHops&excluded != 0 {
+			current.cancel()
+			*current = newRoute(true)
+		}
+	}
+}
 
 // Close ends the probes and the tunnels that pass through this node.
 func (r *Relay) Close() { r.links.Close() }
@@ -122,7 +143,7 @@ func (r *Relay) listNeighbors() (neighbors replicaset.Set) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for peer := range r.routes {
-		neighbors.SetMember(peer, r.routes[peer].heartbeatCount >= 3)
+		neighbors.SetMember(peer, r.routes[peer].heartbeatCount >= 3 && !r.excluded.Contains(peer))
 	}
 	return neighbors
 }
@@ -135,7 +156,7 @@ func (r *Relay) selectFirstHop(target int) (int, context.Context) {
 	current := &r.routes[target]
 	var candidates []int
 	for peer := range r.routes {
-		if current.hasDirectPathFailed && r.routes[peer].neighbors.Contains(target) {
+		if current.hasDirectPathFailed && r.routes[peer].neighbors.Contains(target) && !r.excluded.Contains(peer) {
 			candidates = append(candidates, peer)
 		}
 	}
@@ -145,6 +166,7 @@ func (r *Relay) selectFirstHop(target int) (int, context.Context) {
 	// The indexes spread the tunnels evenly, and the count replaces a candidate whose tunnel failed.
 	current.tunnelCount++
 	firstHop := candidates[(r.self+target+current.tunnelCount)%len(candidates)]
+	current.firstHops.Add(firstHop)
 	if current.tunnelCount == 1 && r.ReportTunnel != nil {
 		r.ReportTunnel(target, firstHop)
 	}

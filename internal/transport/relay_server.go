@@ -9,7 +9,7 @@ import (
 	"io"
 	"net"
 
-	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 
@@ -20,6 +20,12 @@ import (
 // maxRelayConnections bounds the relay connections of one caller. For each target it allows a
 // tunnel for the mesh and one for the shards, and a predecessor of each that has not timed out.
 const maxRelayConnections = 4 * cluster.MaxReplicaCount
+
+// tunnelBytesPerSecond bounds both directions of all tunnels from one caller to one target. Each pair
+// has its own budget, because a Byzantine target could use up one that its caller's other tunnels shared.
+const tunnelBytesPerSecond = 4 << 20
+
+var errTunnelExcluded = errors.New("the caller or the target of the tunnel is an excluded replica")
 
 type relayOption struct {
 	grpc.EmptyServerOption
@@ -75,6 +81,9 @@ func (r *Relay) acceptConnection(connection net.Conn, callerKey ed25519.PublicKe
 	if targetLink == nil && int(target[0]) != r.self {
 		return fmt.Errorf("the target of the tunnel, replica %d, does not exist", target[0])
 	}
+	if targetLink != nil && r.findTunnelBudget(caller.Peer, targetLink.Peer) == nil {
+		return errTunnelExcluded
+	}
 	_, release, err := r.connections.acquireUnit(callerKey)
 	if err != nil {
 		return fmt.Errorf("too many relay connections: %w", err)
@@ -86,7 +95,7 @@ func (r *Relay) acceptConnection(connection net.Conn, callerKey ed25519.PublicKe
 		if targetLink == nil {
 			r.serveProbe(caller.Context, connection)
 		} else {
-			r.serveTunnel(caller.Context, connection, targetLink.address)
+			r.serveTunnel(connection, caller, targetLink)
 		}
 	}()
 	return nil
@@ -100,30 +109,49 @@ func (r *Relay) serveProbe(ctx context.Context, connection net.Conn) {
 	}
 }
 
-func (r *Relay) serveTunnel(ctx context.Context, caller net.Conn, targetAddress string) {
-	target, err := dialWithSilenceTimeout(ctx, targetAddress)
+// findTunnelBudget returns nil if caller or target is excluded.
+func (r *Relay) findTunnelBudget(caller, target int) *rate.Limiter {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.excluded.Contains(caller) || r.excluded.Contains(target) {
+		return nil
+	}
+	pair := [2]int{caller, target}
+	if r.tunnelBudgets[pair] == nil {
+		r.tunnelBudgets[pair] = rate.NewLimiter(tunnelBytesPerSecond, tunnelBytesPerSecond)
+	}
+	return r.tunnelBudgets[pair]
+}
+
+// serveTunnel returns at the first error, which both ends of the tunnel see as a closed connection.
+func (r *Relay) serveTunnel(callerConnection net.Conn, caller, target *Link) {
+	targetConnection, err := dialWithSilenceTimeout(caller.Context, target.address)
 	if err != nil {
 		return
 	}
-	defer target.Close()
+	defer targetConnection.Close()
+	meter := tunnelMeter{r, caller, target}
 	go func() {
-		defer target.Close()
-		r.forwardBytes(target, caller)
+		defer targetConnection.Close()
+		_, _ = io.Copy(io.MultiWriter(meter, targetConnection), callerConnection)
 	}()
-	r.forwardBytes(caller, target)
+	_, _ = io.Copy(io.MultiWriter(meter, callerConnection), targetConnection)
 }
 
-// forwardBytes returns at the first error, which both ends of the tunnel see as a closed connection.
-func (r *Relay) forwardBytes(destination io.Writer, source io.Reader) {
-	if r.SentBytes != nil {
-		source = io.TeeReader(source, byteCounter{r.SentBytes})
+// tunnelMeter sees the bytes of a tunnel before they are forwarded. It delays them until the budget
+// covers them, and fails once either end is excluded.
+type tunnelMeter struct {
+	relay          *Relay
+	caller, target *Link
+}
+
+func (m tunnelMeter) Write(data []byte) (int, error) {
+	budget := m.relay.findTunnelBudget(m.caller.Peer, m.target.Peer)
+	if budget == nil {
+		return 0, errTunnelExcluded
 	}
-	_, _ = io.Copy(destination, source)
-}
-
-type byteCounter struct{ counter prometheus.Counter }
-
-func (c byteCounter) Write(data []byte) (int, error) {
-	c.counter.Add(float64(len(data)))
-	return len(data), nil
+	if m.relay.SentBytes != nil {
+		m.relay.SentBytes.Add(float64(len(data)))
+	}
+	return len(data), budget.WaitN(m.caller.Context, len(data))
 }

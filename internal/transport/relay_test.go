@@ -3,6 +3,7 @@ package transport
 import (
 	"io"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -110,4 +111,36 @@ func TestRelayServesOnlyReplicasAndReachesOnlyReplicas(t *testing.T) {
 	require.NoError(t, readHeartbeat(member, 1))
 	require.ErrorIs(t, readHeartbeat(member, 200), io.EOF)
 	require.Error(t, readHeartbeat(NewRelay(0, simkeys.DeriveReplicaKey(50), nil), 1))
+}
+
+// Nodes 0 and 1 are cut from node 3, so node 0 has a probe and a tunnel at node 2.
+func TestExcludedReplicaTakesNoPartInATunnel(t *testing.T) {
+	t.Parallel()
+	network := faultproxy.New(4)
+	t.Cleanup(network.Close)
+	nodes := startRelayingNodes(t, network, 4)
+	network.SetPartition([][]int{{0, 1}, {3}})
+	for role, test := range map[string]struct{ observer, excluded int }{"caller": {2, 0}, "target": {2, 3}, "intermediate node": {0, 2}} {
+		waitForDelivery(t, nodes, 0, 3)
+		nodes[test.observer].relay.SetExcluded(1 << test.excluded)
+		require.Eventually(t, func() bool { return nodes[2].countRelayConnections(0) == 1 }, testTimeout, 10*time.Millisecond, role)
+		nodes[test.observer].relay.SetExcluded(0)
+	}
+}
+
+func TestTunnelsOfOnePairShareAByteRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		relay := NewRelay(0, simkeys.DeriveReplicaKey(0), nil)
+		measureTransfer := func(target, byteCount int) time.Duration {
+			start, meter := time.Now(), tunnelMeter{relay, &Link{Peer: 1, Context: t.Context()}, &Link{Peer: target}}
+			for chunk := make([]byte, 32<<10); byteCount > 0; byteCount -= len(chunk) {
+				_, err := meter.Write(chunk)
+				require.NoError(t, err)
+			}
+			return time.Since(start)
+		}
+		require.Zero(t, measureTransfer(2, tunnelBytesPerSecond))
+		require.Equal(t, 2*time.Second, measureTransfer(2, 2*tunnelBytesPerSecond))
+		require.Zero(t, measureTransfer(3, tunnelBytesPerSecond))
+	})
 }

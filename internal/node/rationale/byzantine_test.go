@@ -353,3 +353,32 @@ func TestInvalidCodeWordsUseOnlyTheirAuthorsRepairBudget(t *testing.T) {
 	require.Equal(t, []*wire.ShardSummary{honest}, selected)
 	require.Len(t, result.postponed, 1)
 }
+
+// The holder's clock stands still, so each response adds a second to the wait of the next call.
+func TestPeerCannotExceedReadRate(t *testing.T) {
+	t.Parallel()
+	const readBytesPerSecond = 100_000
+	committee := newTestCommittee(t, 4)
+	holder := committee.replicas[0]
+	holder.settings.readBytesPerSecond = readBytesPerSecond
+	holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+	committee.startReplicas(0)
+	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*readBytesPerSecond))[:1])
+	require.NoError(t, err)
+	fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+		if err == nil {
+			_, err = stream.Recv()
+		}
+		return err
+	}
+	client := committee.dialHolder(3, 0)
+	for range 2 {
+		require.NoError(t, fetchShard(client, testTimeout))
+	}
+	require.Equal(t, codes.DeadlineExceeded, status.Code(fetchShard(client, 500*time.Millisecond)))
+	require.Zero(t, holder.chargeRead(holder.peers[2], lookupBytes), "another peer has its own bucket")
+	require.NoError(t, fetchShard(client, testTimeout), "a read is delayed and not refused")
+}

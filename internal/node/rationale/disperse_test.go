@@ -122,7 +122,7 @@ func TestVocabulariesSurviveTheirAuthor(t *testing.T) {
 		}
 		firstShard := disperseText()
 		require.Equal(t, author.vocabulary.Load().locator.Digest[:], firstShard[13:segmentHeaderBytes])
-		require.Less(t, len(firstShard), plainBytes)
+		require.Less(t, len(firstShard), plainBytes*4/5)
 	}
 	committee.stopReplicas(0)
 	committee.requireRetrievable(1, saved)

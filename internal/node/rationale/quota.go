@@ -66,3 +66,10 @@ func (s *Service) waitForQuota(ctx context.Context, author int, batch *wire.Shar
 	}
 	return nil
 }
+
+// chargeRead takes byteCount tokens from the read bucket of caller, and returns the time after which
+// the bucket has no debt.
+func (s *Service) chargeRead(caller *peer, byteCount int) time.Duration {
+	now := s.settings.readClock()
+	return caller.servedBytes.ReserveN(now, min(byteCount, caller.servedBytes.Burst())).DelayFrom(now)
+}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -89,29 +90,38 @@ func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
 	return nil
 }
 
-// admitRead bounds the reads of the caller, including those whose call it has already canceled.
-func (s shardServer) admitRead(ctx context.Context) (release func(), err error) {
+// A read is charged callBytes, and lookupBytes for each segment that it names, in addition to its size.
+const callBytes, lookupBytes = 16 << 10, 256
+
+// admitRead bounds the concurrent reads of the caller, including those whose call it has already
+// canceled. It waits until the caller's token bucket has covered all earlier reads and lookupCount lookups.
+func (s shardServer) admitRead(ctx context.Context, lookupCount int) (caller *peer, err error) {
 	link, err := s.findCaller(ctx)
 	if err != nil {
 		return nil, err
 	}
-	reads := s.service.peers[link.Peer].servedReads
-	if err := reads.Acquire(ctx, 1); err != nil {
+	caller = s.service.peers[link.Peer]
+	if err := caller.servedReads.Acquire(ctx, 1); err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	return func() { reads.Release(1) }, nil
+	if !delay.Sleep(ctx, s.service.chargeRead(caller, callBytes+lookupCount*lookupBytes)) {
+		caller.servedReads.Release(1)
+		return nil, status.FromContextError(ctx.Err()).Err()
+	}
+	return caller, nil
 }
 
 func (s shardServer) FetchShards(request *wire.FetchShardsRequest, stream rpc.ShardService_FetchShardsServer) error {
-	release, err := s.admitRead(stream.Context())
+	caller, err := s.admitRead(stream.Context(), min(len(request.GetSegments()), maxBatchShards))
 	if err != nil {
 		return err
 	}
-	defer release()
+	defer caller.servedReads.Release(1)
 	batch, err := s.service.readLocalShards(request.GetSegments())
 	if err != nil {
 		return status.Error(codes.Unavailable, ErrClosed.Error())
 	}
+	s.service.chargeRead(caller, request.SizeVT()+batch.SizeVT())
 	if err := stream.Send(batch); err != nil {
 		return err
 	}
@@ -122,16 +132,17 @@ func (s shardServer) FetchShards(request *wire.FetchShardsRequest, stream rpc.Sh
 }
 
 func (s shardServer) ListShards(ctx context.Context, request *wire.ListShardsRequest) (*wire.ListShardsResponse, error) {
-	release, err := s.admitRead(ctx)
+	caller, err := s.admitRead(ctx, 0)
 	if err != nil {
 		return nil, err
 	}
-	defer release()
+	defer caller.servedReads.Release(1)
 	response, err := s.service.store.index.listArrivals(request.GetCursor())
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, ErrClosed.Error())
 	}
 	response.StoredBytes = s.service.store.index.sumStoredBytes()
+	s.service.chargeRead(caller, request.SizeVT()+response.SizeVT())
 	return response, nil
 }
 

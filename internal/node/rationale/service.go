@@ -68,6 +68,9 @@ type settings struct {
 	baseQuotaBytes uint64
 	// burstBytes is the capacity of each of an author's token buckets.
 	burstBytes uint64
+	// readBytesPerSecond is the rate and the capacity of the token bucket for the reads of each peer. A
+	// rebuild at 100 MiB/s downloads 67 MiB/s from each of 12 holders.
+	readBytesPerSecond int
 	// minStragglerTimeout is the least time that a segment in the high-rate code waits for the holders
 	// beyond a quorum. Faulty holders can add it, and one more dispersal, to the delay of a vote.
 	minStragglerTimeout time.Duration
@@ -87,7 +90,7 @@ func newDefaultSettings() settings {
 	return settings{
 		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 1 << 20,
 		burstBytes: 256 << 20, minStragglerTimeout: 150 * time.Millisecond, baseCodeDuration: 2 * time.Second,
-		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readClock: time.Now,
+		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readBytesPerSecond: 96 << 20, readClock: time.Now,
 	}
 }
 
@@ -148,6 +151,8 @@ type peer struct {
 	quotaWarnings rate.Sometimes
 	// fetches bounds the calls to the peer, and servedReads the calls from it.
 	fetches, servedReads *semaphore.Weighted
+	// servedBytes is charged for the calls from the peer.
+	servedBytes *rate.Limiter
 	// retrievals bounds the calls of Retrieve for the peer's replies.
 	retrievals *semaphore.Weighted
 	lastFetch  atomic.Pointer[fetchRecord]
@@ -199,6 +204,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 			outbox:        newOutbox(settings.backlogBytes),
 			fetches:       semaphore.NewWeighted(maxConcurrentFetches),
 			servedReads:   semaphore.NewWeighted(maxConcurrentFetches + 1),
+			servedBytes:   rate.NewLimiter(rate.Limit(settings.readBytesPerSecond), settings.readBytesPerSecond),
 			retrievals:    semaphore.NewWeighted(maxAuthorRetrievals),
 		})
 		s.peers[index].lastFetch.Store(&fetchRecord{})
