@@ -130,10 +130,10 @@ func drawDAG(random *rand.Rand, f *fixture, roundCount int) (blocks []*block.Blo
 // Each replica gets the blocks in its own order, and restarts from its position at random times.
 func TestCommitsMatchNaiveRule(t *testing.T) {
 	indirectCounts := map[bool]int{}
-	for seed := range uint64(60) {
+	for seed := range uint64(160) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		f := newFixture([]int{4, 5, 6, 7, 13}[seed%5], nil)
-		f.config.GarbageDepth = 4
+		f.config.GarbageDepth = 1 + random.Uint64N(6)
 		blocks := drawDAG(random, f, 30)
 		naive := naiveDAG{f.config, f.quorum, f.membership.GetFaultLimit(), map[slotID]*block.Block{}, indirectCounts}
 		certificates := map[*block.Block]block.RoundCertificate{}
@@ -142,15 +142,15 @@ func TestCommitsMatchNaiveRule(t *testing.T) {
 		}
 		expected := naive.listCommits()
 
-		for range 3 {
+		for _, shuffleDistance := range []int{1, 3 * f.config.ReplicaCount, len(blocks)} {
 			for index := range blocks {
-				other := min(index+random.IntN(2*f.config.ReplicaCount), len(blocks)-1)
+				other := min(index+random.IntN(shuffleDistance), len(blocks)-1)
 				blocks[index], blocks[other] = blocks[other], blocks[index]
 			}
 			var actual [][]slotID
 			f.Core = New(0, f.config, f.membership, nil)
 			for index, b := range blocks {
-				if random.IntN(100) == 0 {
+				if random.IntN(40) == 0 {
 					f.Core = New(0, f.config, f.membership, f.GetPosition())
 					for _, stored := range blocks[:index] {
 						if stored.Round > f.GetGarbageRound() {

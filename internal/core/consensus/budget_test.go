@@ -87,3 +87,22 @@ func TestExcludedReplicaCostsNothing(t *testing.T) {
 	proposal, _ := f.NextProposal(f.config.HeartbeatInterval, false)
 	require.Equal(t, []replicaset.Set{0b1101}, proposal.Parents)
 }
+
+// Replica 1 acknowledges 20 versions of its block in each round.
+func TestStateDoesNotGrowWithHistory(t *testing.T) {
+	f := newFixture(4, nil)
+	f.addRound(1, f.all)
+	for round := uint64(2); round <= 4*f.config.GarbageDepth; round++ {
+		for version := range byte(20) {
+			f.AddAcknowledgement(0, f.signAcknowledgement(1, f.signBlock(round, 1, nil, []byte{version})))
+		}
+		f.addRound(round, 0b0111, f.all)
+		f.addCertified(f.signBlock(round, 3, []replicaset.Set{f.all}, []byte("payload")))
+		f.takeCommits()
+	}
+	require.Len(t, f.dag.rounds, int(f.config.GarbageDepth)+1)
+	for _, state := range f.dag.rounds[:f.config.GarbageDepth] {
+		require.Len(t, state.acknowledgements, 1)
+		require.Empty(t, state.slots[3].block.Encoded, "a delivered block keeps no payload")
+	}
+}

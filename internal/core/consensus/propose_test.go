@@ -110,3 +110,36 @@ func TestOnlyTheAuthorOfABlockedBlockIsAsked(t *testing.T) {
 		require.Equal(t, expectedRound, round)
 	}
 }
+
+func TestLeaderTimeoutFollowsTheMedianRoundAndIgnoresAnOutage(t *testing.T) {
+	const slowDelay = 900 * time.Millisecond
+	f := newFixture(4, nil)
+	completeRounds := func(roundCount int, delay time.Duration) (leaderTimeout time.Duration) {
+		for range roundCount {
+			f.now += f.config.MinRoundInterval
+			proposal, found := f.NextProposal(f.now, true)
+			require.True(t, found)
+			f.now += delay
+			f.addRound(proposal.Round, f.all, proposal.Parents...)
+			f.takeCommits()
+		}
+		return f.computeLeaderTimeout()
+	}
+	require.Equal(t, slowDelay+SyncDelay, completeRounds(roundDelaySampleCount, slowDelay))
+	require.Equal(t, f.config.MinLeaderTimeout, completeRounds(roundDelaySampleCount, time.Millisecond))
+	require.Equal(t, f.config.MinLeaderTimeout, completeRounds(1, time.Hour))
+}
+
+// A leader slot may need the support of every honest replica, so a late replica skips no uncommitted round.
+func TestLateReplicaProposesInEveryUncommittedRound(t *testing.T) {
+	const peers replicaset.Set = 0b1110
+	f := newFixture(4, nil)
+	f.addRound(1, peers)
+	f.addRound(2, peers, peers)
+	f.addRound(3, peers, peers)
+	for round := uint64(1); round <= 3; round++ {
+		proposal, _ := f.NextProposal(0, false)
+		require.Equal(t, round, proposal.Round)
+		require.Equal(t, round < 3, proposal.IsBackfill)
+	}
+}

@@ -1,0 +1,112 @@
+package clustersim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// The tests in this file hold ordering to far lower limits than pauseLimit, which is the bound for the
+// worst attack. All times are virtual.
+
+const briefPauseLimit = 100 * time.Millisecond
+
+// The leader slot of each of these replicas is the anchor of the one before.
+const chainedLeaders = replicaset.Set(0b101_0101)
+
+func (r *timedRun) countLeaderTimeouts() (count uint64) {
+	for _, m := range r.listMachines(func(m *machine) bool { return isHonestMember(m) && isRunning(m) }) {
+		count += m.process.GetCounters().LeaderTimeouts
+	}
+	return count
+}
+
+// measureRoundTime returns the mean duration of a round under the peak load.
+func (r *timedRun) measureRoundTime(duration time.Duration) time.Duration {
+	observer := r.machines[12].process
+	firstRound, startTime := observer.GetRound(), r.now
+	r.runLoad(peakClaimInterval, duration, approveQuickly)
+	return (r.now - startTime) / time.Duration(max(observer.GetRound()-firstRound, 1))
+}
+
+func TestFaultyLeadersSlowOrderingLittle(t *testing.T) {
+	t.Parallel()
+	honest := allReplicas &^ chainedLeaders
+	const half, fiveReceivers = 0b1010_1010_1010, 0b1_1111_0000_0000
+	delayBlocks := func(delay time.Duration) []attackRule {
+		return []attackRule{{Action: actionDelay, Receivers: honest, Kinds: kindOwnBlock, Delay: delay}}
+	}
+	alterBlocks := func(isEvidence bool) []attackRule {
+		return []attackRule{{Action: actionAlter, Receivers: half, blockEdit: blockEdit{KeepsIncarnation: isEvidence}}}
+	}
+	for name, test := range map[string]struct {
+		rules      []attackRule
+		pauseLimit time.Duration
+	}{
+		"blocks at the leader timeout":    {delayBlocks(70 * time.Millisecond), briefPauseLimit},
+		"blocks after the leader timeout": {delayBlocks(950 * time.Millisecond), briefPauseLimit},
+		"equivocation without evidence":   {alterBlocks(false), briefPauseLimit},
+		"equivocation with evidence":      {alterBlocks(true), briefPauseLimit},
+		"undecided slots": {[]attackRule{
+			{Action: actionDrop, Receivers: honest, Kinds: ^getKind("status")},
+			{Action: actionForge, Receivers: fiveReceivers, Endorsees: fiveReceivers},
+		}, 4 * briefPauseLimit},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var roundTime time.Duration
+			result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, chainedLeaders, func(r *timedRun) {
+				startAttack(newCoalition(r), completeRules(test.rules...))
+				roundTime = r.measureRoundTime(3 * time.Second)
+			})
+			require.NoError(t, err)
+			t.Logf("round time %v, pause %v, admission delay %v", roundTime, result.MaxPause, result.MaxAdmissionDelay)
+			require.Empty(t, result.listFailures())
+			require.Less(t, roundTime, buildProductionParameters(0).minRoundInterval*3/2)
+			require.Less(t, result.MaxPause, test.pauseLimit)
+		})
+	}
+}
+
+func TestIdleCommitteeWakesForOneClaimAndReturnsToItsHeartbeat(t *testing.T) {
+	t.Parallel()
+	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		timeoutCount := r.countLeaderTimeouts()
+		for range 10 {
+			r.submitClaim(approveQuickly)
+			r.runFor(r.drawDuration(time.Second, 2500*time.Millisecond))
+		}
+		round := r.machines[12].process.GetRound()
+		r.runFor(10 * time.Second)
+		require.InDelta(t, round+10, r.machines[12].process.GetRound(), 2)
+		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+	})
+	require.Less(t, result.MaxAdmissionDelay, briefPauseLimit)
+}
+
+func TestLeaderTimeoutFollowsTheNetworkDelay(t *testing.T) {
+	t.Parallel()
+	requireOnlyCommits(t, 300*time.Millisecond, func(r *timedRun) {
+		r.runLoad(lightClaimInterval, 10*time.Second, approveQuickly)
+		timeoutCount := r.countLeaderTimeouts()
+		r.runLoad(lightClaimInterval, 20*time.Second, approveQuickly)
+		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+	})
+}
+
+func TestCrashedLeadersCostNoTimeoutOnceDisconnected(t *testing.T) {
+	t.Parallel()
+	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		for index := range firstFour.All() {
+			r.crashMachine(r.machines[index])
+		}
+		r.runLoad(peakClaimInterval, maxDetectionDelay+peakClaimInterval, approveQuickly)
+		timeoutCount := r.countLeaderTimeouts()
+		require.Less(t, r.measureRoundTime(time.Second), r.parameters.minRoundInterval*11/10)
+		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+	})
+	require.Less(t, result.MaxPause, briefPauseLimit)
+}
