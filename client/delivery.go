@@ -40,6 +40,7 @@ type delivery struct {
 // batch is the unit of signing and of receipts.
 type batch struct {
 	number          uint64
+	creationTime    time.Time
 	delivery        *delivery
 	links           []*link
 	byteCount       int
@@ -54,7 +55,7 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 	size := l.submission.getByteCount() + submissionOverheadBytes
 	if len(d.batches) == 0 || d.batches[len(d.batches)-1].byteCount+size > maxBatchBytes {
 		b.lastBatchNumber++
-		started := &batch{number: b.lastBatchNumber, delivery: d}
+		started := &batch{number: b.lastBatchNumber, creationTime: time.Now(), delivery: d}
 		b.batches[started.number] = started
 		d.batches = append(d.batches, started)
 	}

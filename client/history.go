@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -48,6 +49,8 @@ type submission struct {
 	// dependent must not be admitted unless this submission is. It has hasDependency set.
 	dependent     *submission
 	hasDependency bool
+	// holdTime is when the submission first exceeded the send budget.
+	holdTime time.Time
 	// link is the submission's part in the run that is in flight, or nil.
 	link *link
 }
@@ -112,10 +115,11 @@ func (h *history) removeFinished() {
 	})
 }
 
-// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes.
-func (h *history) startRun() {
+// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes. If
+// spendBudget refuses one that the ledger could admit, startRun returns the queue from that one on.
+func (h *history) startRun(spendBudget func(*submission) bool) (held []*submission) {
 	head, byteCount, isChainComplete := h.head, 0, true
-	for _, s := range h.queue {
+	for index, s := range h.queue {
 		if !s.isPrepared || byteCount >= maxRunBytes {
 			break
 		}
@@ -123,6 +127,10 @@ func (h *history) startRun() {
 		// for the answer to one that was left out.
 		expectsAdmission := s.expectsAdmission(head)
 		if expectsAdmission && s.hasDependency && !isChainComplete {
+			break
+		}
+		if expectsAdmission && !spendBudget(s) {
+			held = h.queue[index:]
 			break
 		}
 		isChainComplete = isChainComplete && expectsAdmission
@@ -137,6 +145,7 @@ func (h *history) startRun() {
 		h.run = append(h.run, s.link)
 	}
 	h.unresolvedCount = len(h.run)
+	return held
 }
 
 // expectsAdmission reports whether the ledger can admit s as a new attempt after head. Leaving

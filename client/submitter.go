@@ -27,6 +27,8 @@ type submitter struct {
 	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
+	// lastStallTime restarts the holdTimeout of every held submission.
+	lastStallTime time.Time
 }
 
 func newSubmitter(committee *committee) *submitter {
@@ -195,6 +197,11 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 	var deliveries []*delivery
 	scheduled := b.scheduled
 	b.scheduled = nil
+	budget := b.getSendBudgetLocked(canSend)
+	spendBudget := func(s *submission) bool {
+		budget--
+		return budget >= 0 || !b.isNewClaim(s)
+	}
 	for _, h := range scheduled {
 		h.isScheduled = false
 		h.removeFinished()
@@ -206,7 +213,9 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.scheduleLocked(h)
 			continue
 		}
-		h.startRun()
+		if held := h.startRun(spendBudget); len(held) > 0 {
+			b.holdSubmissionsLocked(held)
+		}
 		// A run stays in one delivery, so that one node orders all of it.
 		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= maxBatchBytes/2) {
 			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	retryDelay       = 250 * time.Millisecond
-	maxReadsInFlight = 10_000
+	retryDelay         = 250 * time.Millisecond
+	overloadRetryDelay = time.Second
+	maxReadsInFlight   = 10_000
 	// variantIndexOffset separates the content of conflicts and amendments from the originals.
 	variantIndexOffset = 1 << 40
 	overloadCode       = "overloaded"
@@ -137,8 +138,19 @@ func (r *run) submitArrival(ctx context.Context, next arrival) {
 	}
 }
 
-// submitAttempt records one submission and returns its decision, or nil.
+// submitAttempt returns the decision of subject, or nil. The latency of a retry counts from scheduledAt too.
 func (r *run) submitAttempt(ctx context.Context, subject *claim.Claim, scheduledAt time.Duration) *history.Decision {
+	for {
+		submission := r.sendSubmission(ctx, subject, scheduledAt)
+		if !r.Scenario.Load.RetryOverloaded || submission.Refusal == nil || submission.Refusal.Code != overloadCode {
+			return submission.Decision
+		}
+		r.sleepUntil(ctx, r.getOffset()+overloadRetryDelay+rand.N(overloadRetryDelay))
+	}
+}
+
+// sendSubmission records and returns one submission.
+func (r *run) sendSubmission(ctx context.Context, subject *claim.Claim, scheduledAt time.Duration) *history.Submission {
 	submission := &history.Submission{
 		Facts: subject.GetFacts(), ScheduledAt: scheduledAt, SentAt: history.Never, AdmittedAt: history.Never, EndedAt: history.Never,
 	}
@@ -177,7 +189,7 @@ func (r *run) submitAttempt(ctx context.Context, subject *claim.Claim, scheduled
 		}
 		break
 	}
-	return submission.Decision
+	return submission
 }
 
 // generateReads issues reads_per_claim reads for each arrival outside bursts.

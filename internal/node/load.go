@@ -41,6 +41,13 @@ func (n *node) getHeadroom() uint32 {
 	return uint32(max(0, headroom))
 }
 
+// getProvenHeadroom returns the number of further claims that the model has been shown to serve in
+// time. isScarce is true if a client may be holding claims until that number rises.
+func (n *node) getProvenHeadroom() (headroom uint32, isScarce bool) {
+	state, ballotCount := n.voter.getModelState(), n.voter.GetFirstBallotCount()
+	return uint32(max(0, state.AdmissionLimit-ballotCount)), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
+}
+
 // updateLimiter requires n.mutex.
 func (n *node) updateLimiter() {
 	state := n.replica.GetLedger()

@@ -17,7 +17,9 @@ import (
 
 const (
 	notificationInterval = 200 * time.Millisecond
-	maxSessionsPerKey    = 256
+	// scarceNotificationInterval applies while clients may wait for the proven headroom to rise.
+	scarceNotificationInterval = 20 * time.Millisecond
+	maxSessionsPerKey          = 256
 	// maxQueuedReceipts bounds the batch receipts of a session that reads slowly. A client that
 	// misses a receipt sends the batch again.
 	maxQueuedReceipts = 1024
@@ -116,10 +118,11 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	var receipts []*wire.BatchReceipt
 	for {
 		current := s.node.view.Load()
+		provenHeadroom, isScarce := s.node.getProvenHeadroom()
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
 			Headroom: new(s.node.getHeadroom()), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
-			ExcludedReplicas: uint64(current.rationaleState.Excluded),
+			ExcludedReplicas: uint64(current.rationaleState.Excluded), ProvenHeadroom: &provenHeadroom,
 		}
 		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
 			notification.ShardRebuildProgress = &progress
@@ -128,7 +131,12 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			return err
 		}
 		receipts = nil
+		var refresh <-chan time.Time
+		if isScarce {
+			refresh = time.After(scarceNotificationInterval)
+		}
 		select {
+		case <-refresh:
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-timer.C:

@@ -1,9 +1,9 @@
-# A burst meets endpoints of 64 slots, which need 74 s to serve it. The nodes have accepted the
-# burst before they can know that, so the claims are decided late instead of aborting.
+# A burst meets endpoints of 64 slots, which need 74 s to serve it. The cluster admits what
+# it can decide within 30 s and refuses the rest, which the client retries.
 name: slots
 seed: 36
 duration: 120s
-load: {max_in_flight: 4000}
+load: {max_in_flight: 4000, retry_overloaded: true}
 models: {defaults: {slots: 64}}
 events:
   - {at: 20s, burst: 2000}

@@ -82,18 +82,27 @@ const (
 // CallSettings is the part of a model's settings that governs when a node calls it.
 type CallSettings struct {
 	// MaxConcurrency is the ceiling of the adaptive limit on the calls in flight.
-	MaxConcurrency int     `json:"max_concurrency,omitzero" yaml:"max_concurrency"`
-	MaxRetries     *int    `json:"max_retries,omitzero" yaml:"max_retries"`
-	Hedging        Hedging `json:"hedging,omitzero" yaml:"hedging"`
+	MaxConcurrency int `json:"max_concurrency,omitzero" yaml:"max_concurrency"`
+	// InitialAdmissionLimit is the number of claims that may await the model before it has shown a
+	// higher throughput.
+	InitialAdmissionLimit int     `json:"initial_admission_limit,omitzero" yaml:"initial_admission_limit"`
+	MaxRetries            *int    `json:"max_retries,omitzero" yaml:"max_retries"`
+	Hedging               Hedging `json:"hedging,omitzero" yaml:"hedging"`
 	// StopAtDecision cancels a first call when its attempt is decided, which saves about a tenth
 	// of the model time. It is off by default because the audit and the calibration then lack the
 	// slowest answers. Turn it on when model time is scarce (journal/hedging.md).
 	StopAtDecision bool `json:"stop_at_decision,omitzero" yaml:"stop_at_decision"`
 }
 
+// defaultInitialAdmissionLimit is what 64 slots serve in 19 s at a mean latency of 2.4 s.
+const defaultInitialAdmissionLimit = 512
+
 // NewCallSettings returns the default settings with the given ceiling.
 func NewCallSettings(maxConcurrency int) CallSettings {
-	return CallSettings{MaxConcurrency: maxConcurrency, MaxRetries: new(defaultMaxRetries), Hedging: HedgingBalanced}
+	return CallSettings{
+		MaxConcurrency: maxConcurrency, InitialAdmissionLimit: defaultInitialAdmissionLimit,
+		MaxRetries: new(defaultMaxRetries), Hedging: HedgingBalanced,
+	}
 }
 
 // Validate returns an error that names the first invalid key.
@@ -102,6 +111,8 @@ func (s *CallSettings) Validate() error {
 	switch {
 	case s.MaxConcurrency < 1 || s.MaxConcurrency > HighestMaxConcurrency:
 		return fmt.Errorf("max_concurrency must be between 1 and %d, got %d", HighestMaxConcurrency, s.MaxConcurrency)
+	case s.InitialAdmissionLimit < 1 || s.InitialAdmissionLimit > HighestMaxConcurrency:
+		return fmt.Errorf("initial_admission_limit must be between 1 and %d, got %d", HighestMaxConcurrency, s.InitialAdmissionLimit)
 	case s.MaxRetries == nil || *s.MaxRetries < 0 || *s.MaxRetries > highestMaxRetries:
 		return fmt.Errorf("max_retries must be between 0 and %d", highestMaxRetries)
 	case !slices.Contains(modes, s.Hedging):

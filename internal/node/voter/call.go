@@ -78,6 +78,9 @@ func (e *ModelEvaluator) waitForSlot(ctx context.Context, ballotStartTime time.D
 func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
+	start := callStart{inFlightCount: e.limiter.inFlightCount, servedCount: e.limiter.servedCount}
+	suspicion := e.outage.suspicion
+	suspicion.addNewCalls(1)
 	if kind == firstCall {
 		e.hedging.latency.addSample(sample)
 	}
@@ -91,15 +94,18 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	failure, isFailure := errors.AsType[*model.EndpointError](err)
 	isServed := !isFailure && (err == nil || ctx.Err() == nil)
 	e.hedging.latency.finishSample(sample, e.now, isServed)
+	suspicion.addNewCalls(-1)
+	if isFailure && call.Index == 0 {
+		e.raiseSuspicion()
+	}
 	switch {
 	case isServed:
 		e.limiter.recordReply(e.now, sample.startTime)
+		e.recordThroughput(start, sample.duration)
 		e.recordEndpointSuccess(sample.startTime)
 	case isFailure && failure.IsRateLimited && e.limiter.inFlightCount > 1:
 		e.limiter.recordRejection(e.now)
 		err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
-	case isFailure && call.Index == 0:
-		e.outage.raiseSuspicion(e.now)
 	}
 	return reply, err
 }

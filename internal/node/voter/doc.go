@@ -11,5 +11,6 @@
 //   - Hedges and calls for second ballots are extra calls. They share one budget, never wait for the
 //     concurrency limit, are not retried, end at the decision and never signal an outage.
 //   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.
+//   - The admission limit exceeds its initial value only as far as replies have shown the throughput.
 //   - Time in which the process is paused counts toward no timeout and no latency.
 package voter

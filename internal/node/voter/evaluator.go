@@ -53,6 +53,7 @@ type ModelEvaluator struct {
 	now, timeoutTime time.Duration
 	lastReadTime     time.Time
 	limiter          concurrencyLimiter
+	throughput       throughputEstimator
 	hedging          hedgingState
 	outage           outageDetector
 }
@@ -90,6 +91,7 @@ func (e *ModelEvaluator) lockState() {
 	step := min(readTime.Sub(e.lastReadTime), maxClockStep)
 	e.lastReadTime = readTime
 	e.now += step
+	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
 	if !e.limiter.isBacklogged(e.now) {
 		e.timeoutTime += step
 	}
@@ -106,8 +108,8 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	e.settings = settings
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
-	if e.limiter.isSilent(e.now) {
-		e.outage.raiseSuspicion(e.now)
+	if e.isSilenceUnusual() {
+		e.raiseSuspicion()
 	}
 	if e.outage.startProbe(e.now) {
 		e.workers.Go(func() { e.probeEndpoint(ctx) })
@@ -136,7 +138,9 @@ type ModelState struct {
 	// knew the endpoint's capacity. The timers of the attempts do not run meanwhile.
 	IsBacklogged bool
 	// Headroom is the number of further first ballots whose calls would start without queuing.
-	Headroom         int
+	Headroom int
+	// AdmissionLimit is the number of first ballots that the endpoint has been shown to serve in time.
+	AdmissionLimit   int
 	ConcurrencyLimit int
 	MedianLatency    time.Duration
 }
@@ -147,7 +151,7 @@ func (e *ModelEvaluator) GetState() ModelState {
 	defer e.mutex.Unlock()
 	limit := e.limiter.getLimit()
 	return ModelState{
-		IsAvailable: !e.outage.isConfirmed, IsBacklogged: e.limiter.isBacklogged(e.now),
+		IsAvailable: !e.outage.isConfirmed, IsBacklogged: e.limiter.isBacklogged(e.now), AdmissionLimit: e.getAdmissionLimit(),
 		Headroom: max(0, limit-e.limiter.ballotCount), ConcurrencyLimit: limit, MedianLatency: e.hedging.latency.median,
 	}
 }

@@ -161,7 +161,10 @@ func TestSlowModelIsNeitherLimitedNorUnavailable(t *testing.T) {
 		"events: [{at: 10s, set_family: {name: a, latency: {min: 12s, median: 12s, p99: 12s, max: 12s}}}]",
 	} {
 		runWithLoadFixture(t, document, func(t *testing.T, f *loadFixture) {
-			f.offerLoad(peakInterval, time.Minute)
+			for range 60 {
+				f.offerLoad(peakInterval, time.Second)
+				require.True(t, f.GetState().IsAvailable, document)
+			}
 			f.offerBurst()
 			f.requireAnsweredShare(t, 0.999)
 			require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit, document)
@@ -207,8 +210,8 @@ func TestOutageIsDetectedAndEndedByProbes(t *testing.T) {
 	}{
 		"503":      {failAtOnce(true, false), 3 * time.Second},
 		"401":      {failAtOnce(false, false), 3 * time.Second},
-		"429":      {failAtOnce(true, true), 11 * time.Second},
-		"no reply": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, time.Minute},
+		"429":      {failAtOnce(true, true), 4 * time.Second},
+		"no reply": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, testTimeout + 7*time.Second},
 	} {
 		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 			var isDown atomic.Bool
@@ -220,12 +223,41 @@ func TestOutageIsDetectedAndEndedByProbes(t *testing.T) {
 			}
 			f.offerLoad(peakInterval, 10*time.Second)
 			isDown.Store(true)
-			f.offerLoad(peakInterval, test.detectionTime)
+			start := time.Now()
+			for f.GetState().IsAvailable && time.Since(start) < test.detectionTime {
+				f.offerLoad(peakInterval, peakInterval)
+			}
+			t.Log(name, time.Since(start))
 			require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason, name)
 			isDown.Store(false)
 			time.Sleep(test.detectionTime + 8*time.Second)
 			require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason, name)
 			require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit, name)
+		})
+	}
+}
+
+func TestSlowEndpointIsAvailableWhileItAnswersAnyBallot(t *testing.T) {
+	for latency, isRejecting := range map[string]bool{"min: 18s, median: 18s, p99: 18s, max: 18s": true, "min: 9s, median: 9s, p99: 9s, max: 9s": false} {
+		runWithLoadFixture(t, "models: {defaults: {slots: 64, latency: {"+latency+"}}}", func(t *testing.T, f *loadFixture) {
+			f.intercept = func(context.Context, model.Call) error {
+				if isRejecting && f.inFlightCount.Load() > 64 {
+					return &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
+				}
+				return nil
+			}
+			f.offerLoad(time.Microsecond, 100*time.Microsecond)
+			lastAnswerTime := time.Now()
+			for range 1000 {
+				answeredCount := f.answeredCount.Load()
+				f.offerLoad(peakInterval, peakInterval)
+				if f.answeredCount.Load() > answeredCount {
+					lastAnswerTime = time.Now()
+				}
+				// An overloaded queue can reach a state in which every call times out.
+				isCollapsed := !isRejecting && time.Since(lastAnswerTime) >= testTimeout
+				require.True(t, f.GetState().IsAvailable || isCollapsed, "isRejecting is %v", isRejecting)
+			}
 		})
 	}
 }

@@ -54,7 +54,9 @@ type hedgeSchedule struct {
 var hedgeSchedules = map[model.Hedging]hedgeSchedule{
 	model.HedgingOff:      {extraCallsPerBallot: 1.5},
 	model.HedgingBalanced: {steps: []hedgeStep{{1.25, 3}, {1.45, 1}, {1.45, 5}, {1.9, 0}}, extraCallsPerBallot: 1.5},
-	model.HedgingFast:     {steps: []hedgeStep{{0.02, 0}, {1.05, 5}, {1.1, 4}, {1.18, 2}, {1.18, 1}, {1.18, 0}}, extraCallsPerBallot: 3.5},
+	model.HedgingFast: {
+		steps: []hedgeStep{{0.02, 0}, {0.97, 3}, {1.04, 7}, {1.04, 4}, {1.13, 4}, {1.13, 2}, {1.13, 0}, {1.13, 0}}, extraCallsPerBallot: 3.5,
+	},
 }
 
 // hedgingState decides whether and when extra calls are worth their cost.

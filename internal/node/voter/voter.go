@@ -55,8 +55,9 @@ type Voter struct {
 	// tasks is nil after Close.
 	tasks map[taskKey]*task
 
-	claimBytes atomic.Int64
-	replyBytes atomic.Int64
+	claimBytes       atomic.Int64
+	replyBytes       atomic.Int64
+	firstBallotCount atomic.Int64
 }
 
 type taskKey struct {
@@ -88,6 +89,9 @@ func (v *Voter) Start(attempt *Attempt) {
 	undecided, markDecided := context.WithCancel(context.Background())
 	started := &task{cancel: cancel, markDecided: markDecided}
 	v.tasks[key], attempt.Decided = started, undecided.Done()
+	if !attempt.isSecondBallot() {
+		v.firstBallotCount.Add(1)
+	}
 	v.group.Go(func() {
 		defer func() {
 			v.mutex.Lock()
@@ -97,6 +101,9 @@ func (v *Voter) Start(attempt *Attempt) {
 			}
 		}()
 		evaluation := v.requestEvaluation(ctx, attempt)
+		if !attempt.isSecondBallot() {
+			v.firstBallotCount.Add(-1)
+		}
 		if ctx.Err() == nil {
 			if vote := v.buildVote(ctx, attempt, evaluation); ctx.Err() == nil {
 				v.config.Deliver(vote)
@@ -137,6 +144,10 @@ func (v *Voter) removeTask(key taskKey) {
 func (v *Voter) GetBacklog() (claimBytes, replyBytes int64) {
 	return v.claimBytes.Load(), v.replyBytes.Load()
 }
+
+// GetFirstBallotCount returns the number of first ballots that await the model. It includes a ballot
+// as soon as Start returns, and so before the node sends the receipt of its admission.
+func (v *Voter) GetFirstBallotCount() int { return int(v.firstBallotCount.Load()) }
 
 // Close abandons all votes and waits for their goroutines.
 func (v *Voter) Close() {

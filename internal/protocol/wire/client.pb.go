@@ -219,8 +219,11 @@ type Notification struct {
 	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
 	// Bit i is set if the node's ledger has excluded replica i.
 	ExcludedReplicas uint64 `protobuf:"varint,7,opt,name=excluded_replicas,json=excludedReplicas,proto3" json:"excluded_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// How many further claims the node's model has been shown to serve in time. A client briefly holds
+	// the claims between this and headroom, because the next replies may raise it. Absent: no limit.
+	ProvenHeadroom *uint32 `protobuf:"varint,8,opt,name=proven_headroom,json=provenHeadroom,proto3,oneof" json:"proven_headroom,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -298,6 +301,13 @@ func (x *Notification) GetModelUnavailable() bool {
 func (x *Notification) GetExcludedReplicas() uint64 {
 	if x != nil {
 		return x.ExcludedReplicas
+	}
+	return 0
+}
+
+func (x *Notification) GetProvenHeadroom() uint32 {
+	if x != nil && x.ProvenHeadroom != nil {
+		return *x.ProvenHeadroom
 	}
 	return 0
 }
@@ -1473,7 +1483,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xe6\x02\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\xa8\x03\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1481,9 +1491,11 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
 	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
-	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicasB\v\n" +
+	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12,\n" +
+	"\x0fproven_headroom\x18\b \x01(\rH\x02R\x0eprovenHeadroom\x88\x01\x01B\v\n" +
 	"\t_headroomB\x19\n" +
-	"\x17_shard_rebuild_progress\"\x9f\x01\n" +
+	"\x17_shard_rebuild_progressB\x12\n" +
+	"\x10_proven_headroom\"\x9f\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +

@@ -98,6 +98,9 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.ExcludedReplicas != that.ExcludedReplicas {
 		return false
 	}
+	if p, q := this.ProvenHeadroom, that.ProvenHeadroom; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -781,6 +784,11 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvenHeadroom != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenHeadroom))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.ExcludedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedReplicas))
@@ -1935,6 +1943,9 @@ func (m *Notification) SizeVT() (n int) {
 	if m.ExcludedReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcludedReplicas))
 	}
+	if m.ProvenHeadroom != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenHeadroom))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2622,6 +2633,26 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenHeadroom", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenHeadroom = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5344,6 +5375,26 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenHeadroom", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ProvenHeadroom = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

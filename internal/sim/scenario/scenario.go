@@ -37,6 +37,7 @@ type Workload struct {
 	ConflictFraction  float64 `yaml:"conflict_fraction"`
 	AmendmentFraction float64 `yaml:"amendment_fraction"`
 	RetryAborted      bool    `yaml:"retry_aborted"`
+	RetryOverloaded   bool    `yaml:"retry_overloaded"`
 	ReadsPerClaim     float64 `yaml:"reads_per_claim"`
 	// ZipfExponent selects the earlier claim of a duplicate, conflict, amendment or read.
 	ZipfExponent float64 `yaml:"zipf_exponent"`

@@ -1,0 +1,64 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// setProvenHeadroom makes the first nodeCount nodes report headroom, and waits for their reports.
+func (f *fixture) setProvenHeadroom(nodeCount int, behavior script, headroom uint32) {
+	behavior.editNotification = func(notification *wire.Notification) { notification.ProvenHeadroom = &headroom }
+	f.setScript(0, nodeCount, behavior)
+	time.Sleep(time.Second)
+}
+
+func TestHeldClaimsAreAdmittedOrRefusedUnsigned(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.holdVotes()
+		f.setProvenHeadroom(faultLimit, script{}, 0)
+		_, err := c.Submit(f.ctx, newClaim("A"))
+		require.NoError(t, err, "f nodes cannot hold a claim")
+
+		f.setProvenHeadroom(faultLimit+1, script{}, 0)
+		_, err = c.Submit(f.ctx, newClaim("A"))
+		require.NoError(t, err, "a duplicate in flight is not held")
+		for _, pending := range f.enqueueAll(f.ctx, c, newClaim("B"), newClaim("A~1"), newClaim("A~2")) {
+			require.ErrorIs(t, pending.WaitAdmitted(), ErrOverloaded)
+		}
+
+		pendings := f.enqueueAll(f.ctx, c, newClaim("C"), newClaim("C~1"))
+		time.Sleep(holdTimeout / 2)
+		require.Equal(t, []string{"A"}, f.listAdmittedIDs())
+		f.setProvenHeadroom(faultLimit+1, script{}, 1)
+		for _, pending := range pendings {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+		require.Equal(t, []string{"A", "C", "C~1"}, f.listAdmittedIDs())
+	})
+}
+
+func TestStalledAdmissionRefusesNoHeldClaim(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		var recorder itemRecorder
+		f.setProvenHeadroom(replicaCount, recorder.newScript(), 1)
+		pendings := f.enqueueAll(f.ctx, c, newClaim("A"), newClaim("B"))
+		time.Sleep(2 * holdTimeout)
+		require.NotEmpty(t, recorder.listItems())
+		for _, item := range recorder.listItems() {
+			require.EqualValues(t, 1, item.GetSubmissions().BatchNumber)
+			require.Len(t, item.GetSubmissions().Submissions, 1)
+		}
+		f.setProvenHeadroom(replicaCount, script{}, 1)
+		for _, pending := range pendings {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+	})
+}
