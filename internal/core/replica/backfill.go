@@ -1,29 +1,40 @@
 package replica
 
-import "github.com/lorvane/quorate/internal/protocol/wire"
+import (
+	"time"
 
-// advanceArchiveBackfill fetches the claims and votes of the commits that a snapshot skipped.
-// Deciding does not need them, so it starts only when the replica is ready.
-func (r *Replica) advanceArchiveBackfill() {
-	if !r.ready || r.now < r.archiveFetch.deadline {
-		return
-	}
-	request := r.ledger.NextArchiveRequest()
-	if request != nil && r.selectPeer(&r.archiveFetch) {
-		r.archiveFetch.deadline = r.now + fetchTimeout
-		r.sendMessage(r.archiveFetch.peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}})
-	}
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. Deciding
+// does not need them, so it runs only while the replica is ready.
+type archiveBackfill struct {
+	ledger *ledger.Ledger
+	peers  peerTable
+	fetch  fetcher
 }
 
-// handleArchiveResponse pauses after each response, which leaves most of the replica's time to
-// live claims, and then moves to the next peer, which spreads the reads.
-func (r *Replica) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
-	if response == nil || !r.ready || !r.archiveFetch.isAwaiting(peer, r.now) {
-		return
+// advanceFetch returns the request that is due, if there is one.
+func (b *archiveBackfill) advanceFetch(now time.Duration) []Message {
+	if now < b.fetch.deadline {
+		return nil
 	}
-	accepted, err := r.ledger.ImportArchive(response)
-	if r.checkStorageError(err) && !accepted {
-		r.counters.RejectedResponses++
+	request := b.ledger.NextArchiveRequest()
+	if request == nil || !b.fetch.selectPeer(now, b.peers) {
+		return nil
 	}
-	r.archiveFetch.skipPeer(r.now)
+	b.fetch.deadline = now + fetchTimeout
+	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
+}
+
+// addResponse pauses after each response, which leaves most of the replica's time to live claims,
+// and then moves to the next peer, which spreads the reads.
+func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wire.ArchiveResponse) (isRejected bool, err error) {
+	if response == nil || !b.fetch.isAwaiting(peer, now) {
+		return false, nil
+	}
+	isAccepted, err := b.ledger.ImportArchive(response)
+	b.fetch.skipPeer(now)
+	return !isAccepted, err
 }

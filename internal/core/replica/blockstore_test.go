@@ -32,7 +32,7 @@ func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
 	reopened, err := Open(f.config, f.store, 0)
 	require.NoError(t, err)
 	reopened.startEpoch()
-	request, expected := reopened.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
+	request, expected := reopened.dag.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
 	require.Equal(t, expected, request.CertifiedAuthors)
 	require.Equal(t, expected, request.HeldAuthors)
 }

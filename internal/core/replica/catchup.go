@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -32,8 +33,11 @@ const (
 type catchUpState int
 
 const (
+	// catchUpPaused fetches nothing while the DAG is stopped or commits await execution, which bounds
+	// the memory of a replay.
+	catchUpPaused catchUpState = iota
 	// catchUpFollowing asks a peer only for the missing ancestors of that peer's own blocks.
-	catchUpFollowing catchUpState = iota
+	catchUpFollowing
 	// catchUpStalled asks every peer once a tick, because a round that does not complete may have
 	// lost messages.
 	catchUpStalled
@@ -46,6 +50,12 @@ const (
 // own, so nothing that one peer sends or withholds can delay a request to another while the
 // replica follows.
 type catchUp struct {
+	ledger             *ledger.Ledger
+	epochs             *epochStore
+	dag                *dag
+	peers              peerTable
+	transferLagRecords uint64
+
 	state    catchUpState
 	channels []syncChannel
 	// lastPeer is the peer that was asked last.
@@ -67,12 +77,15 @@ type syncChannel struct {
 	minRoundTrip, queueingDelay, responseTime time.Duration
 }
 
-func newCatchUp(replicaCount, self int) catchUp {
-	channels := make([]syncChannel, replicaCount)
+func newCatchUp(config Config, state *ledger.Ledger, epochs *epochStore, dag *dag, peers peerTable) *catchUp {
+	channels := make([]syncChannel, config.Consensus.ReplicaCount)
 	for peer := range channels {
 		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: toleratedJitter}
 	}
-	return catchUp{channels: channels, lastPeer: self, deadline: consensus.NoDeadline}
+	return &catchUp{
+		ledger: state, epochs: epochs, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
+		channels: channels, lastPeer: config.Consensus.Self, deadline: consensus.NoDeadline,
+	}
 }
 
 // isDue reports whether dueTime has come, and otherwise schedules an Advance for it.
@@ -121,84 +134,81 @@ func getStatusRound(status *wire.PeerStatus) epochRound {
 }
 
 // isFarBehind reports whether an honest peer is more than maxLagRounds ahead.
-func (r *Replica) isFarBehind() bool {
-	limit := epochRound{r.getActiveMembership().Epoch, r.core.GetQuorumRound() + maxLagRounds}
-	return r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
+func (c *catchUp) isFarBehind(now time.Duration) bool {
+	limit := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetQuorumRound() + maxLagRounds}
+	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
 }
-
-// isOverdue reports whether an event that occurs in every round has not recurred since lastTime,
-// although even an idle committee would have completed a round. Commits are no such event, because
-// Byzantine leaders can defer them by several rounds.
-func (r *Replica) isOverdue(lastTime time.Duration) bool {
-	return r.now-lastTime > r.config.Consensus.HeartbeatInterval+time.Second
-}
-
-func (r *Replica) isStalled() bool { return r.isOverdue(r.core.GetQuorumTime()) }
 
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
-func (r *Replica) hasPruned(status *wire.PeerStatus) bool {
-	needed := epochRound{r.getActiveMembership().Epoch, r.core.GetCommittedRound() + 1}
-	if r.isStalled() {
-		needed.round = r.core.GetGarbageRound() + 1
+func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
+	needed := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetCommittedRound() + 1}
+	if c.dag.isStalled(now) {
+		needed.round = c.dag.core.GetGarbageRound() + 1
 	}
 	return needed.isBefore(epochRound{status.RetainedEpoch, status.RetainedRound})
 }
 
-func (r *Replica) advanceCatchUp() {
-	c := &r.catchUp
+// advanceState selects the state, and returns the requests that are due in it.
+func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
 	c.deadline = consensus.NoDeadline
-	// Fetching pauses while commits await execution, which bounds the memory of a replay.
-	if r.core == nil || r.core.HasCommit() {
-		return
-	}
 	switch {
-	case !r.hasRecovered() || r.isFarBehind():
+	case !c.dag.isRunning() || c.dag.core.HasCommit():
+		c.state = catchUpPaused
+		return nil
+	case !hasRecovered || c.isFarBehind(now):
 		c.state = catchUpLagging
-		r.requestFromNextPeer()
-	case c.isDue(r.now, r.core.GetRoundStartTime()+tickInterval):
+		return c.requestFromNextPeer(now, isLogCurrent)
+	case c.isDue(now, c.dag.core.GetRoundStartTime()+tickInterval):
 		c.state = catchUpStalled
-		r.requestFromEachPeer()
 	default:
 		c.state = catchUpFollowing
-		r.requestFromEachPeer()
 	}
-	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
-	// a key change may accept no more than one of the peers that are ahead.
-	if c.state != catchUpFollowing && r.transfer == nil &&
-		(r.isTrueOfHonestPeer(r.hasPruned) || r.isStalled() && r.countStatuses(r.hasPruned) > 0 || r.prefersSnapshot()) {
-		r.startTransfer()
-	}
+	return c.requestFromEachPeer(now)
 }
 
-// prefersSnapshot reports whether a recovering replica is so far behind that a snapshot is faster
+// needsTransfer reports whether peers have pruned the missing rounds or, with allowsOptionalTransfer,
+// whether a snapshot would be faster than those rounds. It must follow advanceState.
+func (c *catchUp) needsTransfer(now time.Duration, allowsOptionalTransfer bool) bool {
+	if c.state != catchUpStalled && c.state != catchUpLagging {
+		return false
+	}
+	hasPruned := func(status *wire.PeerStatus) bool { return c.hasPruned(now, status) }
+	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
+	// a key change may accept no more than one of the peers that are ahead.
+	return c.isTrueOfHonestPeer(now, hasPruned) || c.dag.isStalled(now) && c.peers.countStatuses(now, hasPruned) > 0 ||
+		allowsOptionalTransfer && c.prefersSnapshot(now)
+}
+
+// prefersSnapshot reports whether the replica is so far behind that a snapshot is faster
 // than the blocks, although peers still hold them.
-func (r *Replica) prefersSnapshot() bool {
-	minLogSize := r.ledger.GetLogSize() + cmp.Or(r.config.TransferLagRecords, defaultTransferLagRecords)
-	return !r.ready && r.counters.StateTransfers < maxOptionalTransfers && r.isTrueOfHonestPeer(func(status *wire.PeerStatus) bool {
-		return status.SnapshotCommitIndex > r.ledger.GetCommitIndex() && status.CertifiedLogSize >= minLogSize
+func (c *catchUp) prefersSnapshot(now time.Duration) bool {
+	minLogSize := c.ledger.GetLogSize() + c.transferLagRecords
+	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool {
+		return status.SnapshotCommitIndex > c.ledger.GetCommitIndex() && status.CertifiedLogSize >= minLogSize
 	})
 }
 
 // requestFromEachPeer takes the peers in rotation, so a request waits for at most one request to
 // each other peer to be sent, and never for a response of another peer.
-func (r *Replica) requestFromEachPeer() {
-	c, firstPeer := &r.catchUp, r.catchUp.lastPeer+1
+func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
+	firstPeer := c.lastPeer + 1
 	for offset := range c.channels {
 		peer := (firstPeer + offset) % len(c.channels)
-		if lastRound := r.findNeededRound(peer); lastRound > 0 {
-			if !c.isDue(r.now, r.computeNextRequestTime()) {
-				return
+		if lastRound := c.findNeededRound(now, peer); lastRound > 0 {
+			if !c.isDue(now, c.computeNextRequestTime(now)) {
+				break
 			}
-			r.requestSync(peer, lastRound)
+			requests = append(requests, c.requestSync(now, peer, lastRound))
 		}
 	}
+	return requests
 }
 
 // computeNextRequestTime spaces a request only from those that are outstanding, because one that
 // has been answered can cause no duplicate. A backlog is thus fetched at the speed of the link.
-func (r *Replica) computeNextRequestTime() time.Duration {
-	c, spacing := &r.catchUp, r.core.ComputeSyncSpacing()
-	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(r.now, r.getActiveMembership().GetFaultLimit())
+func (c *catchUp) computeNextRequestTime(now time.Duration) time.Duration {
+	spacing := c.dag.core.ComputeSyncSpacing()
+	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(now, c.epochs.getActiveMembership().GetFaultLimit())
 	for _, channel := range c.channels {
 		if channel.isOutstanding {
 			nextTime = max(nextTime, channel.requestTime+spacing)
@@ -208,74 +218,87 @@ func (r *Replica) computeNextRequestTime() time.Duration {
 }
 
 // findNeededRound returns the last round of the request that is due to peer, or 0.
-func (r *Replica) findNeededRound(peer int) uint64 {
-	c, channel := &r.catchUp, &r.catchUp.channels[peer]
-	if !r.peers[peer].connected || channel.isOutstanding {
+func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
+	channel := &c.channels[peer]
+	if !c.peers[peer].connected || channel.isOutstanding {
 		return 0
 	}
-	if channel.hasMore || c.state == catchUpStalled && c.isDue(r.now, channel.requestTime+tickInterval) {
+	if channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+tickInterval) {
 		return math.MaxUint64
 	}
-	blockedRound, deadline := r.core.FindBlockedRound(r.now, peer)
+	blockedRound, deadline := c.dag.core.FindBlockedRound(now, peer)
 	c.deadline = min(c.deadline, deadline)
-	if blockedRound == 0 || !c.isDue(r.now, channel.requestTime+consensus.SyncDelay) {
+	if blockedRound == 0 || !c.isDue(now, channel.requestTime+consensus.SyncDelay) {
 		return 0
 	}
 	return blockedRound - 1
 }
 
-func (r *Replica) requestFromNextPeer() {
-	c := &r.catchUp
+func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Message {
 	last := &c.channels[c.lastPeer]
-	if last.isOutstanding && !c.isDue(r.now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(r.now, last.requestTime+consensus.SyncDelay) {
-		return
+	if last.isOutstanding && !c.isDue(now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(now, last.requestTime+consensus.SyncDelay) {
+		return nil
 	}
 	for peer := range c.channels {
 		c.channels[peer].hasMore = false
 	}
-	local := epochRound{r.getActiveMembership().Epoch, r.core.GetQuorumRound()}
+	local := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetQuorumRound()}
 	for offset := range c.channels {
 		peer := (c.lastPeer + 1 + offset) % len(c.channels)
 		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
-		if status := r.getStatus(peer); status != nil && (local.isBefore(getStatusRound(status)) || !r.isLogCurrent()) && !c.channels[peer].isOutstanding {
-			c.deadline = r.now + syncTimeout
-			r.requestSync(peer, math.MaxUint64)
-			return
+		if status := c.peers.getStatus(now, peer); status != nil && (local.isBefore(getStatusRound(status)) || !isLogCurrent) && !c.channels[peer].isOutstanding {
+			c.deadline = now + syncTimeout
+			return []Message{c.requestSync(now, peer, math.MaxUint64)}
 		}
 	}
+	return nil
 }
 
-func (r *Replica) requestSync(peer int, lastRound uint64) {
-	channel := &r.catchUp.channels[peer]
-	r.catchUp.lastPeer = peer
+func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {
+	channel := &c.channels[peer]
+	c.lastPeer = peer
 	channel.requestNumber++
-	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, r.now, r.core.GetQuorumRound()
-	request := r.core.BuildSyncRequest(lastRound)
+	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
+	request := c.dag.core.BuildSyncRequest(lastRound)
 	request.MaxBytes, request.RequestNumber = channel.maxBytes, channel.requestNumber
-	r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}})
+	return Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }
 
-// probeSyncChannels asks for an empty response where a response is overdue. A connection delivers
+// probeChannels asks for an empty response where a response is overdue. A connection delivers
 // in order, so the empty response shows that the first one was lost and is not merely queued. A
 // repeated request would instead add a duplicate to a link that is already congested.
-func (r *Replica) probeSyncChannels() {
-	for peer, channel := range r.catchUp.channels {
-		if channel.isOutstanding && r.now-channel.requestTime >= syncTimeout {
+func (c *catchUp) probeChannels(now time.Duration) (probes []Message) {
+	for peer, channel := range c.channels {
+		if channel.isOutstanding && now-channel.requestTime >= syncTimeout {
 			probe := &wire.SyncRequest{RequestNumber: channel.requestNumber}
-			r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: probe}})
+			probes = append(probes, Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: probe}}})
 		}
 	}
+	return probes
 }
 
-// handleRoundCertificate accepts certificates only during a request, which an invalid one ends.
+// addCertificate accepts certificates only during a request, which an invalid one ends.
 // Each request thus wastes the signature checks of at most one block.
-func (r *Replica) handleRoundCertificate(peer int, message *wire.RoundCertificate) {
-	channel := &r.catchUp.channels[peer]
+func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.RoundCertificate) (isRejected bool) {
+	channel := &c.channels[peer]
 	if !channel.isOutstanding {
-		return
+		return false
 	}
-	if certificate, err := block.ParseRoundCertificate(message, len(r.peers)); err != nil || !r.core.AddCertificate(r.now, certificate) {
+	if certificate, err := block.ParseRoundCertificate(message, len(c.peers)); err != nil || !c.dag.core.AddCertificate(now, certificate) {
 		channel.isOutstanding = false
-		r.counters.RejectedResponses++
+		return true
 	}
+	return false
 }
+
+// isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
+func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.PeerStatus) bool) bool {
+	return c.peers.countStatuses(now, predicate) > c.epochs.getActiveMembership().GetFaultLimit()
+}
+
+func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncResponse) {
+	c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound())
+}
+
+// cancelRequest follows a change of the connection to peer, which loses any outstanding response.
+func (c *catchUp) cancelRequest(peer int) { c.channels[peer].isOutstanding = false }

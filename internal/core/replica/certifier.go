@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -30,9 +29,9 @@ type Certified struct {
 // commits, namely those that extend the log, take a snapshot or begin an epoch, so the
 // signatures match. It neither stores nor sends: its methods return what the replica must do.
 type certifier struct {
-	self           int
-	key            ed25519.PrivateKey
-	findMembership func(epoch uint32) *cluster.Membership
+	self   int
+	key    ed25519.PrivateKey
+	epochs *epochStore
 
 	pending []*pendingCheckpoint
 	// early holds each peer's signatures of commits that this replica has not executed.
@@ -105,7 +104,7 @@ func (c *certifier) findLastPending(requireSnapshot bool) *pendingCheckpoint {
 // signPending signs and returns the checkpoints that lack this replica's signature, oldest first.
 func (c *certifier) signPending(now time.Duration) (signed []*pendingCheckpoint) {
 	for _, pending := range c.pending {
-		if pending.ownState == signatureAbsent && c.findMembership(pending.Epoch).Keys[c.self].Equal(c.key.Public()) {
+		if pending.ownState == signatureAbsent && c.epochs.findMembership(pending.Epoch).Keys[c.self].Equal(c.key.Public()) {
 			pending.ownState, pending.signedAt = signatureUnsynced, now
 			pending.ownSignature = &wire.CheckpointSignature{CommitIndex: pending.CommitIndex, Signature: signing.SignMessage(c.key, pending.text)}
 			signed = append(signed, pending)
@@ -162,14 +161,14 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 		return
 	}
 	pending.checkedPeers.Add(peer)
-	if signing.VerifyMessage(c.findMembership(pending.Epoch).Keys[peer], pending.text, message.Signature) {
+	if signing.VerifyMessage(c.epochs.findMembership(pending.Epoch).Keys[peer], pending.text, message.Signature) {
 		c.addSignature(pending, peer, message.Signature)
 	}
 }
 
 func (c *certifier) addSignature(pending *pendingCheckpoint, signer int, signature []byte) {
 	pending.signatures[signer] = signature
-	if membership := c.findMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
+	if membership := c.epochs.findMembership(pending.Epoch); len(pending.signatures) >= membership.GetQuorum() {
 		c.adoptCertified(Certified{pending.Checkpoint, checkpoint.Assemble(pending.Checkpoint, membership, pending.signatures)})
 	}
 }
@@ -204,9 +203,46 @@ func (c *certifier) takeAdopted() []Certified {
 // startGeneration discards all certificates and signatures, which name an earlier generation.
 func (c *certifier) startGeneration(generation uint32) {
 	previous := c.pending
-	*c = certifier{self: c.self, key: c.key, findMembership: c.findMembership, early: c.early}
+	*c = certifier{self: c.self, key: c.key, epochs: c.epochs, early: c.early}
 	for _, pending := range previous {
 		pending.Generation = generation
 		c.addCheckpoint(pending.Checkpoint)
 	}
 }
+
+// addNote adopts a note for a checkpoint that this replica computed too. If the
+// replica has computed and signed another one for that commit, its state has diverged, even though
+// its log may still be the same, and addNote returns the conflict.
+func (c *certifier) addNote(now time.Duration, note []byte) *Conflict {
+	claimed, err := checkpoint.ParseUnverified(note)
+	pending := c.findPending(claimed.CommitIndex)
+	if err != nil || pending == nil || pending.Checkpoint != claimed && !pending.isOverdue(now, 2*tickInterval) {
+		return nil //nolint:nilerr // A malformed note is no evidence of a conflict.
+	}
+	switch certified, isValid := c.epochs.verifyNote(note); {
+	case !isValid:
+	case pending.Checkpoint == claimed:
+		c.adoptCertified(certified)
+	default:
+		return newCheckpointConflict(pending.Checkpoint, certified)
+	}
+	return nil
+}
+
+// listMissingNotes returns the notes that the peer of status lacks. That peer has missed signatures,
+// which nobody resends once the checkpoint is certified.
+func (c *certifier) listMissingNotes(status *wire.PeerStatus) (notes [][]byte) {
+	if certificates := c.epochs.getChain().Certificates; int(status.Epoch) < len(certificates) {
+		notes = append(notes, []byte(certificates[status.Epoch].Checkpoint))
+	}
+	if status.SnapshotCommitIndex < c.snapshot.CommitIndex {
+		notes = append(notes, c.snapshot.Note)
+	}
+	if status.CertifiedLogSize < c.agedLatest.Size {
+		notes = append(notes, c.latest.Note)
+	}
+	return notes
+}
+
+// discardPending drops the checkpoints of a ledger state that is about to be replaced.
+func (c *certifier) discardPending() { c.pending = nil }

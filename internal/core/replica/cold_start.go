@@ -44,8 +44,10 @@ func (c *coldStart) addReport(peer int, isStarting bool) {
 	}
 }
 
-// advanceState takes the number of peers whose checkpoints and rounds are both known.
-func (c *coldStart) advanceState(now time.Duration, membership *cluster.Membership, knownPeerCount int, hasCaughtUp bool) {
+// advanceState counts the peers whose checkpoints and rounds are both known. recoveryReporters holds
+// those whose rounds are known.
+func (c *coldStart) advanceState(now time.Duration, membership *cluster.Membership, recoveryReporters replicaset.Set, hasCaughtUp bool) {
+	knownPeerCount := (c.reportedPeers & recoveryReporters).Count()
 	if c.state == coldStartAwaitingQuorum && 1+knownPeerCount >= membership.GetQuorum() {
 		c.state, c.deadline = coldStartAwaitingAll, now+c.wait
 	}

@@ -19,7 +19,7 @@ const (
 
 // Conflict is the evidence that this replica's log contradicts a signed statement.
 type Conflict struct {
-	// Description names the cause and the remedy.
+	// Description names the cause and the operator action that resolves it.
 	Description string `json:"description"`
 	// LocalCheckpoint is the unsigned text of the checkpoint that this replica has computed.
 	LocalCheckpoint string `json:"local_checkpoint"`
@@ -45,10 +45,10 @@ func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Co
 
 // haltOnConflict keeps the replica from signing and from answering clients, also after a restart.
 // It keeps running, so that it can show the evidence to its peers and receive a loss acceptance.
-func (r *Replica) haltOnConflict(conflict *Conflict) {
-	if r.guard.conflict == nil {
-		r.guard.conflict, r.output.Sync = conflict, true
-		r.putValue([]byte{keyConflict}, conflict.encodeJSON())
+func (h *history) haltOnConflict(conflict *Conflict) {
+	if h.guard.conflict == nil {
+		h.guard.conflict, h.needsSync = conflict, true
+		h.store.putValue([]byte{keyConflict}, conflict.encodeJSON())
 	}
 }
 
@@ -62,39 +62,37 @@ func (c *Conflict) encodeJSON() []byte {
 
 // failReplay ends this incarnation. Unlike haltOnConflict it leaves no mark, because the stored
 // data is intact and the previous binary can replay it.
-func (r *Replica) failReplay(signed checkpoint.Checkpoint) {
-	r.checkStorageError(&Conflict{
+func (h *history) failReplay(signed checkpoint.Checkpoint) {
+	h.store.checkError(&Conflict{
 		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
-		LocalCheckpoint: string(r.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
+		LocalCheckpoint: string(h.epochs.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
 	})
 }
 
 // describeFailure returns the error that has ended this incarnation.
-func (r *Replica) describeFailure() error {
-	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](r.err); found {
+func (h *history) describeFailure() error {
+	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](h.store.err); found {
 		conflict := &Conflict{
-			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(r.buildCheckpoint().FormatText()),
+			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(h.epochs.buildCheckpoint().FormatText()),
 			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,
 		}
-		if signed := r.guard.unreplayed; signed != nil {
+		if signed := h.guard.unreplayed; signed != nil {
 			conflict.SignedCheckpoint = string(signed.FormatText())
 		}
 		return conflict
 	}
-	if _, found := errors.AsType[*Conflict](r.err); found || errors.Is(r.err, ledger.ErrUnsupportedRules) {
-		return r.err
+	if _, found := errors.AsType[*Conflict](h.store.err); found || errors.Is(h.store.err, ledger.ErrUnsupportedRules) {
+		return h.store.err
 	}
-	return fmt.Errorf("storage failed: %w", r.err)
+	return fmt.Errorf("storage failed: %w", h.store.err)
 }
 
-// GetLogProblem returns nil unless the replica is halted because of its log. The error names the
-// remedy. It is a *Conflict if the log contradicts a signed statement; otherwise the log lacks
-// certified records that no peer has supplied.
-func (r *Replica) GetLogProblem() error {
+// getProblem returns the reason for which the replica is halted, or nil.
+func (h *history) getProblem() error {
 	switch {
-	case r.guard.conflict != nil:
-		return r.guard.conflict
-	case r.logProgress.isStalled:
+	case h.guard.conflict != nil:
+		return h.guard.conflict
+	case h.logProgress.isStalled:
 		return errLogIncomplete
 	}
 	return nil

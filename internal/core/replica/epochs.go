@@ -4,95 +4,119 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/verify"
 )
 
-// findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.
-func (r *Replica) findMembership(epoch uint32) *cluster.Membership {
-	return r.epochs.Load().FindMembership(epoch)
+// epochStore holds the certified epochs and the log generation. It is ahead of the ledger when a peer
+// or the operator has supplied certificates, and one epoch behind it between an epoch's last commit
+// and the certificate of that commit.
+type epochStore struct {
+	store  *failStopStore
+	ledger *ledger.Ledger
+	// chain is atomic because Decode reads it without the host's lock.
+	chain atomic.Pointer[epochchain.Chain]
 }
 
-// GetMembership returns the newest certified membership, whose keys the host must accept.
-func (r *Replica) GetMembership() *cluster.Membership { return r.epochs.Load().GetMembership() }
-
-// GetEpochCertificates returns the JSON certificates of the epoch records, from epoch 1.
-func (r *Replica) GetEpochCertificates() [][]byte { return r.epochs.Load().EncodedCertificates }
-
-// getActiveMembership returns the membership of the DAG that the replica is in or has just ended.
-func (r *Replica) getActiveMembership() *cluster.Membership {
-	return r.findMembership(min(r.ledger.GetMembership().Epoch, r.GetMembership().Epoch))
-}
-
-// loadEpochs restores the stored epochs and generation.
-func (r *Replica) loadEpochs() error {
-	chain, err := epochchain.New(r.config.Cluster, r.config.Committee)
+// openEpochStore restores the stored epochs and generation.
+func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (*epochStore, error) {
+	chain, err := epochchain.New(config.Cluster, config.Committee)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	var stored [][]byte
-	scanErr := r.store.Scan([]byte{prefixEpoch}, []byte{prefixEpoch + 1}, func(_, value []byte) bool {
+	scanErr := store.Scan([]byte{prefixEpoch}, []byte{prefixEpoch + 1}, func(_, value []byte) bool {
 		stored = append(stored, slices.Clone(value))
 		return true
 	})
 	chain, epochsErr := chain.Extend(0, stored)
-	chain, acceptanceErr := chain.AcceptLoss(r.getValue(keyLossAcceptance), r.ledger.GetMembership().Epoch)
+	chain, acceptanceErr := chain.AcceptLoss(store.getValue(keyLossAcceptance), state.GetMembership().Epoch)
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
-		return err
+		return nil, err
 	}
-	r.epochs.Store(chain)
-	return nil
+	e := &epochStore{store: store, ledger: state}
+	e.chain.Store(chain)
+	return e, nil
 }
 
-// extendEpochs verifies and stores the certificates, from epoch 1, that the chain lacks.
-func (r *Replica) extendEpochs(encodedCertificates [][]byte) error {
-	previous := r.epochs.Load()
-	next, err := previous.Extend(0, encodedCertificates)
-	if next != previous {
-		r.commitChain(r.store.NewBatch(), next)
-		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
-		_, _ = r.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
-	}
-	return err
+func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
+
+// isLedgerEpochCertified reports whether the chain has reached the epoch that the ledger is in.
+func (e *epochStore) isLedgerEpochCertified() bool {
+	return e.findMembership(e.ledger.GetMembership().Epoch) != nil
+}
+
+// findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.
+func (e *epochStore) findMembership(epoch uint32) *cluster.Membership {
+	return e.getChain().FindMembership(epoch)
+}
+
+// getActiveMembership returns the membership of the DAG that the replica is in or has just ended.
+func (e *epochStore) getActiveMembership() *cluster.Membership {
+	return e.findMembership(min(e.ledger.GetMembership().Epoch, e.getChain().GetMembership().Epoch))
 }
 
 // commitChain adopts next, and commits batch with the certificates of next in place of the stored ones.
-func (r *Replica) commitChain(batch kv.Batch, next *epochchain.Chain) {
+func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
 	batch.DeleteRange([]byte{prefixEpoch}, []byte{prefixEpoch + 1})
 	for index, encoded := range next.EncodedCertificates {
 		batch.Put(binary.BigEndian.AppendUint32([]byte{prefixEpoch}, uint32(index+1)), encoded)
 	}
-	r.checkStorageError(batch.Commit())
-	r.discardReplacedReports(r.GetMembership(), next.GetMembership())
-	r.epochs.Store(next)
+	e.store.checkError(batch.Commit())
+	e.chain.Store(next)
 }
 
-// certifyEpoch extends the chain if certified covers the record that ended the chain's last epoch.
-func (r *Replica) certifyEpoch(certified Certified) {
-	known, indexes := r.GetEpochCertificates(), r.ledger.ListEpochRecords()
+// buildNextCertificate returns the JSON certificate of the record that ended the chain's last epoch,
+// or nil if certified covers no such record.
+func (e *epochStore) buildNextCertificate(certified Certified) []byte {
+	known, indexes := e.getChain().EncodedCertificates, e.ledger.ListEpochRecords()
 	if len(indexes) <= len(known) || certified.Size <= indexes[len(known)] {
-		return
+		return nil
 	}
 	index := indexes[len(known)]
-	logRange, err := r.ledger.ReadRange(index, 1, certified.Size)
-	if !r.checkStorageError(err) {
-		return
+	logRange, err := e.ledger.ReadRange(index, 1, certified.Size)
+	if !e.store.checkError(err) {
+		return nil
 	}
 	verified, err := merklelog.VerifyRange(logRange, certified.Size, certified.Root)
-	if !r.checkStorageError(err) {
-		return
+	if !e.store.checkError(err) {
+		return nil
 	}
 	encoded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: logRange.Records[0], Index: index,
 		InclusionProof: verified.ProveInclusion(index), Checkpoint: string(certified.Note),
 	})
-	if r.checkStorageError(err) {
-		r.checkStorageError(r.extendEpochs(append(slices.Clip(known), encoded)))
+	if !e.store.checkError(err) {
+		return nil
 	}
+	return encoded
+}
+
+// buildCheckpoint describes the ledger after its last commit.
+func (e *epochStore) buildCheckpoint() checkpoint.Checkpoint {
+	membership := e.ledger.GetMembership()
+	return checkpoint.Checkpoint{
+		Origin: membership.Origin, Epoch: membership.Epoch, Generation: e.getChain().GetGeneration(),
+		CommitIndex: e.ledger.GetCommitIndex(), Size: e.ledger.GetLogSize(), Root: e.ledger.GetLogRoot(),
+	}
+}
+
+func (e *epochStore) verifyNote(note []byte) (Certified, bool) {
+	verified, err := e.getChain().VerifyNote(note)
+	return Certified{verified, note}, err == nil
+}
+
+// isBeforeGeneration reports whether the ledger has yet to enter the generation that the replica has adopted.
+func (e *epochStore) isBeforeGeneration() bool {
+	acceptance := e.getChain().Acceptance
+	return acceptance != nil && e.ledger.GetCommitIndex() <= acceptance.CommitIndex
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"golang.org/x/time/rate"
-
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -26,7 +24,7 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 	if r.isExecutionDeferred = !r.isExecutionDeferred && r.signBeforeExecution(); r.isExecutionDeferred {
 		return true
 	}
-	for r.core != nil && r.err == nil {
+	for r.dag.isRunning() && r.store.err == nil {
 		// Blocks are written before the ledger rows and signatures that follow from them, and
 		// the store makes writes durable in order.
 		r.applyConsensusEffects()
@@ -34,7 +32,7 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 			return true
 		}
 		r.advanceRecovery()
-		if r.core == nil || !r.signNextMessage() {
+		if !r.dag.isRunning() || !r.signNextMessage() {
 			break
 		}
 	}
@@ -43,7 +41,7 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 
 // signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did.
 func (r *Replica) signNextMessage() bool {
-	r.core.RestrictSigning(r.recovery.computeSigningLimits(r.getActiveMembership().Epoch))
+	r.dag.core.RestrictSigning(r.recovery.computeSigningLimits(r.epochs.getActiveMembership().Epoch))
 	return r.proposeBlock() || r.acknowledgeBlocks()
 }
 
@@ -52,41 +50,41 @@ func (r *Replica) signNextMessage() bool {
 // and transmission instead of their sum. It requires queued items, because an unexecuted commit counts
 // as pending work and would keep an idle committee at the fast pace.
 func (r *Replica) signBeforeExecution() (hasSigned bool) {
-	if r.core == nil || !r.ready || r.mempool.isEmpty() || !r.core.HasCommit() ||
-		r.core.GetQuorumRound() > r.core.GetCommittedRound()+maxUnexecutedRounds {
+	if !r.dag.isRunning() || !r.recovery.isReady() || r.mempool.isEmpty() || !r.dag.core.HasCommit() ||
+		r.dag.core.GetQuorumRound() > r.dag.core.GetCommittedRound()+maxUnexecutedRounds {
 		return false
 	}
 	r.applyConsensusEffects()
-	for r.err == nil && r.signNextMessage() {
+	for r.store.err == nil && r.signNextMessage() {
 		hasSigned = true
 	}
 	return hasSigned
 }
 
 func (r *Replica) applyConsensusEffects() {
-	effects := r.core.TakeEffects()
+	effects := r.dag.core.TakeEffects()
 	for _, accepted := range effects.Blocks {
 		if accepted.Author == r.self {
-			r.noteOwnHeader(accepted.Header)
+			r.recovery.recordOwnHeader(accepted.Header)
 		}
 	}
-	r.checkStorageError(r.blocks.addBlocks(effects.Certificates, effects.Blocks))
+	r.store.checkError(r.blocks.addBlocks(effects.Certificates, effects.Blocks))
 	for _, mismatch := range effects.Mismatches {
 		r.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
 	}
-	for _, conflict := range effects.Conflicts {
-		r.handleConflict(conflict)
-	}
+	accusations, incarnationConflictCount := r.accuser.buildAccusations(r.now, effects.Conflicts)
+	r.mempool.queueAccusations(accusations)
+	r.counters.IncarnationConflicts += incarnationConflictCount
 }
 
 func (r *Replica) executeCommits() (hasMoreCommits bool) {
 	itemCount := 0
 	for range maxCommitsPerAdvance {
-		if r.core == nil || r.err != nil {
+		if !r.dag.isRunning() || r.store.err != nil {
 			return false
 		}
-		isFirstOfDAG := r.core.GetCommittedRound() == r.core.GetGarbageRound()
-		commit, found := r.core.NextCommit(r.now)
+		isFirstOfDAG := r.dag.core.GetCommittedRound() == r.dag.core.GetGarbageRound()
+		commit, found := r.dag.core.NextCommit(r.now)
 		if !found {
 			return false
 		}
@@ -106,19 +104,14 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 
 func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 	logSize := r.ledger.GetLogSize()
-	r.recovery.recordCommit(epochRound{r.getActiveMembership().Epoch, commit.Round})
+	r.recovery.recordCommit(epochRound{r.epochs.getActiveMembership().Epoch, commit.Round})
 	effects, err := r.ledger.Execute(commit.Blocks)
-	if !r.checkStorageError(err) {
+	if !r.store.checkError(err) {
 		return
 	}
 	r.applyLedgerEffects(effects)
 
-	for _, delivered := range commit.Blocks {
-		if delivered.Author == r.self && delivered.Incarnation == r.config.Incarnation {
-			r.noteDelivered(delivered)
-		}
-	}
-	r.requeueUndelivered(r.core.GetGarbageRound())
+	r.proposer.recordCommit(commit)
 	r.updateReadiness()
 
 	switch {
@@ -126,30 +119,42 @@ func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 		r.stopOrdering()
 		r.saveSnapshot(nil)
 	case effects.SnapshotDue:
-		r.saveSnapshot(r.core.GetPosition())
+		r.saveSnapshot(r.dag.core.GetPosition())
 	case r.ledger.GetLogSize() > logSize || isFirstOfDAG:
 		// An audit bundle with a late vote of this epoch needs a certificate of this epoch.
-		r.addCheckpoint(r.buildCheckpoint())
+		r.certifier.addCheckpoint(r.epochs.buildCheckpoint())
 	}
 }
 
 func (r *Replica) applyLedgerEffects(effects ledger.Effects) {
-	r.applyVotingEffects(effects)
+	requests, err := r.voting.ApplyEffects(effects, r.recovery.isReady())
+	r.store.checkError(err)
+	r.addBallotRequests(requests)
 	r.output.Receipts = append(r.output.Receipts, effects.Receipts...)
-	for _, evidence := range effects.Accusations {
-		r.queueAccusation(evidence)
-	}
+	r.mempool.queueAccusations(effects.Accusations)
 	r.counters.IncarnationConflicts += uint64(effects.ConflictCount)
 	r.updateExclusions()
 }
 
 func (r *Replica) updateExclusions() {
 	for peer := range r.peers {
-		isExcluded, servedRate := r.ledger.IsExcluded(peer), rate.Limit(servedBytesPerSecond)
-		if isExcluded {
-			servedRate = excludedBytesPerSecond
-		}
-		r.core.SetExcluded(peer, isExcluded)
-		r.peers[peer].budget.SetLimitAt(r.getLimiterTime(), servedRate)
+		isExcluded := r.ledger.IsExcluded(peer)
+		r.dag.core.SetExcluded(peer, isExcluded)
+		r.peers.setExcluded(r.now, peer, isExcluded)
+	}
+}
+
+// saveSnapshot stores the ledger's state. position is nil at the end of an epoch.
+func (r *Replica) saveSnapshot(position *wire.ConsensusPosition) {
+	if _, err := r.ledger.SaveSnapshot(position); r.store.checkError(err) {
+		r.adoptSnapshot()
+		r.snapshots.pruneSnapshots(r.certifier.snapshot.CommitIndex)
+	}
+}
+
+// adoptSnapshot registers the snapshot that the ledger has just saved, loaded or installed.
+func (r *Replica) adoptSnapshot() {
+	if covering, hasCheckpoint := r.snapshots.registerSnapshot(); hasCheckpoint {
+		r.certifier.addCheckpoint(covering)
 	}
 }

@@ -14,12 +14,12 @@ const fetchTimeout = 2 * time.Second
 
 // selectPeer moves f to the next peer with a recent status, if the previous turn has ended. It
 // reports whether the caller should start a turn.
-func (r *Replica) selectPeer(f *fetcher) bool {
-	if r.now < f.deadline {
+func (f *fetcher) selectPeer(now time.Duration, peers peerTable) bool {
+	if now < f.deadline {
 		return false
 	}
-	for offset := 1; offset <= len(r.peers); offset++ {
-		if peer := (f.peer + offset) % len(r.peers); r.getStatus(peer) != nil {
+	for offset := 1; offset <= len(peers); offset++ {
+		if peer := (f.peer + offset) % len(peers); peers.getStatus(now, peer) != nil {
 			f.peer = peer
 			return true
 		}

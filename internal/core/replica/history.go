@@ -1,14 +1,15 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -22,15 +23,20 @@ const (
 	MaxHistoryReportBytes = 1 << 20
 )
 
-// history is the part of a Replica that keeps its committee on one log, whichever disks the
-// operator has restored.
+// history keeps the committee on one log, whichever disks the operator has restored.
 type history struct {
+	store  *failStopStore
+	ledger *ledger.Ledger
+	epochs *epochStore
+
 	guard     logGuard
 	coldStart coldStart
 	reporter  historyReporter
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
+	// needsSync is set once a conflict or a loss acceptance has been stored, until takeSyncRequest.
+	needsSync bool
 }
 
 type historyReporter struct {
@@ -42,21 +48,39 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-// loadHistory restores the checkpoints that bind this replica, and a conflict that has halted it.
-func (r *Replica) loadHistory() error {
-	r.guard.ledger, r.coldStart.wait, r.reporter.nextReceiveTimes = r.ledger, r.config.ColdStartWait, map[int]time.Duration{}
-	if text := r.getValue(keySignedCheckpoint); text != nil {
+func newHistory(coldStartWait time.Duration, store *failStopStore, state *ledger.Ledger, epochs *epochStore) *history {
+	return &history{
+		store: store, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
+		coldStart: coldStart{wait: coldStartWait}, reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
+	}
+}
+
+// takeSyncRequest reports whether a write since its last call must be durable before any further message.
+func (h *history) takeSyncRequest() bool {
+	needsSync := h.needsSync
+	h.needsSync = false
+	return needsSync
+}
+
+// storeSignedCheckpoint records the checkpoint text that the replay of the next incarnation must reproduce.
+func (h *history) storeSignedCheckpoint(text []byte) {
+	h.store.putValue([]byte{keySignedCheckpoint}, text)
+}
+
+// loadState restores the checkpoints that bind this replica, and a conflict that has halted it.
+func (h *history) loadState() error {
+	if text := h.store.getValue(keySignedCheckpoint); text != nil {
 		signed, err := checkpoint.ParseText(text)
 		if err != nil {
 			return fmt.Errorf("the stored signed checkpoint is corrupt: %w", err)
 		}
-		r.guard.unreplayed = &signed
+		h.guard.unreplayed = &signed
 	}
-	if certified, isValid := r.verifyNote(r.getValue(keyLargestNote)); isValid {
-		r.guard.raiseLargest(certified)
+	if certified, isValid := h.epochs.verifyNote(h.store.getValue(keyLargestNote)); isValid {
+		h.guard.raiseLargest(certified)
 	}
-	if encoded := r.getValue(keyConflict); encoded != nil {
-		if err := json.Unmarshal(encoded, &r.guard.conflict); err != nil {
+	if encoded := h.store.getValue(keyConflict); encoded != nil {
+		if err := json.Unmarshal(encoded, &h.guard.conflict); err != nil {
 			return fmt.Errorf("the stored conflict is corrupt: %w", err)
 		}
 	}
@@ -65,148 +89,99 @@ func (r *Replica) loadHistory() error {
 
 // hasCompletedColdStart reports whether the replica has heard from its peers, and has since
 // reached every checkpoint that anyone has shown to it. Recovery completes only afterwards.
-func (r *Replica) hasCompletedColdStart() bool { return r.coldStart.state == coldStartComplete }
-
-// IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
-func (r *Replica) IsInColdStartWait() bool { return r.coldStart.state == coldStartAwaitingAll }
-
-// maySign reports whether the replica may sign blocks and acknowledgements.
-func (r *Replica) maySign() bool {
-	return r.hasCompletedColdStart() && r.hasRecovered() && r.GetLogProblem() == nil && !r.isBeforeGeneration()
-}
+func (h *history) hasCompletedColdStart() bool { return h.coldStart.state == coldStartComplete }
 
 // isLogCurrent reports whether the log includes everything that is known to be signed.
-func (r *Replica) isLogCurrent() bool {
-	return r.guard.getState() == logConsistent && !r.isBeforeGeneration()
+func (h *history) isLogCurrent() bool {
+	return h.guard.getState() == logConsistent && !h.epochs.isBeforeGeneration()
 }
 
-// advanceHistory checks the commits that have been executed since its last call.
-func (r *Replica) advanceHistory() {
-	if r.err != nil {
-		return
+// checkLog checks the commits that have been executed since its last call. recoveryReporters holds
+// the peers that have reported their highest round.
+func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set) {
+	if signed, err := h.guard.checkReplay(); h.store.checkError(err) && signed != nil {
+		h.failReplay(*signed)
 	}
-	if signed, err := r.guard.checkReplay(); r.checkStorageError(err) && signed != nil {
-		r.failReplay(*signed)
+	if isContradicted, err := h.guard.checkLargest(); h.store.checkError(err) && isContradicted {
+		h.haltOnConflict(newCheckpointConflict(h.epochs.buildCheckpoint(), h.guard.largest))
 	}
-	if isContradicted, err := r.guard.checkLargest(); r.checkStorageError(err) && isContradicted {
-		r.haltOnConflict(newCheckpointConflict(r.buildCheckpoint(), r.guard.largest))
-	}
-	logSize, certifiedSize := r.ledger.GetLogSize(), r.certifier.latest.Size
-	hasCaughtUp := r.isLogCurrent()
-	r.logProgress.observeSize(r.now, logSize, !hasCaughtUp)
-	r.certificationProgress.observeSize(r.now, certifiedSize, certifiedSize < logSize)
-	if !r.hasCompletedColdStart() {
-		r.coldStart.advanceState(r.now, r.GetMembership(), r.countKnownPeers(), hasCaughtUp)
-	}
-	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
-	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
-	if r.isBeforeGeneration() && r.transfer == nil {
-		r.startTransfer()
+	logSize := h.ledger.GetLogSize()
+	hasCaughtUp := h.isLogCurrent()
+	h.logProgress.observeSize(now, logSize, !hasCaughtUp)
+	h.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
+	if !h.hasCompletedColdStart() {
+		h.coldStart.advanceState(now, h.epochs.getChain().GetMembership(), recoveryReporters, hasCaughtUp)
 	}
 }
 
-func (r *Replica) countKnownPeers() int {
-	count := 0
-	for peer := range r.GetMembership().GetSize() {
-		if r.coldStart.reportedPeers.Contains(peer) && r.hasRecoveryReport(peer) {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *Replica) raiseLargestCertified(certified Certified) {
-	if r.guard.raiseLargest(certified) {
-		r.putValue([]byte{keyLargestNote}, certified.Note)
+func (h *history) raiseLargestCertified(certified Certified) {
+	if h.guard.raiseLargest(certified) {
+		h.store.putValue([]byte{keyLargestNote}, certified.Note)
 	}
 }
 
-func (r *Replica) tickHistory() {
-	r.reporter.notes = [2][]byte{r.reporter.notes[1], r.guard.largest.Note}
-	if r.now >= r.reporter.nextReportTime || !r.maySign() {
-		r.reporter.nextReportTime = r.now + historyReportInterval
-		r.sendHistoryReport(Broadcast)
+// advanceTick reports whether a history report to all peers is due.
+func (h *history) advanceTick(now time.Duration, maySign bool) (isReportDue bool) {
+	h.reporter.notes = [2][]byte{h.reporter.notes[1], h.guard.largest.Note}
+	if now < h.reporter.nextReportTime && maySign {
+		return false
 	}
+	h.reporter.nextReportTime = now + historyReportInterval
+	return true
 }
 
-func (r *Replica) sendHistoryReport(peer int) {
-	r.sendMessage(peer, wrapHistoryReport(r.buildHistoryReport()))
+// chargeReport reports whether minHistoryReportInterval has passed since the last report of peer that was processed.
+func (h *history) chargeReport(now time.Duration, peer int) bool {
+	if nextTime, found := h.reporter.nextReceiveTimes[peer]; found && now < nextTime {
+		return false
+	}
+	h.reporter.nextReceiveTimes[peer] = now + minHistoryReportInterval
+	return true
 }
 
 func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_HistoryReport{HistoryReport: report}}
 }
 
-// buildHistoryReport includes both sides of a fork, so that the replicas on either side halt.
-func (r *Replica) buildHistoryReport() *wire.HistoryReport {
+// buildReport includes both sides of a fork, so that the replicas on either side halt.
+// latestNote is the newest certified note of the executed log.
+func (h *history) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
 	report := &wire.HistoryReport{
-		LossAcceptance: r.epochs.Load().EncodedAcceptance, Epoch: r.GetMembership().Epoch, IsStarting: !r.hasCompletedColdStart(),
+		LossAcceptance: h.epochs.getChain().EncodedAcceptance, Epoch: h.epochs.getChain().GetMembership().Epoch, IsStarting: !h.hasCompletedColdStart(),
 	}
-	switch conflict := r.guard.conflict; {
-	case conflict != nil && conflict.CertifiedCheckpoint == string(r.guard.largest.Note):
-		report.Checkpoints = [][]byte{r.certifier.latest.Note, r.guard.largest.Note}
+	switch conflict := h.guard.conflict; {
+	case conflict != nil && conflict.CertifiedCheckpoint == string(h.guard.largest.Note):
+		report.Checkpoints = [][]byte{latestNote, h.guard.largest.Note}
 	case conflict != nil:
-		report.Checkpoints = [][]byte{r.guard.largest.Note, []byte(conflict.CertifiedCheckpoint)}
-	case r.IsReady() && r.reporter.notes[0] != nil:
-		report.Checkpoints = [][]byte{r.reporter.notes[0]}
+		report.Checkpoints = [][]byte{h.guard.largest.Note, []byte(conflict.CertifiedCheckpoint)}
+	case isReady && h.reporter.notes[0] != nil:
+		report.Checkpoints = [][]byte{h.reporter.notes[0]}
 	default:
-		report.Checkpoints = [][]byte{r.guard.largest.Note}
+		report.Checkpoints = [][]byte{h.guard.largest.Note}
 	}
 	report.Checkpoints = slices.DeleteFunc(report.Checkpoints, func(note []byte) bool { return len(note) == 0 })
 	return report
 }
 
-func (r *Replica) handleHistoryReport(peer int, report *wire.HistoryReport) {
-	if nextTime, found := r.reporter.nextReceiveTimes[peer]; found && r.now < nextTime {
-		return
+// describeLog builds the answer to a client's report.
+func (h *history) describeLog(includesCheckpoints bool) *wire.HistoryState {
+	chain := h.epochs.getChain()
+	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: h.ledger.GetLogSize()}
+	if root := h.ledger.GetLogRoot(); !h.ledger.IsImporting() {
+		state.CommitIndex, state.LogRoot = h.ledger.GetCommitIndex(), root[:]
+		state.EpochDigests = chain.ListEpochDigests(h.ledger.GetMembership().Epoch)
 	}
-	r.reporter.nextReceiveTimes[peer] = r.now + minHistoryReportInterval
-	// A report that cannot be verified does not count, because it may describe the newest data.
-	if _, err := r.applyHistoryReport(report); err == nil {
-		r.coldStart.addReport(peer, report.GetIsStarting())
-	}
-	switch reply := r.buildHistoryReport(); {
-	case report.GetEpoch() < reply.Epoch:
-		reply.EpochCertificates = r.GetEpochCertificates()
-		r.sendResponse(peer, wrapHistoryReport(reply))
-	case report.GetIsStarting() && !reply.IsStarting:
-		r.sendResponse(peer, wrapHistoryReport(reply))
-	}
-}
-
-// ExchangeHistory takes the checkpoint or the loss acceptance that a client shows, and describes
-// this replica's log. It works in every state of the replica. The host must call Advance afterwards.
-func (r *Replica) ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error) {
-	if r.err != nil {
-		return nil, r.describeFailure()
-	}
-	includesCheckpoints, err := r.applyHistoryReport(report)
-	if err != nil {
-		return nil, err
-	}
-	chain := r.epochs.Load()
-	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: r.ledger.GetLogSize()}
-	if root := r.ledger.GetLogRoot(); !r.ledger.IsImporting() {
-		state.CommitIndex, state.LogRoot = r.ledger.GetCommitIndex(), root[:]
-		state.EpochDigests = chain.ListEpochDigests(r.ledger.GetMembership().Epoch)
-	}
-	if problem := r.GetLogProblem(); problem != nil {
+	if problem := h.getProblem(); problem != nil {
 		state.Problem = problem.Error()
 	}
-	return state, nil
+	return state
 }
 
-// applyHistoryReport reports whether the log includes every checkpoint of report that is not void.
-func (r *Replica) applyHistoryReport(report *wire.HistoryReport) (includesCheckpoints bool, err error) {
-	if count := len(report.GetCheckpoints()); count > maxReportedCheckpoints {
-		return false, fmt.Errorf("checkpoints has %d entries; the limit is %d", count, maxReportedCheckpoints)
-	}
-	if err := errors.Join(r.acceptLoss(report.GetLossAcceptance()), r.extendEpochs(report.GetEpochCertificates())); err != nil {
-		return false, err
-	}
+// checkShownNotes reports whether the log includes the checkpoint of every note that is not void.
+func (h *history) checkShownNotes(notes [][]byte) (includesCheckpoints bool, err error) {
 	includesCheckpoints = true
-	for index, note := range report.GetCheckpoints() {
-		state, err := r.checkShownNote(note)
+	for index, note := range notes {
+		state, err := h.checkShownNote(note)
 		if err != nil {
 			return false, fmt.Errorf("checkpoints[%d]: %w", index, err)
 		}
@@ -216,27 +191,39 @@ func (r *Replica) applyHistoryReport(report *wire.HistoryReport) (includesCheckp
 }
 
 // checkShownNote verifies the signatures of note only if it says something new, which is rare.
-func (r *Replica) checkShownNote(note []byte) (logState, error) {
-	chain := r.epochs.Load()
+func (h *history) checkShownNote(note []byte) (logState, error) {
+	chain := h.epochs.getChain()
 	asserted, err := checkpoint.ParseUnverified(note)
 	if err != nil || asserted.Generation < chain.GetGeneration() {
 		return logConsistent, err
 	}
-	state, err := r.guard.compareLog(asserted)
-	if !r.checkStorageError(err) {
+	state, err := h.guard.compareLog(asserted)
+	if !h.store.checkError(err) {
 		return state, err
 	}
-	isNewConflict := state == logConflicting && r.guard.conflict == nil && r.guard.unreplayed == nil
-	if state == logConsistent || !isNewConflict && asserted.Size <= r.guard.largest.Size {
+	isNewConflict := state == logConflicting && h.guard.conflict == nil && h.guard.unreplayed == nil
+	if state == logConsistent || !isNewConflict && asserted.Size <= h.guard.largest.Size {
 		return state, nil
 	}
 	if _, err := chain.VerifyNote(note); err != nil {
 		return state, err
 	}
 	if isNewConflict {
-		r.haltOnConflict(newCheckpointConflict(r.buildCheckpoint(), Certified{asserted, note}))
-	} else if r.guard.conflict == nil {
-		r.raiseLargestCertified(Certified{asserted, note})
+		h.haltOnConflict(newCheckpointConflict(h.epochs.buildCheckpoint(), Certified{asserted, note}))
+	} else if h.guard.conflict == nil {
+		h.raiseLargestCertified(Certified{asserted, note})
 	}
 	return state, nil
+}
+
+// extendChain verifies and stores the certificates, from epoch 1, that the chain lacks.
+func (h *history) extendChain(encodedCertificates [][]byte) error {
+	previous := h.epochs.getChain()
+	next, err := previous.Extend(0, encodedCertificates)
+	if next != previous {
+		h.epochs.commitChain(h.store.NewBatch(), next)
+		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
+		_, _ = h.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
+	}
+	return err
 }

@@ -18,7 +18,7 @@ type Inbound struct {
 // concurrently with every other method, which keeps this work outside the host's lock.
 func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 	if header, isHeader := content.GetKind().(*wire.PeerMessage_ConflictingHeader); isHeader {
-		membership := r.findMembership(header.ConflictingHeader.GetEpoch())
+		membership := r.epochs.findMembership(header.ConflictingHeader.GetEpoch())
 		if membership == nil || content.SizeVT() > maxRetainedMessageBytes {
 			return Inbound{}, false
 		}
@@ -33,7 +33,7 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 	if err != nil {
 		return Inbound{}, false
 	}
-	membership := r.findMembership(decoded.Epoch)
+	membership := r.epochs.findMembership(decoded.Epoch)
 	if membership == nil || decoded.Verify(membership) != nil {
 		return Inbound{}, false
 	}
@@ -59,7 +59,7 @@ func isOversized(content *wire.PeerMessage) bool {
 // Receive processes a message from the authenticated replica peer.
 func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	r.now = now
-	if peer == r.self || r.err != nil {
+	if peer == r.self || r.store.err != nil {
 		return
 	}
 	r.peers[peer].lastHeardTime = now
@@ -72,22 +72,64 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_CheckpointSignature:
 		r.certifier.addPeerSignature(peer, content.CheckpointSignature, r.ledger.GetCommitIndex())
 	case *wire.PeerMessage_CertifiedCheckpoint:
-		if r.chargeRequest(peer) {
-			r.handleCertifiedCheckpoint(content.CertifiedCheckpoint)
+		if r.peers.chargeRequest(r.now, peer) {
+			if conflict := r.certifier.addNote(r.now, content.CertifiedCheckpoint); conflict != nil {
+				r.history.haltOnConflict(conflict)
+			}
 		}
 	case *wire.PeerMessage_RecoveryReport:
-		r.handleRecoveryReport(peer, content.RecoveryReport)
+		r.recovery.addReport(r.now, peer, content.RecoveryReport)
 	case *wire.PeerMessage_HistoryReport:
 		r.handleHistoryReport(peer, content.HistoryReport)
 	case *wire.PeerMessage_SnapshotOffer, *wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_LogResponse:
 		r.handleTransferResponse(peer, message.Content)
 	case *wire.PeerMessage_ArchiveResponse:
-		r.handleArchiveResponse(peer, content.ArchiveResponse)
+		if r.recovery.isReady() {
+			isRejected, err := r.backfill.addResponse(now, peer, content.ArchiveResponse)
+			r.countRejection(r.store.checkError(err) && isRejected)
+		}
 	default:
-		r.serveRequest(peer, message.Content)
+		r.sendMessages(r.server.serveRequest(r.now, peer, message.Content, r.certifier.snapshot.Note))
 	}
 }
 
 func wrapBlock(encoded []byte) *wire.PeerMessage {
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: encoded}}
+}
+
+// SetConnected reports that the connection to peer was established or lost.
+func (r *Replica) SetConnected(peer int, connected bool) {
+	r.peers[peer].connected = connected
+	r.catchUp.cancelRequest(peer)
+	if r.dag.isRunning() {
+		r.dag.core.SetConnected(peer, connected)
+	}
+	if connected {
+		r.sendMessage(peer, r.buildStatus())
+		r.sendHistoryReport(peer)
+		r.sendMessages(r.recovery.requestReport(peer))
+		r.sendMessages(r.server.repeatUncertifiedMessages(r.now, peer))
+	}
+}
+
+func (r *Replica) handleStatus(peer int, status *wire.PeerStatus) {
+	if status == nil || !r.peers.chargeRequest(r.now, peer) {
+		return
+	}
+	state := &r.peers[peer]
+	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
+	if status.Epoch == r.epochs.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch {
+		r.sendMessages(r.server.repeatUncertifiedMessages(r.now, peer))
+	}
+	state.status, state.statusTime = status, r.now
+	for _, note := range r.certifier.listMissingNotes(status) {
+		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
+	}
+}
+
+// Submit queues a client's submission batch or admin command. The ledger checks its signature.
+// An admin command precedes all batches, so the host must accept one only from the admin.
+func (r *Replica) Submit(item *wire.Item) error {
+	isAvailable := r.recovery.isReady() && !r.ledger.IsExcluded(r.self) && r.config.isMember(r.GetMembership())
+	return r.mempool.queueClientItem(item, isAvailable)
 }

@@ -25,8 +25,6 @@ type mempool struct {
 	client itemQueue
 }
 
-func newMempool() mempool { return mempool{} }
-
 func (m *mempool) isEmpty() bool { return len(m.urgent.items)+len(m.client.items) == 0 }
 
 // takePayload removes and returns the items of one block, which cost at most budget.
@@ -63,9 +61,14 @@ func (q *itemQueue) popItem() []byte {
 	return item
 }
 
-// Submit queues a client's submission batch or admin command. The ledger checks its signature.
-// An admin command precedes all batches, so the host must accept one only from the admin.
-func (r *Replica) Submit(item *wire.Item) error {
+func (m *mempool) queueAccusations(accusations [][]byte) {
+	for _, evidence := range accusations {
+		m.urgent.pushItem(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
+	}
+}
+
+// queueClientItem checks an item of Submit, and queues it if isAvailable is set.
+func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
 	// Only the two known fields are copied: this replica signs the block, so a vote or an unknown
 	// field that a client included would count as the replica's own statement.
 	var checked wire.Item
@@ -78,19 +81,14 @@ func (r *Replica) Submit(item *wire.Item) error {
 	switch size := checked.SizeVT(); {
 	case size > block.MaxPayloadBytes:
 		return fmt.Errorf("the item has %d bytes; the limit is %d", size, block.MaxPayloadBytes)
-	case !r.ready || r.ledger.IsExcluded(r.self) || !r.isMember(r.GetMembership()):
+	case !isAvailable:
 		return ErrUnavailable
 	case item.GetAdmin() != nil:
-		r.mempool.urgent.pushItem(wire.Encode(&checked))
+		m.urgent.pushItem(wire.Encode(&checked))
 		return nil
-	case r.mempool.client.byteCount+size > maxClientQueueBytes:
+	case m.client.byteCount+size > maxClientQueueBytes:
 		return ErrQueueFull
 	}
-	r.mempool.client.pushItem(wire.Encode(&checked))
+	m.client.pushItem(wire.Encode(&checked))
 	return nil
-}
-
-// GetQueuedBytes returns the size of all items that wait for a block.
-func (r *Replica) GetQueuedBytes() int {
-	return r.mempool.urgent.byteCount + r.mempool.client.byteCount
 }

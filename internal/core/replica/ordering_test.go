@@ -45,17 +45,17 @@ func (f orderingFixture) completeRounds(lastRound uint64) {
 }
 
 func (f orderingFixture) receiveRounds(lastRound uint64) {
-	for round := f.core.GetQuorumRound() + 1; round <= lastRound; round++ {
+	for round := f.dag.core.GetQuorumRound() + 1; round <= lastRound; round++ {
 		var digests []byte
 		for author := range peerSet.All() {
 			signed := f.signBlock(round, author)
 			digests = append(digests, signed.Digest[:]...)
-			f.core.AddBlock(f.now, author, signed)
+			f.dag.core.AddBlock(f.now, author, signed)
 		}
 		for signer := range peerSet.All() {
 			acknowledgement := &block.Acknowledgement{Round: round, Signer: signer, Authors: peerSet, Digests: digests}
 			acknowledgement.Sign(f.GetMembership(), f.committee.Keys[signer])
-			f.core.AddAcknowledgement(f.now, acknowledgement)
+			f.dag.core.AddAcknowledgement(f.now, acknowledgement)
 		}
 	}
 }
@@ -64,7 +64,7 @@ func (f orderingFixture) receiveRounds(lastRound uint64) {
 func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.SyncRequest {
 	f.now, f.output.Messages = f.now+elapsed, nil
 	f.advanceCatchUp()
-	f.probeSyncChannels()
+	f.sendMessages(f.catchUp.probeChannels(f.now))
 	requests := map[int]*wire.SyncRequest{}
 	for _, message := range f.output.Messages {
 		if request := message.Content.GetSyncRequest(); request != nil {
@@ -102,28 +102,28 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 
 func TestBlockIsSentBeforeExecutionButCannotStarveIt(t *testing.T) {
 	f := newOrderingFixture(t)
-	f.coldStart.state, f.recovery.state, f.ready = coldStartComplete, recoverySettled, true
+	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
 	f.mempool.client.pushItem([]byte{})
 	f.receiveRounds(2)
 	require.True(t, f.advanceConsensus())
-	require.Zero(t, f.core.GetCommittedRound())
+	require.Zero(t, f.dag.core.GetCommittedRound())
 	require.True(t, f.output.Sync)
 	require.NotNil(t, f.output.Messages[0].Content.GetBlock())
 
 	f.mempool.client.pushItem([]byte{})
 	f.receiveRounds(4)
 	require.False(t, f.advanceConsensus())
-	require.EqualValues(t, 3, f.core.GetCommittedRound())
+	require.EqualValues(t, 3, f.dag.core.GetCommittedRound())
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.recovery.state = recoverySettled
-	f.core.AddBlock(f.now, faultyPeer, f.signBlock(2, faultyPeer))
+	f.dag.core.AddBlock(f.now, faultyPeer, f.signBlock(2, faultyPeer))
 	first := f.takeSyncRequests(consensus.SyncDelay)[faultyPeer]
 	require.Positive(t, first.GetMaxBytes())
 
-	f.core.AddBlock(f.now, 2, f.signBlock(2, 2))
+	f.dag.core.AddBlock(f.now, 2, f.signBlock(2, 2))
 	requests := f.takeSyncRequests(consensus.SyncDelay)
 	require.Len(t, requests, 1)
 	require.Positive(t, requests[2].GetMaxBytes())
@@ -143,16 +143,17 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	blockCount, requestCount := 0, 0
 	for request := f.takeSyncRequests(0)[faultyPeer]; request != nil; request = f.takeSyncRequests(0)[faultyPeer] {
 		requestCount++
-		request.MaxBytes, source.output.Messages = minSyncBytes, nil
-		source.serveSync(faultyPeer, request)
-		for _, response := range source.output.Messages {
+		request.MaxBytes = minSyncBytes
+		w := &responseWriter{peers: source.peers, peer: faultyPeer}
+		source.server.serveSync(w, request)
+		for _, response := range w.messages {
 			if receiveMessage(f.Replica, response.Content); response.Content.GetBlock() != nil {
 				blockCount++
 			}
 		}
 		f.advanceConsensus()
 	}
-	require.EqualValues(t, lastRound-1, f.core.GetCommittedRound())
+	require.EqualValues(t, lastRound-1, f.dag.core.GetCommittedRound())
 	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
 	require.Greater(t, requestCount, 2)
 }
@@ -160,7 +161,7 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.completeRounds(30)
-	info, err := f.ledger.SaveSnapshot(f.core.GetPosition())
+	info, err := f.ledger.SaveSnapshot(f.dag.core.GetPosition())
 	require.NoError(t, err)
 	f.output.Messages = nil
 	request := &wire.SyncRequest{FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}

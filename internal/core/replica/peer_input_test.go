@@ -105,7 +105,7 @@ func TestSnapshotIsServedInWholeChunks(t *testing.T) {
 func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 	r, _ := openReplica(t)
 	r.startEpoch()
-	r.core.AddBlock(0, r.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.config.Key))
+	r.dag.core.AddBlock(0, r.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.config.Key))
 	r.output.Messages = nil
 	for index := range uint32(1000) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
@@ -118,7 +118,7 @@ func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 // otherwise keep out the command that revokes their sender's key.
 func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	r, _ := openReplica(t)
-	r.ready = true
+	r.recovery.state = recoveryReady
 	for _, size := range []int{block.MaxPayloadBytes / 2, 1} {
 		batch := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}
 		for err := error(nil); err == nil; {

@@ -10,6 +10,7 @@ import (
 
 // peerState is what this replica knows of one peer. None of it is trusted on its own.
 type peerState struct {
+	isSelf        bool
 	connected     bool
 	lastHeardTime time.Duration
 	// status is the peer's last status; nil while it is disconnected or silent.
@@ -18,84 +19,88 @@ type peerState struct {
 	// budget limits the bytes that the peer's requests make this replica read and send.
 	budget      *rate.Limiter
 	requestRate *rate.Limiter
-	// requestedChunks holds the responses, still without data, that wait for the budget.
-	requestedChunks []*wire.SnapshotChunk
 }
 
 // statusLifetime is how long a status describes a peer that has sent no newer one.
 const statusLifetime = 6 * tickInterval
 
-func newPeerStates(replicaCount int) []peerState {
-	peers := make([]peerState, replicaCount)
+const (
+	// servedBytesPerSecond limits what one peer can make this replica read and send. A peer that
+	// needs more asks the others in rotation, and the f+1 honest holders of any block together
+	// serve more than f Byzantine authors can get certified.
+	servedBytesPerSecond, servedBurstBytes = 8 << 20, 16 << 20
+	// excludedBytesPerSecond still lets an excluded replica catch up, so that it can be reinstated.
+	excludedBytesPerSecond = 1 << 20
+	// requestsPerSecond limits the requests and reports of one peer. The surplus is dropped.
+	requestsPerSecond = 256
+)
+
+// peerTable holds the state of each replica, by index.
+type peerTable []peerState
+
+func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
+	peers := make(peerTable, replicaCount)
 	for index := range peers {
+		peers[index].isSelf, peers[index].lastHeardTime = index == self, now
 		peers[index].budget = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
 		peers[index].requestRate = rate.NewLimiter(requestsPerSecond, requestsPerSecond)
 	}
 	return peers
 }
 
-// SetConnected reports that the connection to peer was established or lost.
-func (r *Replica) SetConnected(peer int, connected bool) {
-	r.peers[peer].connected, r.catchUp.channels[peer].isOutstanding = connected, false
-	if r.core != nil {
-		r.core.SetConnected(peer, connected)
-	}
-	if connected {
-		r.sendMessage(peer, r.buildStatus())
-		r.sendHistoryReport(peer)
-		r.requestRecoveryReport(peer)
-		r.repeatUncertifiedMessages(peer)
-	}
-}
-
-func (r *Replica) broadcastStatus() {
-	r.lastStatus = r.now
-	r.sendMessage(Broadcast, r.buildStatus())
-}
-
-func (r *Replica) buildStatus() *wire.PeerMessage {
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{
-		Epoch:               r.getActiveMembership().Epoch,
-		HighestRound:        r.GetRound(),
-		CertifiedLogSize:    r.certifier.latest.Size,
-		SnapshotCommitIndex: r.certifier.snapshot.CommitIndex,
-		RetainedEpoch:       r.blocks.retained.epoch,
-		RetainedRound:       r.blocks.retained.round,
-	}}}
-}
-
-func (r *Replica) handleStatus(peer int, status *wire.PeerStatus) {
-	if status == nil || !r.chargeRequest(peer) {
-		return
-	}
-	state := &r.peers[peer]
-	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
-	if status.Epoch == r.getActiveMembership().Epoch && state.status.GetEpoch() != status.Epoch {
-		r.repeatUncertifiedMessages(peer)
-	}
-	state.status, state.statusTime = status, r.now
-	r.sendMissingCertificates(peer, status)
-}
-
 // getStatus returns the peer's status, or nil if it has sent none recently.
-func (r *Replica) getStatus(peer int) *wire.PeerStatus {
-	if state := &r.peers[peer]; state.connected && r.now-state.statusTime <= statusLifetime {
+func (t peerTable) getStatus(now time.Duration, peer int) *wire.PeerStatus {
+	if state := &t[peer]; state.connected && now-state.statusTime <= statusLifetime {
 		return state.status
 	}
 	return nil
 }
 
-// isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
-func (r *Replica) isTrueOfHonestPeer(predicate func(*wire.PeerStatus) bool) bool {
-	return r.countStatuses(predicate) > r.getActiveMembership().GetFaultLimit()
-}
-
-func (r *Replica) countStatuses(predicate func(*wire.PeerStatus) bool) int {
+func (t peerTable) countStatuses(now time.Duration, predicate func(*wire.PeerStatus) bool) int {
 	count := 0
-	for peer := range r.peers {
-		if status := r.getStatus(peer); status != nil && predicate(status) {
+	for peer := range t {
+		if status := t.getStatus(now, peer); status != nil && predicate(status) {
 			count++
 		}
 	}
 	return count
 }
+
+// getSilenceDuration returns the time since the last message of peer, or since Open.
+func (t peerTable) getSilenceDuration(now time.Duration, peer int) time.Duration {
+	if t[peer].isSelf {
+		return 0
+	}
+	return now - t[peer].lastHeardTime
+}
+
+// chargeRequest reports whether the peer's request rate admits one more request.
+func (t peerTable) chargeRequest(now time.Duration, peer int) bool {
+	return t[peer].requestRate.AllowN(toLimiterTime(now), 1)
+}
+
+func (t peerTable) hasBudget(now time.Duration, peer int) bool {
+	return t[peer].budget.TokensAt(toLimiterTime(now)) > 0
+}
+
+func (t peerTable) chargeBytes(now time.Duration, peer, byteCount int) {
+	t[peer].budget.ReserveN(toLimiterTime(now), min(byteCount, servedBurstBytes))
+}
+
+// chargeResponse charges the size of response to the budget of peer, and addresses it to peer.
+func (t peerTable) chargeResponse(now time.Duration, peer int, response *wire.PeerMessage) Message {
+	t.chargeBytes(now, peer, response.SizeVT())
+	return Message{Peer: peer, Content: response}
+}
+
+// setExcluded selects the rate at which the budget of peer refills.
+func (t peerTable) setExcluded(now time.Duration, peer int, isExcluded bool) {
+	servedRate := rate.Limit(servedBytesPerSecond)
+	if isExcluded {
+		servedRate = excludedBytesPerSecond
+	}
+	t[peer].budget.SetLimitAt(toLimiterTime(now), servedRate)
+}
+
+// toLimiterTime maps the host's monotonic time to the absolute time that rate.Limiter takes.
+func toLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }

@@ -2,9 +2,12 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -19,6 +22,9 @@ const (
 	// recoverySettled follows a commit so late that no replica that starts from now on acknowledges
 	// a round in which this one may have contradicted itself.
 	recoverySettled
+	// recoveryReady follows the delivery of a block of this incarnation. The replica votes and answers
+	// clients, until a state transfer or a new log generation returns it to recoverySettled.
+	recoveryReady
 )
 
 const (
@@ -36,6 +42,12 @@ const (
 // once the local DAG has reached its round, which makes an inflated report worthless and also
 // proves that the replica has caught up.
 type recovery struct {
+	config Config
+	self   int
+	store  *failStopStore
+	epochs *epochStore
+	peers  peerTable
+
 	state   recoveryState
 	reports []peerReport
 	// reached is the highest round among the reports that ended recoveryCollecting.
@@ -102,65 +114,55 @@ func (s *recovery) computeSigningLimits(epoch uint32) (ownRound, firstAcknowledg
 	return ownRound, firstAcknowledgedRound
 }
 
-func (r *Replica) loadRecovery() error {
-	marker, err := r.store.Get([]byte{keyLostState})
-	r.recovery = recovery{
-		reports:          make([]peerReport, len(r.peers)),
-		ownHighest:       getHeaderRound(r.blocks.highest[r.self]),
-		mayHaveLostVotes: marker != nil,
-	}
+// loadState takes the header of the highest stored own block, or nil.
+func (s *recovery) loadState(ownHeader *wire.BlockHeader) error {
+	marker, err := s.store.Get([]byte{keyLostState})
+	s.ownHighest, s.mayHaveLostVotes = getHeaderRound(ownHeader), marker != nil
 	return err
 }
 
-// HasLostState reports whether the replica has found its disk to be behind its own signatures
-// and is not yet ready.
-func (r *Replica) HasLostState() bool { return r.recovery.mayHaveLostVotes }
+func (s *recovery) isReady() bool { return s.state == recoveryReady }
 
 // hasRecovered reports whether this incarnation has caught up far enough to sign.
-func (r *Replica) hasRecovered() bool { return r.recovery.state != recoveryCollecting }
+func (s *recovery) hasRecovered() bool { return s.state != recoveryCollecting }
 
-// hasRecoveryReport reports whether peer has told this incarnation its highest round.
-func (r *Replica) hasRecoveryReport(peer int) bool { return r.recovery.reports[peer].isPresent }
-
-func (r *Replica) requestRecoveryReport(peer int) {
-	if peer != r.self && r.peers[peer].connected && !r.hasRecovered() {
-		request := &wire.RecoveryRequest{Incarnation: r.config.Incarnation}
-		r.sendMessage(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}})
+// listReportedPeers returns the peers that have told this incarnation their highest round.
+func (s *recovery) listReportedPeers() (peers replicaset.Set) {
+	for peer, report := range s.reports {
+		if report.isPresent {
+			peers.Add(peer)
+		}
 	}
+	return peers
 }
 
-func (r *Replica) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
-	report := &wire.RecoveryReport{
-		Incarnation:     request.GetIncarnation(),
-		Epoch:           r.getActiveMembership().Epoch,
-		HighestRound:    r.GetRound(),
-		RequesterHeader: r.blocks.highest[peer],
+func (s *recovery) requestReport(peer int) []Message {
+	if peer != s.self && s.peers[peer].connected && !s.hasRecovered() {
+		request := &wire.RecoveryRequest{Incarnation: s.config.Incarnation}
+		return []Message{{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}}}}
 	}
-	if certificate, err := r.blocks.readCertificate(getReportRound(report)); r.checkStorageError(err) && certificate != nil {
-		report.Certificate = certificate.ToWire()
-	}
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}
+	return nil
 }
 
 func getReportRound(report *wire.RecoveryReport) epochRound {
 	return epochRound{report.GetEpoch(), report.GetHighestRound()}
 }
 
-func (r *Replica) handleRecoveryReport(peer int, message *wire.RecoveryReport) {
-	if r.ready || message.GetIncarnation() != r.config.Incarnation || !r.chargeRequest(peer) {
+func (s *recovery) addReport(now time.Duration, peer int, message *wire.RecoveryReport) {
+	if s.isReady() || message.GetIncarnation() != s.config.Incarnation || !s.peers.chargeRequest(now, peer) {
 		return
 	}
-	report := &r.recovery.reports[peer]
+	report := &s.reports[peer]
 	if !report.isPresent || getReportRound(message).isBefore(report.round) {
 		report.isPresent, report.round, report.ownHeader = true, getReportRound(message), message.GetRequesterHeader()
 	}
-	r.checkReportedHeader(message.GetRequesterHeader())
+	s.checkReportedHeader(message.GetRequesterHeader())
 
-	certificate, err := block.ParseRoundCertificate(message.GetCertificate(), len(r.peers))
+	certificate, err := block.ParseRoundCertificate(message.GetCertificate(), len(s.peers))
 	if err != nil || report.hasShownCertificate {
 		return
 	}
-	if membership := r.findMembership(certificate[0].Epoch); membership != nil {
+	if membership := s.epochs.findMembership(certificate[0].Epoch); membership != nil {
 		report.hasShownCertificate = true
 		valid := slices.DeleteFunc(certificate, func(a *block.Acknowledgement) bool { return !a.HasValidSignature(membership) })
 		// A certified block proves that honest replicas have completed the round before it.
@@ -172,74 +174,73 @@ func (r *Replica) handleRecoveryReport(peer int, message *wire.RecoveryReport) {
 
 // discardReplacedReports reopens a recovery that has heard a replaced key, whose holder may still
 // run but has seen nothing of the later epochs.
-func (r *Replica) discardReplacedReports(previous, next *cluster.Membership) {
-	for peer, report := range r.recovery.reports {
-		if report.isPresent && !r.ready && !previous.Keys[peer].Equal(next.Keys[peer]) {
-			r.recovery.reports[peer], r.recovery.state = peerReport{}, recoveryCollecting
+func (s *recovery) discardReplacedReports(previous, next *cluster.Membership) {
+	for peer, report := range s.reports {
+		if report.isPresent && !s.isReady() && !previous.Keys[peer].Equal(next.Keys[peer]) {
+			s.reports[peer], s.state = peerReport{}, recoveryCollecting
 		}
 	}
 }
 
-func (r *Replica) checkReportedHeader(header *wire.BlockHeader) {
-	membership := r.findMembership(header.GetEpoch())
-	if header == nil || membership == nil || int(header.Author) != r.self || !r.recovery.ownHighest.isBefore(getHeaderRound(header)) {
+func (s *recovery) checkReportedHeader(header *wire.BlockHeader) {
+	membership := s.epochs.findMembership(header.GetEpoch())
+	if header == nil || membership == nil || int(header.Author) != s.self || !s.ownHighest.isBefore(getHeaderRound(header)) {
 		return
 	}
 	if _, err := block.VerifyHeader(header, membership); err == nil {
-		r.noteOwnHeader(header)
+		s.recordOwnHeader(header)
 	}
 }
 
-// noteOwnHeader records a verified header of this replica's index, from any source.
-func (r *Replica) noteOwnHeader(header *wire.BlockHeader) {
-	if !r.recovery.ownHighest.isBefore(getHeaderRound(header)) {
+// recordOwnHeader records a verified header of this replica's index, from any source.
+func (s *recovery) recordOwnHeader(header *wire.BlockHeader) {
+	if !s.ownHighest.isBefore(getHeaderRound(header)) {
 		return
 	}
-	r.recovery.ownHighest = getHeaderRound(header)
-	if header.Incarnation != r.config.Incarnation && !r.ready && r.isMember(r.findMembership(header.Epoch)) {
-		r.recovery.mayHaveLostVotes = true
-		r.putValue([]byte{keyLostState}, []byte{1})
+	s.ownHighest = getHeaderRound(header)
+	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isMember(s.epochs.findMembership(header.Epoch)) {
+		s.mayHaveLostVotes = true
+		s.store.putValue([]byte{keyLostState}, []byte{1})
 	}
 }
 
-func (r *Replica) advanceRecovery() {
-	if r.hasRecovered() || !r.hasCompletedColdStart() || r.ledger.IsImporting() {
-		return
-	}
-	// A replica that has executed the last commit of an epoch is past all rounds of that epoch.
-	// It must recover there too, because the next epoch cannot start without its signature.
-	local := epochRound{epoch: r.ledger.GetMembership().Epoch}
-	if r.core != nil {
-		local.round = r.core.GetQuorumRound()
-	}
+// advanceCollection ends recoveryCollecting if the round local has reached what the peers report.
+func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 	// After a loss of more than f disks, a single peer may hold the newest rounds.
-	for peer, report := range r.recovery.reports {
-		if local.isBefore(report.provenRound) && r.getStatus(peer) != nil {
+	for peer, report := range s.reports {
+		if local.isBefore(report.provenRound) && s.peers.getStatus(now, peer) != nil {
 			return
 		}
 	}
-	if r.recovery.tryEndCollection(local, r.getActiveMembership().GetQuorum()) {
+	if s.tryEndCollection(local, s.epochs.getActiveMembership().GetQuorum()) {
 		// A header of an epoch that was unknown when its report arrived can be verified now.
-		for _, report := range r.recovery.reports {
-			r.checkReportedHeader(report.ownHeader)
+		for _, report := range s.reports {
+			s.checkReportedHeader(report.ownHeader)
 		}
 	}
 }
 
-// updateReadiness makes the replica ready once its recovery is settled and a commit has delivered a
-// block of this incarnation. It also waits for the blocks of earlier incarnations that may still be
-// delivered, because it would otherwise vote a second time on their subjects.
-func (r *Replica) updateReadiness() {
-	if r.ready || r.recovery.state != recoverySettled || !r.proposer.hasDeliveredBlock ||
-		slices.ContainsFunc(r.core.ListOwnBlocks(), func(own *block.Block) bool { return own.Incarnation != r.config.Incarnation && hasVote(own) }) {
-		return
+// tryBecomeReady moves from recoverySettled to recoveryReady, and reports whether it did. The caller has
+// executed a block of this incarnation. The move also waits for the blocks of earlier incarnations that
+// core may still deliver, because the replica would otherwise vote a second time on their subjects.
+func (s *recovery) tryBecomeReady(core *consensus.Core) (hasBecomeReady, mayHaveLostVotes bool) {
+	if s.state != recoverySettled ||
+		slices.ContainsFunc(core.ListOwnBlocks(), func(own *block.Block) bool { return own.Incarnation != s.config.Incarnation && hasVote(own) }) {
+		return false, false
 	}
-	if r.recovery.mayHaveLostVotes {
-		batch := r.store.NewBatch()
+	if mayHaveLostVotes = s.mayHaveLostVotes; mayHaveLostVotes {
+		batch := s.store.NewBatch()
 		batch.Delete([]byte{keyLostState})
-		r.checkStorageError(batch.Commit())
+		s.store.checkError(batch.Commit())
 	}
-	r.becomeReady()
+	s.state, s.mayHaveLostVotes = recoveryReady, false
+	return true, mayHaveLostVotes
+}
+
+func (s *recovery) revokeReadiness() {
+	if s.state == recoveryReady {
+		s.state = recoverySettled
+	}
 }
 
 func hasVote(own *block.Block) bool {

@@ -3,7 +3,6 @@ package replica
 import (
 	"crypto/ed25519"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -11,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -44,6 +43,11 @@ type Config struct {
 	// EpochCertificates optionally holds JSON certificates of the epoch records from epoch 1. A
 	// replica with an empty store needs them once most keys of cluster.json have been replaced.
 	EpochCertificates [][]byte
+}
+
+// isMember reports whether this replica's key is the key of its index in membership.
+func (c *Config) isMember(membership *cluster.Membership) bool {
+	return membership.Keys[c.Consensus.Self].Equal(c.Key.Public())
 }
 
 // Message is a message to one peer or to Broadcast.
@@ -80,70 +84,96 @@ type Counters struct {
 	RejectedResponses uint64
 }
 
-// Replica is the state machine. See the package documentation for the calling rules.
+// Replica is the state machine. See the package documentation for the calling rules. It routes
+// inputs to its components and applies their effects; no component refers back to it.
 type Replica struct {
 	config Config
 	self   int
-	store  kv.Store
+
+	store  *failStopStore
 	ledger *ledger.Ledger
-	// epochs holds the certified epochs, and Decode reads it without the host's lock. It is ahead of
-	// the ledger when a peer or the operator has supplied certificates, and one epoch behind it
-	// between an epoch's last commit and the certificate of that commit.
-	epochs atomic.Pointer[epochchain.Chain]
+	epochs *epochStore
+	blocks *blockStore
+	dag    *dag
+	peers  peerTable
 
-	ordering
-	history
-	voting    votingState
-	certifier certifier
+	history   *history
+	recovery  *recovery
+	catchUp   *catchUp
 	transfer  *transfer
-	// hasUnextendableLog is set once a transfer has found that the log is no prefix of its target.
-	hasUnextendableLog bool
-	archiveFetch       fetcher
-	snapshots          []retainedSnapshot
+	backfill  *archiveBackfill
+	certifier *certifier
+	snapshots *snapshotRetention
+	server    *server
+	mempool   *mempool
+	proposer  *proposer
+	accuser   *accuser
+	voting    *voting.Participant
 
-	now        time.Duration
-	nextTick   time.Duration
-	lastStatus time.Duration
-	ready      bool
-	counters   Counters
-	output     Output
-	// err is the first storage failure. It is permanent, and suppresses all further output.
-	err error
+	hostState      HostState
+	now            time.Duration
+	nextTick       time.Duration
+	lastStatusTime time.Duration
+	// isExecutionDeferred is set if the last Advance returned before it executed a commit.
+	isExecutionDeferred bool
+	counters            Counters
+	output              Output
 }
 
 // Open loads the replica's last snapshot and blocks from store. Advance replays the blocks.
 func Open(config Config, store kv.Store, now time.Duration) (*Replica, error) {
-	store = &failStopStore{Store: ledger.ProtectRecords(store)}
-	state, err := config.Ledger.Open(config.Cluster, config.Committee, store)
-	if err != nil {
+	r := &Replica{config: config, self: config.Consensus.Self, store: &failStopStore{Store: ledger.ProtectRecords(store)}, now: now, nextTick: now}
+	if err := r.openComponents(); err != nil {
 		return nil, err
 	}
-	r := &Replica{
-		config: config, self: config.Consensus.Self, store: store, ledger: state,
-		now: now, nextTick: now,
-	}
-	r.archiveFetch.peer = r.self
-	r.certifier = certifier{
-		self: r.self, key: config.Key, findMembership: r.findMembership, early: make([][]*wire.CheckpointSignature, config.Consensus.ReplicaCount),
-	}
-	if err := r.loadEpochs(); err != nil {
+	if err := errors.Join(r.history.loadState(), r.extendEpochs(config.EpochCertificates)); err != nil {
 		return nil, err
 	}
-	if err := r.openOrdering(); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(r.loadHistory(), r.extendEpochs(config.EpochCertificates)); err != nil {
-		return nil, err
-	}
-	if state.IsImporting() {
+	if r.ledger.IsImporting() {
 		r.startTransfer()
 	} else {
 		r.adoptSnapshot()
-		if certified, isValid := r.verifyNote(r.getValue(keySnapshotNote)); isValid {
+		if certified, isValid := r.epochs.verifyNote(r.store.getValue(keySnapshotNote)); isValid {
 			r.certifier.adoptCertified(certified)
 		}
 	}
-	return r, r.err
+	return r, r.store.err
+}
+
+// openComponents creates the components in the order of their dependencies.
+func (r *Replica) openComponents() (err error) {
+	config, replicaCount := r.config, r.config.Consensus.ReplicaCount
+	if r.ledger, err = config.Ledger.Open(config.Cluster, config.Committee, r.store); err != nil {
+		return err
+	}
+	if r.epochs, err = openEpochStore(config, r.store, r.ledger); err != nil {
+		return err
+	}
+	if r.blocks, err = openBlockStore(r.store, r.ledger, replicaCount); err != nil {
+		return err
+	}
+	r.dag = &dag{config: config.Consensus, epochs: r.epochs, blocks: r.blocks}
+	r.peers = newPeerTable(r.now, replicaCount, r.self)
+
+	r.history = newHistory(config.ColdStartWait, r.store, r.ledger, r.epochs)
+	r.catchUp = newCatchUp(config, r.ledger, r.epochs, r.dag, r.peers)
+	r.transfer = &transfer{self: r.self, ledger: r.ledger, peers: r.peers}
+	r.backfill = &archiveBackfill{ledger: r.ledger, peers: r.peers, fetch: fetcher{peer: r.self}}
+	r.certifier = &certifier{self: r.self, key: config.Key, epochs: r.epochs, early: make([][]*wire.CheckpointSignature, replicaCount)}
+	r.snapshots = &snapshotRetention{config: config.Consensus, store: r.store, ledger: r.ledger, epochs: r.epochs, blocks: r.blocks}
+	r.server = &server{
+		self: r.self, store: r.store, ledger: r.ledger, epochs: r.epochs, blocks: r.blocks, dag: r.dag, peers: r.peers,
+		requestedChunks: make([][]*wire.SnapshotChunk, replicaCount),
+	}
+	r.mempool = &mempool{}
+	r.voting = voting.NewParticipant(voting.Config{
+		Self: r.self, Incarnation: config.Incarnation, Expiry: config.Expiry, QueueItem: r.mempool.urgent.pushItem,
+		GetSilenceDuration: func(peer int) time.Duration { return r.peers.getSilenceDuration(r.now, peer) },
+	}, r.ledger)
+	r.proposer = &proposer{config: config, self: r.self, ledger: r.ledger, epochs: r.epochs, dag: r.dag, mempool: r.mempool, voting: r.voting}
+	r.accuser = &accuser{ledger: r.ledger, accusationTimes: map[int]time.Duration{}}
+	r.recovery = &recovery{config: config, self: r.self, store: r.store, epochs: r.epochs, peers: r.peers, reports: make([]peerReport, replicaCount)}
+	return r.recovery.loadState(r.blocks.highest[r.self])
 }
 
 // Advance runs everything that has become possible and returns the resulting work. An error is
@@ -155,28 +185,33 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 	r.storeCertified()
 	r.enterGeneration()
 	r.startEpoch()
-	r.advanceTransfer()
+	if r.transfer.isRunning() {
+		r.applyTransferEffects(r.transfer.advanceState(now, r.isCaughtUp()))
+	}
 	r.advanceHistory()
 	hasMoreCommits := r.advanceConsensus()
-	if r.core == nil {
+	if !r.dag.isRunning() {
 		r.advanceRecovery()
 	}
 	r.storeCertified()
 	r.advanceHistory()
 	r.signCheckpoints()
 	r.advanceCatchUp()
-	r.advanceArchiveBackfill()
+	if r.recovery.isReady() {
+		r.sendMessages(r.backfill.advanceFetch(now))
+	}
 	if now >= r.nextTick {
 		r.nextTick = now + tickInterval
 		r.runTick()
 	}
-	if r.err != nil {
-		return Output{}, r.describeFailure()
+	if r.store.err != nil {
+		return Output{}, r.history.describeFailure()
 	}
 
 	output := r.output
 	r.output = Output{}
-	output.Deadline = min(r.nextTick, r.getOrderingDeadline(), r.getReportDeadline())
+	output.Sync = r.history.takeSyncRequest() || output.Sync
+	output.Deadline = min(r.nextTick, r.getOrderingDeadline(), r.voting.GetReportDeadline())
 	if hasMoreCommits || r.certifier.hasUnsyncedSignature() {
 		output.Deadline = now
 	}
@@ -185,58 +220,30 @@ func (r *Replica) Advance(now time.Duration) (Output, error) {
 
 func (r *Replica) runTick() {
 	r.tickOrdering()
-	r.tickHistory()
+	if r.history.advanceTick(r.now, r.maySign()) {
+		r.sendHistoryReport(Broadcast)
+	}
 	for _, signature := range r.certifier.advanceTick(r.now) {
 		r.broadcastSignature(signature)
 	}
-	r.requestSnapshotOffers()
+	r.sendMessages(r.transfer.requestOffers())
 }
 
 func (r *Replica) sendMessage(peer int, content *wire.PeerMessage) {
 	r.output.Messages = append(r.output.Messages, Message{Peer: peer, Content: content})
 }
 
-// checkStorageError records a storage failure and reports whether err is nil.
-func (r *Replica) checkStorageError(err error) bool {
-	if r.err == nil {
-		r.err = err
+func (r *Replica) sendMessages(messages []Message) {
+	r.output.Messages = append(r.output.Messages, messages...)
+}
+
+// sendResponse sends a message that peer has caused, and charges it to the budget of peer.
+func (r *Replica) sendResponse(peer int, response *wire.PeerMessage) {
+	r.output.Messages = append(r.output.Messages, r.peers.chargeResponse(r.now, peer, response))
+}
+
+func (r *Replica) countRejection(isRejected bool) {
+	if isRejected {
+		r.counters.RejectedResponses++
 	}
-	return err == nil
-}
-
-// getValue returns the row with a one-byte key, or nil if it is absent or the store has failed.
-func (r *Replica) getValue(key byte) []byte {
-	value, err := r.store.Get([]byte{key})
-	r.checkStorageError(err)
-	return value
-}
-
-func (r *Replica) putValue(key, value []byte) {
-	batch := r.store.NewBatch()
-	batch.Put(key, value)
-	r.checkStorageError(batch.Commit())
-}
-
-// isMember reports whether this replica's key is the key of its index in membership.
-func (r *Replica) isMember(membership *cluster.Membership) bool {
-	return membership.Keys[r.self].Equal(r.config.Key.Public())
-}
-
-// IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
-// remain uncertified is not ready, because its peers may be on another ledger.
-func (r *Replica) IsReady() bool {
-	return r.ready && r.GetLogProblem() == nil && !r.certificationProgress.isStalled
-}
-
-// GetLedger returns the ledger for queries, which are meaningful only while IsReady.
-func (r *Replica) GetLedger() *ledger.Ledger { return r.ledger }
-
-// GetCounters returns the event counts since Open.
-func (r *Replica) GetCounters() Counters {
-	counters := r.counters
-	if r.core != nil {
-		counters.LeaderTimeouts += r.core.GetLeaderTimeoutCount()
-		counters.SkippedSlots += r.core.GetSkippedSlotCount()
-	}
-	return counters
 }

@@ -3,86 +3,112 @@ package replica
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
-	// servedBytesPerSecond limits what one peer can make this replica read and send. A peer that
-	// needs more asks the others in rotation, and the f+1 honest holders of any block together
-	// serve more than f Byzantine authors can get certified.
-	servedBytesPerSecond, servedBurstBytes = 8 << 20, 16 << 20
-	// excludedBytesPerSecond still lets an excluded replica catch up, so that it can be reinstated.
-	excludedBytesPerSecond = 1 << 20
-	// requestsPerSecond limits the requests and reports of one peer. The surplus is dropped.
-	requestsPerSecond = 256
 	// A log request covers the records up to the next multiple of logSegmentRecords, so that the
 	// requester knows where its next request begins. A segment of decisions has about 2 MiB.
 	logSegmentRecords         = 4096
 	maxLogResponsesPerRequest = 4
 )
 
-// serveRequest answers the requests of peers that recover or catch up. It answers in every
-// stage of the replica's own recovery, so that a full restart cannot deadlock.
-func (r *Replica) serveRequest(peer int, request *wire.PeerMessage) {
-	if !r.chargeRequest(peer) {
-		return
+// server answers the requests of peers that recover or catch up. It only reads the replica's state,
+// and returns the responses, which it has charged to the requester's budget.
+type server struct {
+	self   int
+	store  *failStopStore
+	ledger *ledger.Ledger
+	epochs *epochStore
+	blocks *blockStore
+	dag    *dag
+	peers  peerTable
+
+	// requestedChunks holds each peer's responses, still without data, that wait for its budget.
+	requestedChunks [][]*wire.SnapshotChunk
+}
+
+// responseWriter collects the responses to one peer, and charges each to that peer's budget.
+type responseWriter struct {
+	peers    peerTable
+	peer     int
+	now      time.Duration
+	messages []Message
+}
+
+func (w *responseWriter) addResponse(response *wire.PeerMessage) {
+	w.messages = append(w.messages, w.peers.chargeResponse(w.now, w.peer, response))
+}
+
+func (w *responseWriter) hasBudget() bool { return w.peers.hasBudget(w.now, w.peer) }
+
+// serveRequest answers in every stage of the replica's own recovery, so that a full restart cannot
+// deadlock. snapshotNote is the note of the newest certified snapshot, or nil.
+func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage, snapshotNote []byte) []Message {
+	if !s.peers.chargeRequest(now, peer) {
+		return nil
 	}
+	w := &responseWriter{peers: s.peers, peer: peer, now: now}
 	switch content := request.GetKind().(type) {
 	case *wire.PeerMessage_RecoveryRequest:
-		r.sendResponse(peer, r.buildRecoveryReport(peer, content.RecoveryRequest))
+		w.addResponse(s.buildRecoveryReport(peer, content.RecoveryRequest))
 	case *wire.PeerMessage_SyncRequest:
-		r.serveSync(peer, content.SyncRequest)
+		s.serveSync(w, content.SyncRequest)
 	case *wire.PeerMessage_SnapshotOfferRequest:
-		if r.certifier.snapshot.Note != nil && r.hasBudget(peer) {
-			offer := &wire.SnapshotOffer{Checkpoint: r.certifier.snapshot.Note, EpochCertificates: r.GetEpochCertificates()}
-			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
+		if snapshotNote != nil && w.hasBudget() {
+			offer := &wire.SnapshotOffer{Checkpoint: snapshotNote, EpochCertificates: s.epochs.getChain().EncodedCertificates}
+			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
-		if state, requested := &r.peers[peer], content.SnapshotChunkRequest; len(state.requestedChunks) < maxRequestedChunks {
-			state.requestedChunks = append(state.requestedChunks, &wire.SnapshotChunk{CommitIndex: requested.GetCommitIndex(), Offset: requested.GetOffset()})
+		if requested := content.SnapshotChunkRequest; len(s.requestedChunks[peer]) < maxRequestedChunks {
+			s.requestedChunks[peer] = append(s.requestedChunks[peer], &wire.SnapshotChunk{CommitIndex: requested.GetCommitIndex(), Offset: requested.GetOffset()})
 		}
-		r.serveSnapshotChunks(peer)
+		return s.serveSnapshotChunks(now, peer)
 	case *wire.PeerMessage_LogRequest:
-		r.serveLog(peer, content.LogRequest)
+		s.serveLog(w, content.LogRequest)
 	case *wire.PeerMessage_ArchiveRequest:
-		if !r.hasBudget(peer) {
-			return
+		if !w.hasBudget() {
+			return nil
 		}
-		if response, err := r.ledger.ServeArchive(content.ArchiveRequest); r.checkStorageError(err) && response != nil {
-			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
+		if response, err := s.ledger.ServeArchive(content.ArchiveRequest); s.store.checkError(err) && response != nil {
+			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveResponse{ArchiveResponse: response}})
 		}
 	}
+	return w.messages
 }
 
 // serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
 // requester to the next peer without a timeout. Requests over the budget wait for a later tick,
 // because the requester may need the whole snapshot from one peer.
-func (r *Replica) serveSnapshotChunks(peer int) {
-	for state := &r.peers[peer]; len(state.requestedChunks) > 0 && r.hasBudget(peer); state.requestedChunks = state.requestedChunks[1:] {
-		chunk := state.requestedChunks[0]
+func (s *server) serveSnapshotChunks(now time.Duration, peer int) []Message {
+	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+	for ; len(s.requestedChunks[peer]) > 0 && w.hasBudget(); s.requestedChunks[peer] = s.requestedChunks[peer][1:] {
+		chunk := s.requestedChunks[peer][0]
 		var err error
-		if chunk.Data, err = r.ledger.ReadSnapshot(chunk.CommitIndex, chunk.Offset); r.checkStorageError(err) {
-			r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
+		if chunk.Data, err = s.ledger.ReadSnapshot(chunk.CommitIndex, chunk.Offset); s.store.checkError(err) {
+			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: chunk}})
 		}
 	}
+	return w.messages
 }
 
 // serveLog answers with an empty range if it lacks the records or the budget, which moves the
 // requester to the next peer.
-func (r *Replica) serveLog(peer int, request *wire.LogRequest) {
+func (s *server) serveLog(w *responseWriter, request *wire.LogRequest) {
 	first, treeSize := request.GetFirstIndex(), request.GetTreeSize()
 	sendRange := func(logRange *wire.LogRange) {
 		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
-		r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
+		w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	if first >= treeSize || treeSize > r.ledger.GetLogSize() || !r.hasBudget(peer) {
+	if first >= treeSize || treeSize > s.ledger.GetLogSize() || !w.hasBudget() {
 		sendRange(nil)
 		return
 	}
 	end := min(treeSize, computeSegmentEnd(first))
 	for responseCount := 0; first < end && responseCount < maxLogResponsesPerRequest; responseCount++ {
-		logRange, err := r.ledger.ReadRange(first, end-first, treeSize)
-		if !r.checkStorageError(err) {
+		logRange, err := s.ledger.ReadRange(first, end-first, treeSize)
+		if !s.store.checkError(err) {
 			return
 		}
 		first += uint64(len(logRange.Records))
@@ -94,23 +120,15 @@ func computeSegmentEnd(recordIndex uint64) uint64 {
 	return (recordIndex/logSegmentRecords + 1) * logSegmentRecords
 }
 
-func (r *Replica) sendResponse(peer int, response *wire.PeerMessage) {
-	r.chargeBytes(peer, response.SizeVT())
-	r.sendMessage(peer, response)
+func (s *server) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
+	report := &wire.RecoveryReport{
+		Incarnation:     request.GetIncarnation(),
+		Epoch:           s.epochs.getActiveMembership().Epoch,
+		HighestRound:    s.dag.getRound(),
+		RequesterHeader: s.blocks.highest[peer],
+	}
+	if certificate, err := s.blocks.readCertificate(getReportRound(report)); s.store.checkError(err) && certificate != nil {
+		report.Certificate = certificate.ToWire()
+	}
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}
 }
-
-// chargeRequest reports whether the peer's request rate admits one more request.
-func (r *Replica) chargeRequest(peer int) bool {
-	return r.peers[peer].requestRate.AllowN(r.getLimiterTime(), 1)
-}
-
-func (r *Replica) hasBudget(peer int) bool {
-	return r.peers[peer].budget.TokensAt(r.getLimiterTime()) > 0
-}
-
-func (r *Replica) chargeBytes(peer, byteCount int) {
-	r.peers[peer].budget.ReserveN(r.getLimiterTime(), min(byteCount, servedBurstBytes))
-}
-
-// getLimiterTime maps the host's monotonic time to the absolute time that rate.Limiter takes.
-func (r *Replica) getLimiterTime() time.Time { return time.Unix(0, int64(r.now)) }

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -16,31 +18,27 @@ const (
 
 // serveSync sends what the requester lacks in round order, each certificate before its blocks, so
 // that the requester can accept every block on arrival.
-func (r *Replica) serveSync(peer int, request *wire.SyncRequest) {
+func (s *server) serveSync(w *responseWriter, request *wire.SyncRequest) {
 	response := &wire.SyncResponse{RequestNumber: request.GetRequestNumber()}
 	if request.GetMaxBytes() > 0 {
-		response.IsTruncated = r.sendCertifiedBlocks(peer, request)
+		response.IsTruncated = s.sendCertifiedBlocks(w, request)
 		if !response.IsTruncated {
-			r.sendUncertifiedMessages(peer, request)
-			r.returnLostBlocks(peer, request)
+			s.sendUncertifiedMessages(w, request)
+			s.returnLostBlocks(w, request)
 		}
 	}
-	r.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
+	w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
 
-func (r *Replica) hasCoreOfEpoch(epoch uint32) bool {
-	return r.core != nil && epoch == r.getActiveMembership().Epoch
-}
-
-func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTruncated bool) {
+func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
 	remainingBytes := int(min(request.MaxBytes, maxSyncResponseBytes))
 	send := func(message *wire.PeerMessage) {
 		remainingBytes -= message.SizeVT()
-		r.sendResponse(peer, message)
+		w.addResponse(message)
 	}
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
-	if r.hasCoreOfEpoch(request.Epoch) {
-		lastRound = min(lastRound, r.core.GetQuorumRound()+1)
+	if s.dag.isRunningEpoch(request.Epoch) {
+		lastRound = min(lastRound, s.dag.core.GetQuorumRound()+1)
 	}
 	for index := range describedCount + maxSyncRounds {
 		round := request.FirstRound + uint64(index)
@@ -48,19 +46,19 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 			return false
 		}
 		certified, held := consensus.GetRequesterSlots(request, round)
-		if r.hasCoreOfEpoch(request.Epoch) && round > r.core.GetGarbageRound() && r.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
+		if s.dag.isRunningEpoch(request.Epoch) && round > s.dag.core.GetGarbageRound() && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
-		if !r.hasBudget(peer) {
+		if !w.hasBudget() {
 			return true
 		}
-		r.chargeBytes(peer, roundReadBytes)
-		certificate, err := r.blocks.readCertificate(epochRound{request.Epoch, round})
-		if !r.checkStorageError(err) || certificate == nil && index >= describedCount {
+		s.peers.chargeBytes(w.now, w.peer, roundReadBytes)
+		certificate, err := s.blocks.readCertificate(epochRound{request.Epoch, round})
+		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
 		isCertificateSent := false
-		for _, reference := range certificate.ListCertified(r.getActiveMembership().GetQuorum()) {
+		for _, reference := range certificate.ListCertified(s.epochs.getActiveMembership().GetQuorum()) {
 			if remainingBytes <= 0 {
 				return true
 			}
@@ -71,7 +69,7 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 			if held.Contains(reference.Author) {
 				continue
 			}
-			if encoded, err := r.blocks.getBlock(request.Epoch, reference); r.checkStorageError(err) && encoded != nil {
+			if encoded, err := s.blocks.getBlock(request.Epoch, reference); s.store.checkError(err) && encoded != nil {
 				send(wrapBlock(encoded))
 			}
 		}
@@ -81,40 +79,42 @@ func (r *Replica) sendCertifiedBlocks(peer int, request *wire.SyncRequest) (isTr
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
 // requester has no certificate. No other replica may hold them.
-func (r *Replica) sendUncertifiedMessages(peer int, request *wire.SyncRequest) {
-	if !r.hasCoreOfEpoch(request.Epoch) {
+func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest) {
+	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
-	for _, own := range r.core.ListOwnBlocks() {
+	for _, own := range s.dag.core.ListOwnBlocks() {
 		_, held := consensus.GetRequesterSlots(request, own.Round)
-		if own.Round <= request.LastRound && !(held | r.core.GetAcceptedAuthors(own.Round)).Contains(r.self) && r.hasBudget(peer) {
-			r.sendResponse(peer, wrapBlock(own.Encoded))
+		if own.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.hasBudget() {
+			w.addResponse(wrapBlock(own.Encoded))
 		}
 	}
-	for _, own := range r.core.ListOwnAcknowledgements() {
+	for _, own := range s.dag.core.ListOwnAcknowledgements() {
 		if certified, _ := consensus.GetRequesterSlots(request, own.Round); own.Round <= request.LastRound && own.Authors&^certified != 0 {
-			r.sendResponse(peer, wrapAcknowledgement(own))
+			w.addResponse(wrapAcknowledgement(own))
 		}
 	}
 }
 
 // returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
 // block in their rounds, so after a restore of more than f disks those rounds could not complete.
-func (r *Replica) returnLostBlocks(peer int, request *wire.SyncRequest) {
-	if !r.hasCoreOfEpoch(request.Epoch) {
+func (s *server) returnLostBlocks(w *responseWriter, request *wire.SyncRequest) {
+	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
-	for _, lost := range r.core.ListHeldBlocks(peer) {
+	for _, lost := range s.dag.core.ListHeldBlocks(w.peer) {
 		_, held := consensus.GetRequesterSlots(request, lost.Round)
-		if lost.Round <= request.LastRound && !(held | r.core.GetAcceptedAuthors(lost.Round)).Contains(peer) && r.hasBudget(peer) {
-			r.sendResponse(peer, wrapBlock(lost.Encoded))
+		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.peer) && w.hasBudget() {
+			w.addResponse(wrapBlock(lost.Encoded))
 		}
 	}
 }
 
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
-func (r *Replica) repeatUncertifiedMessages(peer int) {
-	r.sendUncertifiedMessages(peer, &wire.SyncRequest{Epoch: r.getActiveMembership().Epoch, LastRound: ^uint64(0)})
+func (s *server) repeatUncertifiedMessages(now time.Duration, peer int) []Message {
+	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.getActiveMembership().Epoch, LastRound: ^uint64(0)})
+	return w.messages
 }
 
 func wrapAcknowledgement(acknowledgement *block.Acknowledgement) *wire.PeerMessage {

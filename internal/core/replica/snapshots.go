@@ -2,7 +2,8 @@ package replica
 
 import (
 	"github.com/lorvane/quorate/internal/core/consensus"
-	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
 // retainedSnapshotCount sets how far a peer may lag and still catch up from blocks.
@@ -14,46 +15,54 @@ type retainedSnapshot struct {
 	firstRound  epochRound
 }
 
-// saveSnapshot stores the ledger's state. position is nil at the end of an epoch.
-func (r *Replica) saveSnapshot(position *wire.ConsensusPosition) {
-	if _, err := r.ledger.SaveSnapshot(position); r.checkStorageError(err) {
-		r.adoptSnapshot()
-		r.pruneHistory()
-	}
+// snapshotRetention tracks the stored snapshots, and prunes the old ones with their blocks.
+type snapshotRetention struct {
+	config consensus.Config
+	store  *failStopStore
+	ledger *ledger.Ledger
+	epochs *epochStore
+	blocks *blockStore
+
+	retained []retainedSnapshot
 }
 
-// adoptSnapshot registers the snapshot that the ledger has just saved, loaded or installed.
-func (r *Replica) adoptSnapshot() {
-	info, position := r.ledger.GetSnapshotInfo(), r.ledger.GetPosition()
-	firstRound := consensus.ComputeGarbageRound(r.config.Consensus, position) + 1
-	r.snapshots = append(r.snapshots, retainedSnapshot{info.CommitIndex, epochRound{r.ledger.GetMembership().Epoch, firstRound}})
+// registerSnapshot retains the ledger's current snapshot, and returns the checkpoint that covers it.
+// The state before the first commit has no checkpoint.
+func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, hasCheckpoint bool) {
+	info, position := s.ledger.GetSnapshotInfo(), s.ledger.GetPosition()
+	firstRound := consensus.ComputeGarbageRound(s.config, position) + 1
+	s.retained = append(s.retained, retainedSnapshot{info.CommitIndex, epochRound{s.ledger.GetMembership().Epoch, firstRound}})
 	if info.CommitIndex == 0 {
-		return
+		return covering, false
 	}
-	covering := r.buildCheckpoint()
+	covering = s.epochs.buildCheckpoint()
 	covering.StateDigest, covering.StateLength = info.Digest, info.Length
 	if position == nil {
 		// The last commit of an epoch is signed with the keys of that epoch.
 		covering.Epoch--
 	}
-	r.addCheckpoint(covering)
+	return covering, true
 }
 
-// pruneHistory deletes old snapshots and blocks, but never the newest certified snapshot or the
+// pruneSnapshots deletes old snapshots and blocks, but never the newest certified snapshot or the
 // blocks after it: they are what a peer without state starts from.
-func (r *Replica) pruneHistory() {
+func (s *snapshotRetention) pruneSnapshots(certifiedCommitIndex uint64) {
 	dropCount := 0
-	for len(r.snapshots)-dropCount > retainedSnapshotCount && r.snapshots[dropCount+1].commitIndex <= r.certifier.snapshot.CommitIndex {
+	for len(s.retained)-dropCount > retainedSnapshotCount && s.retained[dropCount+1].commitIndex <= certifiedCommitIndex {
 		dropCount++
 	}
 	if dropCount > 0 {
-		r.snapshots = r.snapshots[dropCount:]
-		r.pruneBefore(r.snapshots[0])
+		s.dropOldest(dropCount)
 	}
 }
 
-func (r *Replica) pruneBefore(oldest retainedSnapshot) {
-	r.checkStorageError(r.ledger.PruneSnapshots(oldest.commitIndex))
-	r.checkStorageError(r.blocks.pruneRounds(oldest.firstRound))
-	r.checkStorageError(r.ledger.PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
+// pruneReplacedSnapshots follows a state transfer, after which no replay can start from an earlier snapshot.
+func (s *snapshotRetention) pruneReplacedSnapshots() { s.dropOldest(len(s.retained) - 1) }
+
+func (s *snapshotRetention) dropOldest(dropCount int) {
+	s.retained = s.retained[dropCount:]
+	oldest := s.retained[0]
+	s.store.checkError(s.ledger.PruneSnapshots(oldest.commitIndex))
+	s.store.checkError(s.blocks.pruneRounds(oldest.firstRound))
+	s.store.checkError(s.ledger.PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
 }

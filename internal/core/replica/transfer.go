@@ -27,7 +27,10 @@ const (
 type transferState int
 
 const (
-	transferAwaitingOffer transferState = iota
+	// transferIdle holds while the replica follows its peers by blocks.
+	transferIdle transferState = iota
+	// transferAwaitingOffer lasts until the first turn, which needs the offer of a certified snapshot.
+	transferAwaitingOffer
 	transferFetchingSnapshot
 	transferFetchingRecords
 )
@@ -44,6 +47,13 @@ const (
 // in length whenever more than f peers, and hence an honest one, have been too slow. They therefore
 // adapt to a slow link, and f peers cannot inflate them.
 type transfer struct {
+	self   int
+	ledger *ledger.Ledger
+	peers  peerTable
+	// hasUnextendableLog is set once the log has turned out to be no prefix of the target's. No further
+	// transfer starts in the same log generation.
+	hasUnextendableLog bool
+
 	state      transferState
 	faultLimit int
 	// offered is the newest certified snapshot that a peer has offered. It becomes the target at the
@@ -80,6 +90,8 @@ type transferEffects struct {
 	records *merklelog.Range
 	// isRejected means that the response has failed verification.
 	isRejected bool
+	// isComplete means that the log has reached the target, whose snapshot can now be installed.
+	isComplete bool
 }
 
 // startTurn follows the selection of fetch.peer.

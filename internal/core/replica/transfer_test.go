@@ -39,7 +39,7 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	require.NoError(t, r.ledger.ImportRecords(records[:initialCount]))
 
 	target := checkpoint.Checkpoint{Size: recordCount, Root: source.ledger.GetLogRoot(), CommitIndex: 1, StateLength: 1}
-	r.transfer = &transfer{target: Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
+	r.transfer = &transfer{ledger: r.ledger, target: Certified{Checkpoint: target}, state: transferFetchingRecords, fetch: fetcher{peer: faultyPeer}}
 	r.applyTransferEffects(r.transfer.startTurn(0, initialCount))
 	servedCount := 0
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {

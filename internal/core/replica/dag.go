@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+type dagState int
+
+const (
+	// dagStopped holds while records are imported, and from the end of an epoch or a log generation
+	// until the next DAG may start.
+	dagStopped dagState = iota
+	dagRunning
+)
+
+// dag owns the consensus core, which each epoch, log generation and state transfer replaces.
+type dag struct {
+	config consensus.Config
+	epochs *epochStore
+	blocks *blockStore
+
+	state dagState
+	// core is valid only in dagRunning.
+	core *consensus.Core
+	// These count the events of the cores that have been discarded.
+	pastLeaderTimeouts, pastSkippedSlots uint64
+}
+
+func (d *dag) isRunning() bool { return d.state == dagRunning }
+
+// startCore starts the DAG of the active epoch after position, with the stored blocks.
+func (d *dag) startCore(now time.Duration, position *wire.ConsensusPosition) error {
+	membership := d.epochs.getActiveMembership()
+	d.state, d.core = dagRunning, consensus.New(now, d.config, membership, position)
+	first := epochRound{membership.Epoch, d.core.GetGarbageRound() + 1}
+	return d.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
+		d.core.RestoreRound(now, certificate, blocks)
+	})
+}
+
+func (d *dag) stopCore() {
+	d.pastLeaderTimeouts, d.pastSkippedSlots = d.countEvents()
+	d.state, d.core = dagStopped, nil
+}
+
+// countEvents sums the events of all cores since Open.
+func (d *dag) countEvents() (leaderTimeouts, skippedSlots uint64) {
+	if !d.isRunning() {
+		return d.pastLeaderTimeouts, d.pastSkippedSlots
+	}
+	return d.pastLeaderTimeouts + d.core.GetLeaderTimeoutCount(), d.pastSkippedSlots + d.core.GetSkippedSlotCount()
+}
+
+// getQuorumRound returns the core's quorum round, or 0 in dagStopped.
+func (d *dag) getQuorumRound() uint64 {
+	if !d.isRunning() {
+		return 0
+	}
+	return d.core.GetQuorumRound()
+}
+
+// getRound returns the highest round that the replica has completed in its current epoch. Recovery
+// relies on it being at least the round before the last own block, also while there is no DAG.
+func (d *dag) getRound() (round uint64) {
+	if own := getHeaderRound(d.blocks.highest[d.config.Self]); own.epoch == d.epochs.getActiveMembership().Epoch && own.round > 0 {
+		round = own.round - 1
+	}
+	return max(round, d.getQuorumRound())
+}
+
+func (d *dag) isRunningEpoch(epoch uint32) bool {
+	return d.isRunning() && epoch == d.epochs.getActiveMembership().Epoch
+}
+
+// isOverdue reports whether an event that occurs in every round has not recurred since lastTime,
+// although even an idle committee would have completed a round. Commits are no such event, because
+// Byzantine leaders can defer them by several rounds.
+func (d *dag) isOverdue(now, lastTime time.Duration) bool {
+	return now-lastTime > d.config.HeartbeatInterval+time.Second
+}
+
+func (d *dag) isStalled(now time.Duration) bool { return d.isOverdue(now, d.core.GetQuorumTime()) }
