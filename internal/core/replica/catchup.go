@@ -41,7 +41,7 @@ const (
 	// catchUpStalled asks every peer once a tick, because a round that does not complete may have
 	// lost messages.
 	catchUpStalled
-	// catchUpLagging asks the peers that are ahead in rotation, one at a time, so that a slow link
+	// catchUpLagging asks the peers that are ahead in turn, one at a time, so that a slow link
 	// carries each round once.
 	catchUpLagging
 )
@@ -73,6 +73,8 @@ type syncChannel struct {
 	maxBytes     uint64
 	// hasMore is set by a truncated response that has extended the DAG.
 	hasMore bool
+	// usedTime is by how much the peer's turns have taken longer than those of the last selected peer.
+	usedTime time.Duration
 	// queueingDelay is by how much the response at responseTime was slower than minRoundTrip.
 	minRoundTrip, queueingDelay, responseTime time.Duration
 }
@@ -243,15 +245,37 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 		c.channels[peer].hasMore = false
 	}
 	local := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetQuorumRound()}
+	peer, found := c.selectPeer(now, func(peer int) bool {
+		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
+		status := c.peers.getStatus(now, peer)
+		return status != nil && (local.isBefore(getStatusRound(status)) || !isLogCurrent)
+	})
+	if !found {
+		return nil
+	}
+	c.deadline = now + syncTimeout
+	return []Message{c.requestSync(now, peer, math.MaxUint64)}
+}
+
+// selectPeer ends the turn of the last peer, and returns the candidate whose turns have taken the least
+// time. Every peer thus gets an equal share of the time and not of the requests, so that Byzantine peers
+// that answer late cannot hold the download below the rate at which they add blocks.
+func (c *catchUp) selectPeer(now time.Duration, isCandidate func(peer int) bool) (selected int, found bool) {
+	last := &c.channels[c.lastPeer]
+	last.usedTime = min(max(now-last.requestTime, consensus.SyncDelay), syncTimeout)
 	for offset := range c.channels {
 		peer := (c.lastPeer + 1 + offset) % len(c.channels)
-		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
-		if status := c.peers.getStatus(now, peer); status != nil && (local.isBefore(getStatusRound(status)) || !isLogCurrent) && !c.channels[peer].isOutstanding {
-			c.deadline = now + syncTimeout
-			return []Message{c.requestSync(now, peer, math.MaxUint64)}
+		if channel := &c.channels[peer]; !channel.isOutstanding && isCandidate(peer) && (!found || channel.usedTime < c.channels[selected].usedTime) {
+			selected, found = peer, true
 		}
 	}
-	return nil
+	if found {
+		leastTime := c.channels[selected].usedTime
+		for peer := range c.channels {
+			c.channels[peer].usedTime = max(0, c.channels[peer].usedTime-leastTime)
+		}
+	}
+	return selected, found
 }
 
 func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {

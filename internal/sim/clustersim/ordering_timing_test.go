@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -109,4 +110,33 @@ func TestCrashedLeadersCostNoTimeoutOnceDisconnected(t *testing.T) {
 		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
 	})
 	require.Less(t, result.MaxPause, briefPauseLimit)
+}
+
+// The Byzantine replicas spend their budget on blocks that only five honest replicas see. The dissenters
+// pause once, and so fetch from one peer at a time. Each Byzantine peer answers just in time, with nothing.
+func TestSlowEmptyResponsesDoNotKeepDissentersBehind(t *testing.T) {
+	t.Parallel()
+	plan := buildPlan(0, buildProfile(dissenters, claim.Approve, 0),
+		attackRule{Action: actionLoad, blockEdit: blockEdit{PaddingBytes: 160 << 10}},
+		attackRule{Action: actionDrop, Receivers: dissenters, Kinds: ^(getKind("status") | getKind("sync_response"))},
+		attackRule{Action: actionDelay, Receivers: dissenters, Kinds: getKind("sync_response"), Delay: 480 * time.Millisecond},
+	)
+	var catchUpTime time.Duration
+	result, err := runTimed(buildTestOptions(t), plan.MaxNetworkDelay, firstFour, func(r *timedRun) {
+		startAttack(newCoalition(r), plan.Rules)
+		r.runFor(time.Second / 2)
+		r.pauseReplicas(dissenters, 3*time.Second)
+		r.runFor(3*time.Second + pollInterval)
+		r.submitClaim(func(index int) ballotReplies { return plan.getReplies(0, index) })
+		startTime := r.now
+		r.runUntil(func() bool {
+			return len(r.listMachines(func(m *machine) bool { return m.process.GetRound()+4 < r.machines[5].process.GetRound() })) == 0
+		}, pollInterval, 30*time.Second)
+		catchUpTime = r.now - startTime
+	})
+	require.NoError(t, err)
+	t.Logf("the dissenters catch up after %v, and the claim waits for %v", catchUpTime, result.MaxWait)
+	require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, result.Outcomes)
+	require.LessOrEqual(t, result.MaxWait, waitLimit)
+	require.Less(t, catchUpTime, answerWindow/2)
 }
