@@ -6,34 +6,14 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// A new committee starts from this estimate, weighted as initialClaimCount claims.
-	initialBaseline   = 3 * percent
-	initialClaimCount = 1024
-
-	// historyLength is the number of latest votes from which a rate restarts after a change.
-	historyLength = 32
-	// A rate is a moving average. Its span is the claims since the latest change up to
-	// shortSpan, and then a third of them up to longSpan, which forgets a gradual ramp.
-	shortSpan = 256
-	longSpan  = 4096
-
-	// The baseline is refined at most once in refinementInterval claims, and only by
-	// refinementStep or more, so that a stable family adds no records to the log.
-	refinementInterval = 64
-	refinementStep     = 15 * percent / 10
-
-	// A member that was not scored on this many consecutive claims is left out of the baseline.
-	maxUnscoredStreak = 64
-	// Tallies close out of order, so the two versions alternate around a prompt update. A
-	// version is adopted after this many consecutive votes.
-	promptVersionStreak   = 16
-	maxPromptVersionBytes = 64
-)
+// historyLength is the number of latest votes from which a rate restarts after a change. It is the
+// width of the stored field History.
+const historyLength = 32
 
 // The causes of a recalibration.
 const (
@@ -59,18 +39,18 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 	family := s.stored.Families[familyIndex]
 	family.ClaimsSinceChange++
 	family.ClaimsSinceRecord++
-	span := min(max(family.ClaimsSinceChange/3, min(family.ClaimsSinceChange, shortSpan)), longSpan)
+	span := min(max(family.ClaimsSinceChange/s.parameters.SpanDivisor, min(family.ClaimsSinceChange, s.parameters.ShortSpan)), s.parameters.LongSpan)
 
 	var representatives replicaset.Set
 	for index := range s.families[familyIndex].All() {
 		replica := s.stored.Replicas[index]
 		if scores.firstScored.Contains(index) {
-			updateRate(replica, scores.firstDivergent.Contains(index), family.Baseline, span)
-			updatePromptVersion(replica, votes[index].PromptVersion)
+			s.updateRate(replica, scores.firstDivergent.Contains(index), family.Baseline, span)
+			s.updatePromptVersion(replica, votes[index].PromptVersion)
 		} else {
-			replica.UnscoredStreak = min(replica.UnscoredStreak+1, maxUnscoredStreak)
+			replica.UnscoredStreak = min(replica.UnscoredStreak+1, s.parameters.MaxUnscoredStreak)
 		}
-		if replica.UnscoredStreak < maxUnscoredStreak && !s.abstaining.Contains(index) {
+		if replica.UnscoredStreak < s.parameters.MaxUnscoredStreak && !s.abstaining.Contains(index) {
 			representatives = representatives.With(index)
 		}
 	}
@@ -91,13 +71,13 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 	}
 	if cause != "" {
 		s.restartRates(familyIndex)
-	} else if family.ClaimsSinceRecord%refinementInterval != 0 {
+	} else if family.ClaimsSinceRecord%s.parameters.RefinementInterval != 0 {
 		return Recalibration{}, false
 	}
 
 	previous, estimate := family.Baseline, s.computeMedian(representatives, (*wire.ReplicaCalibration).GetRate)
 	if cause == "" {
-		if max(estimate-previous, previous-estimate) < refinementStep {
+		if max(estimate-previous, previous-estimate) < s.parameters.RefinementStep {
 			return Recalibration{}, false
 		}
 		cause = CauseRefinement
@@ -109,14 +89,13 @@ func (s *State) updateBaseline(familyIndex int, votes []Observation, scores clai
 	}, true
 }
 
-// updateRate advances the moving average and both CUSUM statistics. Each CUSUM's reference
-// value lies between the baseline and the nearest rate that it must detect quickly.
-func updateRate(replica *wire.ReplicaCalibration, isDivergent bool, baseline, span int64) {
+// updateRate advances the moving average and both CUSUM statistics.
+func (s *State) updateRate(replica *wire.ReplicaCalibration, isDivergent bool, baseline, span int64) {
 	var sample int64
 	replica.ScoredCount++
 	replica.History <<= 1
 	if isDivergent {
-		sample = oneVote
+		sample = rules.OneVote
 		replica.DivergentCount++
 		replica.History |= 1
 	}
@@ -125,35 +104,25 @@ func updateRate(replica *wire.ReplicaCalibration, isDivergent bool, baseline, sp
 
 	// The sums are capped, so that a member that has differed for long does not keep voting for
 	// a change after it has stopped differing.
-	replica.IncreaseSum = min(max(replica.IncreaseSum+sample-(baseline*5/4+4*percent), 0), 2*computeIncreaseLimit(baseline))
-	replica.DecreaseSum = min(max(replica.DecreaseSum+baseline*55/100-sample, 0), 2*decreaseLimit)
+	replica.IncreaseSum = min(max(replica.IncreaseSum+sample-s.parameters.IncreaseReference.ComputeValue(baseline), 0), 2*s.parameters.IncreaseLimit.ComputeValue(baseline))
+	replica.DecreaseSum = min(max(replica.DecreaseSum+s.parameters.DecreaseReference.ComputeValue(baseline)-sample, 0), 2*s.parameters.DecreaseLimit)
 }
-
-// The limits trade detection delay against false alarms; see journal/standing.md.
-const (
-	decreaseLimit = 550 * percent
-	// Below minDecreasingBaseline a decrease is mostly chance, and is left to the refinement.
-	minDecreasingBaseline = 6 * percent
-)
-
-// computeIncreaseLimit grows with the baseline, as the variance of a sample does.
-func computeIncreaseLimit(baseline int64) int64 { return 330*percent + 30*baseline }
 
 func (s *State) detectRateChange(representatives replicaset.Set, baseline int64) (cause string) {
 	increaseCount, decreaseCount := 0, 0
 	for index := range representatives.All() {
 		replica := s.stored.Replicas[index]
-		if replica.IncreaseSum >= computeIncreaseLimit(baseline) {
+		if replica.IncreaseSum >= s.parameters.IncreaseLimit.ComputeValue(baseline) {
 			increaseCount++
 		}
-		if replica.DecreaseSum >= decreaseLimit {
+		if replica.DecreaseSum >= s.parameters.DecreaseLimit {
 			decreaseCount++
 		}
 	}
 	switch {
 	case 2*increaseCount > representatives.Count():
 		return CauseIncrease
-	case 2*decreaseCount > representatives.Count() && baseline >= minDecreasingBaseline:
+	case 2*decreaseCount > representatives.Count() && baseline >= s.parameters.MinDecreasingBaseline:
 		return CauseDecrease
 	}
 	return ""
@@ -170,7 +139,7 @@ func (s *State) restartRates(familyIndex int) {
 }
 
 func computeRecentRate(replica *wire.ReplicaCalibration) int64 {
-	return int64(bits.OnesCount32(replica.History)) * oneVote / historyLength
+	return int64(bits.OnesCount32(replica.History)) * rules.OneVote / historyLength
 }
 
 func (s *State) computeMedian(replicas replicaset.Set, getRate func(*wire.ReplicaCalibration) int64) int64 {
@@ -198,22 +167,22 @@ func (s *State) findMajorityPromptVersion(representatives replicaset.Set) string
 	return ""
 }
 
-func updatePromptVersion(replica *wire.ReplicaCalibration, signedVersion string) {
-	version := sanitizePromptVersion(signedVersion)
+func (s *State) updatePromptVersion(replica *wire.ReplicaCalibration, signedVersion string) {
+	version := s.sanitizePromptVersion(signedVersion)
 	if version != replica.LatestPromptVersion {
 		// A vote's strings may alias the block that carried it.
 		replica.LatestPromptVersion, replica.LatestPromptVersionStreak = strings.Clone(version), 0
 	}
-	replica.LatestPromptVersionStreak = min(replica.LatestPromptVersionStreak+1, promptVersionStreak)
-	if replica.LatestPromptVersionStreak == promptVersionStreak || replica.ScoredCount == 1 {
+	replica.LatestPromptVersionStreak = min(replica.LatestPromptVersionStreak+1, s.parameters.PromptVersionStreak)
+	if replica.LatestPromptVersionStreak == s.parameters.PromptVersionStreak || replica.ScoredCount == 1 {
 		replica.PromptVersion = replica.LatestPromptVersion
 	}
 }
 
 // sanitizePromptVersion bounds a string that a Byzantine replica chooses, and makes it valid
 // for JSON records.
-func sanitizePromptVersion(version string) string {
-	return strings.ToValidUTF8(version[:min(len(version), maxPromptVersionBytes)], "")
+func (s *State) sanitizePromptVersion(version string) string {
+	return strings.ToValidUTF8(version[:min(len(version), s.parameters.MaxPromptVersionBytes)], "")
 }
 
 // divideRounded rounds half away from zero. Truncation would bias a moving average.
@@ -226,4 +195,4 @@ func divideRounded(dividend, divisor int64) int64 {
 
 // convertToFraction is for records and reports only. One IEEE 754 division gives the same
 // result on every platform.
-func convertToFraction(rate int64) float64 { return float64(rate) / oneVote }
+func convertToFraction(rate int64) float64 { return float64(rate) / rules.OneVote }

@@ -1,14 +1,8 @@
 package calibration
 
-import "github.com/lorvane/quorate/internal/protocol/decision"
-
-const (
-	// driftedBaseline is the baseline from which a family counts as drifted.
-	driftedBaseline = 10 * percent
-	// codivergenceRate is twice the share of claims on which two healthy families give the same
-	// minority answer by chance.
-	codivergenceRate  = 45 * percent / 100
-	codivergenceLimit = 10 * oneVote
+import (
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
 // GetCaution returns the additional support that contested candidates need. While a family has
@@ -18,7 +12,7 @@ const (
 func (s *State) GetCaution() decision.Caution {
 	isCautious := s.stored.Codivergent
 	for _, family := range s.stored.Families {
-		isCautious = isCautious || family.Baseline >= driftedBaseline
+		isCautious = isCautious || family.Baseline >= s.parameters.DriftedBaseline
 	}
 	if !isCautious {
 		return 0
@@ -30,10 +24,11 @@ func (s *State) updateCodivergence(scores claimScores) {
 	if scores.scored == 0 {
 		return
 	}
-	sum := s.stored.CodivergenceSum - codivergenceRate
+	detector := s.parameters.CodivergenceDetector
+	sum := s.stored.CodivergenceSum - detector.ToleratedRate
 	if scores.isCodivergent {
-		sum += oneVote
+		sum += rules.OneVote
 	}
-	s.stored.CodivergenceSum = min(max(sum, 0), codivergenceLimit)
-	s.stored.Codivergent = sum >= codivergenceLimit || s.stored.Codivergent && sum > 0
+	s.stored.CodivergenceSum = min(max(sum, 0), detector.Limit)
+	s.stored.Codivergent = sum >= detector.Limit || s.stored.Codivergent && sum > detector.Release
 }

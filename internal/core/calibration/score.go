@@ -109,7 +109,7 @@ func (s *State) findBlockers(candidate *decision.Candidate, rivals replicaset.Se
 		return 0
 	}
 	var driftedMembers replicaset.Set
-	highestRate := int64(driftedBaseline)
+	highestRate := s.parameters.DriftedBaseline
 	for family, members := range s.families {
 		// The first kind is a whole family with one error.
 		if members.Count() > 1 && members&^rivals == 0 {

@@ -3,6 +3,7 @@ package calibration
 import (
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,55 +25,37 @@ type StandingChange struct {
 	Reason   string            `json:"reason"`
 }
 
-// detector is a one-sided CUSUM over a replica's scored votes. Each event adds one vote to the
-// sum and each scored vote subtracts the tolerated rate. The replica is abstaining from when any
-// sum reaches its limit until every sum is down to its release level. The sum is capped at the
-// limit, so the time to return does not depend on how long the replica misbehaved.
-type detector struct {
-	reason         string
-	limit, release int64
-}
-
 const detectorCount = 4
 
-// journal/standing.md derives these values.
-var detectors = [detectorCount]detector{
-	{ReasonDivergesOnMostClaims, 17 * (oneVote - majorityRate), 0},
-	{ReasonAboveFamilyBaseline, 20 * oneVote, 10 * oneVote},
-	{ReasonBlocksVerdicts, 20 * oneVote, 16 * oneVote},
-	{ReasonBlocksForms, 20 * oneVote, 8 * oneVote},
-}
+// detectorReasons is in the order of the stored field DetectorSums.
+var detectorReasons = [detectorCount]string{ReasonDivergesOnMostClaims, ReasonAboveFamilyBaseline, ReasonBlocksVerdicts, ReasonBlocksForms}
 
-// The rates that the detectors tolerate indefinitely.
-const (
-	majorityRate        = 2 * oneVote / 3
-	verdictBlockingRate = 125 * percent / 100
-	formBlockingRate    = 8 * percent
-	// A member may exceed twice its expected rate by outlierMargin, up to maxOutlierRate.
-	outlierMargin  = 15 * percent
-	maxOutlierRate = 55 * percent
-)
-
+// updateStanding adds one scored vote to each rules.Detector of a replica. The replica is abstaining
+// from when any sum reaches its limit until every sum is down to its release level.
 func (s *State) updateStanding(index int, vote *Observation, scores claimScores) (StandingChange, bool) {
 	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
-	toleratedRates := [detectorCount]int64{majorityRate, s.computeOutlierRate(index, vote.PromptVersion), verdictBlockingRate, formBlockingRate}
+	outlierDetector := s.parameters.OutlierDetector
+	outlierDetector.ToleratedRate = s.computeOutlierRate(index, vote.PromptVersion)
+	detectors := [detectorCount]rules.Detector{
+		s.parameters.MajorityDetector, outlierDetector, s.parameters.VerdictBlockingDetector, s.parameters.FormBlockingDetector,
+	}
 
 	replica := s.stored.Replicas[index]
-	isPersistent := addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= newestVoteCount-1
+	isPersistent := s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
 	exceededReason, isReleased := "", true
 	for position, detector := range slices.Backward(detectors[:]) {
-		sum := replica.DetectorSums[position] - toleratedRates[position]
+		sum := replica.DetectorSums[position] - detector.ToleratedRate
 		if events[position].Contains(index) {
-			sum += oneVote
+			sum += rules.OneVote
 		}
-		if isPersistent && detector.reason == ReasonDivergesOnMostClaims {
-			sum = detector.limit
+		if isPersistent && detectorReasons[position] == ReasonDivergesOnMostClaims {
+			sum = detector.Limit
 		}
-		replica.DetectorSums[position] = min(max(sum, 0), detector.limit)
-		if sum >= detector.limit {
-			exceededReason = detector.reason
+		replica.DetectorSums[position] = min(max(sum, 0), detector.Limit)
+		if sum >= detector.Limit {
+			exceededReason = detectorReasons[position]
 		}
-		isReleased = isReleased && sum <= detector.release
+		isReleased = isReleased && sum <= detector.Release
 	}
 
 	switch {
@@ -90,19 +73,17 @@ func (s *State) updateStanding(index int, vote *Observation, scores claimScores)
 	return StandingChange{}, false
 }
 
-const newestVoteCount = 20
-
 // addNewestVote maintains the scored votes that the replica cast last, and returns the number of
 // them that are divergent. Tallies close in another order than votes are cast. When a replica
 // starts to lie during a burst, its lies are scored among thousands of earlier, honest votes.
-func addNewestVote(replica *wire.ReplicaCalibration, sequence uint64, isDivergent bool) (divergentCount int) {
+func (s *State) addNewestVote(replica *wire.ReplicaCalibration, sequence uint64, isDivergent bool) (divergentCount int) {
 	entry := sequence << 1
 	if isDivergent {
 		entry |= 1
 	}
 	position, _ := slices.BinarySearch(replica.NewestVotes, entry)
 	replica.NewestVotes = slices.Insert(replica.NewestVotes, position, entry)
-	replica.NewestVotes = slices.Delete(replica.NewestVotes, 0, max(len(replica.NewestVotes)-newestVoteCount, 0))
+	replica.NewestVotes = slices.Delete(replica.NewestVotes, 0, max(len(replica.NewestVotes)-s.parameters.NewestVoteCount, 0))
 	for _, entry := range replica.NewestVotes {
 		divergentCount += int(entry & 1)
 	}
@@ -112,9 +93,9 @@ func addNewestVote(replica *wire.ReplicaCalibration, sequence uint64, isDivergen
 // computeOutlierRate returns the divergence rate above which a replica is an outlier in its
 // family. The baseline says nothing about another prompt version, as in a staged rollout.
 func (s *State) computeOutlierRate(index int, promptVersion string) int64 {
-	family := s.stored.Families[s.familyOf[index]]
-	if promptVersion != family.PromptVersion && sanitizePromptVersion(promptVersion) != family.PromptVersion {
+	family, maxOutlierRate := s.stored.Families[s.familyOf[index]], s.parameters.OutlierDetector.ToleratedRate
+	if promptVersion != family.PromptVersion && s.sanitizePromptVersion(promptVersion) != family.PromptVersion {
 		return maxOutlierRate
 	}
-	return min(2*family.Baseline*s.temperatureFactors[index]/100+outlierMargin, maxOutlierRate)
+	return min(s.parameters.OutlierFactor*family.Baseline*s.temperatureFactors[index]/100+s.parameters.OutlierMargin, maxOutlierRate)
 }

@@ -13,18 +13,13 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const formatVersion = 1
-
-// Rates and cumulative sums are in parts per million of one vote.
-const (
-	oneVote = 1_000_000
-	percent = oneVote / 100
-)
 
 // Observation holds one replica's ballots in a closed tally.
 type Observation struct {
@@ -44,6 +39,7 @@ type Changes struct {
 
 // State is the calibration of one committee. It is not safe for concurrent use.
 type State struct {
+	parameters  *rules.Calibration
 	families    decision.Families
 	familyNames []string
 	familyOf    []int
@@ -62,6 +58,7 @@ type State struct {
 // New returns the state before any vote.
 func New(membership *cluster.Membership) *State {
 	s := &State{
+		parameters:  &rules.GetDefinition(rules.InitialVersion).Calibration,
 		familyNames: membership.GetFamilyNames(),
 		familyOf:    membership.GetFamilyIndexes(),
 		faultLimit:  membership.GetFaultLimit(),
@@ -72,12 +69,12 @@ func New(membership *cluster.Membership) *State {
 	s.threshold = decision.ComputeThreshold(s.families)
 	for range s.families {
 		s.stored.Families = append(s.stored.Families, &wire.FamilyCalibration{
-			Baseline: initialBaseline, ClaimsSinceChange: initialClaimCount,
+			Baseline: s.parameters.InitialBaseline, ClaimsSinceChange: s.parameters.InitialClaimCount,
 		})
 	}
 	for replica, family := range s.familyOf {
 		s.temperatureFactors = append(s.temperatureFactors, computeTemperatureFactor(membership, s.families[family], replica))
-		s.stored.Replicas = append(s.stored.Replicas, newReplicaCalibration(initialBaseline))
+		s.stored.Replicas = append(s.stored.Replicas, newReplicaCalibration(s.parameters.InitialBaseline))
 	}
 	return s
 }
@@ -125,6 +122,9 @@ func Restore(membership *cluster.Membership, encoded []byte) (*State, error) {
 	s.stored = stored
 	return s, nil
 }
+
+// SetParameters selects the parameters for later tallies. New and Restore select those of rules.InitialVersion.
+func (s *State) SetParameters(parameters *rules.Calibration) { s.parameters = parameters }
 
 // Encode serializes the state. Equal states give equal bytes.
 func (s *State) Encode() []byte { return wire.Encode(s.stored) }

@@ -13,9 +13,12 @@ import (
 var ErrUnsupportedRules = errors.New("install a newer release of quorate and restart the node")
 
 // GetRules returns the rules that the next admission pins.
-func (l *Ledger) GetRules() *rules.Definition {
-	// The state is outside these bounds only until the end of the running commit.
-	return rules.GetDefinition(min(max(l.state.RulesVersion, rules.InitialVersion), rules.LatestVersion))
+func (l *Ledger) GetRules() *rules.Definition { return getNearestRules(l.state.RulesVersion) }
+
+// getNearestRules clamps version to the supported ones. The state is outside those bounds only until
+// the end of the running commit.
+func getNearestRules(version uint32) *rules.Definition {
+	return rules.GetDefinition(min(max(version, rules.InitialVersion), rules.LatestVersion))
 }
 
 func checkRulesVersion(version uint32) error {
@@ -74,5 +77,6 @@ func (l *Ledger) countRulesSupporters(version uint32) (count int) {
 
 func (l *Ledger) activateRules(version uint32) {
 	l.state.RulesVersion = version
+	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.appendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: version}})
 }

@@ -62,7 +62,7 @@ func (l *Ledger) restoreVotes(restored *tally) {
 		labels := l.interner.internLabels(&wire.Vote{
 			Verdict: stored.Verdict, ReasonCodes: stored.ReasonCodes, PromptVersion: stored.PromptVersion, RulesVersion: restored.RulesVersion,
 			AbstentionReason: stored.AbstentionReason, FailedRule: stored.FailedRule, FailedRuleError: stored.FailedRuleError,
-		})
+		}, getNearestRules(restored.RulesVersion).Calibration.MaxPromptVersionBytes)
 		vote := countedVote{
 			labels: labels, payoutCents: stored.PayoutCents, incarnation: stored.Incarnation, isSecond: stored.IsSecond,
 			archiveIndex: stored.ArchiveIndex, itemIndex: stored.ItemIndex, replica: uint8(stored.Replica), verdict: claim.Verdict(stored.Verdict),

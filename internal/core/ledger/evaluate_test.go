@@ -87,7 +87,7 @@ func TestStatusShowsTheNewestReport(t *testing.T) {
 	f.restartFromSnapshot()
 	status := f.GetStatus()
 	require.Equal(t, record.FaultBudget{Limit: 4, Stalled: 1, Unavailable: 1, Remaining: 2}, status.FaultBudget)
-	require.Equal(t, "v2"+strings.Repeat("0", MaxSoftwareVersionBytes-3), status.Replicas[1].Version)
+	require.Equal(t, "v2"+strings.Repeat("0", f.GetRules().Voting.MaxSoftwareVersionBytes-3), status.Replicas[1].Version)
 }
 
 func TestWeakerOutcomesExplainThemselves(t *testing.T) {

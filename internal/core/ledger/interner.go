@@ -8,12 +8,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// maxPromptVersionBytes bounds the prefix of a prompt version that reaches calibration.
-	maxPromptVersionBytes = 64
-	// maxInternedCount bounds the table of an interner; a full table is cleared.
-	maxInternedCount = 4096
-)
+// maxInternedCount bounds the table of an interner; a full table is cleared.
+const maxInternedCount = 4096
 
 // voteLabels holds the strings of a vote. It is immutable.
 type voteLabels struct {
@@ -28,17 +24,17 @@ type voteLabels struct {
 type interner struct{ labels map[string]*voteLabels }
 
 // internLabels returns the strings of vote. Those of an abstention are rare, and are not shared.
-func (i *interner) internLabels(vote *wire.Vote) *voteLabels {
-	labels := i.internAnswer(decision.ParseForm(vote).ReasonCodes, vote.PromptVersion)
+func (i *interner) internLabels(vote *wire.Vote, maxPromptVersionBytes int) *voteLabels {
+	promptVersion := vote.PromptVersion[:min(len(vote.PromptVersion), maxPromptVersionBytes)]
+	labels := i.internAnswer(decision.ParseForm(vote).ReasonCodes, promptVersion)
 	if abstention := decision.ParseAbstention(vote); abstention != nil {
 		return &voteLabels{promptVersion: labels.promptVersion, abstention: abstention}
 	}
 	return labels
 }
 
-// internAnswer returns a copy of codes, and a bounded prefix of promptVersion as valid UTF-8.
+// internAnswer returns a copy of codes, and promptVersion as valid UTF-8.
 func (i *interner) internAnswer(codes []string, promptVersion string) *voteLabels {
-	promptVersion = promptVersion[:min(len(promptVersion), maxPromptVersionBytes)]
 	key := append(append(make([]byte, 0, 256), byte(len(promptVersion))), promptVersion...)
 	for _, code := range codes {
 		key = append(append(key, code...), ',')

@@ -7,9 +7,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// MaxSoftwareVersionBytes bounds the prefix of a reported software version that the ledger keeps.
-const MaxSoftwareVersionBytes = 64
-
 // executeReport keeps the report of the author's highest round. The watermarks never decrease, and
 // cannot pass an attempt that has not been admitted yet.
 func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
@@ -22,7 +19,7 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 		author.MissedExpiryCount = 0
 	}
 	author.ReportRound, author.ReportIncarnation = delivered.Round, delivered.Incarnation
-	version := report.SoftwareVersion[:min(len(report.SoftwareVersion), MaxSoftwareVersionBytes)]
+	version := report.SoftwareVersion[:min(len(report.SoftwareVersion), e.GetRules().Voting.MaxSoftwareVersionBytes)]
 	// The copy drops unknown fields, and does not retain the block.
 	author.Report = &wire.Report{
 		WindowWatermark:      max(author.Report.GetWindowWatermark(), min(report.WindowWatermark, e.state.AdmissionCount)),

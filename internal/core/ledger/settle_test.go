@@ -90,7 +90,7 @@ func TestVoteFieldsAreBounded(t *testing.T) {
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", MaxVoteBytes)))
 	require.True(t, f.NeedsVote(subject, 0))
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v\xff", 1000)))
-	require.Equal(t, strings.Repeat("v?", maxPromptVersionBytes/2), f.talliesBySubject[subject].votes[0].labels.promptVersion)
+	require.Equal(t, strings.Repeat("v?", f.GetRules().Calibration.MaxPromptVersionBytes/2), f.talliesBySubject[subject].votes[0].labels.promptVersion)
 	f.executeRound(listRange(1, replicaCount), encodeVote(subject, approval))
 	f.verifyAudit(0)
 }

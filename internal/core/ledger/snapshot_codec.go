@@ -119,6 +119,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	}
 
 	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
+	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.openTallies.Init()
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},

@@ -49,7 +49,7 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 		return false
 	}
 	open.appendVote(countedVote{
-		labels: e.interner.internLabels(vote), payoutCents: form.PayoutCents, verdict: form.Verdict,
+		labels: e.interner.internLabels(vote, getNearestRules(open.RulesVersion).Calibration.MaxPromptVersionBytes), payoutCents: form.PayoutCents, verdict: form.Verdict,
 		archiveIndex: e.state.ArchiveSize, itemIndex: uint32(itemIndex), itemDigest: itemDigest,
 		replica: uint8(delivered.Author), incarnation: delivered.Incarnation, isSecond: isSecond,
 	}, e.membership.GetSize())

@@ -6,7 +6,7 @@
 // A new version takes effect at a certified rules record, once every replica that is not excluded
 // reports that it supports it, or the admin overrides. An attempt keeps the version of its
 // admission. The ledger's golden replay test pins the behavior of each version, including the
-// parameters that package calibration and the formats define beside their code.
+// limits that the formats define beside their code.
 //
 // Version 1 has no definition here, because no node executes it. Package verify still checks its documents.
 package rules
@@ -20,14 +20,15 @@ const (
 
 // Definition holds the replicated constants of one version. It is immutable.
 type Definition struct {
-	Version  uint32
-	Ledger   Ledger
-	Voting   Voting
-	Ordering Ordering
+	Version     uint32
+	Ledger      Ledger
+	Voting      Voting
+	Ordering    Ordering
+	Calibration Calibration
 }
 
 var definitions = [LatestVersion + 1]*Definition{
-	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2},
+	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2, Calibration: calibrationVersion2},
 }
 
 // GetDefinition returns the definition of version, or nil if this release cannot execute it.

@@ -13,6 +13,8 @@ type Voting struct {
 	// MaxAccusationBytes bounds an exclusion record. Evidence is two votes, or one vote with the facts
 	// of a claim and a policy of at most 64 KiB.
 	MaxAccusationBytes int
+	// MaxSoftwareVersionBytes bounds the prefix of a reported software version that the ledger keeps.
+	MaxSoftwareVersionBytes int
 }
 
 var votingVersion2 = Voting{
@@ -20,4 +22,5 @@ var votingVersion2 = Voting{
 	WastedMicrosecondsPerCommit: 4_000,
 	AccusationMicroseconds:      2_000,
 	MaxAccusationBytes:          128 << 10,
+	MaxSoftwareVersionBytes:     64,
 }

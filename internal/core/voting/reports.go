@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -121,7 +120,7 @@ func (p *Participant) BuildReport(areAllVotesIncluded bool) (item []byte, expiry
 		UnreachableMask: uint64(p.reported.health.unreachable), AbsentMask: uint64(p.reported.health.absent),
 		ModelUnavailable: p.reported.health.isModelUnavailable, CertificationStalled: p.reported.health.isCertificationStalled,
 		MaxRulesVersion: rules.LatestVersion,
-		SoftwareVersion: p.state.SoftwareVersion[:min(len(p.state.SoftwareVersion), ledger.MaxSoftwareVersionBytes)],
+		SoftwareVersion: p.state.SoftwareVersion[:min(len(p.state.SoftwareVersion), p.ledger.GetRules().Voting.MaxSoftwareVersionBytes)],
 	}
 	if !p.state.WallClock.IsZero() {
 		report.UnixMilliseconds = p.state.WallClock.UnixMilli()

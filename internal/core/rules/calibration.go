@@ -1,0 +1,91 @@
+package rules
+
+// OneVote is the unit of calibration: its rates and cumulative sums are in parts per million of one vote.
+const OneVote = 1_000_000
+
+const percent = OneVote / 100
+
+// Calibration holds the parameters of the family baselines, the standings and the support margin.
+// journal/standing.md derives their values.
+type Calibration struct {
+	// A new committee starts from the estimate InitialBaseline, weighted as InitialClaimCount claims.
+	InitialBaseline, InitialClaimCount int64
+	// A rate is a moving average. Its span is the number of claims since the latest change up to
+	// ShortSpan, and then that number divided by SpanDivisor up to LongSpan, which forgets a gradual ramp.
+	ShortSpan, LongSpan, SpanDivisor int64
+	// The baseline is refined at most once in RefinementInterval claims, and only by RefinementStep or
+	// more, so that a stable family adds no records to the log.
+	RefinementInterval, RefinementStep int64
+	// A member that was not scored on MaxUnscoredStreak consecutive claims is left out of the baseline.
+	MaxUnscoredStreak int64
+	// Tallies close out of order, so the two versions alternate around a prompt update. A version is
+	// adopted after PromptVersionStreak consecutive votes.
+	PromptVersionStreak int64
+	// MaxPromptVersionBytes bounds the prefix of a prompt version that reaches calibration.
+	MaxPromptVersionBytes int
+
+	// Two CUSUM statistics detect a change of a family's rate. Each reference value lies between the
+	// baseline and the nearest rate that must be detected quickly. The limits trade detection delay
+	// against false alarms, and IncreaseLimit grows with the baseline, as the variance of a sample does.
+	IncreaseReference, DecreaseReference, IncreaseLimit BaselineFunction
+	DecreaseLimit                                       int64
+	// Below MinDecreasingBaseline a decrease is mostly chance, and is left to the refinement.
+	MinDecreasingBaseline int64
+
+	// These detectors make a replica abstaining.
+	MajorityDetector, OutlierDetector, VerdictBlockingDetector, FormBlockingDetector Detector
+	// OutlierDetector tolerates OutlierFactor times a member's expected rate plus OutlierMargin, up to
+	// its ToleratedRate.
+	OutlierFactor, OutlierMargin int64
+	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
+	NewestVoteCount int
+
+	// DriftedBaseline is the baseline from which a family counts as drifted.
+	DriftedBaseline int64
+	// CodivergenceDetector detects errors that families share. It tolerates twice the share of claims on
+	// which two healthy families give the same minority answer by chance.
+	CodivergenceDetector Detector
+}
+
+// Detector holds the parameters of a one-sided CUSUM. Each event adds OneVote to the sum, and each
+// sample subtracts ToleratedRate. The alarm lasts from when the sum reaches Limit until it is down to
+// Release. The sum is capped at Limit, so the time to return does not depend on how long the cause lasted.
+type Detector struct{ ToleratedRate, Limit, Release int64 }
+
+// BaselineFunction is a linear function of a family's baseline.
+type BaselineFunction struct{ SlopePercent, Offset int64 }
+
+// ComputeValue returns SlopePercent percent of baseline, rounded down, plus Offset.
+func (f BaselineFunction) ComputeValue(baseline int64) int64 {
+	return baseline*f.SlopePercent/100 + f.Offset
+}
+
+var calibrationVersion2 = Calibration{
+	InitialBaseline:       3 * percent,
+	InitialClaimCount:     1024,
+	ShortSpan:             256,
+	LongSpan:              4096,
+	SpanDivisor:           3,
+	RefinementInterval:    64,
+	RefinementStep:        15 * percent / 10,
+	MaxUnscoredStreak:     64,
+	PromptVersionStreak:   16,
+	MaxPromptVersionBytes: 64,
+
+	IncreaseReference:     BaselineFunction{SlopePercent: 125, Offset: 4 * percent},
+	DecreaseReference:     BaselineFunction{SlopePercent: 55},
+	IncreaseLimit:         BaselineFunction{SlopePercent: 3000, Offset: 330 * percent},
+	DecreaseLimit:         550 * percent,
+	MinDecreasingBaseline: 6 * percent,
+
+	MajorityDetector:        Detector{ToleratedRate: 2 * OneVote / 3, Limit: 17 * (OneVote - 2*OneVote/3)},
+	OutlierDetector:         Detector{ToleratedRate: 55 * percent, Limit: 20 * OneVote, Release: 10 * OneVote},
+	VerdictBlockingDetector: Detector{ToleratedRate: 125 * percent / 100, Limit: 20 * OneVote, Release: 16 * OneVote},
+	FormBlockingDetector:    Detector{ToleratedRate: 8 * percent, Limit: 20 * OneVote, Release: 8 * OneVote},
+	OutlierFactor:           2,
+	OutlierMargin:           15 * percent,
+	NewestVoteCount:         20,
+
+	DriftedBaseline:      10 * percent,
+	CodivergenceDetector: Detector{ToleratedRate: 45 * percent / 100, Limit: 10 * OneVote},
+}
