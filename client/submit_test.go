@@ -111,7 +111,7 @@ func TestConflicts(t *testing.T) {
 		for _, test := range []struct {
 			subject      *claim.Claim
 			expectedCode string
-			hasStanding  bool
+			hasResult    bool
 		}{
 			{newAbortingClaim("committed", 1), CodeContentConflict, true},
 			{newAbortingClaim("committed", 2), CodeAlreadyCommitted, true},
@@ -123,8 +123,8 @@ func TestConflicts(t *testing.T) {
 		} {
 			_, err := f.newClient(clientKey, Options{}).Submit(f.ctx, test.subject)
 			conflict := requireConflict(t, test.expectedCode, err)
-			require.Equal(t, test.hasStanding, conflict.Standing != nil, test.expectedCode)
-			if test.hasStanding {
+			require.Equal(t, test.hasResult, conflict.Standing != nil, test.expectedCode)
+			if test.hasResult {
 				require.NoError(t, f.verifier.VerifyResult(conflict.Standing))
 				require.Equal(t, committed.Decision, conflict.Standing.Decision)
 			}

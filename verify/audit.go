@@ -74,7 +74,7 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	if len(inputs.Standings) != replicaCount || len(inputs.Awaited) != replicaCount {
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
-	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, Caution: decision.Caution(inputs.Caution)}
+	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, SupportMargin: decision.SupportMargin(inputs.Caution)}
 	for replica := range input.Ballots {
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}

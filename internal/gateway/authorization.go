@@ -37,7 +37,7 @@ func (r *request) requireScope(scope deployment.Scope) error {
 	return nil
 }
 
-// redactConflict removes the standing decision from a conflict unless the caller may read it. A
+// redactConflict removes the conflicting decision from a conflict unless the caller may read it. A
 // caller that can only submit could otherwise read any commit by submitting its claim ID.
 func (r *request) redactConflict(err error) error {
 	if conflict, isConflict := errors.AsType[*client.ConflictError](err); isConflict && r.requireScope(deployment.ScopeRead) != nil {

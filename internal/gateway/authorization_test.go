@@ -45,7 +45,7 @@ func TestScopesAndRevocations(t *testing.T) {
 		f.requireProblem(f.sendWithAuthorization("Bearer "+secret, http.MethodGet, "/v1/token", nil), http.StatusUnauthorized, api.CodeUnauthorized)
 	}
 
-	// A conflict shows the standing decision only to a token that may read it.
+	// A conflict shows the conflicting decision only to a token that may read it.
 	f.decideClaim(newClaim("B", 1, payNarrativePrefix+"5000"))
 	f.decideClaim(newClaim("B~1", 1, payNarrativePrefix+"5000"))
 	for name, scopes := range map[string][]deployment.Scope{"writer": {deployment.ScopeSubmit}, "reader": {deployment.ScopeSubmit, deployment.ScopeRead}} {
@@ -54,7 +54,7 @@ func TestScopesAndRevocations(t *testing.T) {
 		for _, path := range []string{"/v1/claims", "/v1/amendments"} {
 			received := f.sendWithAuthorization("Bearer "+secret, http.MethodPost, path, bytes.NewReader(newClaim("B~1", 1, "other").Encode()))
 			problem := f.requireProblem(received, http.StatusConflict, client.CodeContentConflict)
-			require.Equal(t, name == "reader", problem.Standing != nil, name)
+			require.Equal(t, name == "reader", problem.ConflictingResult != nil, name)
 		}
 	}
 

@@ -19,7 +19,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// requireConflict returns the standing result of the refusal.
+// requireConflict returns the conflicting result of the refusal.
 func (f *fixture) requireConflict(subject *claim.Claim, expectedCode string) *verify.Result {
 	f.t.Helper()
 	_, err := f.api.Submit(f.t.Context(), subject)
@@ -54,9 +54,9 @@ func TestSubmissionsAreIdempotent(t *testing.T) {
 	repeated, err := f.api.PostClaim(t.Context(), subject, 0)
 	require.NoError(t, err)
 	require.Equal(t, expected.Decision, repeated.Decision)
-	standing := f.requireConflict(newClaim("A", 1, "other"), client.CodeContentConflict)
-	require.NoError(t, f.verifier.VerifyResult(standing))
-	require.Equal(t, expected.Decision, standing.Decision)
+	conflicting := f.requireConflict(newClaim("A", 1, "other"), client.CodeContentConflict)
+	require.NoError(t, f.verifier.VerifyResult(conflicting))
+	require.Equal(t, expected.Decision, conflicting.Decision)
 }
 
 func TestAttemptsAmendmentsAndAudits(t *testing.T) {

@@ -19,12 +19,12 @@ const driftEvent = "events: [{at: 0s, set_family: {name: a, divergence: 0.25}}]"
 
 var wrongForm = claim.Form{Verdict: claim.Approve, PayoutCents: 1, ReasonCodes: []string{"PARTIAL_COVERAGE"}}
 
-func TestHealthyCommitteeStaysActiveAndIncautious(t *testing.T) {
+func TestHealthyCommitteeStaysActiveWithoutSupportMargin(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	changes := c.observeClaims(50_000)
 	require.Empty(t, changes.Standings)
 	require.Less(t, len(changes.Recalibrations), 5)
-	require.Zero(t, c.GetCaution())
+	require.Zero(t, c.GetSupportMargin())
 	require.InDelta(t, 0.03, c.getBaseline(0), 0.015)
 }
 
@@ -170,7 +170,7 @@ func TestRepeatedBlockingMakesDissentersAbstain(t *testing.T) {
 	}
 }
 
-func TestSecondBallotsAffectStandingAndCautionButNoBaseline(t *testing.T) {
+func TestSecondBallotsAffectStandingAndSupportMarginButNoBaseline(t *testing.T) {
 	c := newCommittee(t, "seed: 1")
 	liars := []int{4, 5, 7, 8}
 	c.editVotes = func(votes []calibration.Observation) {
@@ -179,7 +179,7 @@ func TestSecondBallotsAffectStandingAndCautionButNoBaseline(t *testing.T) {
 		}
 	}
 	c.observeClaims(12)
-	require.Positive(t, c.GetCaution())
+	require.Positive(t, c.GetSupportMargin())
 	c.observeClaims(500)
 	require.Equal(t, liars, c.listAbstaining())
 	require.Zero(t, c.GetReport().Replicas[4].ScoredCount)
@@ -196,17 +196,17 @@ func TestSilenceAndAbstentionAreNotScored(t *testing.T) {
 	require.Zero(t, c.GetReport().Replicas[6].ScoredCount)
 }
 
-func TestCautionFollowsDriftAndSharedErrors(t *testing.T) {
+func TestSupportMarginFollowsDriftAndSharedErrors(t *testing.T) {
 	c := newCommittee(t, "events: [{at: 0s, set_family: {name: a, divergence: 0.25}}, {at: 60s, set_family: {name: a, divergence: 0.03}}]")
 	c.observeUntil(15 * time.Second)
-	require.EqualValues(t, 2, c.GetCaution())
+	require.EqualValues(t, 2, c.GetSupportMargin())
 	c.observeClaims(20_000)
-	require.Zero(t, c.GetCaution())
+	require.Zero(t, c.GetSupportMargin())
 
 	c = newCommittee(t, "models: {shared_divergence: 0.01}")
 	c.observeClaims(5000)
 	require.Less(t, c.getBaseline(0), 0.1)
-	require.EqualValues(t, 2, c.GetCaution())
+	require.EqualValues(t, 2, c.GetSupportMargin())
 }
 
 func TestHostilePromptVersionsAreBoundedAndEncodable(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// Whatever votes calibration has seen, a commit under its standings and caution has nine
+// Whatever votes calibration has seen, a commit under its standings and support margin has nine
 // supporters, and for a semantic commit their amounts span at most 2%.
 func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 	policy := checker.GetDefaultPolicy()
@@ -26,7 +26,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 	for _, payoutCents := range []int64{98_039, 98_040, 102_000, 102_001, 105_000, 100_000} {
 		forms = append(forms, claim.Form{Verdict: claim.Approve, PayoutCents: payoutCents, ReasonCodes: []string{"COVERED_LOSS"}})
 	}
-	var abstainingCommitCount, cautiousCommitCount int
+	var abstainingCommitCount, marginCommitCount int
 	rapid.Check(t, func(t *rapid.T) {
 		c := newCommittee(t, "seed: 1")
 		rule, err := decision.NewRule(c.membership.GetFamilyIndexes())
@@ -35,7 +35,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 		phaseGenerator := rapid.SliceOfN(rapid.SampledFrom([]float64{0, 0.05, 0.3, 0.6, 1}), 13, 13)
 		for _, divergenceRates := range rapid.SliceOfN(phaseGenerator, 1, 4).Draw(t, "divergence rates of each phase") {
 			for range 200 {
-				input := decision.Input{Caution: c.GetCaution()}
+				input := decision.Input{SupportMargin: c.GetSupportMargin()}
 				var votes []calibration.Observation
 				for replica, rate := range divergenceRates {
 					ballot := decision.Ballot{Cast: true, Form: forms[len(forms)-1]}
@@ -64,10 +64,10 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 					require.LessOrEqual(t, slices.Max(amounts)-slices.Min(amounts), slices.Min(amounts)/50)
 				}
 				abstainingCommitCount += min(len(c.listAbstaining()), 1)
-				cautiousCommitCount += min(int(input.Caution), 1)
+				marginCommitCount += min(int(input.SupportMargin), 1)
 			}
 		}
 	})
 	require.Positive(t, abstainingCommitCount)
-	require.Positive(t, cautiousCommitCount)
+	require.Positive(t, marginCommitCount)
 }

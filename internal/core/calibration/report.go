@@ -32,7 +32,7 @@ type ReplicaReport struct {
 
 // GetReport returns the families in the membership's order, and the replicas by index.
 func (s *State) GetReport() Report {
-	report := Report{Cautious: s.GetCaution() > 0}
+	report := Report{Cautious: s.GetSupportMargin() > 0}
 	for index, family := range s.stored.Families {
 		versions := []string{}
 		for member := range s.families[index].All() {

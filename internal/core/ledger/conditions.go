@@ -15,8 +15,8 @@ type conditions struct {
 	// reachableMask omits the replicas that are excluded or that a quorum reports as unreachable.
 	reachableMask uint64
 	// recentMask omits only those that are excluded or have been unreachable for a whole answer window.
-	recentMask uint64
-	caution    decision.Caution
+	recentMask    uint64
+	supportMargin decision.SupportMargin
 }
 
 // watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
@@ -24,7 +24,7 @@ type conditions struct {
 type watermarks struct{ revote, window, expiry uint64 }
 
 func (l *Ledger) computeConditions() conditions {
-	current := conditions{caution: l.calibration.GetCaution()}
+	current := conditions{supportMargin: l.calibration.GetSupportMargin()}
 	for index, replica := range l.state.Replicas {
 		bit := uint64(1) << index
 		if replica.Excluded {

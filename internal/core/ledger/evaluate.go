@@ -102,7 +102,7 @@ func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.Decisio
 		AbstainingMask: l.conditions.abstainingMask,
 		ExcludedMask:   l.conditions.excludedMask,
 		Expired:        l.isExpired(open),
-		Caution:        uint64(l.conditions.caution),
+		Caution:        uint64(l.conditions.supportMargin),
 	}
 }
 
@@ -128,7 +128,7 @@ func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) 
 			ballot.SecondForm = vote.getForm()
 		}
 	}
-	return decision.Input{Ballots: l.ballots, Expired: input.Expired, Caution: decision.Caution(input.Caution)}
+	return decision.Input{Ballots: l.ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution)}
 }
 
 func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {

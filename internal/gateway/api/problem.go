@@ -51,8 +51,8 @@ type Problem struct {
 	Detail string `json:"detail"`
 	// Field is the claim field or query parameter that is invalid.
 	Field string `json:"field,omitzero"`
-	// Standing is the decision that a submission conflicts with.
-	Standing *verify.Result `json:"standing,omitzero"`
+	// ConflictingResult is the decision that a submission conflicts with.
+	ConflictingResult *verify.Result `json:"standing,omitzero"`
 	// RetryAfter is the value of the Retry-After header.
 	RetryAfter time.Duration `json:"-"`
 }
@@ -102,7 +102,7 @@ func ConvertError(err error) *Problem {
 	}
 	if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
 		problem := NewProblem(http.StatusConflict, conflict.Code, conflict.Error())
-		problem.Standing = conflict.Standing
+		problem.ConflictingResult = conflict.Standing
 		return problem
 	}
 	return NewProblem(http.StatusInternalServerError, CodeInternal, err.Error())
@@ -110,7 +110,7 @@ func ConvertError(err error) *Problem {
 
 func (p *Problem) Error() string { return fmt.Sprintf("%s (HTTP %d)", p.Detail, p.Status) }
 
-// Unwrap returns the error that the Go client returns in the same situation, or nil.
+// Unwrap returns the error that the Go client returns for the same cause, or nil.
 func (p *Problem) Unwrap() error {
 	for _, sentinel := range sentinelProblems {
 		if p.Code == sentinel.code {
@@ -121,7 +121,7 @@ func (p *Problem) Unwrap() error {
 	case p.Code == CodeInvalidClaim, p.Code == CodeInvalidResolution:
 		return &claim.FieldError{Field: p.Field, Problem: strings.TrimPrefix(p.Detail, p.Field+": ")}
 	case p.Status == http.StatusConflict:
-		return &client.ConflictError{Code: p.Code, Standing: p.Standing}
+		return &client.ConflictError{Code: p.Code, Standing: p.ConflictingResult}
 	}
 	return nil
 }

@@ -90,7 +90,7 @@ type BallotDigests struct{ First, Second [sha256.Size]byte }
 func ComputeVotesDigest(input Input, digests []BallotDigests) claim.Digest {
 	buffer := append(make([]byte, 0, 1024), "quorate votes v1\x00"...)
 	buffer = append(buffer, encodeBool(input.Expired))
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(input.Caution))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(input.SupportMargin))
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
 		castCount := encodeBool(ballot.Cast) + encodeBool(ballot.SecondCast)

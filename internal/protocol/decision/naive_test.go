@@ -83,7 +83,7 @@ func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher cl
 	for _, first := range dissents {
 		for _, second := range dissents {
 			if first.family != second.family && agree(first.form, second.form) {
-				return firstSupporterCount >= r.computeThreshold()+1+int(r.input.Caution)
+				return firstSupporterCount >= r.computeThreshold()+1+int(r.input.SupportMargin)
 			}
 		}
 	}

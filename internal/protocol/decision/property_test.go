@@ -44,7 +44,7 @@ func drawBallot(t *rapid.T, noise int) decision.Ballot {
 }
 
 func drawInput(t *rapid.T, replicaCount, maxAwaitedCount int) decision.Input {
-	input := decision.Input{Caution: decision.Caution(rapid.SampledFrom([]int{0, 0, 1, 2}).Draw(t, "caution"))}
+	input := decision.Input{SupportMargin: decision.SupportMargin(rapid.SampledFrom([]int{0, 0, 1, 2}).Draw(t, "margin"))}
 	noise := rapid.IntRange(2, 12).Draw(t, "noise")
 	for range replicaCount {
 		input.Ballots = append(input.Ballots, drawBallot(t, noise))
@@ -109,7 +109,7 @@ func TestAwaitedVotesCannotChangeACertainOutcome(t *testing.T) {
 			return
 		}
 		for _, noise := range []int{0, 8, 16} {
-			completed := decision.Input{Ballots: slices.Clone(input.Ballots), Caution: input.Caution}
+			completed := decision.Input{Ballots: slices.Clone(input.Ballots), SupportMargin: input.SupportMargin}
 			for replica, ballot := range input.Ballots {
 				if ballot.Awaited {
 					if next := &completed.Ballots[replica]; ballot.Cast {
@@ -161,13 +161,13 @@ func TestCommitAgreesWithMostHonestReplicas(t *testing.T) {
 	})
 }
 
-func TestTiersAndCautionOnlyRemoveCommits(t *testing.T) {
+func TestTiersAndSupportMarginOnlyRemoveCommits(t *testing.T) {
 	policies := []*checker.Policy{newTieredPolicy(t, 0, 1), newTieredPolicy(t, 100_500, 11), newTieredPolicy(t, 0, 13)}
 	strength := map[claim.Outcome]int{claim.VerdictCommit: 1, claim.SemanticCommit: 2}
 	rapid.Check(t, func(t *rapid.T) {
 		rule, input := newRule(t, defaultFamilies), drawInput(t, len(defaultFamilies), 0)
 		strict, _ := rule.Evaluate(input, rapid.SampledFrom(policies).Draw(t, "policy"), &testFacts)
-		input.Caution = 0
+		input.SupportMargin = 0
 		plain, _ := rule.Evaluate(input, checker.GetDefaultPolicy(), &testFacts)
 		require.LessOrEqual(t, strength[strict.Outcome], strength[plain.Outcome])
 	})

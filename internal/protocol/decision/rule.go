@@ -10,16 +10,16 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// Caution is the number of active supporters that a contested candidate needs beyond t+1.
-type Caution uint64
+// SupportMargin is the number of active supporters that a contested candidate needs beyond t+1.
+type SupportMargin uint64
 
 // Input is the state of one tally.
 type Input struct {
 	// Ballots is indexed by replica.
 	Ballots []Ballot
 	// Expired is true once a quorum of watermarks has passed the attempt.
-	Expired bool
-	Caution Caution
+	Expired       bool
+	SupportMargin SupportMargin
 }
 
 // Result is the outcome of one attempt.
@@ -123,7 +123,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 // isContested reports whether a contest prevents the commit of candidate, or would if every awaited
 // replica joined a rival answer.
 func (r *Rule) isContested(candidate *Candidate, votes tally) bool {
-	if surplus := (candidate.FirstSupporters & votes.active).Count() - r.threshold; surplus > 0 && Caution(surplus) > votes.caution {
+	if surplus := (candidate.FirstSupporters & votes.active).Count() - r.threshold; surplus > 0 && SupportMargin(surplus) > votes.supportMargin {
 		return false
 	}
 	if awaited := votes.awaited & votes.active; awaited != 0 {

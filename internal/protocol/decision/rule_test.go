@@ -71,7 +71,7 @@ func TestRuleTranscripts(t *testing.T) {
 	rule := newRule(t, defaultFamilies)
 	datadriven.RunTest(t, "testdata/rule.txt", func(t *testing.T, data *datadriven.TestData) string {
 		input := decision.Input{Ballots: parseBallots(t, data.Input), Expired: data.HasArg("expired")}
-		data.MaybeScanArgs(t, "caution", (*uint64)(&input.Caution))
+		data.MaybeScanArgs(t, "margin", (*uint64)(&input.SupportMargin))
 		policy := checker.GetDefaultPolicy()
 		var aboveCents, supporterCount int
 		if data.MaybeScanArgs(t, "tier", &aboveCents, &supporterCount) {

@@ -13,12 +13,12 @@ type tally struct {
 	// awaited can still vote; it is empty after expiry.
 	awaited replicaset.Set
 	// overdue had not voted at expiry; it is empty before expiry.
-	overdue replicaset.Set
-	caution Caution
+	overdue       replicaset.Set
+	supportMargin SupportMargin
 }
 
 func newTally(input Input) tally {
-	votes := tally{caution: input.Caution}
+	votes := tally{supportMargin: input.SupportMargin}
 	for replica := range input.Ballots {
 		ballot := &input.Ballots[replica]
 		if ballot.Standing == Active {

@@ -5,19 +5,19 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// GetCaution returns the additional support that contested candidates need. While a family has
+// GetSupportMargin returns the additional support that contested candidates need. While a family has
 // drifted, or families share errors, a wrong answer can have more than t honest and Byzantine
 // supporters. A contested candidate then needs n-1, which a rival of two replicas always denies.
 // The cost is latency, as decisions wait for more votes; see journal/decision-rule.md.
-func (s *State) GetCaution() decision.Caution {
-	isCautious := s.stored.Codivergent
+func (s *State) GetSupportMargin() decision.SupportMargin {
+	needsMargin := s.stored.Codivergent
 	for _, family := range s.stored.Families {
-		isCautious = isCautious || family.Baseline >= s.parameters.DriftedBaseline
+		needsMargin = needsMargin || family.Baseline >= s.parameters.DriftedBaseline
 	}
-	if !isCautious {
+	if !needsMargin {
 		return 0
 	}
-	return decision.Caution(max(len(s.familyOf)-s.threshold-2, 0))
+	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
 }
 
 func (s *State) updateCodivergence(scores claimScores) {
