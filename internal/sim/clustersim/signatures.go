@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -35,7 +36,7 @@ func installHashSignatures() {
 
 func computeHashSignature(publicKey, message []byte, cost time.Duration) []byte {
 	if total, isMetered := signatureCosts.Load([ed25519.PublicKeySize]byte(publicKey)); isMetered {
-		*total.(*time.Duration) += cost
+		total.(*atomic.Int64).Add(int64(cost))
 	}
 	digest := sha256.Sum256(append(append(make([]byte, 0, 512), publicKey...), message...))
 	return slices.Concat(digest[:], digest[:])
@@ -63,7 +64,7 @@ func (s *simulation) meterSignatures() (stop func()) {
 // measureSignatures returns the CPU time of the signatures that run makes and verifies. It is 0
 // unless the simulation is metered.
 func (s *simulation) measureSignatures(run func()) time.Duration {
-	previousCost := s.signatureCost
+	previousCost := s.signatureCost.Load()
 	run()
-	return s.signatureCost - previousCost
+	return time.Duration(s.signatureCost.Load() - previousCost)
 }

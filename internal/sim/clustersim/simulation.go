@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
@@ -68,8 +69,9 @@ type simulation struct {
 
 	// lastAttempt is the last attempt that a replica has given to its model.
 	lastAttempt *ledger.Attempt
-	// signatureCost is the CPU time of all signatures so far, if the simulation is metered.
-	signatureCost time.Duration
+	// signatureCost is the CPU time of all signatures so far, if the simulation is metered. The
+	// ledger verifies signatures on several goroutines.
+	signatureCost atomic.Int64
 
 	// observeFork is set by a script whose replicas may execute different logs. It replaces the
 	// checks of logs and signatures.
