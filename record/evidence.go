@@ -84,3 +84,20 @@ func DecodeEvidence(data []byte) (*Evidence, error) {
 	}
 	return &evidence, nil
 }
+
+// NewVoteEquivocation accuses the author of two different votes of one subject, ordinal and incarnation.
+func NewVoteEquivocation(first, second VoteProof) *Evidence {
+	return &Evidence{
+		Version: EvidenceVersion, Kind: EvidenceVoteEquivocation, Replica: int(first.Header.Author),
+		Votes: []VoteProof{first, second},
+	}
+}
+
+// NewFailedCheck accuses the author of a vote on facts that the policy rejects. policyDocument
+// is the result of checker.Policy.GetDocument.
+func NewFailedCheck(vote VoteProof, facts claim.Facts, policyDocument []byte) *Evidence {
+	return &Evidence{
+		Version: EvidenceVersion, Kind: EvidenceFailedCheck, Replica: int(vote.Header.Author),
+		Votes: []VoteProof{vote}, Facts: &facts, Policy: policyDocument,
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -79,4 +80,10 @@ func (b *AuditBundle) ListMissingRationales() []int {
 	}
 	slices.Sort(replicas)
 	return slices.Compact(replicas)
+}
+
+// NewAuditVote decodes the vote in proof. late must be false exactly if the ballot was cast in the
+// input of the decision.
+func NewAuditVote(proof record.VoteProof, late bool) (AuditVote, error) {
+	return evidence.NewAuditVote(proof, late)
 }

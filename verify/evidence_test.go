@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
-	"github.com/lorvane/quorate/internal/protocol/evidence"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -20,7 +19,7 @@ var (
 func (f *fixture) listValidEvidence() []*record.Evidence {
 	return []*record.Evidence{
 		f.newBlockEquivocation(earlierDraft, block.Draft{Author: 6, Round: 40, Incarnation: 7, Items: [][]byte{[]byte(otherClaimText)}}),
-		evidence.NewVoteEquivocation(f.signVote(laterDraft, newApproval(100)), f.signVote(earlierDraft, newApproval(200))),
+		record.NewVoteEquivocation(f.signVote(laterDraft, newApproval(100)), f.signVote(earlierDraft, newApproval(200))),
 		f.newFailedCheck(newApproval(432501)),
 	}
 }
@@ -53,7 +52,7 @@ func TestHonestBehaviorIsNotEvidence(t *testing.T) {
 	f := newFixture(t, 1)
 	honestVote := f.signVote(earlierDraft, newApproval(432500))
 	accuseWith := func(draft block.Draft, vote *wire.Vote) *record.Evidence {
-		return evidence.NewVoteEquivocation(honestVote, f.signVote(draft, vote))
+		return record.NewVoteEquivocation(honestVote, f.signVote(draft, vote))
 	}
 	restartedDraft := block.Draft{Author: 6, Round: 40, Incarnation: 8}
 	otherSubjectVote := newApproval(432500)
@@ -81,11 +80,11 @@ func TestHonestBehaviorIsNotEvidence(t *testing.T) {
 		{accuseWith(laterDraft, secondBallot), "different ordinals"},
 		{downgraded, "different ordinals"},
 		{accuseWith(laterDraft, otherSubjectVote), "different subjects"},
-		{evidence.NewVoteEquivocation(honestVote, f.signItem(laterDraft, relayedItem)), "item is not a vote"},
+		{record.NewVoteEquivocation(honestVote, f.signItem(laterDraft, relayedItem)), "item is not a vote"},
 		{f.newFailedCheck(newApproval(432500)), "passes the checker"},
 		{f.newFailedCheck(&wire.Vote{Subject: newApproval(0).Subject}), "is an abstention"},
-		{evidence.NewFailedCheck(honestVote, lowerFacts, policy.GetDocument()), "do not match the subject"},
-		{evidence.NewFailedCheck(honestVote, exampleFacts, []byte(`{"version":1}`)), "do not match the subject"},
+		{record.NewFailedCheck(honestVote, lowerFacts, policy.GetDocument()), "do not match the subject"},
+		{record.NewFailedCheck(honestVote, exampleFacts, []byte(`{"version":1}`)), "do not match the subject"},
 		{forger.newFailedCheck(newApproval(432501)), "no valid signature of replica 6"},
 	}
 	for _, testCase := range cases {

@@ -126,7 +126,7 @@ func (f *fixture) signVote(draft block.Draft, vote *wire.Vote) record.VoteProof 
 }
 
 func (f *fixture) newFailedCheck(vote *wire.Vote) *record.Evidence {
-	return evidence.NewFailedCheck(f.signVote(block.Draft{Author: 6, Round: 40}, vote), exampleFacts, policy.GetDocument())
+	return record.NewFailedCheck(f.signVote(block.Draft{Author: 6, Round: 40}, vote), exampleFacts, policy.GetDocument())
 }
 
 func (f *fixture) newBlockEquivocation(first, second block.Draft) *record.Evidence {

@@ -38,7 +38,7 @@ func (e *execution) executeAccusation(encoded []byte) {
 func (e *execution) excludeForFailedCheck(open *tally, delivered *block.Block, itemIndex int) {
 	if offense := (evidence.Offense{Replica: delivered.Author, Round: delivered.Round}); e.isAccountable(offense) {
 		vote := evidence.NewVoteProof(delivered.Header, delivered.Items, itemIndex)
-		e.excludeReplica(offense, evidence.NewFailedCheck(vote, open.facts, open.policy.GetDocument()))
+		e.excludeReplica(offense, record.NewFailedCheck(vote, open.facts, open.policy.GetDocument()))
 	}
 }
 
@@ -98,7 +98,7 @@ func (e *execution) assembleAccusations() error {
 		case first.Header.Incarnation != second.Incarnation:
 			e.effects.ConflictCount++
 		case e.isAccountable(evidence.Offense{Replica: second.Author, Round: min(first.Header.Round, second.Round)}):
-			accusation := evidence.NewVoteEquivocation(first, evidence.NewVoteProof(second.Header, second.Items, conflict.itemIndex))
+			accusation := record.NewVoteEquivocation(first, evidence.NewVoteProof(second.Header, second.Items, conflict.itemIndex))
 			e.effects.Accusations = append(e.effects.Accusations, accusation.Encode())
 		}
 	}

@@ -99,14 +99,14 @@ func TestFalseAccusationsExcludeNobody(t *testing.T) {
 		"misattributed":              misattributed,
 		"out of range":               outOfRange,
 		"blocks across incarnations": f.newBlockEquivocation(5, 1, 1),
-		"votes across incarnations":  evidence.NewVoteEquivocation(proveVote(0, approval), proveVote(1, denial)),
-		"passing vote":               evidence.NewFailedCheck(proveVote(0, approval), facts, f.GetPolicy().GetDocument()),
-		"other facts":                evidence.NewFailedCheck(proveVote(0, approval), otherFacts, f.GetPolicy().GetDocument()),
+		"votes across incarnations":  record.NewVoteEquivocation(proveVote(0, approval), proveVote(1, denial)),
+		"passing vote":               record.NewFailedCheck(proveVote(0, approval), facts, f.GetPolicy().GetDocument()),
+		"other facts":                record.NewFailedCheck(proveVote(0, approval), otherFacts, f.GetPolicy().GetDocument()),
 	} {
 		f.executeAccusation(evidence)
 		require.Zero(t, f.GetLogSize(), name)
 	}
-	f.executeAccusation(evidence.NewFailedCheck(proveVote(0, overpayment), facts, f.GetPolicy().GetDocument()))
+	f.executeAccusation(record.NewFailedCheck(proveVote(0, overpayment), facts, f.GetPolicy().GetDocument()))
 	f.requireExclusion(5, record.EvidenceFailedCheck)
 }
 

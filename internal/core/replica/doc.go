@@ -1,6 +1,6 @@
 // Package replica is one committee member as a deterministic state machine: consensus, ledger,
-// checkpoints and recovery over a kv.Store. It has no clock, socket or goroutine, so the
-// node process and the cluster simulation run the same code.
+// checkpoints and recovery over a kv.Store. It has no clock or socket, and no result depends on
+// goroutine scheduling, so the node process and the cluster simulation run the same code.
 //
 // The host feeds it with Receive, Submit, AddVote and SetConnected, calls Advance after any
 // input and at Output.Deadline, and carries out the Output. Only Decode is goroutine-safe; the

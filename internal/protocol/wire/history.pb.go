@@ -117,7 +117,7 @@ type HistoryState struct {
 	LogRoot     []byte `protobuf:"bytes,4,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
 	// The SHA-256 digest of each epoch record in that log, from epoch 1.
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
-	// Why the node's log keeps it from signing, and the remedy; empty if it does not.
+	// Why the node's log keeps it from signing, and the operator action; empty if it does not.
 	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -65,7 +65,7 @@ func TestEquivocationStartsAtFrom(t *testing.T) {
 	require.NoError(t, err)
 	for _, accusation := range []*record.Evidence{
 		evidence.NewBlockEquivocation(original.Header, variant.Header),
-		evidence.NewVoteEquivocation(evidence.NewVoteProof(original.Header, original.Items, 0), evidence.NewVoteProof(variant.Header, variant.Items, 0)),
+		record.NewVoteEquivocation(evidence.NewVoteProof(original.Header, original.Items, 0), evidence.NewVoteProof(variant.Header, variant.Items, 0)),
 	} {
 		_, err := verify.CheckEvidence(accusation, membership)
 		require.NoError(t, err)

@@ -51,15 +51,15 @@ func buildFalseAccusations(victim *block.Block, captured []*block.Block) []*reco
 	accusations := []*record.Evidence{
 		evidence.NewBlockEquivocation(victim.Header, victim.Header),
 		evidence.NewBlockEquivocation(victim.Header, altered),
-		evidence.NewVoteEquivocation(vote, vote),
-		evidence.NewVoteEquivocation(vote, alteredVote),
-		evidence.NewFailedCheck(vote, facts, checker.GetDefaultPolicy().GetDocument()),
+		record.NewVoteEquivocation(vote, vote),
+		record.NewVoteEquivocation(vote, alteredVote),
+		record.NewFailedCheck(vote, facts, checker.GetDefaultPolicy().GetDocument()),
 	}
 	for _, other := range captured {
 		// An honest replica never signs two blocks of one round, or two votes on one subject.
 		if other.Author == victim.Author && other.Round != victim.Round {
 			return append(accusations, evidence.NewBlockEquivocation(victim.Header, other.Header),
-				evidence.NewVoteEquivocation(vote, evidence.NewVoteProof(other.Header, other.Items, 0)))
+				record.NewVoteEquivocation(vote, evidence.NewVoteProof(other.Header, other.Items, 0)))
 		}
 	}
 	return accusations

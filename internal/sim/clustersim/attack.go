@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // An attack ends when it has signed maxForgedBytes or injected or requested maxInjectedCount messages, which
@@ -258,7 +259,7 @@ func (c *coalition) forgeFailedCheck(author int) []byte {
 	}
 	vote := buildVote(attempt, claim.Approve, initialMaxPayoutCents)
 	signed := c.signDraft(block.Draft{Round: 1, Author: author, Items: [][]byte{wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}})}})
-	accusation := evidence.NewFailedCheck(evidence.NewVoteProof(signed.Header, signed.Items, 0), attempt.Claim.GetFacts(), attempt.Policy.GetDocument())
+	accusation := record.NewFailedCheck(evidence.NewVoteProof(signed.Header, signed.Items, 0), attempt.Claim.GetFacts(), attempt.Policy.GetDocument())
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: accusation.Encode()}})
 }
 
