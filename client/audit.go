@@ -38,6 +38,9 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectAttempt(claimID, attempt), selectSuperseding(claimID))
+	if errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("%w, or has no attempt %d", err, attempt)
+	}
 	if err != nil {
 		return nil, err
 	}

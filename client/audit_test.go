@@ -38,6 +38,17 @@ func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
 	})
 }
 
+func TestAuditOfAnUnknownAttemptNamesIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		_, err := c.GetAttemptAudit(f.ctx, "A", 2)
+		require.ErrorIs(t, err, ErrNotFound)
+		require.ErrorContains(t, err, "no attempt 2")
+	})
+}
+
 func TestDroppedAuditNeedsAnHonestWitness(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)

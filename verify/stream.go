@@ -2,6 +2,7 @@ package verify
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -61,6 +62,8 @@ func ReadCheckpoints(input io.Reader) (signedNotes []string, err error) {
 	text := bufio.NewReader(decodeText(input))
 	if start, _ := text.Peek(len("quorate/")); string(start) == "quorate/" {
 		signedNote, err := io.ReadAll(io.LimitReader(text, maxNoteFileBytes))
+		// A note ends in exactly one LF, but jq -r appends another, and some shells write CRLF.
+		signedNote = append(bytes.TrimSpace(bytes.ReplaceAll(signedNote, []byte("\r\n"), []byte("\n"))), '\n')
 		if err == nil {
 			_, err = checkpoint.ParseUnverified(signedNote)
 		}

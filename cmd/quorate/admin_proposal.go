@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -37,8 +38,11 @@ func newApplyCommand() *cobra.Command {
 func newProposingSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
 	var proposalPath string
 	command := newAdminSubcommand(use, short, argumentCount, func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
-		if session.NeedsApprovals() != (proposalPath != "") {
-			return nil, fmt.Errorf("--proposal is %q; it is required if admin_threshold in cluster.json is above 1, and is not allowed otherwise", proposalPath)
+		if session.NeedsApprovals() && proposalPath == "" {
+			return nil, errors.New("--proposal is required, because admin_threshold in cluster.json is above 1")
+		}
+		if !session.NeedsApprovals() && proposalPath != "" {
+			return nil, errors.New("--proposal is not allowed, because admin_threshold in cluster.json is 1")
 		}
 		outcomes, err := operation(ctx, session, arguments)
 		if proposalPath == "" {

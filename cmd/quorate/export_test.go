@@ -68,6 +68,11 @@ func TestExportProvesItsPeriodBeforeAndAfterRetention(t *testing.T) {
 	description, err = verifyExport(period, "--extends", checkpointPath)
 	require.NoError(t, err)
 	require.Regexp(t, "from "+since+" until "+until+".*extends the checkpoint", description)
+	for _, saved := range []string{results[0].Certificate.Checkpoint + "\n", strings.ReplaceAll(results[0].Certificate.Checkpoint, "\n", "\r\n")} {
+		require.NoError(t, os.WriteFile(checkpointPath, []byte(saved), 0o600))
+		_, err = verifyExport(period, "--extends", checkpointPath)
+		require.NoError(t, err, "the line endings of a checkpoint file are not significant")
+	}
 	lines := slices.Collect(strings.Lines(period))
 	require.Contains(t, lines[2], string(results[2].Certificate.Record))
 	_, err = verifyExport(strings.Join(slices.Delete(lines, 2, 3), ""))

@@ -78,7 +78,7 @@ func TestTokensQueueResolveAndPayments(t *testing.T) {
 	require.Regexp(t, `(?s)payout +\$1,000\.00.*token +adjuster`, requireOutput("", approval+" --payout-cents 0100000"))
 	require.Empty(t, requireOutput("", "queue --json"))
 	claimPath := filepath.Join(t.TempDir(), "claim.json")
-	require.NoError(t, os.WriteFile(claimPath, []byte(strings.Replace(subject, `"A"`, `"A~fraud"`, 1)), 0o600))
+	require.NoError(t, os.WriteFile(claimPath, []byte("\ufeff"+strings.Replace(subject, `"A"`, `"A~fraud"`, 1)), 0o600))
 	requireOutput("", "resolve A~fraud --expected-sequence 2 --verdict deny --reason-codes SUSPECTED_FRAUD --claim", claimPath)
 	require.Regexp(t, `(?s)abort.*approve.*A~fraud.*owed +\$0\.00, as of sequence 3`, requireOutput("", "get A --history"))
 	require.Regexp(t, `\nA +2 .*resolution +\$1,000\.00 +\$0\.00\nA +3 .*resolution +\$0\.00 +\$1,000\.00\n$`, requireOutput("", "payments"))

@@ -50,6 +50,16 @@ func TestResultSaysWhyItIsNotPayable(t *testing.T) {
 		`denial codes +EXCLUDED_PERIL \(1\)\nfailed rule +ratio \(2\): division\\nby zero\n`, output.String())
 }
 
+func TestQueueNamesTheObstacleAndTheFailedRule(t *testing.T) {
+	var item client.QueueItem
+	item.Record.Decision = &claim.Decision{Outcome: claim.VerdictCommit, Explanation: &claim.Explanation{
+		Threshold: 9, LargestAgreement: 7, Approvals: 11, Abstentions: 2, FailedRules: []claim.RuleFailure{{Rule: "cap", Count: 2}},
+	}}
+	var output strings.Builder
+	require.NoError(t, NewQueueWriter(&output, false).WritePage([]client.QueueItem{item}))
+	require.Regexp(t, `11 approve.*; only 7 replicas agreed on the payout.*; failed rule cap\n`, output.String())
+}
+
 func TestStatusNamesEachImpairedNode(t *testing.T) {
 	var output strings.Builder
 	require.NoError(t, WriteStatus(&output, &api.StatusResponse{

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 )
 
@@ -27,6 +28,13 @@ func NewQueueWriter(output io.Writer, isJSON bool) *ListWriter[client.QueueItem]
 			detail = "predates the migration; it may be settled already"
 		} else if explanation := item.Record.Decision.Explanation; explanation != nil {
 			detail = formatTally(explanation)
+			// The tally counts verdicts, so it does not show what a verdict commit lacks.
+			if item.Record.Decision.Outcome == claim.VerdictCommit {
+				detail += "; " + describeObstacle(claim.VerdictCommit, explanation)
+			}
+			for _, failure := range explanation.FailedRules {
+				detail += "; failed rule " + escapeText(failure.Rule)
+			}
 		}
 		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", item.ClaimID, item.Sequence, formatTime(item.Record.GetTime()), item.Cause, detail)
 	}}

@@ -127,6 +127,31 @@ func TestLoadRefusesSecretsThatOthersCanRead(t *testing.T) {
 	}
 }
 
+func TestEveryFileMayStartWithAByteOrderMark(t *testing.T) {
+	directory := initCluster(t, InitOptions{Replicas: listReplicas("abcd")})
+	store, err := OpenTokenStore(GetGatewayDirectory(directory))
+	require.NoError(t, err)
+	secret, err := store.AddToken("intake", []Scope{ScopeSubmit}, false)
+	require.NoError(t, err)
+	require.NoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		return os.WriteFile(path, append([]byte("\ufeff"), content...), secretFileMode)
+	}))
+
+	_, err = LoadNode(GetNodeDirectory(directory, 0))
+	require.NoError(t, err)
+	_, err = LoadGateway(GetGatewayDirectory(directory))
+	require.NoError(t, err)
+	_, err = LoadAdmin(GetAdminDirectory(directory))
+	require.NoError(t, err)
+	_, err = store.FindToken(secret)
+	require.NoError(t, err)
+}
+
 func TestLoadNodeRefusesTheKeyOfAnotherReplica(t *testing.T) {
 	directory := initCluster(t, InitOptions{Replicas: listReplicas("abcd")})
 	require.NoError(t, os.Rename(filepath.Join(directory, "node-0/node.key"), filepath.Join(directory, "node-1/node.key")))

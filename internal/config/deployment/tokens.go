@@ -110,7 +110,7 @@ func readToken(path string) (Token, error) {
 		return Token{}, err
 	}
 	token := Token{path: path}
-	if err := json.Unmarshal(content, &token); err != nil {
+	if err := json.Unmarshal(trimByteOrderMark(content), &token); err != nil {
 		return Token{}, fmt.Errorf("token file %s: %w", path, err)
 	}
 	return token, nil
