@@ -26,8 +26,8 @@ import (
 
 var frontierClaimCount = flag.Int("frontier-claims", 0, "claims in each row of TestPrintHedgingFrontier")
 
-// voteDelay stands for the dispersal and the ordering of a vote.
-const voteDelay = 250 * time.Millisecond
+// voteDelay stands for the dispersal and the ordering of a vote. It reproduces the cost on real processes.
+const voteDelay = 110 * time.Millisecond
 
 var fourReplicas = []int{3, 6, 9, 12}
 

@@ -55,7 +55,7 @@ var hedgeSchedules = map[model.Hedging]hedgeSchedule{
 	model.HedgingOff:      {extraCallsPerBallot: 1.5},
 	model.HedgingBalanced: {steps: []hedgeStep{{1.25, 3}, {1.45, 1}, {1.45, 5}, {1.9, 0}}, extraCallsPerBallot: 1.5},
 	model.HedgingFast: {
-		steps: []hedgeStep{{0.02, 0}, {0.97, 3}, {1.04, 7}, {1.04, 4}, {1.13, 4}, {1.13, 2}, {1.13, 0}, {1.13, 0}}, extraCallsPerBallot: 3.5,
+		steps: []hedgeStep{{0.02, 0}, {0.98, 3}, {1.05, 7}, {1.05, 4}, {1.15, 4}, {1.15, 2}, {1.15, 0}, {1.15, 0}}, extraCallsPerBallot: 3.5,
 	},
 }
 
