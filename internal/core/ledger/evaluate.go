@@ -55,7 +55,8 @@ func (l *Ledger) needsLateAnswers(open *tally) bool {
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first
 // half of the answer window. Replicas that withhold their votes thus cannot delay a revote for longer.
 func (e *execution) requestRevotes(open *tally, maxSupporterCount int) {
-	expectedCount := 0
+	// Up to f supporters can still have their ballots discarded, by equivocating.
+	expectedCount := -e.membership.GetFaultLimit()
 	if open.AdmissionIndex >= e.watermarks.revote {
 		expectedCount = bits.OnesCount64(open.getMissingMask() & e.conditions.reachableMask)
 	}

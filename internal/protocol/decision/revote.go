@@ -17,7 +17,7 @@ func (r *Rule) MayNeedRevote(maxSupporterCount, expectedCount int, policy *check
 // SelectRevoters returns the replicas to ask for a second ballot: those whose first ballot is
 // outside the leading form, if that form would miss a semantic commit without them and could reach
 // one with them. No ballot of input may be awaited. expectedCount is the number of outstanding
-// first ballots on which the caller still counts.
+// first ballots on which the caller still counts, or minus the number of supporters that it may lose.
 //
 // The leading form needs more than f supporters, so that Byzantine replicas alone cannot make
 // honest ones call their models again.
