@@ -88,7 +88,7 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 		return haveSameIndexes(o.entries, prefix)
 	}
 	expectedEntries := []*entry{expected}
-	if o.Kind == kindLatest && newestResolution != nil && newestResolution.index > expected.index {
+	if o.Kind == kindLatest && newestResolution != nil && (newestCommit == nil || newestResolution.index > newestCommit.index) {
 		expectedEntries = append(expectedEntries, newestResolution)
 	}
 	if !haveSameIndexes(o.entries, expectedEntries) {

@@ -45,9 +45,13 @@ func runReplay(arguments []string) error {
 	operations := make(chan *operation)
 	w := &workload{client: &gatewayClient{urls: []string{*gateway}, token: strings.TrimSpace(string(token)),
 		httpClient: http.DefaultClient, startTime: time.Now(), operations: operations}}
+	// The limit keeps the replay itself from overloading the cluster or its models.
+	inFlight := make(chan struct{}, 400)
 	for claimID, outcome := range outcomes {
 		if outcome != semanticCommit {
 			w.requests.Go(func() {
+				inFlight <- struct{}{}
+				defer func() { <-inFlight }()
 				w.postClaim(ctx, submission{claim: claims[getOriginalID(claimID)]}, "0s")
 				fmt.Printf("%s\t%s\t%s\n", claimID, outcome, describeOutcome(w.postClaim(ctx, submission{claim: claims[claimID]}, "5m")))
 			})
