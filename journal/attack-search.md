@@ -41,19 +41,12 @@ blocks explained only part of one pause.
 | 2 | search, in 90 s | After one honest abstention, withheld votes held a certain abort for 20 s. | After the window, a tally that cannot commit is decided. |
 | 3 | reading | With four replicas not reporting, one honest call of 15 s delayed other claims to 19.5 s. | A later timely answer ends the hold, and the estimate drops outliers. |
 | 4 | search and script | The wait reached 10.4 s, partly by certificates that were withheld and then released together. | A margin of 0.7 s, and a smaller allowance for wasted checks. |
-<<<<<<< ours
 | 5 | `disrupt` on real processes | One fetch of 64 rounds in every round raised the p99 from 7.4 to 12.0 s, on an overloaded machine. | A peer is served 8 MiB a second. |
 | 6 | search | Full blocks that descended from a nonexistent parent were all accepted when it was collected, and three honest replicas had to fetch them first. Ordering paused for 2.0 s. | An author may have two full blocks unaccepted. That plan then paused for 0.5 s. |
 | 7 | search | After that fix the search reached 2.8 s, because the backlog came in small responses 50 ms apart. | A request is spaced only from outstanding ones. Two plans went from 1.6 and 0.9 s to 0.6 and 0.2 s. |
 | 8 | search | Four consecutive late leaders paused ordering for 1.5 s across sites. | A shorter leader timeout; 1.0 s. |
 | 9 | search and oracle | A Byzantine supporter made a revote unnecessary, and then equivocated. Its ballot was discarded too late for a revote, and the claim aborted. | After half the window, the revote allows for the loss of f supporters. |
 | 10 | a random restore | Replicas below an accepted loss, but on another DAG, never caught up and named the wrong remedy. | They enter the generation by state transfer. |
-=======
-@E@
-@G@
-@H@
-| 8 | a random restore | Replicas below an accepted loss, but on another DAG, never caught up and named the wrong remedy. | They enter the generation by state transfer. |
->>>>>>> theirs
 
 The oracle was wrong once. It expected a revote on a contested claim, because a dissenter had become
 abstaining by the time of the decision. It now expects none once two families have denied.
@@ -61,7 +54,6 @@ abstaining by the time of the decision. It now expects none once two families ha
 Two cases are outside the bound of 10 s. A claim that fewer than 9 honest replicas answer within the
 window, and that withheld votes could still commit, waits for its expiry at 20 s. Across sites the bound is 11.5 s.
 
-<<<<<<< ours
 After about 50 minutes of search on the new design, over several commits, these were the worst results.
 The waits exceed their bounds. A wait is the window and its margin, 9.2 s, plus the ordering of the
 claim and of the last report, and an attack slows both. A smaller margin would instead risk votes:
@@ -73,8 +65,6 @@ across sites, a starved replica can already admit a claim later than the margin 
 | Pause in ordering | 0.6 s | 1.7 s |
 | Spread of one admission among honest replicas | 0.6 s | 1.1 s |
 
-=======
->>>>>>> theirs
 ## Checks that changed
 
 A replica that had detected a disk loss used to fail the simulation if it signed a round again of
