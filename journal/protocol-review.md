@@ -17,8 +17,8 @@ That is the result of reading, and no proof.
 
 ## Left as limits
 
-- **A wait of 10.2 s.** Split slots and forged batches delay both the admission and the report that ends
-  the window. A margin of 0.5 s would meet 10 s, but the same attacks make honest replicas lag by 0.57 s, so it
+- **A wait of 10.3 s, and 12.5 s across sites.** Split slots and forged batches delay both the admission and the report that ends
+  the window. A smaller margin would shorten it, but other attacks make honest replicas lag by 0.6 to 1.1 s, so it
   would trade a late decision for lost dissent.
 - **A wait until the expiry** with eight approvals and four withheld votes. Ending it sooner would abort the
   claims of a slow honest family, which looks the same.
