@@ -234,13 +234,13 @@ func (c *committee) resolveDuplicate(s *submission) {
 
 // buildConflictError adds the decision at recordIndex, which f+1 receipts name, to a refusal.
 func (c *committee) buildConflictError(ctx context.Context, code string, recordIndex uint64) error {
-	standing, err := c.fetchRecord(ctx, recordIndex)
+	conflicting, err := c.fetchRecord(ctx, recordIndex)
 	if err != nil {
 		return err
 	}
 	conflict := &ConflictError{Code: code}
-	if standing.entry.Decision != nil {
-		conflict.Standing = standing.buildResult()
+	if conflicting.entry.Decision != nil {
+		conflict.Standing = conflicting.buildResult()
 	}
 	return conflict
 }
