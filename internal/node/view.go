@@ -72,6 +72,9 @@ func (n *node) captureView(previous *view) *view {
 
 // publishView makes current visible and reacts to what changed since the previous view.
 func (n *node) publishView(current *view) {
+	if current.ready && !n.view.Load().ready && current.admissionCount > 0 {
+		n.limiter.SuspendColdStartLimit(n.getTime())
+	}
 	previous := n.view.Swap(current)
 	n.rationales.SetLedgerState(current.rationaleState)
 	n.relay.SetExcluded(current.rationaleState.Excluded)

@@ -90,6 +90,14 @@ type Limiter struct {
 	lastUpdateTime time.Duration
 }
 
+// SuspendColdStartLimit treats the node as congested, so that its limit follows the measured vote rate
+// from minLimit. Clients resend their whole backlog after an outage, before any vote delay can show.
+func (l *Limiter) SuspendColdStartLimit(now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.congestedUntil = now + releaseTime
+}
+
 // StartCall counts a call of the model. FinishCall or AbandonCall must follow.
 func (l *Limiter) StartCall() {
 	l.mutex.Lock()

@@ -29,7 +29,8 @@ type workload struct {
 	consensusLatency time.Duration
 	replyBytes       int
 	// Votes are counted from measureFrom.
-	measureFrom time.Duration
+	measureFrom   time.Duration
+	isAfterOutage bool
 }
 
 type outcome struct {
@@ -55,6 +56,9 @@ func (w workload) simulateLoad() (result outcome) {
 		arrivals, budget          float64
 	)
 	result.admittedCounts = make([]int, w.duration/time.Second)
+	if w.isAfterOutage {
+		limiter.SuspendColdStartLimit(0)
+	}
 	for now := step; now < w.duration; now += step {
 		headroom := limiter.GetHeadroom()
 		for arrivals += w.arrivalRate(now) * step.Seconds(); arrivals >= 1; arrivals-- {
@@ -118,6 +122,23 @@ func TestAdmissionRateDoesNotOscillateInOverload(t *testing.T) {
 	}.simulateLoad()
 	require.Greater(t, result.votesPerSecond, 0.8*meanCapacity)
 	require.Less(t, slices.Max(result.admittedCounts[2:]), 5*meanCapacity/2, "admissions per second: %v", result.admittedCounts)
+}
+
+func TestBacklogAfterAnOutageIsAdmittedAtTheVoteRate(t *testing.T) {
+	simulateBacklog := func(claimCount float64, isAfterOutage bool) outcome {
+		return workload{
+			arrivalRate: func(now time.Duration) float64 {
+				if now <= time.Second {
+					return claimCount
+				}
+				return 11
+			},
+			capacity: newConstant(600), medianLatency: 2 * time.Second, duration: 40 * time.Second, isAfterOutage: isAfterOutage,
+		}.simulateLoad()
+	}
+	require.Greater(t, simulateBacklog(20_000, false).maxDelay, 10*time.Second)
+	require.Less(t, simulateBacklog(20_000, true).maxDelay, queueingAllowance)
+	require.Zero(t, simulateBacklog(2000, true).refusedCount)
 }
 
 func TestLimitFollowsAChangeOfCapacity(t *testing.T) {
