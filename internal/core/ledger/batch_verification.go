@@ -95,7 +95,7 @@ func (l *Ledger) startVerifications(blocks []*block.Block) batchVerifications {
 			}
 		}
 	}
-	if submissionCount >= minConcurrentSubmissions {
+	if submissionCount >= minConcurrentSubmissions && !l.options.IsSequential {
 		for _, verify := range verifications {
 			go verify()
 		}

@@ -27,6 +27,9 @@ type Options struct {
 	MaxOpenTallies int
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops.
 	MaxOpenClaimBytes uint64
+	// IsSequential keeps all work on the caller's goroutine, for a simulation that meters it. It affects
+	// no result, so it may differ between nodes.
+	IsSequential bool
 }
 
 // Ledger is the state machine of one committee on one node.

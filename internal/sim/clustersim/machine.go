@@ -116,7 +116,7 @@ func (s *simulation) startMachine(m *machine) {
 	var err error
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
-		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval}, EpochCertificates: m.epochCertificates,
+		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
 		ColdStartWait: s.parameters.coldStartWait,
 		// Replicas with an even index keep the default, which no simulated run reaches.
 		TransferLagRecords: uint64(m.index % 2),
