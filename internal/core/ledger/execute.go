@@ -121,9 +121,6 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		if author.Excluded {
 			break
 		}
-		if index%warmedItemCount == 0 {
-			e.warmTallies(delivered.Items[index:])
-		}
 		e.state.ReplayMicroseconds += limits.ItemMicroseconds + uint64(len(encoded))/limits.PayloadBytesPerMicrosecond
 		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
 		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}

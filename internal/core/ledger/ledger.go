@@ -90,8 +90,6 @@ type scratchState struct {
 	observations []calibration.Observation
 	voteBuffer   voteBuffer
 	entryBuffer  []byte
-	// warmedSum keeps the compiler from removing the loads of warmTallies.
-	warmedSum int64
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.
