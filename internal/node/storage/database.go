@@ -52,7 +52,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	options.Environment = options.WithDefaults()
 	database := &Database{path: path, options: options}
 	engineOptions := &pebble.Options{
-		FS:     reopeningFS{markerOrderingFS{options.FileSystem}},
+		FS:     markerOrderingFS{options.FileSystem},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
