@@ -18,8 +18,9 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 )
 
-// FormatVersion is the version of cluster.json that this package reads and writes.
-const FormatVersion = 1
+// FormatVersion is the version of cluster.json that this package writes. It also reads version 1,
+// which has no further admin keys and marks a cluster whose data may still be of format 1.
+const FormatVersion = 2
 
 // Config is the content of cluster.json.
 type Config struct {
@@ -90,8 +91,8 @@ func Parse(data []byte) (*Config, error) {
 // Validate checks everything but the policy, which the checker package parses.
 func (c *Config) Validate() error {
 	switch {
-	case c.Version != FormatVersion:
-		return fmt.Errorf("version is %d; this release reads version %d", c.Version, FormatVersion)
+	case c.Version < 1 || c.Version > FormatVersion:
+		return fmt.Errorf("version is %d; this release reads versions 1 to %d", c.Version, FormatVersion)
 	case !clusterIDPattern.MatchString(c.ID):
 		return fmt.Errorf("cluster_id %q does not match %s", c.ID, clusterIDPattern)
 	case len(c.Committees) == 0:

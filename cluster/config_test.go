@@ -18,7 +18,7 @@ func derivePublicKey(name string) ed25519.PublicKey {
 
 func newConfig() *cluster.Config {
 	return &cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: derivePublicKey("a"), Policy: []byte(`{"version":1,"max_attempts":30}`),
+		Version: 1, ID: "test", AdminKey: derivePublicKey("a"), Policy: []byte(`{"version":1,"max_attempts":30}`),
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: derivePublicKey("client")}},
 		Committees: []cluster.Committee{{Replicas: simkeys.NewCommittee("", 4).Membership.Replicas}},
 	}

@@ -31,9 +31,10 @@ func (s *clientService) observeMigratingPeer(ctx context.Context, report *wire.H
 // checkMigratingPeer stops a node that has become ready on an empty log although a peer holds data of
 // format 1, because it would decide that peer's claims again. The peer cannot prove its log before
 // its first snapshot. A migrated log is never empty, so a false report stops no log that has a record.
+// A cluster that was created with format 2 ignores the report, which only a Byzantine peer can make.
 func (s *clientService) checkMigratingPeer(current *view) error {
 	peer := s.migratingPeer.Load()
-	if peer == nil || !current.ready || current.logSize > 0 {
+	if peer == nil || s.node.config.Cluster.Version > 1 || !current.ready || current.logSize > 0 {
 		return nil
 	}
 	s.fail(fmt.Errorf(`the log is empty, but replica %d reports data of format 1; follow "Restore backups of format 1" in docs/runbooks.md, `+

@@ -77,7 +77,7 @@ func (l *Ledger) startVerifications(blocks []*block.Block) batchVerifications {
 			if author.Excluded || author.WastedMicroseconds+*added > limit {
 				break
 			}
-			if number, _, _ := protowire.ConsumeTag(encoded); number == voteFieldNumber || number == reportFieldNumber || !IsItemDecodable(encoded) {
+			if number, _, _ := protowire.ConsumeTag(encoded); number == voteFieldNumber || number == reportFieldNumber || !l.isItemDecodable(encoded) {
 				continue
 			} else if number != submissionsFieldNumber {
 				// The time that an accusation or an admin command wastes is not known in advance.

@@ -125,7 +125,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
 		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
 		item := wire.Item{Kind: reused}
-		if !IsItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
+		if !e.isItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
 			continue
 		}
 		var retained bool

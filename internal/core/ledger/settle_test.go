@@ -87,7 +87,7 @@ func TestVoteFieldsAreBounded(t *testing.T) {
 	encodeAbstention := func(promptVersion string) []byte {
 		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Subject: subject[:], PromptVersion: promptVersion, Ordinal: 1, RulesVersion: 2}}})
 	}
-	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", MaxVoteBytes)))
+	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", f.GetRules().Voting.MaxVoteBytes)))
 	require.True(t, f.NeedsVote(subject, 0))
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v\xff", 1000)))
 	require.Equal(t, strings.Repeat("v?", f.GetRules().Calibration.MaxPromptVersionBytes/2), f.talliesBySubject[subject].votes[0].labels.promptVersion)

@@ -11,9 +11,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// MaxVoteBytes bounds the item of a vote. The ledger ignores a larger one.
-const MaxVoteBytes = 4096
-
 // executeVote adds a ballot to its tally, and reports whether it did.
 func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
 	if len(vote.GetSubject()) != len(claim.Digest{}) {

@@ -97,8 +97,9 @@ func (h *history) isLogCurrent() bool {
 }
 
 // checkLog checks the commits that have been executed since its last call. recoveryReporters holds
-// the peers that have reported their highest round.
-func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set) {
+// the peers that have reported their highest round. hasHonestHolder means that more than f peers have
+// further records, so that this replica only lags and must not report a loss.
+func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set, hasHonestHolder bool) {
 	if signed, err := h.guard.checkReplay(); h.store.checkError(err) && signed != nil {
 		h.failReplay(*signed)
 	}
@@ -107,7 +108,7 @@ func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryRepo
 	}
 	logSize := h.ledger.GetLogSize()
 	hasCaughtUp := h.isLogCurrent()
-	h.logProgress.observeSize(now, logSize, !hasCaughtUp)
+	h.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
 	h.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
 	if !h.hasCompletedColdStart() {
 		h.coldStart.advanceState(now, h.epochs.getChain().GetMembership(), recoveryReporters, hasCaughtUp)

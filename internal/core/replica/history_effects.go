@@ -11,7 +11,8 @@ func (r *Replica) advanceHistory() {
 	if r.store.err != nil {
 		return
 	}
-	r.history.checkLog(r.now, r.certifier.latest.Size, r.recovery.listReportedPeers())
+	holderCount := r.peers.countStatuses(r.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > r.ledger.GetLogSize() })
+	r.history.checkLog(r.now, r.certifier.latest.Size, r.recovery.listReportedPeers(), holderCount > r.GetMembership().GetFaultLimit())
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if r.epochs.isBeforeGeneration() && !r.transfer.isRunning() {

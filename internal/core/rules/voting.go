@@ -15,6 +15,11 @@ type Voting struct {
 	MaxAccusationBytes int
 	// MaxSoftwareVersionBytes bounds the prefix of a reported software version that the ledger keeps.
 	MaxSoftwareVersionBytes int
+	// MaxVoteBytes bounds the item of a vote or a report. The ledger ignores a larger one.
+	MaxVoteBytes int
+	// A batch may have one field for each MinSubmissionBytes, which is below the size of any valid claim or
+	// resolution. BatchFieldCount further fields cover the rest of the batch, and one submission of any size.
+	MinSubmissionBytes, BatchFieldCount int
 }
 
 var votingVersion2 = Voting{
@@ -23,4 +28,7 @@ var votingVersion2 = Voting{
 	AccusationMicroseconds:      2_000,
 	MaxAccusationBytes:          128 << 10,
 	MaxSoftwareVersionBytes:     64,
+	MaxVoteBytes:                4096,
+	MinSubmissionBytes:          96,
+	BatchFieldCount:             6,
 }

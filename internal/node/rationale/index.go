@@ -42,7 +42,7 @@ func openIndex(directory string, environment storage.Environment) (*index, error
 	path := filepath.Join(directory, indexName)
 	options := storage.DatabaseOptions{
 		Environment: environment, CacheBytes: 16 << 20, MemtableBytes: 4 << 20, DisableLog: true,
-		Remedy: "delete this directory and restart the node, which then rebuilds it from the shard files",
+		RepairInstruction: "delete this directory and restart the node, which then rebuilds it from the shard files",
 	}
 	database, err := storage.OpenDatabase(path, options)
 	if errors.Is(err, storage.ErrCorrupt) {

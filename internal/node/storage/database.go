@@ -33,8 +33,8 @@ type DatabaseOptions struct {
 	// DisableLog turns off the write-ahead log, which makes Commit cheaper and Sync a memtable
 	// flush. It suits derived data that is synced rarely.
 	DisableLog bool
-	// Remedy tells the operator what to do about corruption. It is appended to such errors.
-	Remedy string
+	// RepairInstruction tells the operator what to do about corruption. It is appended to such errors.
+	RepairInstruction string
 }
 
 // Database is the Store that Pebble implements. It is safe for concurrent use.
@@ -185,10 +185,10 @@ func (d *Database) describeError(operation string, err error) error {
 }
 
 func (d *Database) describeCorruption(operation string, err error) error {
-	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.Remedy, err)
+	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.RepairInstruction, err)
 }
 
-// abortOnBlobCorruption, when deferred, names the cause and the remedy of the panic with which
+// abortOnBlobCorruption, when deferred, names the cause and the repair of the panic with which
 // Pebble 2.1 reports a blob file that it cannot open. Only reads open blob files, because none is
 // ever rewritten. It cannot return an error, because the engine has leaked an iterator.
 func (d *Database) abortOnBlobCorruption() {

@@ -90,10 +90,10 @@ func (d *Directory) openContents(environment Environment, path string, identity 
 		return fmt.Errorf("initialize data directory %s: %w", path, err)
 	}
 	d.database, err = OpenDatabase(storePath, DatabaseOptions{
-		Environment:   environment,
-		CacheBytes:    storeCacheBytes,
-		MemtableBytes: storeMemtableBytes,
-		Remedy:        "move this directory away and restart the node, which then recovers from its peers",
+		Environment:       environment,
+		CacheBytes:        storeCacheBytes,
+		MemtableBytes:     storeMemtableBytes,
+		RepairInstruction: "move this directory away and restart the node, which then recovers from its peers",
 	})
 	d.Store = d.database
 	return err

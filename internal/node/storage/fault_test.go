@@ -152,7 +152,7 @@ func TestDiskFailureStopsBeforeSyncSucceeds(t *testing.T) {
 	}
 }
 
-// A damaged file gives either an error that names the remedy, or an earlier consistent state,
+// A damaged file gives either an error that names the repair, or an earlier consistent state,
 // which a node treats like any old disk.
 func TestDamagedFileNeverGivesWrongData(t *testing.T) {
 	t.Parallel()

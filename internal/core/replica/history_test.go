@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
+	for holderCount, expected := range []error{errLogIncomplete, errLogIncomplete, nil} {
+		r, _ := openReplica(t)
+		r.history.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
+			for peer := 1; peer <= holderCount; peer++ {
+				r.SetConnected(peer, true)
+				status, isValid := r.Decode(&wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: 5}}})
+				require.True(t, isValid)
+				r.Receive(now, peer, status)
+			}
+			_, err := r.Advance(now)
+			require.NoError(t, err)
+		}
+		require.Equal(t, expected, r.GetLogProblem(), "%d holders", holderCount)
+	}
+}
