@@ -1,4 +1,4 @@
-# A node loses its disk after a period of high load, and rebuilds its shards at Lorvane's peak rate.
+# A node loses its disk after a period of high load, and rebuilds its shards at 40,000 claims an hour.
 # Its metric quorate_shard_rebuild_progress and the size of its data directory give the speed.
 name: shard-rebuild
 seed: 52
