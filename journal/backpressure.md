@@ -101,6 +101,14 @@ shows only after 2 s, by when either has sent 20,000. The size of the first repl
 bound is 256 MiB of expected replies. In the limiter's simulation the first version refused 9,631 claims of such a cold
 start, and 5,460 at 4,000 a second with a stall of 1.5 s every 10 s. This one refuses none.
 
+## After an outage
+
+After an upgrade at 500 claims/s, clients resent their backlog into the cold-start bound. Nodes admitted 14,000 claims
+before the vote delay limited them, and only 92.9% were decided within 30 s. A node that becomes ready after earlier
+admissions now counts as congested for 10 s, so its limit starts at 3,000 and follows its vote rate. In the limiter's
+simulation at a capacity of 600 votes/s, the longest vote delay fell from over 10 s to under 2.5 s, and a burst of 2,000 still
+passed.
+
 ## Limits
 
 - A model endpoint that is itself saturated looks like a slow model, and causes no early refusal.

@@ -18,5 +18,8 @@ was heavily loaded, so the figure is the CPU time of the executing thread, in mi
 
 ## Choice
 
-It stays. A committee at capacity has tens of thousands of open tallies, and there every run with it beat
+At first it stayed. A committee at capacity has tens of thousands of open tallies, and there every run with it beat
 every run without it. Other processes competed for the caches, which may overstate the gain on an idle machine.
+
+It was later deleted, because the capacity of a whole cluster on one machine showed no gain
+(`deleted-optimizations.md`). The capacity on separate machines was not compared.

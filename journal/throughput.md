@@ -1,11 +1,13 @@
 # Throughput
 
+`throughput-certified-dag.md` has the later measurements, and the decision on cache warming and `table_files.go`.
+
 ## Problem
 
 The targets for 13 nodes and the load on 32 cores were 4,000 claims/s at 7 ms of node CPU per
 claim, and 10,000 claims/s with 200-byte rationales. **Both rates and the CPU figure are missed.**
 The memory (2 GiB) and consensus byte (40 KB) targets are met. The [second pass](#second-pass) has
-the latest profile, and `docs/performance.md` the latest runs.
+the last profile of that ordering, and `docs/performance.md` the latest runs.
 
 ## Result of the first pass
 
