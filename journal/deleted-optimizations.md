@@ -32,5 +32,5 @@ below 200 claims a second. There they save one ordering, about 80 ms, which is u
 
 The two loops, huge pages, direct I/O, announcements and the dollar parser are deleted. Shared blocks
 stay: in three alternating pairs a claim wrote 299 to 311 KB with them and 360 to 371 KB without, and the
-disk limits the capacity of one machine. `throughput.md` has the decision on cache warming and
+disk limits the capacity of one machine. `throughput-certified-dag.md` has the decision on cache warming and
 `table_files.go`, which matter only where the ledger's thread or a long history is the limit.

@@ -16,8 +16,8 @@ done
 
 get_gateway_cpu_seconds() { curl -s "http://$address/metrics" | awk '$1 == "process_cpu_seconds_total" { print $2 }'; }
 
-# Renames the claims on standard input, so that all but the first amend the first.
-join_histories() { awk -v id="$1" '{ sub(/"claim_id":"[^"]*"/, "\"claim_id\":\"" id (NR > 1 ? "~" NR : "") "\""); print }'; }
+# Replaces each claim on standard input by the first, and makes all but the first its amendments.
+join_histories() { awk -v id="$1" 'NR == 1 { first = $0 } { $0 = first; sub(/"claim_id":"[^"]*"/, "\"claim_id\":\"" id (NR > 1 ? "~" NR : "") "\""); print }'; }
 
 # Submits standard input, and prints the rate and the CPU time per row.
 time_submission() {
