@@ -20,6 +20,9 @@ const (
 	notificationTimeout = 1500 * time.Millisecond
 	// stallTimeout is how long a node's certified size may stay unchanged below that of its committee.
 	stallTimeout = 3 * time.Second
+	// modelReportTimeout is how long the model of an unresponsive node still counts as available. A
+	// node that is connecting or briefly delayed thus causes no refusal.
+	modelReportTimeout = 4 * time.Second
 )
 
 // nodeReport is the newest notification of a node, without its receipts. It is immutable.
@@ -51,6 +54,9 @@ func (n *node) storeReport(notification *wire.Notification) {
 	report := &nodeReport{Notification: notification, receiveTime: now, progressTime: now}
 	if size := notification.CertifiedLogSize; previous != nil && size <= previous.CertifiedLogSize && size < n.committee.getCertifiedSize() {
 		report.progressTime = previous.progressTime
+	}
+	if !notification.ModelUnavailable {
+		n.modelAvailableTime.Store(&now)
 	}
 	n.report.Store(report)
 	n.failureCode.Store(uint32(codes.OK))
@@ -169,6 +175,8 @@ func (c *committee) checkModels() error {
 				exclusionCounts[replica]++
 				excluded.SetMember(replica, exclusionCounts[replica] >= c.witnessCount)
 			}
+		} else {
+			available.SetMember(n.index, time.Since(*cmp.Or(n.modelAvailableTime.Load(), &n.creationTime)) < modelReportTimeout)
 		}
 	}
 	if availableCount := (available &^ excluded).Count(); responsiveCount >= c.quorum && availableCount < c.quorum {

@@ -68,3 +68,16 @@ func TestModelsOfExcludedReplicasDoNotCount(t *testing.T) {
 		require.ErrorIs(t, c.CheckReady(), ErrModelsUnavailable)
 	})
 }
+
+func TestBrieflySilentNodeCausesNoRefusal(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.setScript(0, faultLimit, script{editNotification: func(notification *wire.Notification) { notification.ModelUnavailable = true }})
+		f.committees[0].nodes[faultLimit].stopServer()
+		c := f.newClient(clientKey, Options{})
+		f.waitUntil(func() bool { return len(c.ListResponsiveNodes()[0]) == 3*faultLimit })
+		require.NoError(t, c.CheckReady())
+		f.waitUntil(func() bool { return c.CheckReady() != nil })
+		require.ErrorIs(t, c.CheckReady(), ErrModelsUnavailable)
+	})
+}

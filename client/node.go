@@ -28,8 +28,11 @@ type node struct {
 
 	connection atomic.Pointer[connection]
 	// report is nil while the node has no Watch stream. failureCode is then the codes.Code of the cause.
-	report      atomic.Pointer[nodeReport]
-	failureCode atomic.Uint32
+	report atomic.Pointer[nodeReport]
+	// modelAvailableTime is when the node last reported an available model; nil if it never has.
+	modelAvailableTime atomic.Pointer[time.Time]
+	creationTime       time.Time
+	failureCode        atomic.Uint32
 	// certifiedSize is that of the last report, and outlives the stream.
 	certifiedSize atomic.Uint64
 	// unprovenCount counts the claims that this node has admitted, and so has left out of its
@@ -56,7 +59,7 @@ type connection struct {
 }
 
 func newNode(committee *committee, index int) *node {
-	n := &node{committee: committee, index: index}
+	n := &node{creationTime: time.Now(), committee: committee, index: index}
 	n.recordRequests = newBatcher(func() time.Duration { return committee.getLookupInterval() / 2 }, maxRecordCount, n.sendRecordRequests)
 	return n
 }
