@@ -65,6 +65,18 @@ across sites, a starved replica can already admit a claim later than the margin 
 | Pause in ordering | 0.6 s | 1.7 s |
 | Spread of one admission among honest replicas | 0.6 s | 1.1 s |
 
+Another 35 minutes of search made all three figures across sites worse: a wait of 13.8 s, a pause of 2.2 s,
+and a spread of 1.3 s, with one admission taking 2.8 s. In all it ran for 67 minutes and tried 6,138 plans.
+
+**It also found a decision that differs from the oracle, and that is not fixed.** In
+`lost-dissent-plan.json`, a distant honest replica answers after 8 s of the 8.5 s window, while the
+Byzantine replicas send large blocks to only some peers. Its denial does not count, and one contested claim commits. The
+probable cause is the lag described above. A larger margin would only move the limit; the lag needs a bound.
+
+```sh
+go test ./internal/sim/clustersim -run 'TestPlan$' -plan "$PWD/journal/lost-dissent-plan.json"
+```
+
 ## Checks that changed
 
 A replica that had detected a disk loss used to fail the simulation if it signed a round again of
