@@ -22,7 +22,7 @@ random local search for each row. Each cell is the p99 of the models' wait, call
 
 Reading the tally gains 5% at equal calls, for one read-only query of the ledger. Byzantine replicas
 can use it only to change how much of the budget is spent. `balanced` is a rounding of the fourth and
-fifth rows to four steps, and `fast` of the eighth. The last row is why `fast` stops first calls.
+fifth rows to four steps, and the first `fast` of the eighth. The last row is why `fast` stops first calls.
 docs/hedging.md has the figures of the production code in virtual time.
 
 ## On real processes
@@ -45,8 +45,21 @@ load average of 55 to 160, so the latencies are upper bounds. The p99 of so few 
 | `four-late` (10.10 s on a busier machine) | 9.66 s | 93.7% | 22.7 | 37.2 |
 
 Hedges alone leave the payable share with four dead at 85.4%, and second ballots alone lengthen the
-p99, so each mechanism has its own effect. `fast` misses 3.5 s: within 42 model-seconds the search
-found nothing below 3.28 s, and admission and ordering add at least 0.27 s.
+p99, so each mechanism has its own effect. These rows precede the admission limit and the second
+search; docs/hedging.md has the current ones.
+
+## The gap between virtual time and real processes
+
+The healthy p99 is 4.80 s in virtual time and 5.14 to 5.49 s on real processes, so it misses 5.2 s on five
+of six seeds. `fast` has 3.16 s and 3.40 to 3.78 s, and misses 3.5 s on two of three.
+
+- The service adds 0.16 s, of which admission is 0.07 s. A prefetch would gain under 2%, so it stays deleted.
+- Second ballots make a further 0.2% to 0.4% of the claims payable. These probably join the slowest 1% and
+  explain the rest, but a comparison without them ran on a machine too busy to show it.
+- A vote delay of 0.11 s, and not 0.3 s, reproduces the real cost. A second search with that delay took
+  `fast` from 3.27 s at 40.1 model-seconds to 3.16 s at 41.6.
+- For `balanced` it found the steps (1.2, 6), (1.25, 3), (1.53, 0), (1.57, 9) and (1.68, 0). On three seeds
+  they gave 5.06, 5.23 and 5.50 s against 5.28, 5.48 and 5.49 s, but 17.9 to 18.1 calls, and were not adopted.
 
 ## What went wrong
 
