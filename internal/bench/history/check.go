@@ -41,7 +41,9 @@ func (r *Recorder) Check(timeline Timeline) []Violation {
 }
 
 func (r *Recorder) checkHistory(history *claimHistory) {
-	slices.SortFunc(history.decisions, func(a, b *Decision) int { return cmp.Compare(a.Sequence, b.Sequence) })
+	slices.SortFunc(history.decisions, func(a, b *Decision) int {
+		return cmp.Or(cmp.Compare(a.Sequence, b.Sequence), cmp.Compare(a.Position.Index, b.Position.Index))
+	})
 	for index, decision := range history.decisions {
 		r.checkDecision(decision, history.decisions[:index])
 	}
