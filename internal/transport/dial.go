@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"os"
 	"time"
 
 	"google.golang.org/grpc"
@@ -20,8 +21,13 @@ const (
 	// pings only when it receives nothing, so its pings do not keep such a connection alive.
 	HeartbeatInterval = time.Second
 
-	// silenceTimeout is how long either side waits for a byte before it closes the connection.
+	// silenceTimeout is how long a client waits for a byte before it closes the connection.
 	silenceTimeout = 3 * time.Second
+	silenceStep    = 250 * time.Millisecond
+	// abandonTimeout bounds a handshake, and a server's wait for the answer to a ping. It only frees
+	// resources, because the client detects failures. It counts wall-clock time, so it must exceed
+	// the stalls of an overloaded machine and the retransmissions on a saturated link.
+	abandonTimeout = 10 * time.Second
 	// Fixed windows turn off gRPC's bandwidth estimator, which sends a ping for most messages.
 	// The response window allows 25 MB/s at a round trip of 80 ms.
 	responseWindowBytes   = 2 << 20
@@ -43,11 +49,11 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 	}
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
 		grpc.WithTransportCredentials(credentials.NewTLS(config)),
-		grpc.WithContextDialer(dialWithSilenceTimeout),
+		WithDialer(dialTCP),
 		// The cap is low because ClientConn.ResetConnectBackoff races with idling and Close.
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 500 * time.Millisecond},
-			MinConnectTimeout: silenceTimeout,
+			MinConnectTimeout: abandonTimeout,
 		}),
 		grpc.WithStaticStreamWindowSize(responseWindowBytes),
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
@@ -58,10 +64,28 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 	}, options...)...)
 }
 
-func dialWithSilenceTimeout(ctx context.Context, address string) (net.Conn, error) {
+// Dialer opens the connection to address on which TLS then runs.
+type Dialer func(ctx context.Context, address string) (net.Conn, error)
+
+// WithDialer is an option of Dial that replaces TCP.
+func WithDialer(dial Dialer) grpc.DialOption {
+	return grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := dial(ctx, address)
+		if err != nil {
+			return nil, err
+		}
+		return silenceDetector{connection}, nil
+	})
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	// The kernel retransmits a SYN after 1 s and next after 3 s. A new attempt is sooner.
 	dialer := net.Dialer{Timeout: 2 * time.Second}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func dialWithSilenceTimeout(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
@@ -72,9 +96,17 @@ func dialWithSilenceTimeout(ctx context.Context, address string) (net.Conn, erro
 // shortest interval is 10 s.
 type silenceDetector struct{ net.Conn }
 
-func (c silenceDetector) Read(buffer []byte) (int, error) {
-	if err := c.SetReadDeadline(time.Now().Add(silenceTimeout)); err != nil {
-		return 0, err
+// Read waits in steps, and counts each step at its nominal length. A single deadline would also
+// count the time in which this process is not scheduled, and would expire although data has arrived.
+func (c silenceDetector) Read(buffer []byte) (byteCount int, err error) {
+	// The first step exceeds pingInterval, so a healthy connection causes no extra wakeup.
+	for remaining, step := silenceTimeout, silenceTimeout/2; remaining > 0; remaining, step = remaining-step, silenceStep {
+		if err := c.SetReadDeadline(time.Now().Add(step)); err != nil {
+			return 0, err
+		}
+		if byteCount, err = c.Conn.Read(buffer); byteCount > 0 || !os.IsTimeout(err) {
+			break
+		}
 	}
-	return c.Conn.Read(buffer)
+	return byteCount, err
 }

@@ -17,8 +17,10 @@ import (
 const (
 	// MaxReplicaStreams bounds the concurrent calls of one replica key over all its connections.
 	// Each call buffers at most one message and one stream window.
-	MaxReplicaStreams     = 8
-	maxReplicaConnections = 6
+	MaxReplicaStreams = 8
+	// maxReplicaConnections allows the mesh and the shard service one connection each, and the
+	// predecessors that their client can replace before abandonTimeout ends them.
+	maxReplicaConnections = 10
 	// Several gateways may share one client key.
 	maxClientStreams     = 1024
 	maxClientConnections = 256
@@ -90,8 +92,8 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		grpc.StatsHandler(requestGate{}),
 		grpc.ChainUnaryInterceptor((&responseBudget{}).interceptCall),
 		grpc.ForceServerCodecV2(codec{}),
-		grpc.ConnectionTimeout(silenceTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: silenceTimeout - pingInterval}),
+		grpc.ConnectionTimeout(abandonTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: abandonTimeout}),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
 		grpc.MaxHeaderListSize(8 << 10),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -16,6 +17,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -51,10 +53,9 @@ func editResponses(edit func(response any)) []grpc.ServerOption {
 	}
 }
 
-// dialHolder connects to holder with the key that has seed. Unlike a replica, the client does not
-// repeat a call whose connection timed out. Its tests are therefore not parallel: the handshakes of the
-// other tests' committees can stall this process for longer than the transport's silence timeout.
+// dialHolder connects to holder with the key that has seed.
 func (c *testCommittee) dialHolder(keySeed, holder int, options ...grpc.DialOption) rpc.ShardServiceClient {
+	options = append(options, transport.WithDialer(c.network.Dial))
 	connection, err := transport.Dial(c.membership.Replicas[holder].Address, simkeys.DeriveReplicaKey(keySeed), c.membership.Keys[holder], options...)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { connection.Close() })
@@ -84,22 +85,26 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 			}
 		}
 	}
-	lies := map[string]func(holder int) func(response any){
-		"corrupt data": func(int) func(any) { return editShards(func(shard *wire.Shard) { shard.Data = append(shard.Data, 0) }) },
-		"valid shards of another segment": func(holder int) func(any) {
+	lies := map[string]func(ctx context.Context, holder int) func(response any){
+		"corrupt data": func(context.Context, int) func(any) {
+			return editShards(func(shard *wire.Shard) { shard.Data = append(shard.Data, 0) })
+		},
+		"valid shards of another segment": func(_ context.Context, holder int) func(any) {
 			return editShards(func(shard *wire.Shard) {
 				other := coder.encodeSegment(getSegmentID(shard), false, []byte("another segment"))[holder]
 				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
 			})
 		},
-		"the other code": func(int) func(any) {
+		"the other code": func(context.Context, int) func(any) {
 			return editShards(func(shard *wire.Shard) { shard.DataShardCount ^= uint32(coder.highRate.dataShardCount) })
 		},
-		"no answer": func(int) func(any) { return func(any) { <-t.Context().Done() } },
+		"no answer": func(ctx context.Context, _ int) func(any) { return func(any) { <-ctx.Done() } },
 		// Holder 2 also lists an author that does not exist.
-		"endless list of false segments": func(holder int) func(any) {
+		"endless list of false segments": func(ctx context.Context, holder int) func(any) {
 			return func(response any) {
 				if page, isPage := response.(*wire.ListShardsResponse); isPage {
+					// The virtual clock would never advance during an endless list that takes no time.
+					delay.Sleep(ctx, 50*time.Millisecond)
 					for len(page.Segments) < maxPageEntries {
 						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32N(uint32(6 + holder)), Segment: rand.Uint64()})
 					}
@@ -110,129 +115,140 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 	for name, newLie := range lies {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			committee := newTestCommittee(t, 7)
-			for _, liar := range []int{1, 2} {
-				committee.replicas[liar].serverOptions = editResponses(newLie(liar))
-			}
-			committee.startReplicas(0, 3, 4, 5, 6)
-			base := committee.disperseTexts(2, 0, 3)
-			committee.startReplicas(1, 2)
-			highRate := committee.disperseHighRateTexts(0, 3)
-			committee.waitForShards(append(highRate, base...), 0, 3, 4, 5, 6)
-			// Each step leaves exactly as many honest shards as the code has data shards.
-			committee.wipeReplicas(3)
-			committee.requireRetrievable(3, highRate)
-			committee.waitForShards(highRate, 3)
-			committee.stopReplicas(0)
-			committee.wipeReplicas(3)
-			committee.requireRetrievable(3, base)
-			committee.waitForShards(base, 3)
+			synctest.Test(t, func(t *testing.T) {
+				committee := newTestCommittee(t, 7)
+				for _, liar := range []int{1, 2} {
+					committee.replicas[liar].serverOptions = editResponses(newLie(t.Context(), liar))
+				}
+				committee.startReplicas(0, 3, 4, 5, 6)
+				base := committee.disperseTexts(2, 0, 3)
+				committee.startReplicas(1, 2)
+				highRate := committee.disperseHighRateTexts(0, 3)
+				committee.waitForShards(append(highRate, base...), 0, 3, 4, 5, 6)
+				// Each step leaves exactly as many honest shards as the code has data shards.
+				committee.wipeReplicas(3)
+				committee.requireRetrievable(3, highRate)
+				committee.waitForShards(highRate, 3)
+				committee.stopReplicas(0)
+				committee.wipeReplicas(3)
+				committee.requireRetrievable(3, base)
+				committee.waitForShards(base, 3)
+			})
 		})
 	}
 }
 
 func TestHolderRefusesInvalidShards(t *testing.T) {
-	const sender, holder = 3, 1
-	committee := newTestCommittee(t, 4)
-	committee.startReplicas(0, 1, 2)
-	saved := committee.disperseTexts(1, 0)
-	coder := committee.replicas[holder].coder
-	newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, false, segment)[holder] }
-	own, segment := segmentID{1, sender}, []byte("segment")
-	// One connection serves all cases, because a key may hold only a few.
-	client := committee.dialHolder(sender, holder)
-	padded := newShard(own, segment)
-	require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const sender, holder = 3, 1
+		committee := newTestCommittee(t, 4)
+		committee.startReplicas(0, 1, 2)
+		saved := committee.disperseTexts(1, 0)
+		coder := committee.replicas[holder].coder
+		newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, false, segment)[holder] }
+		own, segment := segmentID{1, sender}, []byte("segment")
+		// One connection serves all cases, because a key may hold only a few.
+		client := committee.dialHolder(sender, holder)
+		padded := newShard(own, segment)
+		require.NoError(t, padded.UnmarshalVT(append([]byte{0x7a, 0x80, 0x08}, make([]byte, 1024)...)))
 
-	for expectedMessage, shards := range map[string][]*wire.Shard{
-		"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
-		"is not shard 1":                      {coder.encodeSegment(own, false, segment)[2]},
-		"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
-		"of which 4 are data":                 {padded},
-		"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
-		"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, deliveryBatchBytes))}, 3),
-		"not 257":                             make([]*wire.Shard, maxBatchShards+1),
-	} {
-		_, err := committee.sendShards(client, shards...)
-		require.ErrorContains(t, err, expectedMessage)
-	}
-	stored, err := committee.sendShards(client, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
-	require.NoError(t, err)
-	require.Equal(t, []bool{true, false, true}, stored, "a segment must keep its first root")
+		for expectedMessage, shards := range map[string][]*wire.Shard{
+			"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
+			"is not shard 1":                      {coder.encodeSegment(own, false, segment)[2]},
+			"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
+			"of which 4 are data":                 {padded},
+			"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
+			"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, deliveryBatchBytes))}, 3),
+			"not 257":                             make([]*wire.Shard, maxBatchShards+1),
+		} {
+			_, err := committee.sendShards(client, shards...)
+			require.ErrorContains(t, err, expectedMessage)
+		}
+		stored, err := committee.sendShards(client, newShard(own, segment), newShard(own, []byte("another")), newShard(own, segment))
+		require.NoError(t, err)
+		require.Equal(t, []bool{true, false, true}, stored, "a segment must keep its first root")
 
-	const clientKeySeed = 50
-	_, err = committee.sendShards(committee.dialHolder(clientKeySeed, holder), newShard(own, segment))
-	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	stream, err := committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
-	require.NoError(t, err)
-	_, err = stream.Recv()
-	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	committee.stopReplicas(2)
-	committee.requireRetrievable(holder, saved)
+		const clientKeySeed = 50
+		_, err = committee.sendShards(committee.dialHolder(clientKeySeed, holder), newShard(own, segment))
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		stream, err := committee.dialHolder(clientKeySeed, holder).FetchShards(t.Context(), &wire.FetchShardsRequest{})
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		committee.stopReplicas(2)
+		committee.requireRetrievable(holder, saved)
+	})
 }
 
 func TestRetrieveRefusesInvalidSegments(t *testing.T) {
-	const author = 3
-	committee := newTestCommittee(t, 4)
-	committee.startReplicas(0, 1, 2)
-	reader, text := committee.replicas[0], []byte("text")
-	digest := sha256.Sum256(text)
-	clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
-	encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) (shards []*wire.Shard) {
-		packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, false, segment) })
-		return shards
-	}
-	prose := generateProse(1, 1000)
-	selfReferring, _ := buildVocabulary(prose)
-	selfReferring.locator = Locator{3, digest}
-	for expectedMessage, shards := range map[string][]*wire.Shard{
-		"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
-		"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
-		"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
-		"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, false, generateText(1, 100)),
-		"decode the segment":           buildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
-	} {
-		for holder, client := range clients {
-			_, err := committee.sendShards(client, shards[holder])
-			require.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const author = 3
+		committee := newTestCommittee(t, 4)
+		committee.startReplicas(0, 1, 2)
+		reader, text := committee.replicas[0], []byte("text")
+		digest := sha256.Sum256(text)
+		clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
+		encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) (shards []*wire.Shard) {
+			packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, false, segment) })
+			return shards
 		}
-		_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
-		require.ErrorIs(t, err, ErrUnavailable)
-		require.ErrorContains(t, err, expectedMessage)
-	}
-	_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
-	require.ErrorContains(t, err, "0 matching shards")
+		prose := generateProse(1, 1000)
+		selfReferring, _ := buildVocabulary(prose)
+		selfReferring.locator = Locator{3, digest}
+		for expectedMessage, shards := range map[string][]*wire.Shard{
+			"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
+			"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
+			"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
+			"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, false, generateText(1, 100)),
+			"decode the segment":           buildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
+		} {
+			for holder, client := range clients {
+				_, err := committee.sendShards(client, shards[holder])
+				require.NoError(t, err)
+			}
+			_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
+			require.ErrorIs(t, err, ErrUnavailable)
+			require.ErrorContains(t, err, expectedMessage)
+		}
+		_, err := reader.Retrieve(committee.newContext(), author, Locator{6, digest})
+		require.ErrorContains(t, err, "0 matching shards")
+	})
 }
 
 func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
-	committee := newTestCommittee(t, 4)
-	var responseCount atomic.Int32
-	committee.replicas[0].serverOptions = editResponses(func(response any) {
-		if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > batchBytes/2 {
-			responseCount.Add(1)
-		}
-	})
-	committee.startReplicas(0)
-	holder := committee.replicas[0]
-	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*batchBytes))[:1])
-	require.NoError(t, err)
-	client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
-	const readLimit = maxConcurrentFetches + 1
-	for callIndex := range 50 {
-		stream, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		var responseCount atomic.Int32
+		committee.replicas[0].serverOptions = editResponses(func(response any) {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch && batch.SizeVT() > batchBytes/2 {
+				responseCount.Add(1)
+			}
+		})
+		committee.startReplicas(0)
+		holder := committee.replicas[0]
+		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*batchBytes))[:1])
 		require.NoError(t, err)
-		switch {
-		case callIndex < readLimit:
-			waitUntil(t, "the call is answered", func() bool { return int(responseCount.Load()) > callIndex })
-		case callIndex < transport.MaxReplicaStreams:
-			// A semaphore refuses a weight of 0 only while it has a waiter.
-			waitUntil(t, "a call waits for its turn", func() bool { return !holder.peers[3].servedReads.TryAcquire(0) })
-		default:
-			_, err := stream.Recv()
-			require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
+		const readLimit = maxConcurrentFetches + 1
+		for callIndex := range 50 {
+			stream, err := client.FetchShards(t.Context(), &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+			require.NoError(t, err)
+			switch {
+			case callIndex < readLimit:
+				waitUntil(t, "the call is answered", func() bool { return int(responseCount.Load()) > callIndex })
+			case callIndex < transport.MaxReplicaStreams:
+				// A semaphore refuses a weight of 0 only while it has a waiter.
+				waitUntil(t, "a call waits for its turn", func() bool { return !holder.peers[3].servedReads.TryAcquire(0) })
+			default:
+				_, err := stream.Recv()
+				require.Equal(t, codes.ResourceExhausted, status.Code(err))
+			}
 		}
-	}
-	require.Equal(t, readLimit, int(responseCount.Load()))
+		require.Equal(t, readLimit, int(responseCount.Load()))
+	})
 }
 
 func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
@@ -242,143 +258,156 @@ func TestRebuildRefusesInvalidCodeWord(t *testing.T) {
 }
 
 func TestAuthorCannotExceedDiskQuota(t *testing.T) {
-	const author, baseQuotaBytes = 3, 100_000
-	committee := newTestCommittee(t, 4)
-	committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
-	warnings := committee.replicas[0].watchLog("has used its quota")
-	committee.startReplicas(0, 1, 2)
-	limited := committee.replicas[0]
-	var saved []savedText
-	sendSegment := func(number uint64, holders ...int) {
-		shards := limited.coder.encodeSegment(segmentID{number, author}, false, make([]byte, 2*baseQuotaBytes))
-		for _, holder := range holders {
-			_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
-			assert.NoError(t, err)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const author, baseQuotaBytes = 3, 100_000
+		committee := newTestCommittee(t, 4)
+		committee.replicas[0].settings.baseQuotaBytes = baseQuotaBytes
+		warnings := committee.replicas[0].watchLog("has used its quota")
+		committee.startReplicas(0, 1, 2)
+		limited := committee.replicas[0]
+		var saved []savedText
+		sendSegment := func(number uint64, holders ...int) {
+			shards := limited.coder.encodeSegment(segmentID{number, author}, false, make([]byte, 2*baseQuotaBytes))
+			for _, holder := range holders {
+				_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
+				assert.NoError(t, err)
+			}
 		}
-	}
-	for number := range uint64(3) {
-		saved = append(saved, savedText{author: author, locator: Locator{Segment: number}})
-	}
-	sendSegment(0, 0)
-	// The usage outlives a restart.
-	committee.stopReplicas(0)
-	committee.startReplicas(0)
+		for number := range uint64(3) {
+			saved = append(saved, savedText{author: author, locator: Locator{Segment: number}})
+		}
+		sendSegment(0, 0)
+		// The usage outlives a restart.
+		committee.stopReplicas(0)
+		committee.startReplicas(0)
 
-	// Segment 1 can reach the holder through repair alone, and segment 2 through its stream alone.
-	sendSegment(1, 1, 2)
-	var delayed sync.WaitGroup
-	delayed.Go(func() { sendSegment(2, 0) })
-	waitUntil(t, "repair postpones segment 1", func() bool { return limited.countQueuedRepairs(1) > 0 && limited.countQueuedRepairs(2) > 0 })
-	<-warnings
-	committee.waitForShards(committee.disperseTexts(2, 1), 0)
-	require.False(t, committee.hasShards(0, saved[1:2]))
-	require.False(t, committee.hasShards(0, saved[2:]))
+		// Segment 1 can reach the holder through repair alone, and segment 2 through its stream alone.
+		sendSegment(1, 1, 2)
+		var delayed sync.WaitGroup
+		delayed.Go(func() { sendSegment(2, 0) })
+		waitUntil(t, "repair postpones segment 1", func() bool { return limited.countQueuedRepairs(1) > 0 && limited.countQueuedRepairs(2) > 0 })
+		<-warnings
+		committee.waitForShards(committee.disperseTexts(2, 1), 0)
+		require.False(t, committee.hasShards(0, saved[1:2]))
+		require.False(t, committee.hasShards(0, saved[2:]))
 
-	limited.SetLedgerState(LedgerState{AdmissionCount: 10})
-	delayed.Wait()
-	committee.waitForShards(saved, 0)
+		limited.SetLedgerState(LedgerState{AdmissionCount: 10})
+		delayed.Wait()
+		committee.waitForShards(saved, 0)
+	})
 }
 
 // The author's disk quota is large, as after years of short replies, and its shards are all refused.
 func TestAuthorCannotExceedTransferRate(t *testing.T) {
-	const author, burstBytes = 3, 100_000
-	committee := newTestCommittee(t, 4)
-	limited := committee.replicas[0]
-	limited.settings.burstBytes = burstBytes
-	limited.settings.readClock = func() time.Time { return time.Unix(1, 0) }
-	warnings := limited.watchLog("has used its quota")
-	committee.startReplicas(0, 1, 2)
-	limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_000})
-	client := committee.dialHolder(author, 0)
-	var answerCount atomic.Int32
-	var sender sync.WaitGroup
-	sender.Go(func() {
-		for seed := range 3 {
-			_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, false, generateText(seed, burstBytes))[0])
-			assert.NoError(t, err)
-			answerCount.Add(1)
-		}
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const author, burstBytes = 3, 100_000
+		committee := newTestCommittee(t, 4)
+		limited := committee.replicas[0]
+		limited.settings.burstBytes = burstBytes
+		limited.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+		warnings := limited.watchLog("has used its quota")
+		committee.startReplicas(0, 1, 2)
+		limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_000})
+		client := committee.dialHolder(author, 0)
+		var answerCount atomic.Int32
+		var sender sync.WaitGroup
+		sender.Go(func() {
+			for seed := range 3 {
+				_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, false, generateText(seed, burstBytes))[0])
+				assert.NoError(t, err)
+				answerCount.Add(1)
+			}
+		})
+		<-warnings
+		committee.waitForShards(committee.disperseTexts(2, 1), 0)
+		require.EqualValues(t, 2, answerCount.Load())
+		limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_001})
+		sender.Wait()
 	})
-	<-warnings
-	committee.waitForShards(committee.disperseTexts(2, 1), 0)
-	require.EqualValues(t, 2, answerCount.Load())
-	limited.SetLedgerState(LedgerState{AdmissionCount: 1_000_001})
-	sender.Wait()
 }
 
 func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
-	const excluded = 3
-	committee := startTestCommittee(t, 4)
-	earlier := committee.disperseTexts(1, excluded)
-	committee.waitForShards(earlier, 0, 1, 2)
-	committee.stopReplicas(excluded)
-	committee.wipeReplicas(0)
-	holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
-	holder.SetLedgerState(LedgerState{Excluded: 1 << excluded})
-	shard := holder.coder.encodeSegment(segmentID{1, excluded}, false, []byte("segment"))[0]
-	_, err := committee.sendShards(client, shard)
-	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
-	require.Equal(t, codes.PermissionDenied, status.Code(err))
-	committee.disperseTexts(1, 0)
-	queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes)
-	require.Empty(t, queued)
-	// Audits still need the rationales of the votes that it made before its exclusion.
-	committee.waitForShards(earlier, 0)
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const excluded = 3
+		committee := startTestCommittee(t, 4)
+		earlier := committee.disperseTexts(1, excluded)
+		committee.waitForShards(earlier, 0, 1, 2)
+		committee.stopReplicas(excluded)
+		committee.wipeReplicas(0)
+		holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
+		holder.SetLedgerState(LedgerState{Excluded: 1 << excluded})
+		shard := holder.coder.encodeSegment(segmentID{1, excluded}, false, []byte("segment"))[0]
+		_, err := committee.sendShards(client, shard)
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
+		require.Equal(t, codes.PermissionDenied, status.Code(err))
+		committee.disperseTexts(1, 0)
+		queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes)
+		require.Empty(t, queued)
+		// Audits still need the rationales of the votes that it made before its exclusion.
+		committee.waitForShards(earlier, 0)
 
-	holder.SetLedgerState(LedgerState{})
-	stored, err := committee.sendShards(client, shard)
-	require.NoError(t, err)
-	require.Equal(t, []bool{true}, stored)
+		holder.SetLedgerState(LedgerState{})
+		stored, err := committee.sendShards(client, shard)
+		require.NoError(t, err)
+		require.Equal(t, []bool{true}, stored)
+	})
 }
 
 func TestInvalidCodeWordsUseOnlyTheirAuthorsRepairBudget(t *testing.T) {
 	t.Parallel()
-	const author = 3
-	committee := newTestCommittee(t, 4)
-	rebuilder := committee.replicas[0]
-	rebuilder.settings.burstBytes = 2
-	rebuilder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
-	committee.startReplicas(0, 1, 2)
-	invalid := buildShards(&wire.Shard{Author: author, Segment: 1}, [][]byte{{1}, {2}, {3}, {4}})
-	for holder := 1; holder < author; holder++ {
-		_, err := committee.replicas[holder].store.appendShards(invalid[holder : holder+1])
+	synctest.Test(t, func(t *testing.T) {
+		const author = 3
+		committee := newTestCommittee(t, 4)
+		rebuilder := committee.replicas[0]
+		rebuilder.settings.burstBytes = 2
+		rebuilder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+		committee.startReplicas(0, 1, 2)
+		invalid := buildShards(&wire.Shard{Author: author, Segment: 1}, [][]byte{{1}, {2}, {3}, {4}})
+		for holder := 1; holder < author; holder++ {
+			_, err := committee.replicas[holder].store.appendShards(invalid[holder : holder+1])
+			require.NoError(t, err)
+		}
+		waitUntil(t, "the download is charged", func() bool { return !rebuilder.hasRepairQuota(1, author) })
+		honest := &wire.ShardSummary{Author: 1, Segment: 2}
+		var result rebuildResult
+		selected, err := rebuilder.selectRebuilds(1, []*wire.ShardSummary{honest, {Author: author, Segment: 2}, honest}, &result)
 		require.NoError(t, err)
-	}
-	waitUntil(t, "the download is charged", func() bool { return !rebuilder.hasRepairQuota(1, author) })
-	honest := &wire.ShardSummary{Author: 1, Segment: 2}
-	var result rebuildResult
-	selected, err := rebuilder.selectRebuilds(1, []*wire.ShardSummary{honest, {Author: author, Segment: 2}, honest}, &result)
-	require.NoError(t, err)
-	require.Equal(t, []*wire.ShardSummary{honest}, selected)
-	require.Len(t, result.postponed, 1)
+		require.Equal(t, []*wire.ShardSummary{honest}, selected)
+		require.Len(t, result.postponed, 1)
+	})
 }
 
 // The holder's clock stands still, so each response adds a second to the wait of the next call.
 func TestPeerCannotExceedReadRate(t *testing.T) {
 	t.Parallel()
-	const readBytesPerSecond = 100_000
-	committee := newTestCommittee(t, 4)
-	holder := committee.replicas[0]
-	holder.settings.readBytesPerSecond = readBytesPerSecond
-	holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
-	committee.startReplicas(0)
-	_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*readBytesPerSecond))[:1])
-	require.NoError(t, err)
-	fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
-		ctx, cancel := context.WithTimeout(t.Context(), timeout)
-		defer cancel()
-		stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
-		if err == nil {
-			_, err = stream.Recv()
+	synctest.Test(t, func(t *testing.T) {
+		const readBytesPerSecond = 100_000
+		committee := newTestCommittee(t, 4)
+		holder := committee.replicas[0]
+		holder.settings.readBytesPerSecond = readBytesPerSecond
+		holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+		committee.startReplicas(0)
+		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*readBytesPerSecond))[:1])
+		require.NoError(t, err)
+		fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			stream, err := client.FetchShards(ctx, &wire.FetchShardsRequest{Segments: []*wire.ShardSummary{{Segment: 1}}})
+			if err == nil {
+				_, err = stream.Recv()
+			}
+			return err
 		}
-		return err
-	}
-	client := committee.dialHolder(3, 0)
-	for range 2 {
-		require.NoError(t, fetchShard(client, testTimeout))
-	}
-	require.Equal(t, codes.DeadlineExceeded, status.Code(fetchShard(client, 500*time.Millisecond)))
-	require.Zero(t, holder.chargeRead(holder.peers[2], lookupBytes), "another peer has its own bucket")
-	require.NoError(t, fetchShard(client, testTimeout), "a read is delayed and not refused")
+		client := committee.dialHolder(3, 0)
+		for range 2 {
+			require.NoError(t, fetchShard(client, testTimeout))
+		}
+		require.Equal(t, codes.DeadlineExceeded, status.Code(fetchShard(client, 500*time.Millisecond)))
+		require.Zero(t, holder.chargeRead(holder.peers[2], lookupBytes), "another peer has its own bucket")
+		require.NoError(t, fetchShard(client, testTimeout), "a read is delayed and not refused")
+	})
 }

@@ -5,13 +5,11 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"flag"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
-	"runtime"
 	"slices"
-	"strconv"
 	"sync"
 	"testing"
 	"time"
@@ -22,10 +20,10 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
-	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
+	"github.com/lorvane/quorate/internal/testutil/memorynet"
 	"github.com/lorvane/quorate/internal/transport"
 )
 
@@ -34,14 +32,7 @@ const (
 	testDirectory = "/data/rationales"
 )
 
-// TestMain limits the parallel tests, each of which runs a committee in this process. With one for each
-// of many cores, a busy machine delays their goroutines beyond retrievalTimeout.
-func TestMain(m *testing.M) {
-	_ = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 4)))
-	m.Run()
-}
-
-// testReplica is one service on a loopback socket. Its fields apply at the next start.
+// testReplica is one service with its server. Its fields apply at the next start.
 type testReplica struct {
 	*Service
 	key           ed25519.PrivateKey
@@ -50,13 +41,15 @@ type testReplica struct {
 	settings      settings
 	serverOptions []grpc.ServerOption
 	logger        *slog.Logger
-	addresses     map[int]string
 	server        *grpc.Server
 	listener      net.Listener
 	failures      chan error
 }
 
+// testCommittee runs on in-memory connections. Tests create it inside synctest.Test, so that no
+// timeout depends on the speed of the machine.
 type testCommittee struct {
+	network    memorynet.Network
 	t          testing.TB
 	membership *cluster.Membership
 	replicas   []*testReplica
@@ -73,9 +66,6 @@ type savedText struct {
 // newTestCommittee returns stopped replicas with in-memory disks.
 func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 	committee := &testCommittee{t: t}
-	lease, err := portlease.Acquire(replicaCount)
-	require.NoError(t, err)
-	t.Cleanup(lease.Release)
 	var members []cluster.Replica
 	for index := range replicaCount {
 		replica := &testReplica{key: simkeys.DeriveReplicaKey(index), directory: testDirectory, settings: newDefaultSettings()}
@@ -84,9 +74,10 @@ func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 		replica.setDisk(vfs.NewCrashableMem())
 		committee.replicas = append(committee.replicas, replica)
 		members = append(members, cluster.Replica{
-			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: lease.GetAddress(index),
+			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: fmt.Sprintf("replica%d.test:1", index),
 		})
 	}
+	var err error
 	committee.membership, err = cluster.NewMembership("test", 0, members)
 	require.NoError(t, err)
 	t.Cleanup(func() { committee.stopReplicas(listRange(0, replicaCount)...) })
@@ -116,15 +107,15 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 		failures := make(chan error, 1)
 		service, err := openWithSettings(Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
-			Logger: replica.logger, Addresses: replica.addresses, Fail: func(err error) { failures <- err },
+			DialOptions: []grpc.DialOption{transport.WithDialer(c.network.Dial)},
+			Logger:      replica.logger, Fail: func(err error) { failures <- err },
 		}, c.membership, replica.settings)
 		require.NoError(c.t, err)
 		acceptKey := func(ed25519.PublicKey) bool { return true }
 		server, err := transport.NewServer(replica.key, acceptKey, append(replica.serverOptions, transport.WithReplicaKeys(acceptKey))...)
 		require.NoError(c.t, err)
 		service.Register(server)
-		listener, err := net.Listen("tcp", c.membership.Replicas[index].Address)
-		require.NoError(c.t, err)
+		listener := c.network.Listen(c.membership.Replicas[index].Address)
 		go func() { _ = server.Serve(listener) }()
 		replica.Service, replica.server, replica.listener, replica.failures = service, server, listener, failures
 	}

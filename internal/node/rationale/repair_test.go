@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,82 +21,92 @@ import (
 
 func TestRepairRestoresWipedDisks(t *testing.T) {
 	t.Parallel()
-	committee := startTestCommittee(t, 13)
-	// The first segment of each author is in the base code.
-	base := committee.disperseTexts(1, listRange(0, 13)...)
-	saved := slices.Concat(base, committee.disperseTexts(2, listRange(0, 13)...), committee.disperseHighRateTexts(0))
-	for first := 0; first < 12; first += 4 {
-		committee.wipeReplicas(listRange(first, first+4)...)
-		committee.waitForShards(saved, listRange(first, first+4)...)
-	}
-	// Every remaining shard is a rebuilt one.
-	committee.stopReplicas(listRange(8, 13)...)
-	committee.requireRetrievable(0, saved)
-	committee.stopReplicas(listRange(5, 8)...)
-	committee.requireRetrievable(0, base)
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 13)
+		// The first segment of each author is in the base code.
+		base := committee.disperseTexts(1, listRange(0, 13)...)
+		saved := slices.Concat(base, committee.disperseTexts(2, listRange(0, 13)...), committee.disperseHighRateTexts(0))
+		for first := 0; first < 12; first += 4 {
+			committee.wipeReplicas(listRange(first, first+4)...)
+			committee.waitForShards(saved, listRange(first, first+4)...)
+		}
+		// Every remaining shard is a rebuilt one.
+		committee.stopReplicas(listRange(8, 13)...)
+		committee.requireRetrievable(0, saved)
+		committee.stopReplicas(listRange(5, 8)...)
+		committee.requireRetrievable(0, base)
+	})
 }
 
 func TestRepairCoversSeveralPages(t *testing.T) {
 	t.Parallel()
-	committee := newTestCommittee(t, 4)
-	committee.startReplicas(0, 1)
-	saved := committee.storeSegments(maxPageEntries+100, 50, false)
-	committee.startReplicas(3)
-	committee.waitForShards(saved, 3)
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		committee.startReplicas(0, 1)
+		saved := committee.storeSegments(maxPageEntries+100, 50, false)
+		committee.startReplicas(3)
+		committee.waitForShards(saved, 3)
+	})
 }
 
 func TestRepairRestoresOldDisk(t *testing.T) {
 	t.Parallel()
-	committee := startTestCommittee(t, 4)
-	saved := committee.disperseTexts(3, 0, 1)
-	committee.stopReplicas(3)
-	backup := committee.replicas[3].disk.CrashClone(vfs.CrashCloneCfg{})
-	committee.startReplicas(3)
-	saved = append(saved, committee.disperseTexts(3, 0, 1)...)
-	committee.waitForShards(saved, 3)
-	committee.stopReplicas(3)
-	committee.replicas[3].setDisk(backup)
-	committee.startReplicas(3)
-	committee.waitForShards(saved, 3)
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 4)
+		saved := committee.disperseTexts(3, 0, 1)
+		committee.stopReplicas(3)
+		backup := committee.replicas[3].disk.CrashClone(vfs.CrashCloneCfg{})
+		committee.startReplicas(3)
+		saved = append(saved, committee.disperseTexts(3, 0, 1)...)
+		committee.waitForShards(saved, 3)
+		committee.stopReplicas(3)
+		committee.replicas[3].setDisk(backup)
+		committee.startReplicas(3)
+		committee.waitForShards(saved, 3)
+	})
 }
 
 func TestRepairRestoresSegmentsOfReplacedKey(t *testing.T) {
 	t.Parallel()
-	committee := startTestCommittee(t, 4)
-	saved := committee.disperseTexts(3, 0)
-	committee.stopReplicas(0)
-	committee.replicas[0].key = simkeys.DeriveReplicaKey(99)
-	next, err := committee.membership.WithReplacement(0, simkeys.FormatVerifierKey(0, simkeys.DeriveReplicaKey(99)), "")
-	require.NoError(t, err)
-	committee.membership = next
-	for _, replica := range committee.replicas[1:] {
-		replica.SetMembership(next)
-	}
-	committee.wipeReplicas(0)
-	saved = append(saved, committee.disperseTexts(3, 0, 1)...)
-	committee.waitForShards(saved, 0, 1, 2, 3)
-	committee.wipeReplicas(1)
-	committee.waitForShards(saved, 1)
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 4)
+		saved := committee.disperseTexts(3, 0)
+		committee.stopReplicas(0)
+		committee.replicas[0].key = simkeys.DeriveReplicaKey(99)
+		next, err := committee.membership.WithReplacement(0, simkeys.FormatVerifierKey(0, simkeys.DeriveReplicaKey(99)), "")
+		require.NoError(t, err)
+		committee.membership = next
+		for _, replica := range committee.replicas[1:] {
+			replica.SetMembership(next)
+		}
+		committee.wipeReplicas(0)
+		saved = append(saved, committee.disperseTexts(3, 0, 1)...)
+		committee.waitForShards(saved, 0, 1, 2, 3)
+		committee.wipeReplicas(1)
+		committee.waitForShards(saved, 1)
+	})
 }
 
 // A listed segment stays queued while the holders that could complete it are down.
 func TestRepairRetriesAfterOutage(t *testing.T) {
 	t.Parallel()
-	committee := startTestCommittee(t, 4)
-	saved := committee.disperseTexts(3, 0)
-	committee.waitForShards(saved, 0, 1)
-	// The restart of the author empties its outbox.
-	committee.stopReplicas(0, 1, 2)
-	committee.wipeReplicas(3)
-	committee.startReplicas(0)
-	waitUntil(t, "the segments are queued", func() bool { return committee.replicas[3].countQueuedRepairs(0) == len(saved) })
-	committee.replicas[1].serverOptions = editResponses(func(response any) {
-		if page, isPage := response.(*wire.ListShardsResponse); isPage {
-			page.Segments = nil
-		}
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 4)
+		saved := committee.disperseTexts(3, 0)
+		committee.waitForShards(saved, 0, 1)
+		// The restart of the author empties its outbox.
+		committee.stopReplicas(0, 1, 2)
+		committee.wipeReplicas(3)
+		committee.startReplicas(0)
+		waitUntil(t, "the segments are queued", func() bool { return committee.replicas[3].countQueuedRepairs(0) == len(saved) })
+		committee.replicas[1].serverOptions = editResponses(func(response any) {
+			if page, isPage := response.(*wire.ListShardsResponse); isPage {
+				page.Segments = nil
+			}
+		})
+		committee.startReplicas(1)
+		committee.waitForShards(saved, 3)
 	})
-	committee.startReplicas(1)
-	committee.waitForShards(saved, 3)
 }
 
 func TestScrubberRepairsDamagedFiles(t *testing.T) {
@@ -120,17 +131,19 @@ func TestScrubberRepairsDamagedFiles(t *testing.T) {
 	for name, damage := range damages {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			committee := startTestCommittee(t, 4)
-			saved := committee.disperseTexts(3, 0, 1)
-			committee.waitForShards(saved, 0, 1, 2, 3)
-			// The restart of the authors empties their outboxes.
-			committee.stopReplicas(0, 1, 3)
-			disk := committee.replicas[3].disk
-			damage(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[0])
-			committee.startReplicas(3)
-			require.False(t, committee.hasShards(3, saved))
-			committee.startReplicas(0, 1)
-			committee.waitForShards(saved, 3)
+			synctest.Test(t, func(t *testing.T) {
+				committee := startTestCommittee(t, 4)
+				saved := committee.disperseTexts(3, 0, 1)
+				committee.waitForShards(saved, 0, 1, 2, 3)
+				// The restart of the authors empties their outboxes.
+				committee.stopReplicas(0, 1, 3)
+				disk := committee.replicas[3].disk
+				damage(t, disk, faultfs.ListFiles(t, disk, testDirectory, fileSuffix)[0])
+				committee.startReplicas(3)
+				require.False(t, committee.hasShards(3, saved))
+				committee.startReplicas(0, 1)
+				committee.waitForShards(saved, 3)
+			})
 		})
 	}
 }
@@ -138,82 +151,89 @@ func TestScrubberRepairsDamagedFiles(t *testing.T) {
 // Replica 6 reaches 3 holders, and each segment needs 4.
 func TestUnrepairableBacklogCostsFewDownloadsAndShowsAsRebuild(t *testing.T) {
 	t.Parallel()
-	const segmentCount, rebuilder = 1000, 6
-	committee := newTestCommittee(t, 7)
-	var shardCount, pollCount atomic.Int64
-	committee.replicas[0].serverOptions = editResponses(func(response any) {
-		if batch, isBatch := response.(*wire.ShardBatch); isBatch {
-			shardCount.Add(int64(len(batch.GetShards())))
+	synctest.Test(t, func(t *testing.T) {
+		const segmentCount, rebuilder = 1000, 6
+		committee := newTestCommittee(t, 7)
+		var shardCount, pollCount atomic.Int64
+		committee.replicas[0].serverOptions = editResponses(func(response any) {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
+				shardCount.Add(int64(len(batch.GetShards())))
+			}
+		})
+		for holder := range 4 {
+			committee.replicas[holder].settings.pollInterval = 1000 * time.Hour
+			committee.replicas[holder].serverOptions = append(committee.replicas[holder].serverOptions, grpc.ChainUnaryInterceptor(
+				func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+					pollCount.Add(1)
+					return handler(ctx, request)
+				}))
 		}
-	})
-	for holder := range 4 {
-		committee.replicas[holder].settings.pollInterval = 1000 * time.Hour
-		committee.replicas[holder].serverOptions = append(committee.replicas[holder].serverOptions, grpc.ChainUnaryInterceptor(
-			func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-				pollCount.Add(1)
-				return handler(ctx, request)
-			}))
-	}
-	committee.startReplicas(0, 1, 2, 3)
-	saved := committee.storeSegments(segmentCount, 50, true)
-	committee.stopReplicas(3)
-	committee.startReplicas(rebuilder)
-	waitUntil(t, "the sources are polled repeatedly", func() bool {
-		_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
-		return isRebuilding && pollCount.Load() > 25
-	})
-	// Each of the 3 sources has one window of about 200 segments, and then one segment per author and poll.
-	require.LessOrEqual(t, shardCount.Load(), 3*220+7*pollCount.Load())
-	progress, _ := committee.replicas[rebuilder].GetRebuildProgress()
-	require.Zero(t, progress)
+		committee.startReplicas(0, 1, 2, 3)
+		saved := committee.storeSegments(segmentCount, 50, true)
+		committee.stopReplicas(3)
+		committee.startReplicas(rebuilder)
+		waitUntil(t, "the sources are polled repeatedly", func() bool {
+			_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
+			return isRebuilding && pollCount.Load() > 25
+		})
+		// Each of the 3 sources has one window of about 200 segments, and then one segment per author and poll.
+		require.LessOrEqual(t, shardCount.Load(), 3*220+7*pollCount.Load())
+		progress, _ := committee.replicas[rebuilder].GetRebuildProgress()
+		require.Zero(t, progress)
 
-	committee.startReplicas(3)
-	committee.waitForShards(saved, rebuilder)
-	waitUntil(t, "the rebuild is reported as finished", func() bool {
-		_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
-		return !isRebuilding
+		committee.startReplicas(3)
+		committee.waitForShards(saved, rebuilder)
+		waitUntil(t, "the rebuild is reported as finished", func() bool {
+			_, isRebuilding := committee.replicas[rebuilder].GetRebuildProgress()
+			return !isRebuilding
+		})
 	})
 }
 
 func TestFaultyPeersCannotChangeRebuildProgress(t *testing.T) {
 	t.Parallel()
-	committee := newTestCommittee(t, 7)
-	committee.startReplicas(0)
-	committee.storeSegments(10, 50, false)
-	replica := committee.replicas[0]
-	reportMissingShards := func(peer int, storedBytes uint64) {
-		replica.peers[peer].hasMissingShards.Store(true)
-		replica.peers[peer].storedBytes.Store(storedBytes)
-	}
-	reportMissingShards(1, 1<<60)
-	reportMissingShards(2, 1<<60)
-	_, isRebuilding := replica.GetRebuildProgress()
-	require.False(t, isRebuilding)
-	reportMissingShards(3, 4*replica.store.index.sumStoredBytes())
-	progress, isRebuilding := replica.GetRebuildProgress()
-	require.True(t, isRebuilding)
-	require.InDelta(t, 0.25, progress, 0.001)
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 7)
+		committee.startReplicas(0)
+		committee.storeSegments(10, 50, false)
+		replica := committee.replicas[0]
+		reportMissingShards := func(peer int, storedBytes uint64) {
+			replica.peers[peer].hasMissingShards.Store(true)
+			replica.peers[peer].storedBytes.Store(storedBytes)
+		}
+		reportMissingShards(1, 1<<60)
+		reportMissingShards(2, 1<<60)
+		_, isRebuilding := replica.GetRebuildProgress()
+		require.False(t, isRebuilding)
+		reportMissingShards(3, 4*replica.store.index.sumStoredBytes())
+		progress, isRebuilding := replica.GetRebuildProgress()
+		require.True(t, isRebuilding)
+		require.InDelta(t, 0.25, progress, 0.001)
+	})
 }
 
 func TestRepairLeavesBacklogToItsAuthor(t *testing.T) {
-	committee := newTestCommittee(t, 4)
-	committee.startReplicas(0)
-	holder := committee.replicas[0]
-	stream, err := committee.dialHolder(3, 0).StoreShards(committee.newContext())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.coder.encodeSegment(segmentID{1, 3}, false, []byte("segment"))[:1], BacklogStart: 5}))
-	selectRebuilds := func() (selected, postponed []*wire.ShardSummary) {
-		var result rebuildResult
-		selected, _ = holder.selectRebuilds(1, []*wire.ShardSummary{{Author: 3, Segment: 1}, {Author: 3, Segment: 4}, {Author: 3, Segment: 5}, {Author: 2, Segment: 6}}, &result)
-		return selected, result.postponed
-	}
-	waitUntil(t, "only segment 5 is postponed", func() bool {
-		selected, postponed := selectRebuilds()
-		return len(selected) == 2 && len(postponed) == 1 && postponed[0].GetSegment() == 5
-	})
-	require.NoError(t, stream.CloseSend())
-	waitUntil(t, "segment 5 is selected after the stream has ended", func() bool {
-		selected, _ := selectRebuilds()
-		return len(selected) == 3
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		committee.startReplicas(0)
+		holder := committee.replicas[0]
+		stream, err := committee.dialHolder(3, 0).StoreShards(committee.newContext())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.coder.encodeSegment(segmentID{1, 3}, false, []byte("segment"))[:1], BacklogStart: 5}))
+		selectRebuilds := func() (selected, postponed []*wire.ShardSummary) {
+			var result rebuildResult
+			selected, _ = holder.selectRebuilds(1, []*wire.ShardSummary{{Author: 3, Segment: 1}, {Author: 3, Segment: 4}, {Author: 3, Segment: 5}, {Author: 2, Segment: 6}}, &result)
+			return selected, result.postponed
+		}
+		waitUntil(t, "only segment 5 is postponed", func() bool {
+			selected, postponed := selectRebuilds()
+			return len(selected) == 2 && len(postponed) == 1 && postponed[0].GetSegment() == 5
+		})
+		require.NoError(t, stream.CloseSend())
+		waitUntil(t, "segment 5 is selected after the stream has ended", func() bool {
+			selected, _ := selectRebuilds()
+			return len(selected) == 3
+		})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,52 +17,54 @@ import (
 // The author's clock reads 1970, so only the ledger's time keeps its segments from being dropped early.
 func TestRetentionDropsOldRepliesAndKeepsNeededVocabulary(t *testing.T) {
 	t.Parallel()
-	committee := newTestCommittee(t, 4)
-	author := committee.replicas[0]
-	author.settings.sampleBytes = 100_000
-	author.settings.readClock = func() time.Time { return time.Unix(1, 0) }
-	committee.startReplicas(0, 1, 2, 3)
-	start := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
-	disperseAt := func(elapsed time.Duration) []savedText {
-		author.SetLedgerState(LedgerState{Time: start.Add(elapsed)})
-		committee.textCount++
-		text := generateProse(committee.textCount, 20_000)
-		locator, err := author.Disperse(committee.newContext(), text)
-		require.NoError(t, err)
-		return []savedText{{0, locator, text}}
-	}
-	// Replica 3 never learns of a horizon, and keeps listing every segment.
-	setHorizon := func(elapsed time.Duration, dropped []savedText) {
-		for holder := range 3 {
-			committee.replicas[holder].SetLedgerState(LedgerState{RetentionHorizon: start.Add(elapsed)})
-			waitUntil(t, "the shard is deleted", func() bool { return !committee.hasShards(holder, dropped) })
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		author := committee.replicas[0]
+		author.settings.sampleBytes = 100_000
+		author.settings.readClock = func() time.Time { return time.Unix(1, 0) }
+		committee.startReplicas(0, 1, 2, 3)
+		start := time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
+		disperseAt := func(elapsed time.Duration) []savedText {
+			author.SetLedgerState(LedgerState{Time: start.Add(elapsed)})
+			committee.textCount++
+			text := generateProse(committee.textCount, 20_000)
+			locator, err := author.Disperse(committee.newContext(), text)
+			require.NoError(t, err)
+			return []savedText{{0, locator, text}}
 		}
-	}
-	old := disperseAt(0)
-	for len(old) < 5 {
-		old = append(old, disperseAt(0)...)
-	}
-	for author.skippedSampleCount.Load() < 0 {
-		disperseAt(0)
-	}
-	waitUntil(t, "the vocabulary is dispersed", func() bool { return author.vocabulary.Load() != nil })
-	vocabulary := []savedText{{locator: author.vocabulary.Load().locator}}
-	dependent, independent := disperseAt(vocabularyLifetime-time.Second), disperseAt(2*vocabularyLifetime)
-	committee.waitForShards(slices.Concat(old, vocabulary, dependent, independent), 0, 1, 2, 3)
-	bytesBefore := author.store.index.sumStoredBytes()
+		// Replica 3 never learns of a horizon, and keeps listing every segment.
+		setHorizon := func(elapsed time.Duration, dropped []savedText) {
+			for holder := range 3 {
+				committee.replicas[holder].SetLedgerState(LedgerState{RetentionHorizon: start.Add(elapsed)})
+				waitUntil(t, "the shard is deleted", func() bool { return !committee.hasShards(holder, dropped) })
+			}
+		}
+		old := disperseAt(0)
+		for len(old) < 5 {
+			old = append(old, disperseAt(0)...)
+		}
+		for author.skippedSampleCount.Load() < 0 {
+			disperseAt(0)
+		}
+		waitUntil(t, "the vocabulary is dispersed", func() bool { return author.vocabulary.Load() != nil })
+		vocabulary := []savedText{{locator: author.vocabulary.Load().locator}}
+		dependent, independent := disperseAt(vocabularyLifetime-time.Second), disperseAt(2*vocabularyLifetime)
+		committee.waitForShards(slices.Concat(old, vocabulary, dependent, independent), 0, 1, 2, 3)
+		bytesBefore := author.store.index.sumStoredBytes()
 
-	setHorizon(vocabularyLifetime-time.Second, old[:1])
-	_, err := author.Retrieve(t.Context(), 0, old[0].locator)
-	require.ErrorIs(t, err, ErrDropped)
-	committee.requireRetrievable(1, dependent)
-	waitUntil(t, "the quota is released", func() bool { return author.store.index.sumStoredBytes() < bytesBefore*2/3 })
-	var result rebuildResult
-	selected, err := author.selectRebuilds(3, []*wire.ShardSummary{{Segment: old[0].locator.Segment}}, &result)
-	require.NoError(t, err)
-	require.Empty(t, append(selected, result.postponed...), "repair must not restore a dropped segment")
+		setHorizon(vocabularyLifetime-time.Second, old[:1])
+		_, err := author.Retrieve(t.Context(), 0, old[0].locator)
+		require.ErrorIs(t, err, ErrDropped)
+		committee.requireRetrievable(1, dependent)
+		waitUntil(t, "the quota is released", func() bool { return author.store.index.sumStoredBytes() < bytesBefore*2/3 })
+		var result rebuildResult
+		selected, err := author.selectRebuilds(3, []*wire.ShardSummary{{Segment: old[0].locator.Segment}}, &result)
+		require.NoError(t, err)
+		require.Empty(t, append(selected, result.postponed...), "repair must not restore a dropped segment")
 
-	setHorizon(2*vocabularyLifetime, vocabulary)
-	committee.requireRetrievable(1, independent)
+		setHorizon(2*vocabularyLifetime, vocabulary)
+		committee.requireRetrievable(1, independent)
+	})
 }
 
 func TestRetentionCrashAtEveryOperation(t *testing.T) {
