@@ -27,6 +27,7 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 	if err != nil {
 		return nil, err
 	}
+	result.Resolution = nil // A bundle covers one attempt.
 	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
 }
 

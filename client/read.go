@@ -12,7 +12,8 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// Get returns the commit of claimID, or else its latest abort. SupersededBy names the claim ID of
+// Get returns the commit of claimID, or else its latest abort, with the resolution that settled it.
+// SupersededBy names the claim ID of
 // the history's newest commit or resolution if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
@@ -29,9 +30,14 @@ func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error
 		}
 		result := newest[0].buildResult()
 		markSuperseded(result, newest[1])
-		// The amendment may be newer than the replies, which then may omit a later attempt. A
-		// second read covers every record before the amendment, and no attempt follows it.
-		if !isFirstRead || result.SupersededBy == "" || result.Decision.IsCommit() {
+		// An amendment or a resolution may be newer than the replies, which then may omit a later
+		// record of claimID. A second read covers every record before it, and none follows it.
+		mayOmitRecord := result.SupersededBy != "" && result.Decision.Outcome != claim.SemanticCommit
+		if resolved := newest[2]; resolved != nil {
+			result.Resolution = new(resolved.buildEvent())
+			mayOmitRecord = resolved.entry.Resolution.Sequence != result.Decision.Sequence+1
+		}
+		if !isFirstRead || !mayOmitRecord {
 			return result, nil
 		}
 	}
@@ -39,10 +45,9 @@ func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error
 
 // LatestState is the current state of a history.
 type LatestState struct {
-	// Result is the history's newest commit, or else its newest abort.
+	// Result is the history's newest commit, or else its newest abort. Its Resolution is the
+	// history's newest resolution, unless a commit follows that.
 	verify.Result
-	// Resolution is the history's newest resolution, unless a commit follows it.
-	Resolution *verify.Event `json:"resolution,omitzero"`
 	// OwedCents is the total that is owed on the history; see record.Entry.GetOwedCents.
 	OwedCents int64 `json:"owed_cents"`
 	// Sequence is that of the history's newest record, which a resolution names as its expected sequence.
@@ -67,7 +72,7 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 	return &state.Result, nil
 }
 
-// GetLatestState is GetLatest with the history's resolution and the amount that is owed. All of it is
+// GetLatestState is GetLatest with the history's sequence and the amount that is owed. All of it is
 // derived from the newest record and the records before it, so it describes a single moment.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (*LatestState, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)

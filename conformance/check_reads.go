@@ -66,7 +66,9 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 	var expected, newestCommit, newestResolution *entry
 	for _, e := range prefix {
 		if e.Kind == recordResolution {
-			newestResolution = e
+			if o.Kind != kindGet || e.ClaimID == o.ClaimID {
+				newestResolution = e
+			}
 			continue
 		}
 		if e.Outcome != abort {
@@ -88,7 +90,7 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 		return haveSameIndexes(o.entries, prefix)
 	}
 	expectedEntries := []*entry{expected}
-	if o.Kind == kindLatest && newestResolution != nil && (newestCommit == nil || newestResolution.index > newestCommit.index) {
+	if newestResolution != nil && (o.Kind == kindGet || newestCommit == nil || newestResolution.index > newestCommit.index) {
 		expectedEntries = append(expectedEntries, newestResolution)
 	}
 	if !haveSameIndexes(o.entries, expectedEntries) {

@@ -42,6 +42,8 @@ type Result struct {
 	Certificate Certificate    `json:"certificate"`
 	// SupersededBy names a later committed claim of the same history. It is not certified.
 	SupersededBy string `json:"superseded_by,omitzero"`
+	// Resolution is a person's answer in the same history. Only reads set it.
+	Resolution *Event `json:"resolution,omitzero"`
 }
 
 // Event is a record other than a decision, such as an exclusion, with its certificate.
@@ -94,7 +96,7 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) (record.Entry, er
 	return proven.entry, err
 }
 
-// VerifyResult checks that the certificate of result proves exactly its decision.
+// VerifyResult checks that the certificate of result proves exactly its decision, and likewise any resolution.
 func (v *Verifier) VerifyResult(result *Result) error {
 	_, err := v.openResult(result)
 	return err
@@ -125,7 +127,20 @@ func (v *Verifier) openResult(result *Result) (certified, error) {
 		(claim.ValidateID(successor) != nil || successor == claimID || claim.GetOriginalID(successor) != claim.GetOriginalID(claimID)) {
 		return certified{}, fmt.Errorf("superseded_by %.140q is not another claim ID in the history of %s", successor, claimID)
 	}
-	return proven, nil
+	return proven, v.verifyResolution(result)
+}
+
+func (v *Verifier) verifyResolution(result *Result) error {
+	if result.Resolution == nil {
+		return nil
+	}
+	if err := v.VerifyEvent(result.Resolution); err != nil {
+		return fmt.Errorf("resolution: %w", err)
+	}
+	if resolution := result.Resolution.Record.Resolution; resolution == nil || claim.GetOriginalID(resolution.ClaimID) != claim.GetOriginalID(result.Decision.ClaimID) {
+		return errors.New("resolution is not a resolution in the history of the decision")
+	}
+	return nil
 }
 
 func compareEntries(member string, stated, proven record.Entry) error {

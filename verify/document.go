@@ -70,7 +70,11 @@ func (v documentVerifier) verifyResultDocument(result *Result) (string, error) {
 	if err := v.VerifyResult(result); err != nil {
 		return "", err
 	}
-	return describeResult(result), v.forks.addCertificate(&result.Certificate, record.Entry{Decision: &result.Decision})
+	description, err := describeResult(result), v.forks.addCertificate(&result.Certificate, record.Entry{Decision: &result.Decision})
+	if event := result.Resolution; event != nil && err == nil {
+		return description + "; " + DescribeEntry(event.Record), v.forks.addCertificate(&event.Certificate, event.Record)
+	}
+	return description, err
 }
 
 func (v documentVerifier) verifyAuditDocument(bundle *AuditBundle) (string, error) {

@@ -89,5 +89,7 @@ func TestResponsesMustFollowFromTheirRecords(t *testing.T) {
 	} {
 		require.ErrorContains(t, log.verifyTogether(document), "does not follow from the certified record")
 	}
-	require.ErrorContains(t, log.verifyTogether(latestResponse{Result: result, Resolution: &queued}), "is not a resolution")
+	result.Resolution = &queued
+	require.ErrorContains(t, log.verifyTogether(result), "is not a resolution")
+	require.ErrorContains(t, log.verifyTogether(latestResponse{Result: result}), "is not a resolution")
 }

@@ -15,9 +15,8 @@ import (
 
 type latestResponse struct {
 	Result
-	Resolution *Event `json:"resolution,omitzero"`
-	OwedCents  int64  `json:"owed_cents"`
-	Sequence   uint64 `json:"sequence"`
+	OwedCents int64  `json:"owed_cents"`
+	Sequence  uint64 `json:"sequence"`
 }
 
 type paymentItem struct {
@@ -40,16 +39,6 @@ func (v documentVerifier) verifyLatestResponse(latest *latestResponse) (string, 
 	description, err := v.verifyResultDocument(&latest.Result)
 	if err != nil {
 		return "", err
-	}
-	if event := latest.Resolution; event != nil {
-		text, err := v.verifyEventDocument(event)
-		if err != nil {
-			return "", fmt.Errorf("resolution: %w", err)
-		}
-		if resolution := event.Record.Resolution; resolution == nil || claim.GetOriginalID(resolution.ClaimID) != claim.GetOriginalID(latest.Decision.ClaimID) {
-			return "", errors.New("resolution is not a resolution in the history of the decision")
-		}
-		description += "; " + text
 	}
 	return description + "; owed_cents and sequence are not certified", nil
 }

@@ -22,6 +22,7 @@ func newResolveCommand() *cobra.Command {
 		Short: "Record a person's answer to a claim",
 		Long: `Record a resolution of CLAIM_ID, whose abort or verdict commit is the newest record of its history.
 "quorate queue" prints the ID and the sequence. The answer must pass the policy's checker.
+A resolution sets the total of the whole history: to refuse only an amendment, approve the total that is already owed.
 To overturn a commit, give an unused amendment ID and the claim with that ID in --claim.
 Repeating the command returns the same record.`,
 		Args: cobra.ExactArgs(1),
@@ -30,13 +31,9 @@ Repeating the command returns the same record.`,
 	var request record.ResolutionRequest
 	set.Uint64Var(&request.ExpectedSequence, "expected-sequence", 0, "sequence of the history's newest record; the command fails if the history has moved on")
 	verdict := set.String("verdict", "", "approve or deny")
-	// An Int64 flag would read an amount with a leading zero as octal.
-	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {
-		if request.PayoutCents, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return errors.New("must be a whole number of cents")
-		}
-		return nil
-	})
+	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", newCentsParser(&request.PayoutCents))
+	set.Func("reduction-cents", "the `cents` that this takes from the history's earlier total; required if there are any, except for an overturn",
+		newCentsParser(&request.ReductionCents))
 	set.StringSliceVar(&request.ReasonCodes, "reason-codes", nil, "comma-separated reason `codes` of the policy")
 	set.StringVar(&request.Note, "note", "", "text for the record")
 	claimPath := set.String("claim", "", "JSON `file` with the claim of a new amendment ID")
@@ -67,6 +64,16 @@ Repeating the command returns the same record.`,
 		return printBody(command, event, display.WriteResolution, *isJSON)
 	}
 	return command
+}
+
+// newCentsParser replaces an Int64 flag, which would read an amount with a leading zero as octal.
+func newCentsParser(cents *int64) func(string) error {
+	return func(text string) (err error) {
+		if *cents, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return errors.New("must be a whole number of cents")
+		}
+		return nil
+	}
 }
 
 // readOptionalClaim returns nil if path is empty.

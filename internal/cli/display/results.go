@@ -12,10 +12,14 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// WriteResult writes one line for each field of result.
+// WriteResult writes one line for each field of result and of its resolution.
 func WriteResult(output io.Writer, result *verify.Result) error {
 	table := newTable(output)
 	addResultRows(table, result)
+	if result.Resolution != nil {
+		fmt.Fprintln(table)
+		addResolutionRows(table, result.Resolution)
+	}
 	return table.Flush()
 }
 

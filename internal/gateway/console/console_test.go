@@ -51,7 +51,7 @@ func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *vot
 		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
 	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1:
 		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
-	case strings.HasPrefix(subject.ID, "BULK"):
+	case strings.Contains(subject.ID, "BULK"):
 		evaluation = voter.Evaluation{AbstentionReason: "timeout", PromptVersion: markup}
 	case subject.ID == "REVOTE" && attempt.Ordinal == 1 && replica >= 8:
 		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
@@ -130,6 +130,7 @@ func TestConsoleInBrowser(t *testing.T) {
 	s.checkOverview(t)
 	s.checkClaimPage(t)
 	s.checkAdjusterWork(t)
+	s.checkReduction()
 	s.checkQueuePages(t)
 	s.checkReadOnlyToken(t)
 	s.checkFaults(t)
@@ -295,6 +296,20 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("h1, main .tabs a", "SPLIT-3 Semantic commit", "Attempt 1", "Attempt 2")
 	s.clickElement("main .tabs a")
 	s.waitForTexts("h1, #explanation h2, #actions", "SPLIT-3 Abort", "Why this attempt aborted")
+}
+
+func (s *session) checkReduction() {
+	s.decideClaim("SPLIT-2~BULK", claim.Abort)
+	s.submitForm("#search", "SPLIT-2~BULK")
+	s.waitForTexts("#already-owed", "$1,234.50 is already owed on this history, and your answer replaces that total. To refuse only this amendment, approve $1,234.50.")
+	s.clickElement(`[value="deny"]`)
+	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
+	s.clickElement("#resolve")
+	s.waitForTexts("#action-error", `This answer takes $1,234.50 from the earlier payout. To confirm that, select "Reduce the $1,234.50 that is already owed".`)
+	s.checkPage("reduction")
+	s.clickElement(`[name="reduction"]`)
+	s.clickElement("#resolve")
+	s.waitForTexts("#history .panel-heading .muted", "$0.00 is owed in all")
 }
 
 func (s *session) checkQueuePages(t *testing.T) {

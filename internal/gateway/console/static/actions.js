@@ -3,12 +3,13 @@
 import { describeError, fetchJSON, hasStatus } from "./api.js";
 import { getClaimLocation, summarizeDecision } from "./decisions.js";
 import { createElement, createPanel } from "./dom.js";
-import { parseDollars } from "./format.js";
+import { formatCents, parseDollars } from "./format.js";
 import { findNextLocation, getQueueLocation } from "./queue.js";
 
 /**
  * @typedef {object} ActionContext
  * @property {Decision} decision The newest record of the history.
+ * @property {number} owedCents The total that the history is owed.
  * @property {Claim | undefined} claim It is absent without an audit bundle.
  * @property {Policy} policy
  * @property {string[]} scopes The scopes of the user's token.
@@ -18,15 +19,18 @@ import { findNextLocation, getQueueLocation } from "./queue.js";
 /** InputError is an incomplete form, which is not sent. */
 class InputError extends Error {}
 
-/** @type {(decision: Decision, policy: Policy) => {fields: HTMLElement, readResolution: () => object}} */
-const createResolutionFields = (decision, policy) => {
+/** @type {(decision: Decision, owedCents: number, policy: Policy) => {fields: HTMLElement, readResolution: () => object}} */
+const createResolutionFields = (decision, owedCents, policy) => {
   // A resolution keeps the verdict of a verdict commit.
   const verdicts = decision.verdict ? [decision.verdict] : ["approve", "deny"];
   /** @type {(type: string, name: string, value: string, label: Child) => HTMLElement} */
   const renderChoice = (type, name, value, label) => createElement("label", { class: "choice" },
     createElement("input", { type, name, value, checked: value === decision.verdict || undefined }), createElement("span", {}, label));
+  const owedText = formatCents(owedCents);
   // The style sheet shows only the fieldset of the selected verdict.
   const form = /** @type {HTMLFormElement} */ (createElement("form", { method: "dialog" },
+    owedCents > 0 && createElement("p", { id: "already-owed", class: "banner warning" },
+      `${owedText} is already owed on this history, and your answer replaces that total. To refuse only this amendment, approve ${owedText}.`),
     createElement("div", { class: "toolbar", role: "radiogroup", "aria-label": "Verdict" },
       verdicts.map((verdict) => renderChoice("radio", "verdict", verdict, verdict === "approve" ? "Approve" : "Deny"))),
     verdicts.map((verdict) => createElement("fieldset", { class: verdict },
@@ -34,6 +38,7 @@ const createResolutionFields = (decision, policy) => {
         createElement("input", { name: "payout", inputmode: "decimal", autocomplete: "off" })),
       policy.codes.filter((code) => !code.informational && (code.verdict ?? verdict) === verdict).map(({ code, description }) =>
         renderChoice("checkbox", `${verdict}-codes`, code, [createElement("code", {}, code), " ", createElement("bdi", { class: "muted" }, description)])))),
+    owedCents > 0 && renderChoice("checkbox", "reduction", "confirmed", `Reduce the ${owedText} that is already owed`),
     createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" }))));
 
   const readResolution = () => {
@@ -44,15 +49,21 @@ const createResolutionFields = (decision, policy) => {
     if (payoutCents === undefined) throw new InputError("Enter the payout in dollars, such as 1,234.50.");
     const reasonCodes = values.getAll(`${verdict}-codes`);
     if (reasonCodes.length === 0) throw new InputError("Select at least one reason code.");
-    return { expected_sequence: decision.sequence, verdict, payout_cents: payoutCents, reason_codes: reasonCodes, note: values.get("note") };
+    const reductionCents = Math.max(0, owedCents - payoutCents);
+    if (reductionCents > 0 && !values.has("reduction")) {
+      throw new InputError(`This answer takes ${formatCents(reductionCents)} from the earlier payout. To confirm that, select "Reduce the ${owedText} that is already owed".`);
+    }
+    return {
+      expected_sequence: decision.sequence, verdict, payout_cents: payoutCents, reduction_cents: reductionCents, reason_codes: reasonCodes, note: values.get("note"),
+    };
   };
   return { fields: form, readResolution };
 };
 
 /** @type {(context: ActionContext) => HTMLElement} */
-export const renderActions = ({ decision, claim, policy, scopes, page: { query, signal, navigateTo } }) => {
+export const renderActions = ({ decision, owedCents, claim, policy, scopes, page: { query, signal, navigateTo } }) => {
   const claimID = decision.claim_id;
-  const { fields, readResolution } = createResolutionFields(decision, policy);
+  const { fields, readResolution } = createResolutionFields(decision, owedCents, policy);
   const errorBanner = createElement("p", { id: "action-error", class: "banner danger", role: "alert" });
 
   /** @typedef {() => Promise<{confirmation: string, attempt?: string}>} Action */

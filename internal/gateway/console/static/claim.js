@@ -122,7 +122,7 @@ const loadAttempt = async (result, history, resolution, page) => {
   const isOpen = decision.outcome !== "semantic_commit" && decision.sequence === history.sequence;
   const review = [
     resolution && renderResolution(resolution), renderExplanation(decision),
-    isOpen && renderActions({ decision, claim: bundle?.claim, policy: bundle?.policy ?? policy, scopes, page }),
+    isOpen && renderActions({ decision, owedCents: history.owed_cents, claim: bundle?.claim, policy: bundle?.policy ?? policy, scopes, page }),
   ].filter(Boolean);
   return [
     renderWarnings(decision, history),
