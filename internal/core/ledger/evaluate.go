@@ -11,7 +11,7 @@ import (
 // evaluateTally decides an undecided tally if it can, and otherwise asks for the second ballots that
 // could complete a semantic commit. It determines which outstanding ballots a decision waits for:
 //
-//   - None after the expiry, or after the answer window if a quorum has answered or no commit is possible.
+//   - None after the expiry, or after the answer window unless needsLateAnswers holds.
 //   - A semantic commit waits for the reachable replicas that could contest it.
 //   - A weaker outcome waits for every reachable replica. Until the answer window has passed, it also
 //     waits for those that became unreachable less than a window ago.
@@ -42,14 +42,14 @@ func (e *execution) evaluateTally(open *tally) {
 	}
 }
 
-// needsLateAnswers reports whether fewer than a quorum have answered, and the outstanding ballots could
-// still complete a commit. Abstentions are not answers: Byzantine replicas could otherwise abstain to
-// end the wait for honest replicas whose models are slow.
+// needsLateAnswers reports whether fewer than a quorum have answered, an honest replica still owes a
+// ballot, and the outstanding ballots could complete a commit. Up to f replicas that owe one may all be
+// Byzantine, so they alone do not prolong the wait.
 func (l *Ledger) needsLateAnswers(open *tally) bool {
 	approvingMask, denyingMask := open.approvingMask&^open.DiscardedMask, open.denyingMask&^open.DiscardedMask
-	outstandingMask := open.getOutstandingMask() & l.conditions.reachableMask
-	return bits.OnesCount64(approvingMask|denyingMask) < l.membership.GetQuorum() &&
-		max(bits.OnesCount64(approvingMask|outstandingMask), bits.OnesCount64(denyingMask|outstandingMask)) >= l.rule.GetThreshold()
+	finishedMask, awaitedMask := open.getCastMask()&^open.getOutstandingMask(), open.getOutstandingMask()&l.conditions.reachableMask
+	return max(bits.OnesCount64(approvingMask|denyingMask), bits.OnesCount64(finishedMask)) < l.membership.GetQuorum() &&
+		max(bits.OnesCount64(approvingMask|awaitedMask), bits.OnesCount64(denyingMask|awaitedMask)) >= l.rule.GetThreshold()
 }
 
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first

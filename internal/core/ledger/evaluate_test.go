@@ -46,14 +46,19 @@ func TestDecisionWaitsForAQuorumOfWindowReports(t *testing.T) {
 	require.True(t, f.NeedsVote(subject, 0), "calibration still takes the late votes")
 }
 
-func TestAbstentionsDoNotEndTheWaitForSlowReplicas(t *testing.T) {
+// Nine finished ballots leave four replicas, which may all be Byzantine. Five include an honest one.
+func TestWaitAfterTheWindowNeedsMoreThanFaultLimitOutstandingBallots(t *testing.T) {
 	f := newFixture(t, Options{})
-	slow, hopeless := f.admitClaim("A", 1), f.admitClaim("B", 1)
-	f.executeRound(nineReplicas[:4], encodeVote(slow, abstention), encodeVote(hopeless, approval))
-	f.executeRound(nineReplicas[4:], encodeVote(slow, approval), encodeVote(hopeless, abstention))
-	require.Equal(t, []claim.Digest{hopeless}, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 2}).Decided)
-	f.executeRound(fourReplicas, encodeVote(slow, approval))
-	require.Equal(t, claim.SemanticCommit, f.verifyAudit(1).Result.Decision.Outcome)
+	slow, uncommittable, withheld := f.admitClaim("A", 1), f.admitClaim("B", 1), f.admitClaim("C", 1)
+	f.executeRound(nineReplicas[:4], encodeVote(slow, abstention), encodeVote(uncommittable, denial), encodeVote(withheld, approval))
+	f.executeRound(nineReplicas[4:8], encodeVote(slow, approval), encodeVote(withheld, approval))
+	f.executeRound(nineReplicas[4:], encodeVote(uncommittable, abstention))
+	f.executeRound(nineReplicas[8:], encodeVote(withheld, abstention))
+	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 3})
+	require.Equal(t, []claim.Digest{uncommittable}, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 3}).Decided)
+	require.Equal(t, []claim.Digest{withheld}, f.executeRound(nineReplicas[8:], f.encodeSecondBallot(withheld, nineReplicas[8], abstention)).Decided)
+	f.executeRound(append([]int{nineReplicas[8]}, fourReplicas...), encodeVote(slow, approval))
+	require.Equal(t, claim.SemanticCommit, f.verifyAudit(2).Result.Decision.Outcome)
 }
 
 func TestUnreachableReplicasDelayOnlyWeakerOutcomes(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. Deciding
-// does not need them, so it runs only while the replica is ready.
+// archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs
+// while the replica is ready, and starts with the newest, because ballots await the claims of open attempts.
 type archiveBackfill struct {
 	ledger *ledger.Ledger
 	peers  peerTable

@@ -103,6 +103,9 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 }
 
 func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
+	if r.config.ObserveCommit != nil {
+		r.config.ObserveCommit(commit)
+	}
 	logSize := r.ledger.GetLogSize()
 	r.recovery.recordCommit(epochRound{r.epochs.getActiveMembership().Epoch, commit.Round})
 	effects, err := r.ledger.Execute(commit.Blocks)

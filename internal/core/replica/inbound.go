@@ -85,8 +85,12 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 		r.handleTransferResponse(peer, message.Content)
 	case *wire.PeerMessage_ArchiveResponse:
 		if r.recovery.isReady() {
+			gap := r.ledger.NextArchiveRequest()
 			isRejected, err := r.backfill.addResponse(now, peer, content.ArchiveResponse)
 			r.countRejection(r.store.checkError(err) && isRejected)
+			if r.voting.IsAwaitingClaims() && !r.ledger.NextArchiveRequest().EqualVT(gap) {
+				r.resumeVoting()
+			}
 		}
 	default:
 		r.sendMessages(r.server.serveRequest(r.now, peer, message.Content, r.certifier.snapshot.Note))

@@ -8,8 +8,6 @@ const (
 	prefixEpoch = 'E'
 	// prefixHeader + author holds the header of the author's highest block. It outlives pruning.
 	prefixHeader = 'H'
-	// keyLostState exists from the detection of lost state until the next signed block.
-	keyLostState = 'L'
 	// keyRetained holds the epoch and round before which all blocks are pruned.
 	keyRetained = 'R'
 	// keySnapshotNote holds the quorum-signed note of the newest certified snapshot.

@@ -34,7 +34,7 @@ func (r *Replica) GetEpochCertificates() [][]byte { return r.epochs.getChain().E
 
 // HasLostState reports whether the replica has found its disk to be behind its own signatures
 // and is not yet ready.
-func (r *Replica) HasLostState() bool { return r.recovery.mayHaveLostVotes }
+func (r *Replica) HasLostState() bool { return r.recovery.hasLostBlocks }
 
 // IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
 func (r *Replica) IsInColdStartWait() bool { return r.history.coldStart.state == coldStartAwaitingAll }

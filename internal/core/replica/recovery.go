@@ -44,7 +44,6 @@ const (
 type recovery struct {
 	config Config
 	self   int
-	store  *failStopStore
 	epochs *epochStore
 	peers  peerTable
 
@@ -54,9 +53,8 @@ type recovery struct {
 	reached epochRound
 	// ownHighest is the highest round in which this replica is known to have signed a block.
 	ownHighest epochRound
-	// mayHaveLostVotes holds from the discovery of an own block that the disk lacked until the
-	// replica is ready. It is persistent, because fetching that block erases the symptom.
-	mayHaveLostVotes bool
+	// hasLostBlocks holds from the discovery of an own block that the disk lacked until the replica is ready.
+	hasLostBlocks bool
 }
 
 // peerReport is what one peer has reported to this incarnation.
@@ -112,13 +110,6 @@ func (s *recovery) computeSigningLimits(epoch uint32) (ownRound, firstAcknowledg
 		firstAcknowledgedRound = s.reached.round - min(s.reached.round, reopenedRounds)
 	}
 	return ownRound, firstAcknowledgedRound
-}
-
-// loadState takes the header of the highest stored own block, or nil.
-func (s *recovery) loadState(ownHeader *wire.BlockHeader) error {
-	marker, err := s.store.Get([]byte{keyLostState})
-	s.ownHighest, s.mayHaveLostVotes = getHeaderRound(ownHeader), marker != nil
-	return err
 }
 
 func (s *recovery) isReady() bool { return s.state == recoveryReady }
@@ -199,8 +190,7 @@ func (s *recovery) recordOwnHeader(header *wire.BlockHeader) {
 	}
 	s.ownHighest = getHeaderRound(header)
 	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isMember(s.epochs.findMembership(header.Epoch)) {
-		s.mayHaveLostVotes = true
-		s.store.putValue([]byte{keyLostState}, []byte{1})
+		s.hasLostBlocks = true
 	}
 }
 
@@ -223,18 +213,13 @@ func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 // tryBecomeReady moves from recoverySettled to recoveryReady, and reports whether it did. The caller has
 // executed a block of this incarnation. The move also waits for the blocks of earlier incarnations that
 // core may still deliver, because the replica would otherwise vote a second time on their subjects.
-func (s *recovery) tryBecomeReady(core *consensus.Core) (hasBecomeReady, mayHaveLostVotes bool) {
+func (s *recovery) tryBecomeReady(core *consensus.Core) bool {
 	if s.state != recoverySettled ||
 		slices.ContainsFunc(core.ListOwnBlocks(), func(own *block.Block) bool { return own.Incarnation != s.config.Incarnation && hasVote(own) }) {
-		return false, false
+		return false
 	}
-	if mayHaveLostVotes = s.mayHaveLostVotes; mayHaveLostVotes {
-		batch := s.store.NewBatch()
-		batch.Delete([]byte{keyLostState})
-		s.store.checkError(batch.Commit())
-	}
-	s.state, s.mayHaveLostVotes = recoveryReady, false
-	return true, mayHaveLostVotes
+	s.state, s.hasLostBlocks = recoveryReady, false
+	return true
 }
 
 func (s *recovery) revokeReadiness() {

@@ -43,6 +43,8 @@ type Config struct {
 	// EpochCertificates optionally holds JSON certificates of the epoch records from epoch 1. A
 	// replica with an empty store needs them once most keys of cluster.json have been replaced.
 	EpochCertificates [][]byte
+	// ObserveCommit, unless it is nil, receives each commit before its execution.
+	ObserveCommit func(consensus.Commit)
 }
 
 // isMember reports whether this replica's key is the key of its index in membership.
@@ -172,8 +174,11 @@ func (r *Replica) openComponents() (err error) {
 	}, r.ledger)
 	r.proposer = &proposer{config: config, self: r.self, ledger: r.ledger, epochs: r.epochs, dag: r.dag, mempool: r.mempool, voting: r.voting}
 	r.accuser = &accuser{ledger: r.ledger, accusationTimes: map[int]time.Duration{}}
-	r.recovery = &recovery{config: config, self: r.self, store: r.store, epochs: r.epochs, peers: r.peers, reports: make([]peerReport, replicaCount)}
-	return r.recovery.loadState(r.blocks.highest[r.self])
+	r.recovery = &recovery{
+		config: config, self: r.self, epochs: r.epochs, peers: r.peers, reports: make([]peerReport, replicaCount),
+		ownHighest: getHeaderRound(r.blocks.highest[r.self]),
+	}
+	return nil
 }
 
 // Advance runs everything that has become possible and returns the resulting work. An error is

@@ -22,14 +22,15 @@ func (r *Replica) advanceTimers() {
 
 // updateReadiness resumes voting if the last commit has made the replica ready.
 func (r *Replica) updateReadiness() {
-	if !r.proposer.hasDeliveredBlock {
-		return
+	if r.proposer.hasDeliveredBlock && r.recovery.tryBecomeReady(r.dag.core) {
+		r.resumeVoting()
 	}
-	if hasBecomeReady, mayHaveLostVotes := r.recovery.tryBecomeReady(r.dag.core); hasBecomeReady {
-		requests, err := r.voting.Resume(mayHaveLostVotes)
-		r.store.checkError(err)
-		r.addBallotRequests(requests)
-	}
+}
+
+func (r *Replica) resumeVoting() {
+	requests, err := r.voting.Resume()
+	r.store.checkError(err)
+	r.addBallotRequests(requests)
 }
 
 func (r *Replica) addBallotRequests(requests voting.Requests) {

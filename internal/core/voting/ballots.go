@@ -16,7 +16,7 @@ import (
 // Every vote enters a block through AddVote or RequeueVote, and both consult Participant.ballots. An
 // incarnation therefore never signs two different votes of one subject and ordinal, which would be evidence.
 
-// abstentionStateLost is the reason given for a ballot that the replica lacks the state to cast.
+// abstentionStateLost is the reason given for a second ballot whose first is of an earlier incarnation.
 const abstentionStateLost = "state_lost"
 
 // ownBallots holds this incarnation's first and second ballot on one subject.
@@ -26,6 +26,8 @@ type ownBallot struct {
 	// request is the attempt, without its claim, while the host owes the ballot.
 	request     *ledger.Attempt
 	requestedAt time.Duration
+	// isAwaitingClaim holds while the host lacks the request, because a snapshot has skipped the claim.
+	isAwaitingClaim bool
 	// item is the encoded vote, once there is one.
 	item []byte
 }
@@ -101,32 +103,37 @@ func (p *Participant) queueVote(ballot *ownBallot, item []byte) {
 	p.config.QueueItem(item)
 }
 
-// requestBallot asks the host for the ballot that attempt needs, at most once. The replica abstains by
-// itself if it cannot answer, so that the tally need not wait for it: it lacks the claim, or the first
-// ballot is that of an earlier incarnation, or it may have answered before it lost its state.
-func (p *Participant) requestBallot(attempt *ledger.Attempt, mayHaveLostVotes bool, requests *Requests) {
+// requestBallot asks the host for the ballot that attempt needs, at most once. A replica that has lost
+// its data asks again, because the ledger counts one ballot of an ordinal, and a conflict between two
+// incarnations is no evidence. It declines a second ballot if the first is of an earlier incarnation.
+func (p *Participant) requestBallot(attempt *ledger.Attempt, requests *Requests) {
 	if p.ledger.GetNeededOrdinal(attempt.Subject, p.config.Self) != attempt.Ordinal {
 		return
 	}
 	ballots := p.getOrAddBallots(attempt.Subject)
 	ballot := ballots.getBallot(attempt.Ordinal)
-	if ballot.request != nil || ballot.item != nil {
+	if ballot.request != nil && !ballot.isAwaitingClaim || ballot.item != nil {
 		return
+	}
+	isSecond := attempt.Ordinal == decision.SecondOrdinal
+	if !isSecond && ballot.request == nil {
+		p.unanswered = append(p.unanswered, ballots)
 	}
 	request := *attempt
 	request.Claim = nil
-	ballot.request, ballot.requestedAt = &request, p.clock.elapsed
-
-	isSecond := attempt.Ordinal == decision.SecondOrdinal
-	if attempt.Claim == nil || mayHaveLostVotes || isSecond && attempt.FirstBallotIncarnation != p.config.Incarnation {
+	ballot.request, ballot.requestedAt, ballot.isAwaitingClaim = &request, p.clock.elapsed, attempt.Claim == nil
+	switch {
+	case isSecond && attempt.FirstBallotIncarnation != p.config.Incarnation:
 		p.AddVote(&wire.Vote{Subject: attempt.Subject[:], Ordinal: attempt.Ordinal, AbstentionReason: abstentionStateLost})
-		return
+	case ballot.isAwaitingClaim:
+		p.isAwaitingClaims = true
+	default:
+		requests.Attempts = append(requests.Attempts, attempt)
 	}
-	if !isSecond {
-		p.unanswered = append(p.unanswered, ballots)
-	}
-	requests.Attempts = append(requests.Attempts, attempt)
 }
+
+// IsAwaitingClaims reports whether a ballot cannot be requested until the archive has its claim.
+func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 
 // ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
 // that is not ready only cancels ballots, and calls Resume once it is.
@@ -147,7 +154,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
-		p.requestBallot(attempt, false, &requests)
+		p.requestBallot(attempt, &requests)
 	}
 	p.addAdmissions(p.ledger.GetAdmissionCount(), window)
 	for _, subject := range effects.Revotes {
@@ -156,7 +163,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 			return Requests{}, err
 		}
 		if attempt != nil {
-			p.requestBallot(attempt, false, &requests)
+			p.requestBallot(attempt, &requests)
 		}
 	}
 	return requests, nil
@@ -183,8 +190,10 @@ func (p *Participant) CloseSkippedSubjects() Requests {
 }
 
 // Resume starts the timers of the attempts that were admitted while the replica was not ready, and
-// requests the ballots that they need.
-func (p *Participant) Resume(mayHaveLostVotes bool) (Requests, error) {
+// requests the ballots that they need. While IsAwaitingClaims holds, the replica calls it again
+// whenever its archive has grown.
+func (p *Participant) Resume() (Requests, error) {
+	p.isAwaitingClaims = false
 	attempts, err := p.ledger.ListUnvoted(p.config.Self)
 	if err != nil {
 		return Requests{}, err
@@ -192,7 +201,7 @@ func (p *Participant) Resume(mayHaveLostVotes bool) (Requests, error) {
 	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.GetPolicy().GetAnswerWindow())
 	var requests Requests
 	for _, attempt := range attempts {
-		p.requestBallot(attempt, mayHaveLostVotes, &requests)
+		p.requestBallot(attempt, &requests)
 	}
 	return requests, nil
 }

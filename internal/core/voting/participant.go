@@ -56,8 +56,9 @@ type Participant struct {
 	// unanswered holds the requests for first ballots in admission order, from the oldest unanswered one.
 	unanswered []*ownBallots
 	// timelyIndex is the highest admission index that the host has answered within the answer window.
-	timelyIndex  uint64
-	answerDelays delayTracker
+	timelyIndex      uint64
+	answerDelays     delayTracker
+	isAwaitingClaims bool
 
 	clock                                 votingClock
 	revoteTimer, windowTimer, expiryTimer watermarkTimer

@@ -232,7 +232,7 @@ func TestRestartedReplicaDeclinesASecondBallot(t *testing.T) {
 	f.reportUnreachablePeer()
 	revote := f.startRevote()
 	f.startIncarnation()
-	requests, err := f.Resume(false)
+	requests, err := f.Resume()
 	require.NoError(t, err)
 	require.Empty(t, requests.Attempts)
 	f.executeItem(0, f.items[1])

@@ -99,6 +99,10 @@ func (m *mutator) listWorkloadSetters() []func() {
 			plan.Distant = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 1, 4}))
 			plan.DistantDelay = maxSiteDelay - plan.MaxNetworkDelay
 		},
+		func() {
+			plan.Paused = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 0, 1, 4}))
+			plan.PauseDuration = m.drawMilliseconds(700, 1400, 3000)
+		},
 		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 40}) },
 		func() { plan.LoadDuration = m.drawMilliseconds(1000, 2000, 4000, 7000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },
@@ -121,6 +125,7 @@ func (m *mutator) listProfileSetters(profile *claimProfile) []func() {
 			profile.Denying = m.drawSubset(drawElement(m.random, []replicaset.Set{honest, m.plan.Slow}), drawElement(m.random, []int{0, 0, 1, 2, 3, 4, 4, 4}))
 		},
 		func() { profile.Abstaining = m.drawSubset(honest, drawElement(m.random, []int{0, 0, 0, 1, 2})) },
+		func() { profile.Repeating = drawElement(m.random, []replicaset.Set{0, 0, honest}) },
 		func() { profile.Byzantine[m.random.IntN(len(profile.Byzantine))] = drawReplies() },
 		func() {
 			replies := drawReplies()
@@ -146,7 +151,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 		rule.RoundOffset = drawElement(m.random, []int{0, -1, -1, -2, 1, -m.random.IntN(140), m.random.IntN(140), m.random.IntN(140)})
 	}
 	setLoad := func() {
-		rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 1 << 15, 1 << 17, block.MaxPayloadBytes})
+		rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 1 << 13, 1 << 15, 1 << 17, block.MaxPayloadBytes})
 		rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 128})
 	}
 	editSetters := []func(){
@@ -163,7 +168,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 		},
 		func() { rule.FalsifiesClocks = drawRarely() },
 		func() {
-			rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 1, 1 << 15, block.MaxPayloadBytes - 1<<15})
+			rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 1, 1 << 13, 1 << 15, 300 << 10, block.MaxPayloadBytes - 1<<15})
 		},
 		func() { rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 0, 128}) },
 	}

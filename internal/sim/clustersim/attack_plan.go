@@ -19,6 +19,10 @@ type attackPlan struct {
 	Distant      replicaset.Set
 	DistantDelay time.Duration
 	Byzantine    replicaset.Set
+	// The honest replicas of Paused stop for PauseDuration once the attack has begun. The claims follow
+	// after catchUpLimit, by when all bounds must hold again.
+	Paused        replicaset.Set
+	PauseDuration time.Duration
 
 	// BurstCount claims arrive at once, and then claims arrive at the peak rate for LoadDuration.
 	BurstCount   int
@@ -32,10 +36,12 @@ type attackPlan struct {
 	Rules []attackRule
 }
 
-// claimProfile holds the ballots on one claim. Honest second ballots approve.
+// claimProfile holds the ballots on one claim.
 type claimProfile struct {
 	// Denying and Abstaining are the honest replicas whose first ballots do not approve.
 	Denying, Abstaining replicaset.Set
+	// Repeating are the honest replicas whose second ballot equals their first. The others approve.
+	Repeating replicaset.Set
 	// Byzantine holds the ballots of the Byzantine replicas in index order.
 	Byzantine [4]ballotReplies
 }
@@ -125,6 +131,10 @@ func runPlan(plan attackPlan, options Options) (measurement, error) {
 			r.machines[index].siteDelay = plan.DistantDelay
 		}
 		startAttack(newCoalition(r), plan.Rules)
+		if plan.Paused != 0 {
+			r.pauseReplicas(plan.Paused, plan.PauseDuration)
+			r.runFor(plan.PauseDuration + catchUpLimit)
+		}
 		getReplies := func(index int) ballotReplies { return plan.getReplies(len(r.claims), index) }
 		for range plan.BurstCount {
 			r.submitClaim(getReplies)
@@ -147,6 +157,9 @@ func (p attackPlan) getReplies(claimIndex, replica int) ballotReplies {
 		replies[0].Verdict = claim.Deny
 	} else if profile.Abstaining.Contains(replica) {
 		replies[0].Verdict = claim.NoVerdict
+	}
+	if profile.Repeating.Contains(replica) {
+		replies[1] = replies[0]
 	}
 	return replies
 }

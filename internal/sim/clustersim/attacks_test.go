@@ -60,6 +60,14 @@ func TestWithheldVotesDoNotDelayCertainAbort(t *testing.T) {
 	require.LessOrEqual(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxUnansweredWait, waitLimit)
 }
 
+// Eight honest replicas approve and the ninth abstains twice, so one withheld vote could commit.
+func TestWithheldVotesDoNotDelayAbortAfterLastingAbstention(t *testing.T) {
+	t.Parallel()
+	profile := buildProfile(0, claim.Approve, infiniteLatency)
+	profile.Abstaining, profile.Repeating = 1<<5, 1<<5
+	require.Zero(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxUnansweredWait)
+}
+
 // One call of one honest model takes 15 s, while the Byzantine replicas neither vote nor report.
 func TestSlowCallDelaysOnlyItsOwnClaim(t *testing.T) {
 	t.Parallel()

@@ -3,6 +3,7 @@ package clustersim
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -27,6 +28,8 @@ type signatureHistory struct {
 	// answers holds the votes that each machine's model has given.
 	answers map[modelAnswer]bool
 	votes   map[signedVote]string
+	// voteBlocks holds the digest of the last block that has carried each vote.
+	voteBlocks map[signedVote][32]byte
 	// conflicts holds the pairs of honest blocks of one round, which are no evidence.
 	conflicts [][2]*wire.BlockHeader
 	// observeBlock is called with each new block.
@@ -59,13 +62,25 @@ type signedBlock struct {
 	process  *process
 	sendTime time.Duration
 	digest   [32]byte
+	// hasReport is false for a block that only fills an old round.
+	hasReport bool
+	// commitRound is the round of the commit that has delivered the block, or 0.
+	commitRound uint64
+}
+
+func (h *signatureHistory) recordCommit(commit consensus.Commit) {
+	for _, delivered := range commit.Blocks {
+		if signed := h.blocks[delivered.Digest]; signed != nil {
+			signed.commitRound = commit.Round
+		}
+	}
 }
 
 func newSignatureHistory() signatureHistory {
 	return signatureHistory{
 		blocks: map[[32]byte]*signedBlock{}, lastBySlot: map[signedSlot]*signedBlock{}, checkpoints: map[signedCheckpoint]bool{},
-		acknowledged: map[slotKey][]*acknowledgedBlock{},
-		answers:      map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
+		acknowledged: map[slotKey][]*acknowledgedBlock{}, voteBlocks: map[signedVote][32]byte{},
+		answers: map[modelAnswer]bool{}, votes: map[signedVote]string{}, observeBlock: func(*block.Block) {},
 	}
 }
 
@@ -109,13 +124,13 @@ func (s *simulation) checkVotes(p *process, sent *block.Block) {
 			continue
 		}
 		vote, key := string(wire.Encode(item.GetVote())), signedVote{p, string(item.GetVote().Subject), item.GetVote().Ordinal}
-		if item.GetVote().Verdict != 0 && !s.signed.answers[modelAnswer{p.machine, vote}] {
+		if (key.ordinal == 1 || item.GetVote().Verdict != 0) && !s.signed.answers[modelAnswer{p.machine, vote}] {
 			s.failCheck(CheckVote, "%v signs a vote that its model did not give: %v", p.machine, item.GetVote())
 		}
 		if first, found := s.signed.votes[key]; found && first != vote {
 			s.failCheck(CheckVote, "%v signs two votes of ordinal %d on subject %x", p.machine, key.ordinal, key.subject)
 		}
-		s.signed.votes[key] = vote
+		s.signed.votes[key], s.signed.voteBlocks[key] = vote, sent.Digest
 		if key.ordinal == 2 {
 			s.countCoverage(CoverageSecondBallot, 1)
 		}
@@ -128,7 +143,7 @@ func (s *simulation) recordSignedBlock(p *process, sent *block.Block) {
 		s.checkConflict(p, round, earlier)
 		s.signed.conflicts = append(s.signed.conflicts, [2]*wire.BlockHeader{earlier.header, sent.Header})
 	}
-	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest}
+	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest, hasReport: len(sent.Items) > 0}
 	s.signed.blocks[sent.Digest], s.signed.lastBySlot[signedSlot{m, round}] = signed, signed
 	if m.highestSigned.isBefore(round) {
 		m.highestSigned, p.hasNewHighestRound = round, true

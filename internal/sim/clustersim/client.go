@@ -42,7 +42,8 @@ type submission struct {
 	history *history
 	claim   *claim.Claim
 	// order is the index in history.submissions.
-	order int
+	order   int
+	subject claim.Digest
 	// replies and requestTimes are indexed by replica and ballot.
 	replies      []ballotReplies
 	requestTimes [productionReplicaCount][2]time.Duration

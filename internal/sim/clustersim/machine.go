@@ -117,7 +117,7 @@ func (s *simulation) startMachine(m *machine) {
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
-		ColdStartWait: s.parameters.coldStartWait,
+		ColdStartWait: s.parameters.coldStartWait, ObserveCommit: s.signed.recordCommit,
 		// Replicas with an even index keep the default, which no simulated run reaches.
 		TransferLagRecords: uint64(m.index % 2),
 	}, m.store, s.getClock(p))

@@ -50,7 +50,7 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		}
 		decided := r.client.submissions[entry.Decision.ClaimDigest]
 		complete := r.addTimelyBallots(slices.Clone(counted), decided)
-		decided.mayExpire = r.lacksTimelyQuorum(complete, decided)
+		decided.mayExpire = r.lacksTimelyQuorum(complete, decided) && r.hasLateHonestBallot(decided)
 		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s %s on the ballots %v, although the ballots were %v",
 				entry.Decision.ClaimID, entry.Decision.Outcome, entry.Decision.AbortReason, counted, complete))
@@ -97,8 +97,21 @@ func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) [
 	return ballots
 }
 
+// hasLateHonestBallot reports whether an honest model was still working on a ballot at the end of the
+// window.
+func (r *timedRun) hasLateHonestBallot(decided *submission) bool {
+	finishedCount := 0
+	for replica := range (allReplicas &^ r.byzantine &^ r.impaired).All() {
+		first, second, times := decided.replies[replica][0], decided.replies[replica][1], decided.requestTimes[replica]
+		if first.Latency <= answerWindow && (times[1] == 0 || times[1]+second.Latency <= times[0]+answerWindow) {
+			finishedCount++
+		}
+	}
+	return finishedCount < r.getQuorum()
+}
+
 // lacksTimelyQuorum reports whether some honest replica has no answer within the window, so that the
-// honest answers alone are no quorum. Such an attempt may wait for the other replicas until it expires.
+// honest answers alone are no quorum.
 func (r *timedRun) lacksTimelyQuorum(ballots []ballotPair, decided *submission) bool {
 	answerCount := 0
 	for replica := range (allReplicas &^ r.byzantine).All() {

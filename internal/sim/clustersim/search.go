@@ -28,6 +28,7 @@ var objectives = map[string]func(planResult) float64{
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
 	"spread":    func(r planResult) float64 { return r.MaxAdmissionSpread.Seconds() },
+	"margin":    func(r planResult) float64 { return r.UsedMargin.Seconds() },
 	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches)) },
 	"traffic":   func(r planResult) float64 { return float64(r.MaxSentBytes) / r.Duration.Seconds() },
 	"cpu":       func(r planResult) float64 { return r.MaxCPUTime.Seconds() / r.Duration.Seconds() },
@@ -161,7 +162,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "wait", "wait", "pause", "pause", "admission", "spread", "spread", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "wait", "wait", "pause", "pause", "admission", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)

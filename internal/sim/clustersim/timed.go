@@ -22,6 +22,8 @@ const (
 	waitLimit           = 10 * time.Second
 	unansweredWaitLimit = 30 * time.Second
 	pauseLimit          = 2 * time.Second
+	// catchUpLimit is how long a replica may lag after a pause of a few seconds.
+	catchUpLimit = 4 * time.Second
 	// A network that is slower than maxLocalDelay spans sites, and may add multiSiteOverhead to a wait.
 	maxLocalDelay     = 10 * time.Millisecond
 	multiSiteOverhead = 1500 * time.Millisecond
@@ -57,8 +59,8 @@ type timedClaim struct {
 
 // measurement summarizes a timed run.
 type measurement struct {
-	// MaxWait is the longest time from a submission to its certificate, among the claims that a quorum
-	// of honest replicas answers within the window. MaxUnansweredWait covers the other claims.
+	// MaxWait is the longest time from a submission to its certificate, among the claims on which a quorum
+	// of honest replicas answers or finally abstains within the window. MaxUnansweredWait covers the other claims.
 	MaxWait, MaxUnansweredWait time.Duration
 	// NetworkAllowance is the part of a wait that does not count against waitLimit.
 	NetworkAllowance time.Duration
@@ -66,6 +68,8 @@ type measurement struct {
 	MaxAdmissionDelay time.Duration
 	// MaxAdmissionSpread is the longest time between the admissions of one claim at two honest replicas.
 	MaxAdmissionSpread time.Duration
+	// UsedMargin is the result of measureUsedMargin.
+	UsedMargin time.Duration
 	// MaxPause is the longest time for which an honest replica executed no commit while a claim
 	// waited to be ordered.
 	MaxPause time.Duration
@@ -184,7 +188,7 @@ func (r *timedRun) measureRun() measurement {
 	result := measurement{
 		MaxPause: r.maxPause, Duration: r.now, ExclusionCount: r.report.Counts[CoverageExclusion],
 		RelayedForgeryCount: r.report.Counts[CoverageRelayedByzantineBlock],
-		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(),
+		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(), UsedMargin: r.measureUsedMargin(),
 	}
 	if slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay }) {
 		result.NetworkAllowance = multiSiteOverhead

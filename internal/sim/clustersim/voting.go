@@ -85,7 +85,7 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	facts := attempt.Claim.GetFacts()
 	submitted := s.client.submissions[facts.ComputeDigest()]
 	reply := submitted.replies[p.machine.index][attempt.Ordinal-1]
-	submitted.requestTimes[p.machine.index][attempt.Ordinal-1] = s.now
+	submitted.subject, submitted.requestTimes[p.machine.index][attempt.Ordinal-1] = attempt.Subject, s.now
 	payoutCents := s.admin.maxPayoutsByPolicy[attempt.Policy.GetDigest()] - s.random.Int64N(100)
 	if a := p.machine.adversary; a != nil {
 		switch {
