@@ -29,6 +29,7 @@ type endpoint struct {
 	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
+	probes     contextProbes
 }
 
 func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
@@ -56,7 +57,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 	}
 	return &endpoint{
 		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
-		url: address.JoinPath("chat/completions").String(), header: header,
+		url: address.JoinPath("chat/completions").String(), header: header, probes: contextProbes{byTokenCount: map[int]*contextProbe{}},
 	}, nil
 }
 
@@ -74,6 +75,10 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	if err != nil {
 		return reply, err
 	}
+	promptText, isContextUnknown := instructions.text+quotedClaim, e.config.ContextTokens == 0
+	if requiredCount := computeRequiredContext(promptText, 0); isContextUnknown && requiredCount > 0 {
+		e.startContextProbe(requiredCount) // It runs beside the call, so that it rarely delays the vote.
+	}
 	response, err := e.postRequest(ctx, body)
 	if err != nil {
 		return reply, err
@@ -82,7 +87,10 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	if reply.Text, err = response.extractText(e.allowSimulator); err != nil {
 		return reply, err
 	}
-	return reply, checkPromptFits(instructions.text+quotedClaim, reply, e.config.ContextTokens)
+	if err = checkPromptFits(promptText, reply, e.config.ContextTokens); err == nil && isContextUnknown {
+		err = e.checkContextHolds(ctx, promptText, reply.PromptTokenCount)
+	}
+	return reply, err
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
@@ -108,14 +116,15 @@ func (e *endpoint) encodeRequest(instructions *prompt, quotedClaim string) ([]by
 	if e.config.MaxCompletionTokens > 0 {
 		body["max_completion_tokens"] = e.config.MaxCompletionTokens
 	}
-	switch format := e.config.ResponseFormat; format {
-	case formatStrictSchema, formatSchema:
+	switch format := e.config.ResponseFormat; {
+	case instructions.replySchema == nil:
+	case format == formatStrictSchema || format == formatSchema:
 		schema := object{"name": "claim_decision", "schema": instructions.replySchema}
 		if format == formatStrictSchema {
 			schema["strict"] = true
 		}
 		body["response_format"] = object{"type": "json_schema", "json_schema": schema}
-	case formatObject:
+	case format == formatObject:
 		body["response_format"] = object{"type": "json_object"}
 	}
 	return json.Marshal(body, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))

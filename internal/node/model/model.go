@@ -51,6 +51,8 @@ type EndpointError struct {
 	IsRateLimited bool
 	// RetryAfter is the delay that the endpoint asks for, or 0.
 	RetryAfter time.Duration
+	// isRequestRefused is true if the status says that the request itself is invalid or too large.
+	isRequestRefused bool
 }
 
 func (e *EndpointError) Error() string { return e.Cause.Error() }

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -40,10 +41,19 @@ func checkPromptFits(promptText string, reply Reply, contextTokens int) error {
 		return fmt.Errorf("%w: it read %d tokens of at least %d; raise the server's context size", ErrPromptTruncated, reportedCount, minCount)
 	case contextTokens > 0 && usedCount > contextTokens:
 		return fmt.Errorf("%w: the prompt and the reply have %d tokens, and context_tokens is %d", ErrPromptTruncated, usedCount, contextTokens)
-	case contextTokens == 0 && isDefaultContextSize(reportedCount):
-		return fmt.Errorf("%w: it read %d tokens, which is a usual context size; set context_tokens in model.json", ErrPromptTruncated, reportedCount)
 	}
 	return nil
+}
+
+// computeRequiredContext returns the tokens that a server must be able to read for its answer to count, or 0
+// if the prompt fits every default context. A server that cuts a prompt keeps at least half of its
+// context, so it has not cut one that fills less. reportedCount is 0 if the server has reported none.
+func computeRequiredContext(promptText string, reportedCount int) int {
+	tokenCount := cmp.Or(reportedCount, len(promptText)/estimatedBytesPerToken)
+	if tokenCount < minDefaultContextTokens-maxTemplateTokens {
+		return 0
+	}
+	return 2 * tokenCount
 }
 
 func isDefaultContextSize(tokenCount int) bool {

@@ -265,7 +265,7 @@ func TestSlowEndpointIsAvailableWhileItAnswersAnyBallot(t *testing.T) {
 func TestClaimsThatFailCannotCauseAnOutage(t *testing.T) {
 	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 		f.intercept = func(_ context.Context, call model.Call) error {
-			if call.Claim == probeClaim {
+			if call.Claim == model.ProbeClaim {
 				return nil
 			}
 			return &model.EndpointError{Cause: errors.New("HTTP 400")}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/checker"
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -24,13 +23,6 @@ const (
 	// One probe that times out confirms an outage if minHangingCallCount calls hung with it.
 	minHangingCallCount = 8
 )
-
-var probeClaim = &claim.Claim{
-	Terms: claim.Terms{ID: "PROBE", Attempt: 1, LossDate: "2026-03-01", ClaimedCents: 100_000, Coverage: claim.Coverage{
-		Type: "auto", LimitCents: 1_000_000, DeductibleCents: 50_000, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31",
-	}},
-	Narrative: "Hail dented the hood of the parked car.",
-}
 
 // suspicion lasts from a sign of an outage until the endpoint serves a call that started after it.
 type suspicion struct {
@@ -118,7 +110,7 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context) {
 	e.mutex.Unlock()
 	probeContext, cancel := context.WithTimeout(ctx, e.config.Timeout)
 	defer cancel()
-	_, err := e.askModel(probeContext, probeCall, model.Call{Claim: probeClaim, Policy: policy})
+	_, err := e.askModel(probeContext, probeCall, model.Call{Claim: model.ProbeClaim, Policy: policy})
 
 	e.lockState()
 	defer e.mutex.Unlock()
