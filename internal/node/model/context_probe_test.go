@@ -64,7 +64,7 @@ func TestEveryCutIsDetectedWithoutContextTokens(t *testing.T) {
 			}
 		}
 	}
-	require.Empty(t, evaluateClaim(t, defaultSettings, narrative, serveWithContext(9000, false, nil)).AbstentionReason, "a server that refuses cuts nothing")
+	require.Empty(t, evaluateClaim(t, defaultSettings, narrative, serveWithContext(10_000, false, nil)).AbstentionReason, "a server that refuses cuts nothing")
 }
 
 func TestContextIsProbedOnlyForLongPromptsAndAFailedProbeIsRepeated(t *testing.T) {
