@@ -1,8 +1,11 @@
 package storage
 
 import (
+	"errors"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const compactionPollInterval = 100 * time.Millisecond
@@ -21,14 +24,30 @@ func (d *Directory) WaitForCompactions() error {
 }
 
 // CloneStore creates the data directory of identity at path, with the rows of d and no
-// rationales. On one file system the two share their immutable tables through hard links.
+// rationales. On one file system the two share their tables and value files through hard links.
+// There must be no concurrent write.
 func (d *Directory) CloneStore(path string, identity Identity) error {
 	fileSystem := d.database.options.FileSystem
 	if err := CreateDirectory(fileSystem, path); err != nil {
 		return err
 	}
-	if err := d.database.engine.Checkpoint(filepath.Join(path, storeName)); err != nil {
+	if err := d.database.cloneFiles(filepath.Join(path, storeName)); err != nil {
 		return d.database.describeError("clone", err)
 	}
 	return writeIdentity(fileSystem, path, identity)
+}
+
+func (d *Database) cloneFiles(path string) error {
+	if err := errors.Join(d.Sync(), d.engine.Checkpoint(path)); err != nil {
+		return err
+	}
+	// The lock keeps the file collector from removing a file that the scan has listed.
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	var linkErr error
+	err := d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
+		linkErr = vfs.LinkOrCopy(d.options.FileSystem, d.values.getPath(entry.file), filepath.Join(path, entry.file.getName()))
+		return linkErr == nil
+	})
+	return errors.Join(err, linkErr, SyncDirectory(d.options.FileSystem, path))
 }

@@ -63,10 +63,8 @@ func (d *Database) checkContinuity() error {
 	return nil
 }
 
-// commitNumbered holds a lock, so that batches enter the log in the order of their numbers.
+// commitNumbered requires commitMutex, so that batches enter the log in the order of their numbers.
 func (d *Database) commitNumbered(batch *pebble.Batch) error {
-	d.commitMutex.Lock()
-	defer d.commitMutex.Unlock()
 	d.batchCount++
 	if err := batch.Merge(continuityKey, (&batchTally{1, d.batchCount}).encodeValue(), nil); err != nil {
 		return err

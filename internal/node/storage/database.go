@@ -2,17 +2,17 @@ package storage
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
-
-	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 // ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
@@ -20,9 +20,6 @@ var ErrCorrupt = errors.New("stored data is corrupt")
 
 // minBlobValueBytes separates blocks, archive entries and records from their keys, but no index row.
 const minBlobValueBytes = 256
-
-// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole block.
-const maxRetainedBatchBytes = 4 << 20
 
 // DatabaseOptions configures OpenDatabase.
 type DatabaseOptions struct {
@@ -33,6 +30,9 @@ type DatabaseOptions struct {
 	// DisableLog turns off the write-ahead log, which makes Commit cheaper and Sync a memtable
 	// flush. It suits derived data that is synced rarely.
 	DisableLog bool
+	// ValueLogPrefixes lists the first bytes of the keys whose large values go to value files. Only
+	// DeleteRange frees their space, and only from the lowest key of a prefix. It requires the write-ahead log.
+	ValueLogPrefixes string
 	// RepairInstruction tells the operator what to do about corruption. It is appended to such errors.
 	RepairInstruction string
 }
@@ -42,17 +42,26 @@ type Database struct {
 	engine  *pebble.DB
 	path    string
 	options DatabaseOptions
+	values  *valueLog
 
 	commitMutex sync.Mutex
 	batchCount  uint64
+
+	// readerCount is the number of calls of Get and Scan in progress.
+	readerCount atomic.Int64
+	// rangeDeleted wakes the file collector.
+	rangeDeleted      chan struct{}
+	fileCollector     sync.WaitGroup
+	stopFileCollector context.CancelFunc
 }
 
 // OpenDatabase opens or creates the database in the directory path.
 func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	options.Environment = options.WithDefaults()
-	database := &Database{path: path, options: options}
+	values := &valueLog{fileSystem: options.FileSystem, directory: path, heads: map[byte]*valueFileHead{}}
+	database := &Database{path: path, options: options, values: values, rangeDeleted: make(chan struct{}, 1)}
 	engineOptions := &pebble.Options{
-		FS:     markerOrderingFS{options.FileSystem},
+		FS:     valueOrderingFS{markerOrderingFS{options.FileSystem}, values},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
@@ -93,6 +102,12 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	if err := database.checkContinuity(); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
+	if err := database.removeOrphanedFiles(); err != nil {
+		return nil, errors.Join(database.describeError("open", err), engine.Close())
+	}
+	var ctx context.Context
+	ctx, database.stopFileCollector = context.WithCancel(context.Background())
+	database.fileCollector.Go(func() { database.runFileCollector(ctx) })
 	return database, nil
 }
 
@@ -108,6 +123,8 @@ func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 // Get implements Store. It uses an iterator because Pebble's own Get ignores the Bloom filters of
 // the last level, and so decompresses a block for every absent key, such as each new claim ID.
 func (d *Database) Get(key []byte) (value []byte, err error) {
+	d.readerCount.Add(1)
+	defer d.readerCount.Add(-1)
 	iterator, err := d.engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, d.describeError("read", err)
@@ -115,8 +132,9 @@ func (d *Database) Get(key []byte) (value []byte, err error) {
 	defer d.abortOnBlobCorruption()
 	// The prefix of a key is the whole key.
 	if iterator.SeekPrefixGE(key) {
-		value, err = iterator.ValueAndErr()
-		value = append([]byte{}, value...)
+		if value, err = iterator.ValueAndErr(); err == nil {
+			value, err = d.resolveRow(key, append([]byte{}, value...))
+		}
 	}
 	if err := errors.Join(err, iterator.Close()); err != nil {
 		return nil, d.describeError("read", err)
@@ -129,37 +147,37 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	if lower = excludeReservedKeys(lower); upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
+	d.readerCount.Add(1)
+	defer d.readerCount.Add(-1)
+	return d.describeError("scan", d.scanRows(lower, upper, func(key, row []byte) (bool, error) {
+		value, err := d.resolveRow(key, row)
+		return err == nil && visit(key, value), err
+	}))
+}
+
+// scanRows visits the rows as Pebble holds them, reserved ones included, until visit returns false.
+func (d *Database) scanRows(lower, upper []byte, visit func(key, row []byte) (bool, error)) error {
 	iterator, err := d.engine.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {
-		return d.describeError("scan", err)
+		return err
 	}
 	defer d.abortOnBlobCorruption()
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		var value []byte
-		if value, err = iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+	for proceeds := iterator.First(); proceeds; proceeds = proceeds && iterator.Next() {
+		var row []byte
+		if row, err = iterator.ValueAndErr(); err != nil {
 			break
 		}
+		proceeds, err = visit(iterator.Key(), row)
 	}
-	return d.describeError("scan", errors.Join(err, iterator.Close()))
+	return errors.Join(err, iterator.Close())
 }
 
-// ContainsKeys reports for each key whether it is present. It shares one iterator, so for keys in
-// ascending order it is many times cheaper than Get.
-func (d *Database) ContainsKeys(keys [][]byte) ([]bool, error) {
-	iterator, err := d.engine.NewIter(nil)
-	if err != nil {
-		return nil, d.describeError("read", err)
+// resolveRow returns the value that row refers to, or else row itself.
+func (d *Database) resolveRow(key, row []byte) ([]byte, error) {
+	if isValueReference(row) && d.usesValueLog(key) {
+		return d.values.readValue(parseValueReference(row))
 	}
-	isPresent := make([]bool, len(keys))
-	for index := 0; index < len(keys) && iterator.Error() == nil; index++ {
-		isPresent[index] = iterator.SeekGE(keys[index]) && bytes.Equal(iterator.Key(), keys[index])
-	}
-	return isPresent, d.describeError("read", iterator.Close())
-}
-
-// NewBatch implements Store.
-func (d *Database) NewBatch() kv.Batch {
-	return databaseBatch{d, d.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))}
+	return row, nil
 }
 
 // Sync implements Store. Concurrent calls share one fsync.
@@ -171,13 +189,17 @@ func (d *Database) Sync() error {
 }
 
 // Close syncs the write-ahead log and closes the database. No other call may be in progress or follow.
-func (d *Database) Close() error { return d.describeError("close", d.engine.Close()) }
+func (d *Database) Close() error {
+	d.stopFileCollector()
+	d.fileCollector.Wait()
+	return d.describeError("close", d.engine.Close())
+}
 
 func (d *Database) describeError(operation string, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err):
+	case pebble.IsCorruptionError(err) || errors.Is(err, errCorruptValue):
 		return d.describeCorruption(operation, err)
 	default:
 		return fmt.Errorf("%s %s: %w", operation, d.path, err)
@@ -205,25 +227,4 @@ func (d *Database) abortOnBlobCorruption() {
 // and writers would block without an error once the memtables are full.
 func (d *Database) handleBackgroundError(err error) {
 	d.options.Abort(d.describeError("flush or compact", err))
-}
-
-// databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
-type databaseBatch struct {
-	database *Database
-	batch    *pebble.Batch
-}
-
-func (b databaseBatch) Put(key, value []byte) { _ = b.batch.Set(key, value, nil) }
-
-func (b databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
-
-func (b databaseBatch) DeleteRange(lower, upper []byte) {
-	if lower = excludeReservedKeys(lower); bytes.Compare(lower, upper) < 0 {
-		_ = b.batch.DeleteRange(lower, upper, nil)
-	}
-}
-
-func (b databaseBatch) Commit() error {
-	defer b.batch.Close()
-	return b.database.describeError("write", b.database.commitNumbered(b.batch))
 }

@@ -1,4 +1,3 @@
-// Package storage holds a node's data directory and the Pebble database inside it.
 package storage
 
 import (
@@ -22,6 +21,9 @@ const (
 	// Without cgo, Pebble's memory is on the Go heap, where the garbage collector can double it.
 	storeCacheBytes    = 192 << 20
 	storeMemtableBytes = 32 << 20
+
+	// storeValueLogPrefixes selects blocks, archive entries, shared blocks and snapshots.
+	storeValueLogPrefixes = "Babs"
 )
 
 // Directory is a node's locked data directory.
@@ -93,6 +95,7 @@ func (d *Directory) openContents(environment Environment, path string, identity 
 		Environment:       environment,
 		CacheBytes:        storeCacheBytes,
 		MemtableBytes:     storeMemtableBytes,
+		ValueLogPrefixes:  storeValueLogPrefixes,
 		RepairInstruction: "move this directory away and restart the node, which then recovers from its peers",
 	})
 	d.Store = d.database

@@ -35,11 +35,12 @@ func openTestDirectory(t *testing.T, fileSystem vfs.FS) *Directory {
 	return directory
 }
 
-// generateRow returns row 0 or 1 of a batch. The values span several disk blocks.
+// generateRow returns row 0 or 1 of a batch. The values span several disk blocks. That of row 0 goes to
+// a value file, and that of row 1 to the write-ahead log and then to a blob file.
 func generateRow(batchNumber, row int) (key, value []byte) {
 	value = make([]byte, 5000)
 	_, _ = rand.NewChaCha8([32]byte{byte(batchNumber), byte(row)}).Read(value)
-	return fmt.Appendf(nil, "%04d/%d", batchNumber, row), value
+	return fmt.Appendf(nil, "%c%04d", "br"[row], batchNumber), value
 }
 
 func commitBatch(store kv.Store, number int) error {
@@ -58,20 +59,21 @@ func commitBatches(t *testing.T, store kv.Store, first, end int) {
 
 // countBatches fails the test unless the rows that store returns are a prefix of the batches.
 func countBatches(t *testing.T, store kv.Store) (int, error) {
-	rowCount := 0
+	var rowCounts [2]int
 	err := store.Scan(nil, nil, func(key, value []byte) bool {
-		expectedKey, expectedValue := generateRow(rowCount/2, rowCount%2)
+		row := bytes.Count(key, []byte("r"))
+		expectedKey, expectedValue := generateRow(rowCounts[row], row)
 		if !bytes.Equal(key, expectedKey) || !bytes.Equal(value, expectedValue) {
-			t.Errorf("row %d has key %s or a wrong value; expected key %s", rowCount, key, expectedKey)
+			t.Errorf("a row has key %s or a wrong value; expected key %s", key, expectedKey)
 			return false
 		}
-		rowCount++
+		rowCounts[row]++
 		return true
 	})
-	if err == nil && rowCount%2 != 0 {
-		t.Errorf("batch %d is partial", rowCount/2)
+	if err == nil && rowCounts[0] != rowCounts[1] {
+		t.Errorf("batch %d is partial", min(rowCounts[0], rowCounts[1]))
 	}
-	return rowCount / 2, err
+	return rowCounts[0], err
 }
 
 func requireBatches(t *testing.T, disk vfs.FS, minCount int) {
@@ -127,7 +129,7 @@ func TestCrashDuringRecoveryOfTornLog(t *testing.T) {
 
 func TestDiskFailureStopsBeforeSyncSucceeds(t *testing.T) {
 	for _, failure := range []faultfs.Failure{faultfs.FullDisk, faultfs.FailedSync} {
-		for _, suffix := range []string{".log", ".sst"} {
+		for _, suffix := range []string{".log", valueFileSuffix, ".sst"} {
 			t.Run(failure.Name+suffix, func(t *testing.T) {
 				disk := vfs.NewCrashableMem()
 				faulty, enable := failure.Inject(disk, suffix)
@@ -139,7 +141,7 @@ func TestDiskFailureStopsBeforeSyncSucceeds(t *testing.T) {
 				go func() {
 					if err := commitBatch(directory.Store, 3); err != nil {
 						results <- err
-					} else if suffix == ".log" {
+					} else if suffix != ".sst" {
 						results <- directory.Store.Sync()
 					} else {
 						results <- directory.database.engine.Flush()
@@ -191,7 +193,7 @@ func TestDamagedFileNeverGivesWrongData(t *testing.T) {
 			})
 		}
 	}
-	require.Subset(t, refusedKinds, map[string]bool{"log": true, "sst": true, "blob": true, "MANIFEST": true})
+	require.Subset(t, refusedKinds, map[string]bool{"log": true, "sst": true, "blob": true, "values": true, "MANIFEST": true})
 }
 
 func readDirectory(t *testing.T, disk vfs.FS) error {
@@ -219,7 +221,7 @@ func TestGetReportsATruncatedBlobFile(t *testing.T) {
 	directory, err := environment.OpenDirectory(testPath, testIdentity)
 	require.NoError(t, err)
 	go func() {
-		key, _ := generateRow(0, 0)
+		key, _ := generateRow(0, 1)
 		_, err := directory.Store.Get(key)
 		aborts <- err
 	}()

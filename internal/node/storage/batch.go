@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"bytes"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/minio/minlz"
+
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/kv"
+)
+
+const (
+	// maxRetainedBatchBytes lets Pebble reuse the buffer of a batch that holds a whole commit.
+	maxRetainedBatchBytes = 4 << 20
+	// minLoggedValueBytes is about what the fsync of a value file costs, which rewrites its last page.
+	minLoggedValueBytes = 4 << 10
+)
+
+// databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
+type databaseBatch struct {
+	database         *Database
+	batch            *pebble.Batch
+	loggedValues     []loggedValue
+	hasRangeDeletion bool
+}
+
+// loggedValue is a value for the value log. Its location depends on the order of the commits, so
+// Commit fills in its reference, which ends at referenceEnd in the encoding of the batch.
+type loggedValue struct {
+	key, record  []byte
+	referenceEnd int
+}
+
+// NewBatch implements Store.
+func (d *Database) NewBatch() kv.Batch {
+	return &databaseBatch{database: d, batch: d.engine.NewBatch(pebble.WithMaxRetainedSizeBytes(maxRetainedBatchBytes))}
+}
+
+func (d *Database) usesValueLog(key []byte) bool {
+	return strings.IndexByte(d.options.ValueLogPrefixes, key[0]) >= 0
+}
+
+func (b *databaseBatch) Put(key, value []byte) {
+	// A value that has the form of a reference is logged too, so that no read mistakes it for one.
+	isLogged := len(value) >= minLoggedValueBytes && len(value) <= minlz.MaxBlockSize || isValueReference(value)
+	if !isLogged || !b.database.usesValueLog(key) {
+		_ = b.batch.Set(key, value, nil)
+		return
+	}
+	_ = b.batch.Set(key, make([]byte, referenceBytes), nil)
+	b.loggedValues = append(b.loggedValues, loggedValue{bytes.Clone(key), encodeRecord(value), b.batch.Len()})
+}
+
+func (b *databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
+
+func (b *databaseBatch) DeleteRange(lower, upper []byte) {
+	if lower = excludeReservedKeys(lower); bytes.Compare(lower, upper) < 0 {
+		_ = b.batch.DeleteRange(lower, upper, nil)
+		b.hasRangeDeletion = true
+	}
+}
+
+func (b *databaseBatch) Commit() error {
+	d := b.database
+	defer b.batch.Close()
+	if d.values.pendingBytes.Load() > maxPendingBytes {
+		if err := d.values.syncRecords(); err != nil {
+			return d.describeError("write", err)
+		}
+	}
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	maxKeys := map[valueFileID][]byte{}
+	for _, value := range b.loggedValues {
+		reference, maxKey := d.values.appendRecord(d.batchCount+1, value.key, value.record)
+		copy(b.batch.Repr()[value.referenceEnd-referenceBytes:], reference.encodeRow())
+		maxKeys[reference.file] = maxKey
+	}
+	for file, maxKey := range maxKeys {
+		_ = b.batch.Set(buildCatalogKey(file), maxKey, nil)
+	}
+	if b.hasRangeDeletion {
+		wakeup.Send(d.rangeDeleted)
+	}
+	return d.describeError("write", d.commitNumbered(b.batch))
+}

@@ -1,0 +1,117 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+)
+
+// The catalog has one reserved row for each value file, which holds the highest key in that file.
+// The rows of a key prefix are deleted in ascending order, so a file is obsolete once its prefix has
+// no row up to that key, and no file is ever rewritten.
+const (
+	catalogPrefix = "\x00v"
+	catalogEnd    = "\x00w"
+)
+
+const readerPollInterval = 10 * time.Millisecond
+
+type catalogEntry struct {
+	file   valueFileID
+	maxKey []byte
+}
+
+func buildCatalogKey(file valueFileID) []byte { return file.appendTo([]byte(catalogPrefix)) }
+
+// scanCatalog visits the entries from the key lower, by prefix and then oldest first, until visit returns false.
+func (d *Database) scanCatalog(lower []byte, visit func(catalogEntry) bool) error {
+	return d.scanRows(lower, []byte(catalogEnd), func(key, row []byte) (bool, error) {
+		return visit(catalogEntry{parseValueFileID(key[len(catalogPrefix):]), bytes.Clone(row)}), nil
+	})
+}
+
+// removeOrphanedFiles removes the value files that have no catalog row because a crash lost their
+// first batch or interrupted their removal. It must precede the first commit, which may reuse a name.
+func (d *Database) removeOrphanedFiles() error {
+	isCataloged := map[string]bool{}
+	scanErr := d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
+		isCataloged[entry.file.getName()] = true
+		return true
+	})
+	names, err := d.options.FileSystem.List(d.path)
+	if err := errors.Join(scanErr, err); err != nil {
+		return err
+	}
+	for _, name := range names {
+		if filepath.Ext(name) == valueFileSuffix && !isCataloged[name] {
+			err = errors.Join(err, d.options.FileSystem.Remove(filepath.Join(d.path, name)))
+		}
+	}
+	return err
+}
+
+// runFileCollector removes the obsolete value files at the start and after each range deletion.
+func (d *Database) runFileCollector(ctx context.Context) {
+	for {
+		for _, prefix := range []byte(d.options.ValueLogPrefixes) {
+			if err := d.removeObsoleteFiles(ctx, prefix); err != nil {
+				d.options.Abort(d.describeError("remove obsolete values from", err))
+			}
+		}
+		select {
+		case <-d.rangeDeleted:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *Database) removeObsoleteFiles(ctx context.Context, prefix byte) error {
+	for ctx.Err() == nil {
+		obsolete, err := d.uncatalogOldestFile(prefix)
+		if obsolete == nil || err != nil {
+			return err
+		}
+		// Until the deletion is durable, a crash would restore rows that refer to the file.
+		if err := d.Sync(); err != nil {
+			return err
+		}
+		// A read that began before the deletion still sees those rows.
+		for d.readerCount.Load() > 0 {
+			time.Sleep(readerPollInterval)
+		}
+		if err := d.options.FileSystem.RemoveAll(d.values.getPath(obsolete.file)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// uncatalogOldestFile deletes and returns the entry of the oldest file of prefix, if that is obsolete.
+func (d *Database) uncatalogOldestFile(prefix byte) (oldest *catalogEntry, err error) {
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
+	err = d.scanCatalog(buildCatalogKey(valueFileID{prefix: prefix}), func(entry catalogEntry) bool {
+		oldest = &entry
+		return false
+	})
+	if err != nil || oldest == nil || oldest.file.prefix != prefix {
+		return nil, err
+	}
+	hasRow := false
+	err = d.scanRows([]byte{prefix}, append(oldest.maxKey, 0), func(_, _ []byte) (bool, error) {
+		hasRow = true
+		return false, nil
+	})
+	if err != nil || hasRow {
+		return nil, err
+	}
+	if head := d.values.heads[prefix]; head != nil && head.id == oldest.file {
+		delete(d.values.heads, prefix)
+	}
+	batch := d.engine.NewBatch()
+	defer batch.Close()
+	return oldest, errors.Join(batch.Delete(buildCatalogKey(oldest.file), nil), d.commitNumbered(batch))
+}
