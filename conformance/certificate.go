@@ -31,20 +31,26 @@ type checkpoint struct {
 	hasGeneration bool
 }
 
-// verifier verifies the documents of a cluster with one committee. It is safe for concurrent use.
+// verifier verifies the documents of one committee. It is safe for concurrent use.
 type verifier struct {
-	origin      string
+	origin string
+	// origins holds the origin of every committee of the cluster.
+	origins     []string
 	initialKeys []string
 	// checkpoints caches verified notes by keys and text.
 	checkpoints sync.Map
 }
 
-func newVerifier(cluster *clusterFile) (*verifier, error) {
-	if len(cluster.Committees) != 1 {
-		return nil, fmt.Errorf("cluster has %d committees, expected 1", len(cluster.Committees))
+func newVerifier(cluster *clusterFile, committee int) (*verifier, error) {
+	if committee < 0 || committee >= len(cluster.Committees) {
+		return nil, fmt.Errorf("-committee is %d, and the cluster has %d committees", committee, len(cluster.Committees))
 	}
-	v := &verifier{origin: "quorate/" + cluster.ClusterID + "/0"}
-	for _, replica := range cluster.Committees[0].Replicas {
+	v := &verifier{}
+	for index := range cluster.Committees {
+		v.origins = append(v.origins, fmt.Sprintf("quorate/%s/%d", cluster.ClusterID, index))
+	}
+	v.origin = v.origins[committee]
+	for _, replica := range cluster.Committees[committee].Replicas {
 		v.initialKeys = append(v.initialKeys, replica.VerifierKey)
 	}
 	return v, nil
@@ -136,6 +142,9 @@ func (v *verifier) verifyDocument(d *document) (*entry, error) {
 	e, err := v.verifyLeaf(&d.Certificate, keysByEpoch)
 	if err != nil {
 		return nil, err
+	}
+	if e.ClaimID != "" && !v.ownsClaim(e.ClaimID) {
+		return nil, fmt.Errorf("%s does not own the claim %s", v.origin, e.ClaimID)
 	}
 	readableCopy := d.Record
 	if d.Decision != nil {

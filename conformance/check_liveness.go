@@ -14,8 +14,7 @@ const decisionTimeout = 30 * time.Second
 // Attempts that were refused with 409, or abandoned by the client, have no deadline.
 func (c *checker) checkLiveness() {
 	slices.SortFunc(c.outages, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
-	var latencies, decisionTimes []time.Duration
-	timelyCount := 0
+	var latencies, acceptedLatencies, decisionTimes []time.Duration
 	for _, sent := range c.contents {
 		if sent.admissionTime != never {
 			c.assertTrue(promiseDecided, sent.decision != nil, "%s attempt %d was admitted and has no decision", sent.claim.ID, sent.claim.Attempt)
@@ -25,28 +24,19 @@ func (c *checker) checkLiveness() {
 			decisionTime = c.observationTimes[sent.decision.index]
 			decisionTimes = append(decisionTimes, decisionTime)
 		}
-		if sent.isRefused || sent.isAbandoned {
-			continue
-		}
-		start := sent.firstStart
-		for _, outage := range c.outages {
-			if outage.start < min(start+decisionTimeout, decisionTime) {
-				start = max(start, min(outage.end, decisionTime))
+		if !sent.isRefused && !sent.isAbandoned {
+			latencies = append(latencies, c.computeLatency(sent.firstStart, decisionTime))
+			if sent.acceptedStart != never {
+				acceptedLatencies = append(acceptedLatencies, c.computeLatency(sent.acceptedStart, decisionTime))
 			}
 		}
-		latencies = append(latencies, decisionTime-start)
-		if decisionTime-start <= decisionTimeout {
-			timelyCount++
-		}
 	}
-	summary := fmt.Sprintf("%d of %d attempts were decided within %v", timelyCount, len(latencies), decisionTimeout)
+	timelyCount, summary := summarizeLatencies(latencies)
 	c.assertTrue(promiseLive, len(decisionTimes) > 0 && timelyCount*100 >= len(latencies)*99, "%s", summary)
-	if len(latencies) == 0 {
-		return
+	c.measurements = append(c.measurements, summary)
+	if _, acceptedSummary := summarizeLatencies(acceptedLatencies); acceptedSummary != summary {
+		c.measurements = append(c.measurements, "without the retries after 429, "+acceptedSummary)
 	}
-	slices.Sort(latencies)
-	c.measurements = append(c.measurements, fmt.Sprintf("%s; p50 %.1f s, p99 %.1f s, max %.1f s", summary,
-		latencies[len(latencies)/2].Seconds(), latencies[len(latencies)*99/100].Seconds(), latencies[len(latencies)-1].Seconds()))
 	slices.Sort(decisionTimes)
 	for index := 1; index < len(decisionTimes); index++ {
 		if previous := decisionTimes[index-1]; decisionTimes[index]-previous > 3*time.Second {
@@ -54,4 +44,24 @@ func (c *checker) checkLiveness() {
 				previous.Seconds(), decisionTimes[index].Seconds(), (decisionTimes[index]-previous).Seconds()))
 		}
 	}
+}
+
+func (c *checker) computeLatency(start, decisionTime time.Duration) time.Duration {
+	for _, outage := range c.outages {
+		if outage.start < decisionTime && outage.start-decisionTimeout < start {
+			start = max(start, min(outage.end, decisionTime))
+		}
+	}
+	return decisionTime - start
+}
+
+// summarizeLatencies sorts latencies, and returns how many are within decisionTimeout.
+func summarizeLatencies(latencies []time.Duration) (timelyCount int, summary string) {
+	if len(latencies) == 0 {
+		return 0, "no attempt has a deadline"
+	}
+	slices.Sort(latencies)
+	timelyCount, _ = slices.BinarySearch(latencies, decisionTimeout+1)
+	return timelyCount, fmt.Sprintf("%d of %d attempts were decided within %v; p50 %.1f s, p99 %.1f s, max %.1f s", timelyCount, len(latencies),
+		decisionTimeout, latencies[len(latencies)/2].Seconds(), latencies[len(latencies)*99/100].Seconds(), latencies[len(latencies)-1].Seconds())
 }

@@ -18,7 +18,8 @@ func (c *checker) buildLog() {
 			c.assertTrue(promiseCertified, false, "%v: %v", o, o.verificationErr)
 		}
 		for _, e := range o.entries {
-			c.assertTrue(promiseCertified, (e.ClaimID == "" || e.Simulated == c.cluster.Simulated) && !e.checkpoint.hasGeneration,
+			c.assertTrue(promiseCertified, (e.ClaimID == "" || e.Simulated == c.cluster.Simulated) &&
+				(!e.checkpoint.hasGeneration || c.acceptedLoss != interval{}),
 				"%v: simulated is %t, or the checkpoint names a generation", o, e.Simulated)
 			if entriesByIndex[e.index] == nil {
 				entriesByIndex[e.index], c.observationTimes[e.index] = e, o.End
@@ -58,6 +59,9 @@ func (c *checker) checkFeeds() {
 	for _, o := range c.operations {
 		if o.Kind == kindFeed || o.Kind == kindFilteredFeed || o.Kind == kindFinalFeed {
 			lastStarts[o.Kind] = int64(o.Start)
+			if o.code == codeInvalidCursor {
+				delivered[o.Kind] = nil
+			}
 			for _, e := range o.entries {
 				delivered[o.Kind] = append(delivered[o.Kind], e.index)
 			}

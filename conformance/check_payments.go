@@ -49,7 +49,7 @@ func (c *checker) getPrefix(claimID string, sequence int) []*entry {
 // total, and that its last pass has paid what was owed when that pass began.
 func (c *checker) checkPayments() {
 	paidCents, paidSequences := map[string]int64{}, map[string]int{}
-	lastPassStart := never
+	lastPassStart, voidPayees := never, map[string]bool{}
 	for _, o := range c.operations {
 		if o.Kind == kindPayments && o.verificationErr == nil {
 			for index, item := range o.summary.Payments {
@@ -69,6 +69,10 @@ func (c *checker) checkPayments() {
 			c.assertTrue(promisePayments, t.Sequence > paidSequences[t.ClaimID], "transfer %+v follows one for sequence %d", t, paidSequences[t.ClaimID])
 			paidCents[t.ClaimID] += t.AmountCents
 			paidSequences[t.ClaimID] = t.Sequence
+			if o.isVoid {
+				paidSequences[t.ClaimID] = 0
+			}
+			voidPayees[t.ClaimID] = o.isVoid
 		}
 		if o.IsFinal {
 			lastPassStart = o.Start
@@ -81,7 +85,9 @@ func (c *checker) checkPayments() {
 			length++
 		}
 		owedCents := computeOwedCents(history[:length])
-		c.assertTrue(promisePayments, paidCents[originalID] == owedCents, "%s was paid %d cents, expected %d", originalID, paidCents[originalID], owedCents)
+		// The payments do not list a history that has owed nothing since an accepted loss.
+		c.assertTrue(promisePayments, paidCents[originalID] == owedCents || voidPayees[originalID] && owedCents == 0,
+			"%s was paid %d cents, expected %d", originalID, paidCents[originalID], owedCents)
 	}
 }
 
@@ -104,7 +110,7 @@ func (c *checker) checkQueue() {
 	type observation struct{ gateway, index int }
 	returnTimes := map[observation]time.Duration{}
 	var firstFinalPage *operation
-	finalCounts := map[int]int{}
+	finalCounts, finalItemCount := map[int]int{}, 0
 	for _, o := range c.operations {
 		for _, e := range o.entries {
 			key := observation{o.Gateway, e.index}
@@ -125,8 +131,9 @@ func (c *checker) checkQueue() {
 				finalCounts[e.index]++
 			}
 		}
-		if o.IsFinal && firstFinalPage == nil {
-			firstFinalPage = o
+		if o.IsFinal {
+			firstFinalPage = cmp.Or(firstFinalPage, o)
+			finalItemCount += o.queueItemCount
 		}
 	}
 	c.assertTrue(promiseQueue, firstFinalPage != nil, "the final queue was not read")
@@ -139,7 +146,7 @@ func (c *checker) checkQueue() {
 		}
 	}
 	if c.countObserved(c.log, firstFinalPage.Start) == len(c.log) {
-		c.assertTrue(promiseQueue, firstFinalPage.summary.Total == len(finalCounts), "the final queue has total %d and %d items",
-			firstFinalPage.summary.Total, len(finalCounts))
+		c.assertTrue(promiseQueue, firstFinalPage.summary.Total == finalItemCount, "the final queue has total %d and %d items",
+			firstFinalPage.summary.Total, finalItemCount)
 	}
 }

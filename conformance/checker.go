@@ -15,8 +15,11 @@ const never = time.Duration(math.MaxInt64)
 
 type interval struct{ start, end time.Duration }
 
+func (i interval) contains(t time.Duration) bool { return i.start <= t && t <= i.end }
+
 type checkOptions struct {
 	cluster           clusterFile
+	committee         int
 	byzantineReplicas []int
 	laterPolicies     [][]byte
 	outages           []interval
@@ -24,12 +27,16 @@ type checkOptions struct {
 	gatewayOutages map[int][]interval
 	// upgradeTime is the time until which the gateways ran the release of format 1, or 0.
 	upgradeTime time.Duration
+	// acceptedLoss runs from before the restored backups until the gateways adopted the new generation.
+	acceptedLoss interval
 }
 
 // content summarizes the submissions of one claim digest.
 type content struct {
 	claim      *claim
 	firstStart time.Duration
+	// acceptedStart is the start of the first submission that was not refused with 429.
+	acceptedStart time.Duration
 	// admissionTime is the end of the first 200 or 202 response.
 	admissionTime time.Duration
 	// lastEnd is the end of the last submission, or never if one got no response.
@@ -57,7 +64,7 @@ type checker struct {
 }
 
 func newChecker(options checkOptions) (*checker, error) {
-	v, err := newVerifier(&options.cluster)
+	v, err := newVerifier(&options.cluster, options.committee)
 	if err != nil {
 		return nil, err
 	}
@@ -77,7 +84,9 @@ func newChecker(options checkOptions) (*checker, error) {
 
 // verifyResponse verifies every certificate in the response of o. It is safe for concurrent use.
 func (c *checker) verifyResponse(o *operation) {
-	if o.Status == 0 {
+	o.Transfers = slices.DeleteFunc(o.Transfers, func(t transfer) bool { return !c.ownsClaim(t.ClaimID) })
+	if o.Status == 0 || c.isOtherCommitteeOperation(o) {
+		o.Body = nil
 		return
 	}
 	var body struct {
@@ -94,12 +103,13 @@ func (c *checker) verifyResponse(o *operation) {
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
-	documents := slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions)
-	o.summary = body.responseSummary
-	for _, items := range [][]listItem{o.summary.Payments, o.summary.Items} {
-		for index := range items {
-			documents = append(documents, items[index].document)
-			items[index].document = document{}
+	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions), c.isOtherCommitteeDocument)
+	o.summary, o.queueItemCount = body.responseSummary, len(body.Items)
+	for _, items := range []*[]listItem{&o.summary.Payments, &o.summary.Items} {
+		*items = slices.DeleteFunc(*items, func(item listItem) bool { return c.isOtherCommitteeDocument(item.document) })
+		for index, item := range *items {
+			documents = append(documents, item.document)
+			(*items)[index].document = document{}
 		}
 	}
 	if o.Status == http.StatusOK && slices.Contains([]string{kindSubmit, kindGet, kindLatest, kindResolve}, o.Kind) {
@@ -133,7 +143,8 @@ func (c *checker) verifyResponse(o *operation) {
 // checkOperations checks operations on which verifyResponse has been called.
 func (c *checker) checkOperations(operations []*operation) *report {
 	slices.SortStableFunc(operations, func(a, b *operation) int { return cmp.Compare(a.End, b.End) })
-	c.operations = operations
+	c.operations = slices.DeleteFunc(operations, c.isOtherCommitteeOperation)
+	c.voidLostResponses()
 	c.indexOperations()
 	c.buildLog()
 	c.checkFeeds()
@@ -168,11 +179,14 @@ func (c *checker) indexOperations() {
 		claimDigest := o.Claim.computeDigest()
 		sent := c.contents[claimDigest]
 		if sent == nil {
-			sent = &content{claim: o.Claim, firstStart: never, admissionTime: never}
+			sent = &content{claim: o.Claim, firstStart: never, acceptedStart: never, admissionTime: never}
 			c.contents[claimDigest] = sent
 			c.contentsByID[o.ClaimID] = append(c.contentsByID[o.ClaimID], sent)
 		}
 		sent.firstStart, sent.lastEnd = min(sent.firstStart, o.Start), max(sent.lastEnd, o.End)
+		if o.Status != http.StatusTooManyRequests {
+			sent.acceptedStart = min(sent.acceptedStart, o.Start)
+		}
 		switch o.Status {
 		case 0:
 			sent.lastEnd = never
@@ -202,12 +216,11 @@ func (c *checker) checkErrors() {
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusNotFound)
 			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
 		}
-		if o.Kind == kindTransfers || o.code == "unknown_route" && o.Start < c.upgradeTime {
+		if o.Kind == kindTransfers || o.isVoid || o.code == "unknown_route" && o.Start < c.upgradeTime ||
+			o.code == codeInvalidCursor && c.acceptedLoss.contains(o.Start) {
 			continue
 		}
-		if o.Status == 0 && slices.ContainsFunc(c.gatewayOutages[o.Gateway], func(outage interval) bool {
-			return outage.start <= o.End && o.End <= outage.end
-		}) {
+		if o.Status == 0 && slices.ContainsFunc(c.gatewayOutages[o.Gateway], func(outage interval) bool { return outage.contains(o.End) }) {
 			continue
 		}
 		c.assertTrue(promiseErrors, slices.Contains(expectedStatuses, o.Status) && (o.Status < http.StatusBadRequest || o.code != "") &&

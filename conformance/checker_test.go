@@ -225,7 +225,7 @@ func TestOnlyAStoppedGatewayMayGiveNoResponse(t *testing.T) {
 
 func TestReplacedKeyCannotSignInTheNextEpoch(t *testing.T) {
 	f := newFixture(t)
-	v, err := newVerifier(&f.options.cluster)
+	v, err := newVerifier(&f.options.cluster, 0)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -34,6 +34,8 @@ type fixture struct {
 	bundle      auditBundle
 	resolution  *resolutionRequest
 	operations  map[string]*operation
+	// checkpointSuffix holds further lines of each checkpoint.
+	checkpointSuffix string
 }
 
 func encodeJSON(t *testing.T, value any) []byte {
@@ -140,7 +142,7 @@ func (f *fixture) certifyRecord(index, treeSize, epoch int, signers ...int) docu
 		leaves = append(leaves, encodeJSON(f.t, r))
 	}
 	text := fmt.Sprintf("%s\n%d\n%s\ncommit 1\nepoch %d\n", testOrigin, treeSize,
-		base64.StdEncoding.EncodeToString(computePrefixRoots(leaves)[treeSize][:]), epoch)
+		base64.StdEncoding.EncodeToString(computePrefixRoots(leaves)[treeSize][:]), epoch) + f.checkpointSuffix
 	note := text + "\n"
 	for _, signer := range signers {
 		signature := append(make([]byte, 4), ed25519.Sign(f.privateKeys[signer], []byte(text))...)

@@ -96,12 +96,16 @@ func (o *operation) isRetryable() bool {
 }
 
 // followFeed reads pages on alternating gateways, and returns at the first empty page that was
-// requested after isFinished returned true.
+// requested after isFinished returned true. It starts again if its cursor is refused.
 func (g *gatewayClient) followFeed(ctx context.Context, kind, query string, isFinished func() bool) {
 	afterParameter := ""
 	for gateway := 0; ctx.Err() == nil; gateway++ {
 		isLastPage := isFinished()
 		response := g.sendUntilAnswered(ctx, operation{Kind: kind, Gateway: gateway, Path: "/v1/decisions?wait=2s&" + query + afterParameter})
+		if response.Status == http.StatusBadRequest && afterParameter != "" {
+			afterParameter = ""
+			continue
+		}
 		var page struct {
 			Results, Events []json.RawMessage
 			Cursor          string

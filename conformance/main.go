@@ -63,12 +63,24 @@ func runRecord(arguments []string) error {
 	return errors.Join(writeRecording(output, operations), output.Close())
 }
 
+// parseInterval parses START-END in Unix seconds.
+func parseInterval(value string) (interval, error) {
+	var start, end time.Duration
+	_, err := fmt.Sscanf(value, "%d-%d", &start, &end)
+	return interval{start * time.Second, end * time.Second}, err
+}
+
 func runCheck(arguments []string) error {
 	options := checkOptions{gatewayOutages: map[int][]interval{}}
 	flags := flag.NewFlagSet("check", flag.ExitOnError)
 	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
 	recordingPath := flags.String("recording", "", "recording `file` (required)")
 	upgradeSeconds := flags.Int64("upgrade-time", 0, "Unix `time` until which the gateways ran the release of format 1")
+	flags.IntVar(&options.committee, "committee", 0, "`index` of the committee to check")
+	flags.Func("accepted-loss", "`START-END` in Unix seconds, from before the restored backups until after accept-loss", func(value string) (err error) {
+		options.acceptedLoss, err = parseInterval(value)
+		return err
+	})
 	flags.Func("byzantine", "comma-separated `indexes` of the Byzantine replicas", func(value string) error {
 		for field := range strings.SplitSeq(value, ",") {
 			replica, err := strconv.Atoi(field)
@@ -85,17 +97,16 @@ func runCheck(arguments []string) error {
 		return err
 	})
 	flags.Func("outage", "`START-END` in Unix seconds of a period without a connected quorum; repeatable", func(value string) error {
-		var start, end time.Duration
-		_, err := fmt.Sscanf(value, "%d-%d", &start, &end)
-		options.outages = append(options.outages, interval{start * time.Second, end * time.Second})
+		outage, err := parseInterval(value)
+		options.outages = append(options.outages, outage)
 		return err
 	})
 	flags.Func("gateway-outage", "`INDEX:START-END` in Unix seconds of a period in which that gateway was stopped; repeatable", func(value string) error {
-		var gateway int
-		var start, end time.Duration
-		_, err := fmt.Sscanf(value, "%d:%d-%d", &gateway, &start, &end)
-		options.gatewayOutages[gateway] = append(options.gatewayOutages[gateway], interval{start * time.Second, end * time.Second})
-		return err
+		index, period, _ := strings.Cut(value, ":")
+		gateway, indexErr := strconv.Atoi(index)
+		outage, err := parseInterval(period)
+		options.gatewayOutages[gateway] = append(options.gatewayOutages[gateway], outage)
+		return errors.Join(indexErr, err)
 	})
 	if err := flags.Parse(arguments); err != nil {
 		return err

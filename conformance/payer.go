@@ -54,6 +54,10 @@ func (p *payer) readOwedTotals(ctx context.Context) bool {
 			path += "&after=" + p.cursor
 		}
 		response := p.client.sendUntilAnswered(ctx, operation{Kind: kindPayments, Gateway: p.random.IntN(len(p.client.urls)), Path: path})
+		if response.Status == http.StatusBadRequest {
+			p.cursor = ""
+			clear(p.owedTotals)
+		}
 		var page responseSummary
 		if response.Status != http.StatusOK || json.Unmarshal(response.Body, &page) != nil {
 			return false

@@ -68,6 +68,10 @@ type operation struct {
 	summary          responseSummary
 	excludedReplicas []int
 	verificationErr  error
+	// queueItemCount includes the items of other committees.
+	queueItemCount int
+	// isVoid is true if an accepted loss has voided the response.
+	isVoid bool
 }
 
 func (o *operation) String() string {
