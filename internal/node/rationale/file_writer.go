@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,13 +14,18 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// fileWriter appends to one file.
+// blockBytes is the alignment of the address, offset and length of a direct write.
+const blockBytes = 4096
+
+// fileWriter appends to one file. It bypasses the page cache, because shards are rarely read, and
+// allocating pages for them costs more CPU time than all other work of a holder.
 type fileWriter struct {
 	file   vfs.File
 	marker [markerBytes]byte
 	// end is the position after the buffered records.
 	end position
-	// buffer holds the bytes before end that are not written yet.
+	// buffer holds the file's content from a multiple of blockBytes to end. Its address and
+	// capacity are multiples of blockBytes.
 	buffer []byte
 }
 
@@ -30,22 +35,37 @@ func (f shardFiles) createFile(lastNumber uint64) (*fileWriter, error) {
 	writer := &fileWriter{end: position{max(lastNumber+1, uint64(time.Now().UnixNano())), fileHeaderBytes}}
 	_, _ = rand.Read(writer.marker[:])
 	header := append(binary.BigEndian.AppendUint32([]byte(fileMagic), fileVersion), writer.marker[:]...)
-	writer.buffer = binary.BigEndian.AppendUint32(header, crc32.Checksum(header, checksumTable))
+	copy(writer.extendBuffer(fileHeaderBytes), binary.BigEndian.AppendUint32(header, crc32.Checksum(header, checksumTable)))
 	var err error
 	if writer.file, err = f.FileSystem.Create(f.getPath(writer.end.file), vfs.WriteCategoryUnspecified); err != nil {
 		return nil, err
 	}
+	enableDirectIO(writer.file)
 	if err := storage.SyncDirectory(f.FileSystem, f.directory); err != nil {
 		return nil, errors.Join(err, writer.file.Close())
 	}
 	return writer, nil
 }
 
+func roundUpToBlock(byteCount int) int { return (byteCount + blockBytes - 1) &^ (blockBytes - 1) }
+
+// extendBuffer appends byteCount bytes of undefined content to w.buffer, and returns them.
+func (w *fileWriter) extendBuffer(byteCount int) []byte {
+	start, end := len(w.buffer), len(w.buffer)+byteCount
+	if end > cap(w.buffer) {
+		capacity := roundUpToBlock(2 * end)
+		memory := make([]byte, capacity+blockBytes)
+		offset := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
+		w.buffer = append(memory[offset:offset:offset+capacity], w.buffer...)
+	}
+	w.buffer = w.buffer[:end]
+	return w.buffer[start:]
+}
+
 // addRecord buffers shard and returns its index entry.
 func (w *fileWriter) addRecord(shard *wire.Shard) entry {
-	start, length := len(w.buffer), recordHeaderBytes+shard.SizeVT()
-	w.buffer = slices.Grow(w.buffer, length)[:start+length]
-	record := w.buffer[start:]
+	length := recordHeaderBytes + shard.SizeVT()
+	record := w.extendBuffer(length)
 	payload := record[recordHeaderBytes:]
 	if _, err := shard.MarshalToSizedBufferVT(payload); err != nil {
 		panic(err) // The buffer has the size that the encoder asked for.
@@ -58,11 +78,15 @@ func (w *fileWriter) addRecord(shard *wire.Shard) entry {
 	return added
 }
 
-// syncRecords makes the buffered records durable.
+// syncRecords makes the buffered records durable. The next call writes a partial last block again,
+// with the same bytes for these records, so tearing that write cannot change them.
 func (w *fileWriter) syncRecords() error {
-	if _, err := w.file.Write(w.buffer); err != nil {
+	length := len(w.buffer)
+	blocks := w.buffer[:roundUpToBlock(length)]
+	clear(blocks[length:])
+	if _, err := w.file.WriteAt(blocks, int64(w.end.offset)-int64(length)); err != nil {
 		return err
 	}
-	w.buffer = w.buffer[:0]
+	w.buffer = append(w.buffer[:0], w.buffer[length-length%blockBytes:]...)
 	return w.file.SyncData()
 }

@@ -161,11 +161,15 @@ func (f shardFiles) replayFile(start position) (entries []entry, err error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	start.offset = max(start.offset, fileHeaderBytes)
-	return scanRecords(io.NewSectionReader(file, int64(start.offset), 1<<32), start, marker)
+	information, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	return scanRecords(io.NewSectionReader(file, int64(start.offset), max(0, information.Size()-int64(start.offset))), start, marker)
 }
 
-func scanRecords(source io.Reader, next position, marker []byte) (entries []entry, err error) {
-	reader := bufio.NewReaderSize(source, maxRecordBytes)
+func scanRecords(source *io.SectionReader, next position, marker []byte) (entries []entry, err error) {
+	reader := bufio.NewReaderSize(source, int(min(source.Size(), maxRecordBytes)))
 	for {
 		record, err := reader.Peek(recordHeaderBytes)
 		if errors.Is(err, io.EOF) {
@@ -175,7 +179,7 @@ func scanRecords(source io.Reader, next position, marker []byte) (entries []entr
 		}
 		consumed := 1
 		length := recordHeaderBytes + int64(binary.BigEndian.Uint32(record[markerBytes:]))
-		if bytes.HasPrefix(record, marker) && length <= maxRecordBytes {
+		if bytes.HasPrefix(record, marker) && length <= int64(reader.Size()) {
 			if record, err = reader.Peek(int(length)); err != nil && !errors.Is(err, io.EOF) {
 				return nil, err
 			}
