@@ -15,7 +15,10 @@ const (
 	// submission after an idle interval leaves at once.
 	minDispatchInterval = 4 * time.Millisecond
 	maxDispatchInterval = 25 * time.Millisecond
-	maxBatchBytes       = 500 << 10
+	// maxBatchBytes fits the ordering budget of an idle node, which refuses an item over 192 KiB.
+	maxBatchBytes = 96 << 10
+	// A delivery takes no further history once it has deliveryBytes, so that a burst uses several entry nodes.
+	deliveryBytes = 64 << 10
 	// submissionOverheadBytes covers the predecessor and the framing of one submission.
 	submissionOverheadBytes = 48
 	// maxRunBytes is what one history can submit per consensus round trip.

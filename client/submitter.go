@@ -217,7 +217,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.holdSubmissionsLocked(held)
 		}
 		// A run stays in one delivery, so that one node orders all of it.
-		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= maxBatchBytes/2) {
+		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
 			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
 		}
 		for _, l := range h.run {

@@ -27,9 +27,6 @@ func (c *Core) AddBlock(now time.Duration, sender int, b *block.Block) {
 		return
 	}
 	c.CompareHeader(b.Header)
-	if sender == c.config.Self {
-		c.budgets[sender].ReserveN(getLimiterTime(now), c.config.computePayloadCost(b.Items))
-	}
 	if state.certified.Contains(b.Author) || b.Author == c.config.Self || sender == b.Author && c.mayHoldUncertified(b) {
 		c.holdBlock(now, state, b, false)
 	}
@@ -98,6 +95,7 @@ func (c *Core) acceptBlocks(now time.Duration, firstRound uint64) {
 			if b := state.slots[author].block; c.dag.hasParents(b) {
 				state.accepted.Add(author)
 				c.storeBlock(state, author)
+				c.chargeBudget(now, author, state.slots[author].cost)
 				c.countSupport(b)
 			}
 		}

@@ -29,6 +29,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		if authors == 0 || state.round < c.firstAcknowledgedRound || state.certified == 0 && state.held.Count() < c.quorum {
 			continue
 		}
+		state.openTime = min(state.openTime, now)
 		for author := range authors.All() {
 			if budgetTime := c.computeBudgetTime(now, state, author); budgetTime > now {
 				authors.Remove(author)
@@ -47,7 +48,6 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		state.acknowledgementDeadline = NoDeadline
 		draft := &block.Acknowledgement{Epoch: c.membership.Epoch, Round: state.round, Signer: c.config.Self, Authors: authors}
 		for author := range authors.All() {
-			c.budgets[author].ReserveN(getLimiterTime(now), c.getUnpaidCost(state, author))
 			c.storeBlock(state, author)
 			draft.Digests = append(draft.Digests, state.slots[author].block.Digest[:]...)
 		}

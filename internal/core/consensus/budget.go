@@ -4,77 +4,105 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
-// These are the field numbers of the kinds of wire.Item whose execution checks signatures. The
-// ledger ignores an item with more than one field, so the first tag determines the kind.
+// The budget of an author is the sum of its token bucket and of its unexpired refunds, less the cost of
+// its blocks that this replica has acknowledged and not yet accepted. A replica acknowledges a block
+// only if the budget covers it, and charges the cost when it accepts the block. Bytes without an
+// effect are thus bounded by the bucket, whether the author sends them steadily or withholds them
+// and releases them at once, while the budget of an author with real work doubles with each commit.
 const (
-	submissionsFieldNumber = 2
-	accusationFieldNumber  = 3
-	adminFieldNumber       = 4
+	// The held blocks of one author that are not accepted may cost as much as maxUnacceptedBlocks full blocks.
+	maxUnacceptedBlocks = 2
+	// ownRefundRounds is for how many rounds this replica uses its own refunds. Its peers keep them for
+	// GarbageDepth rounds, so that they cover a block that is slow to arrive.
+	ownRefundRounds = 16
+	// exclusionDelayRounds covers the blocks that a replica signs before it executes its own exclusion.
+	exclusionDelayRounds = 8
 )
 
-// ComputeItemCost returns what an encoded payload item uses of its author's budget.
-func (c Config) ComputeItemCost(item []byte) int {
-	cost := len(item) + c.ItemCost
-	switch fieldNumber, _, _ := protowire.ConsumeTag(item); fieldNumber {
-	case submissionsFieldNumber:
-		cost += c.SignatureCost
-	case accusationFieldNumber, adminFieldNumber:
-		cost += c.DocumentCost
-	}
-	return cost
-}
-
-func (c Config) computePayloadCost(items [][]byte) (cost int) {
+func (c *Config) computePayloadCost(items [][]byte) (cost int) {
 	for _, item := range items {
 		cost += c.ComputeItemCost(item)
 	}
 	return cost
 }
 
-const (
-	// The held blocks of one author that are not accepted may cost as much as maxUnacceptedBlocks
-	// full blocks. This also bounds what the author can withhold and then release at once, which
-	// other replicas would have to fetch and execute before they could continue.
-	maxUnacceptedBlocks = 2
-	// exclusionDelayRounds covers the blocks that a replica signs before it executes its own exclusion.
-	exclusionDelayRounds = 8
-)
-
-// newBudgets returns a token bucket for each author. A replica acknowledges a block only when the
-// bucket of its author covers the cost, which bounds the bytes and the execution time that a
-// Byzantine author gets certified. The own bucket is smaller and slower, so that an honest block
-// finds tokens at its receivers in spite of jitter.
-func newBudgets(config Config) []*rate.Limiter {
-	budgets := make([]*rate.Limiter, config.ReplicaCount)
-	for author := range budgets {
-		budgets[author] = rate.NewLimiter(rate.Limit(config.CostPerSecond), 2*config.MaxBlockCost)
+// newBuckets returns a token bucket for each author. The own bucket is smaller and slower, so that an
+// honest block finds tokens at its receivers in spite of jitter.
+func newBuckets(config Config) []*rate.Limiter {
+	buckets := make([]*rate.Limiter, config.ReplicaCount)
+	for author := range buckets {
+		buckets[author] = rate.NewLimiter(rate.Limit(config.CostPerSecond), config.BurstCost*5/4)
 	}
-	budgets[config.Self] = rate.NewLimiter(rate.Limit(config.CostPerSecond)*0.95, config.MaxBlockCost)
-	return budgets
+	buckets[config.Self] = rate.NewLimiter(rate.Limit(config.CostPerSecond)*0.95, config.BurstCost)
+	return buckets
 }
 
 func getLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
-// computeBudgetTime returns when the budget of author covers its held block. A block that is already
-// certified, or is this replica's own, needs no tokens.
-func (c *Core) computeBudgetTime(now time.Duration, state *roundState, author int) time.Duration {
-	deficit := float64(c.getUnpaidCost(state, author)) - c.budgets[author].TokensAt(getLimiterTime(now))
-	if author == c.config.Self || deficit < 1 {
-		return now
+// AddRefunds records the refunds, indexed by author, for the last commit that NextCommit returned.
+func (c *Core) AddRefunds(refunds []int) {
+	state := c.dag.getRound(c.committedRound)
+	for author, refund := range refunds {
+		state.slots[author].refund, state.totalRefund = refund, state.totalRefund+refund
 	}
-	return now + time.Duration(deficit*float64(time.Second)/float64(c.config.CostPerSecond))
 }
 
-func (c *Core) getUnpaidCost(state *roundState, author int) int {
-	if state.certified.Contains(author) || author == c.config.Self {
-		return 0
+// listRefundRounds returns the rounds whose refunds author may use, the oldest first.
+func (c *Core) listRefundRounds(author int) []*roundState {
+	rounds := c.dag.rounds[:min(len(c.dag.rounds), int(c.committedRound-c.dag.garbageRound))]
+	if author == c.config.Self {
+		return rounds[max(0, len(rounds)-ownRefundRounds):]
 	}
-	return state.slots[author].cost
+	return rounds
+}
+
+func (c *Core) computeBudget(now time.Duration, author int) int {
+	budget := int(c.buckets[author].TokensAt(getLimiterTime(now)))
+	for _, state := range c.listRefundRounds(author) {
+		budget += state.slots[author].refund
+	}
+	for _, state := range c.dag.rounds {
+		if (state.held &^ state.accepted).Contains(author) && (author == c.config.Self || state.acknowledged[c.config.Self].Contains(author)) {
+			budget -= state.slots[author].cost
+		}
+	}
+	return budget
+}
+
+// chargeBudget leaves no debt, because a replica that catches up accepts the blocks of many seconds at once.
+func (c *Core) chargeBudget(now time.Duration, author, cost int) {
+	for _, state := range c.listRefundRounds(author) {
+		used := min(cost, state.slots[author].refund)
+		cost, state.slots[author].refund = cost-used, state.slots[author].refund-used
+	}
+	bucket := c.buckets[author]
+	bucket.ReserveN(getLimiterTime(now), min(cost, int(bucket.TokensAt(getLimiterTime(now)))))
+}
+
+// computeBudgetTime returns the earliest time at which the budget of author can cover its held block.
+// A block that is already certified, or is this replica's own, needs no budget.
+//
+// A round that is not complete may need the block, and after a restart its author and this replica
+// can disagree on the budget. The time for which the round has been open therefore counts at the
+// rate of the bucket, so that no disagreement halts ordering.
+func (c *Core) computeBudgetTime(now time.Duration, state *roundState, author int) time.Duration {
+	if state.certified.Contains(author) || author == c.config.Self {
+		return now
+	}
+	deficit := state.slots[author].cost - c.computeBudget(now, author)
+	delay := time.Duration(max(0, deficit)) * time.Second / time.Duration(c.config.CostPerSecond)
+	if state.round > c.quorumRound {
+		return state.openTime + delay
+	}
+	if deficit > 0 {
+		// The deficit can persist while the bucket is full, so a small one must not cause a busy loop.
+		return now + max(delay, acknowledgementDelay)
+	}
+	return now
 }
 
 // mayHoldUncertified reports whether b, which has no certificate, is within the memory of its author.
@@ -98,7 +126,7 @@ func (c *Core) computeUnacceptedCost(author int) (cost int) {
 // computeOwnBudget leaves one of maxUnacceptedBlocks unused, for receivers that are slightly behind.
 func (c *Core) computeOwnBudget(now time.Duration) int {
 	remainingCost := (maxUnacceptedBlocks-1)*c.config.MaxBlockCost - c.computeUnacceptedCost(c.config.Self)
-	return min(remainingCost, int(c.budgets[c.config.Self].TokensAt(getLimiterTime(now))))
+	return min(remainingCost, c.computeBudget(now, c.config.Self))
 }
 
 // SetExcluded records whether the ledger excludes replica. An excluded replica has no budget, is

@@ -28,35 +28,76 @@ func TestUnacceptedBlocksAreBoundedForEachAuthor(t *testing.T) {
 	require.True(t, f.offerPayload(round, 2, large))
 }
 
-// Replica 1 sends a full block in every round. Replica 2 sends as much as the own budget allows.
-func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
-	f := newFixture(7, nil)
-	acknowledgedCosts := make([]int, 7)
-	for range 25 {
-		f.now += f.config.MinLeaderTimeout
-		proposal, found := f.NextProposal(f.now, true)
-		require.True(t, found)
-		honest := make([]byte, proposal.Budget-f.config.ItemCost)
-		for author, item := range [][]byte{honest, make([]byte, block.MaxPayloadBytes), honest} {
-			f.AddBlock(f.now, author, f.signBlock(proposal.Round, author, proposal.Parents, item))
-		}
-		f.addRound(proposal.Round, 0b1111000, proposal.Parents...)
-		for _, f.now = range []time.Duration{f.now, f.now + acknowledgementDelay} {
-			for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
-				f.AddAcknowledgement(f.now, signed)
-				for author := range signed.Authors.All() {
-					acknowledgedCosts[author] += f.dag.getRound(signed.Round).slots[author].cost
-					f.AddCertificate(f.now, f.signCertificate(f.dag.getRound(signed.Round).slots[author].block))
-				}
+// certifyAcknowledged certifies the blocks that replica 0 acknowledges by f.now+acknowledgementDelay,
+// and returns their total cost by author.
+func (f *fixture) certifyAcknowledged() (costs [7]int) {
+	for _, f.now = range []time.Duration{f.now, f.now + acknowledgementDelay} {
+		for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
+			f.AddAcknowledgement(f.now, signed)
+			for author := range signed.Authors.All() {
+				acknowledged := f.dag.getRound(signed.Round).slots[author]
+				costs[author] += acknowledged.cost
+				f.AddCertificate(f.now, f.signCertificate(acknowledged.block))
 			}
 		}
-		state := f.dag.getRound(proposal.Round)
-		require.True(t, state.acknowledged[0].Contains(2), "round %d", proposal.Round)
-		f.takeCommits()
 	}
-	sustainedCost := float64(f.config.CostPerSecond) * f.now.Seconds()
-	require.InDelta(t, sustainedCost, acknowledgedCosts[1], float64(2*f.config.MaxBlockCost))
-	require.Greater(t, float64(acknowledgedCosts[2]), 0.9*sustainedCost)
+	return costs
+}
+
+// Replica 1 sends 200 KiB without effect in every round. Replica 2 sends as much as the own budget allows.
+func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
+	for _, hasEffect := range []bool{false, true} {
+		f := newFixture(7, nil)
+		var junkCost, honestCost, lastBudget int
+		for range 25 {
+			f.now += f.config.MinRoundInterval
+			proposal, found := f.NextProposal(f.now, true)
+			require.True(t, found)
+			honest := make([]byte, proposal.Budget-f.config.ItemCost)
+			for author, item := range [][]byte{honest, make([]byte, 200<<10), honest} {
+				f.AddBlock(f.now, author, f.signBlock(proposal.Round, author, proposal.Parents, item))
+			}
+			f.addRound(proposal.Round, 0b1111000, proposal.Parents...)
+			costs := f.certifyAcknowledged()
+			require.Equal(t, proposal.Budget, costs[2], "round %d", proposal.Round)
+			junkCost, honestCost, lastBudget = junkCost+costs[1], honestCost+costs[2], proposal.Budget
+			if commit, found := f.NextCommit(f.now); found && hasEffect {
+				refund := f.config.RefundFactor * f.config.computePayloadCost(commit.Blocks[len(commit.Blocks)-f.dag.getRound(commit.Round).delivered.Count()].Items)
+				f.AddRefunds([]int{refund, 0, refund})
+			}
+		}
+		sustainedCost := int(float64(f.config.CostPerSecond) * f.now.Seconds())
+		require.InDelta(t, sustainedCost, junkCost, float64(f.config.BurstCost*5/4))
+		require.Greater(t, honestCost, sustainedCost)
+		require.Equal(t, hasEffect, lastBudget == f.config.MaxBlockCost)
+	}
+}
+
+// The blocks of replica 1 descend from an empty slot, and would all be accepted when it is collected.
+func TestWithheldBlocksStayWithinOneBucket(t *testing.T) {
+	const others replicaset.Set = 0b1101
+	f := newFixture(4, nil)
+	f.addRound(1, others)
+	withheldCost := 0
+	for round := uint64(2); round < f.config.GarbageDepth; round++ {
+		f.now += time.Second
+		f.addRound(round, others, others)
+		f.offerPayload(round, 1, make([]byte, 30<<10))
+		withheldCost += f.certifyAcknowledged()[1]
+	}
+	require.Greater(t, withheldCost, f.config.BurstCost)
+	require.LessOrEqual(t, withheldCost, f.config.BurstCost*5/4)
+}
+
+// Replica 0 has restarted, and knows nothing of the refunds that cover the block of replica 1.
+func TestIncompleteRoundOutlastsAnyDeficit(t *testing.T) {
+	f := newFixture(4, nil)
+	f.addRound(1, 0b0101)
+	f.AddBlock(0, 1, f.signBlock(1, 1, nil, make([]byte, block.MaxPayloadBytes)))
+	require.Zero(t, f.certifyAcknowledged()[1])
+	f.now = f.GetDeadline(f.now)
+	require.InDelta(t, 2.75, f.now.Seconds(), 0.01)
+	require.Positive(t, f.certifyAcknowledged()[1])
 }
 
 func TestSignatureChecksCountAgainstTheBudget(t *testing.T) {

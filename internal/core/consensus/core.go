@@ -45,8 +45,8 @@ type Core struct {
 	dag       dag
 	pacemaker pacemaker
 	effects   Effects
-	// budgets is indexed by author.
-	budgets []*rate.Limiter
+	// buckets is indexed by author.
+	buckets []*rate.Limiter
 
 	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.
@@ -77,7 +77,7 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 		config: config, membership: membership, quorum: membership.GetQuorum(),
 		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
 		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
-		budgets: newBudgets(config), exclusionRounds: make([]uint64, config.ReplicaCount),
+		buckets: newBuckets(config), exclusionRounds: make([]uint64, config.ReplicaCount),
 		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
 	// No later commit reads a delivered block, so a replica that installs a snapshot need not fetch it.

@@ -14,6 +14,8 @@ type slot struct {
 	block       *block.Block
 	arrivalTime time.Duration
 	cost        int
+	// refund is what the commit of this round has added to the budget of the author, and is not used yet.
+	refund int
 	// certifiedDigest is valid in a certified slot that is not delivered.
 	certifiedDigest [32]byte
 	// supporters are the authors of the accepted blocks of the next round that reference the slot.
@@ -34,10 +36,14 @@ type roundState struct {
 	conflicting replicaset.Set
 	// A slot that is decided and not committed is skipped.
 	decided, committed replicaset.Set
+	// totalRefund is what the commit of this round has added to the budgets of all authors.
+	totalRefund int
 
 	acknowledgements []*heldAcknowledgement
 	// acknowledged is indexed by signer, and holds the authors in the acknowledgements that it sent.
 	acknowledged []replicaset.Set
+	// openTime is when this replica could first acknowledge the round, or NoDeadline.
+	openTime time.Duration
 	// acknowledgementDeadline is the latest time for the next own acknowledgement, or NoDeadline.
 	acknowledgementDeadline time.Duration
 }
@@ -68,7 +74,7 @@ func (d *dag) extendTo(round uint64) *roundState {
 	for d.getHighestRound() < round {
 		d.rounds = append(d.rounds, &roundState{
 			round: d.getHighestRound() + 1, slots: make([]slot, d.replicaCount),
-			acknowledged: make([]replicaset.Set, d.replicaCount), acknowledgementDeadline: NoDeadline,
+			acknowledged: make([]replicaset.Set, d.replicaCount), openTime: NoDeadline, acknowledgementDeadline: NoDeadline,
 		})
 	}
 	return d.getRound(round)

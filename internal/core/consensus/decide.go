@@ -2,6 +2,9 @@ package consensus
 
 import "github.com/lorvane/quorate/internal/protocol/block"
 
+// anchorDistance is the least number of rounds from a slot to the leader slot that can decide it.
+const anchorDistance = 2
+
 // countSupport records the slots of the previous round that the newly accepted b references.
 func (c *Core) countSupport(b *block.Block) {
 	c.needsDecision = true
@@ -14,6 +17,16 @@ func (c *Core) countSupport(b *block.Block) {
 
 func (c *Core) isRoundDecided(round uint64) bool {
 	return c.dag.getRound(round).decided.Count() == c.config.ReplicaCount
+}
+
+// countUndecidedRounds counts the rounds from the first with an undecided slot to the quorum round.
+func (c *Core) countUndecidedRounds() uint64 {
+	c.decideSlots()
+	round := c.committedRound
+	for c.isRoundDecided(round + 1) {
+		round++
+	}
+	return c.quorumRound - round
 }
 
 // decideSlots applies the direct and the indirect rule to every undecided slot. It descends,
@@ -49,7 +62,7 @@ func (c *Core) applyDirectRule(state *roundState) {
 // so it has more than f supporters of a slot that any replica commits directly. A slot that any
 // replica skips directly has at most f supporters in the whole DAG.
 func (c *Core) applyIndirectRule(state *roundState) {
-	for round := state.round + 2; ; round++ {
+	for round := state.round + anchorDistance; ; round++ {
 		anchorState, leader := c.dag.getRound(round), c.config.GetLeader(round)
 		if !anchorState.decided.Contains(leader) {
 			return

@@ -22,7 +22,7 @@
 //
 // After any input, and at the time that GetDeadline returns:
 //
-//  1. Call NextCommit until it returns false, and execute each commit.
+//  1. Call NextCommit until it returns false, execute each commit, and pass its refunds to AddRefunds.
 //  2. Call NextProposal and NextAcknowledgement. Sign each result, pass it to AddBlock or
 //     AddAcknowledgement, and return to step 1, until both return nothing. This step may also
 //     precede step 1.

@@ -50,11 +50,12 @@ func (c *Core) computeLeaderTimeout() time.Duration {
 }
 
 // isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
+// That leader matters only as the anchor of a slot that is undecided two or more rounds earlier.
 // The wait ends once more than f authors have omitted that leader, since one of them is honest. A
 // replica that completed the round late would otherwise stay a whole timeout behind the others.
 func (c *Core) isLeaderAwaited() bool {
 	leader, next := c.config.GetLeader(c.quorumRound), c.dag.getRound(c.quorumRound+1)
-	if (c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(leader) {
+	if c.countUndecidedRounds() <= anchorDistance || (c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(leader) {
 		return false
 	}
 	omissionCount := 0
@@ -66,12 +67,16 @@ func (c *Core) isLeaderAwaited() bool {
 	return omissionCount <= c.membership.GetFaultLimit()
 }
 
+// hasFailedAnchor reports whether a slot is undecided although its first anchor should have decided it.
+// Only further rounds can end that wait, and only their leaders' blocks matter, so they are shortened.
+func (c *Core) hasFailedAnchor() bool { return c.countUndecidedRounds() > anchorDistance+1 }
+
 // computeWaitEnd returns the time until which the next proposal waits for blocks of the quorum round.
 func (c *Core) computeWaitEnd() time.Duration {
 	switch state := c.dag.getRound(c.quorumRound); {
 	case c.isLeaderAwaited():
 		return c.quorumTime + c.computeLeaderTimeout()
-	case state.held&^state.accepted&^c.excluded != 0:
+	case state.held&^state.accepted&^c.excluded != 0 && !c.hasFailedAnchor():
 		return c.quorumTime + gracePeriod
 	default:
 		return 0
@@ -85,6 +90,8 @@ func (c *Core) computePacingEnd(hasWork bool) time.Duration {
 	case c.pacemaker.proposedRound == 0 || proposers.Count() > c.membership.GetFaultLimit():
 		// The interval of an honest peer has elapsed, so this replica is behind.
 		return 0
+	case c.hasFailedAnchor():
+		return c.pacemaker.proposalTime + c.config.MinRoundInterval/2
 	case hasWork || proposers&^c.excluded != 0 || c.quorumRound > c.committedRound+1 || c.hasUndeliveredWork():
 		// A peer that has proposed cannot propose new work until the round completes, and an undecided
 		// slot holds back the reports of all later blocks.

@@ -25,11 +25,7 @@ func TestProposalTime(t *testing.T) {
 		"report of a peer":    {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil)) }, false, quorumTime + config.HeartbeatInterval},
 		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},
 		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + gracePeriod},
-		"missing leader":      {0b1101, func(*fixture) {}, true, quorumTime + config.MinLeaderTimeout},
-		"f omit the leader":   {0b1101, func(f *fixture) { f.addRound(2, 0b1000, 0b1101) }, true, quorumTime + config.MinLeaderTimeout},
-		"f+1 omit the leader": {0b1101, func(f *fixture) { f.addRound(2, 0b1100, 0b1101); f.AddBlock(0, 1, f.signBlock(1, 1, nil)) }, true, quorumTime + gracePeriod},
-		"disconnected leader": {0b1101, func(f *fixture) { f.SetConnected(1, false) }, true, config.MinRoundInterval},
-		"excluded leader":     {0b1101, func(f *fixture) { f.SetExcluded(1, true) }, true, config.MinRoundInterval},
+		"missing leader":      {0b1101, func(*fixture) {}, true, config.MinRoundInterval},
 	} {
 		f := newFixture(4, nil)
 		f.NextProposal(0, false)
@@ -40,6 +36,49 @@ func TestProposalTime(t *testing.T) {
 		require.False(t, found, name)
 		require.Equal(t, test.expected, f.GetDeadline(quorumTime), name)
 		_, found = f.NextProposal(test.expected, test.hasWork)
+		require.True(t, found, name)
+	}
+}
+
+// Half of round 2 omits replica 2, so the leader of round 3, replica 3, is the anchor of that slot.
+// Replica 0 proposes in round 3 at time 0, and that round completes without its leader at quorumTime.
+func TestOnlyAnAnchorIsAwaited(t *testing.T) {
+	const quorumTime = 30 * time.Millisecond
+	config := NewConfig(4, 0)
+	omitLeader := func(authors ...int) func(*fixture) {
+		return func(f *fixture) {
+			for _, author := range authors {
+				f.AddBlock(f.now, author, f.signBlock(4, author, []replicaset.Set{0b0111}))
+			}
+		}
+	}
+	for name, test := range map[string]struct {
+		prepare  func(*fixture)
+		expected time.Duration
+	}{
+		"missing leader":      {func(*fixture) {}, quorumTime + config.MinLeaderTimeout},
+		"f omit the leader":   {omitLeader(1), quorumTime + config.MinLeaderTimeout},
+		"f+1 omit the leader": {omitLeader(1, 2), 0},
+		"disconnected leader": {func(f *fixture) { f.SetConnected(3, false) }, config.MinRoundInterval},
+		"excluded leader":     {func(f *fixture) { f.SetExcluded(3, true) }, config.MinRoundInterval},
+		"failed anchor": {func(f *fixture) {
+			f.RestrictSigning(4, 0)
+			f.addRound(4, 0b0111, 0b0111)
+			f.offerPayload(4, 3)
+		}, config.MinRoundInterval / 2},
+	} {
+		f := newFixture(4, nil)
+		f.NextProposal(0, false)
+		f.RestrictSigning(3, 0)
+		f.now = quorumTime
+		f.addRound(1, f.all)
+		f.addRound(2, 0b0011, f.all)
+		f.addRound(2, 0b1100, 0b1011)
+		f.addRound(3, 0b0111, f.all)
+		test.prepare(f)
+		_, found := f.NextProposal(test.expected-1, false)
+		require.False(t, found, name)
+		_, found = f.NextProposal(test.expected, false)
 		require.True(t, found, name)
 	}
 }

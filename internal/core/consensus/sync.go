@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -13,6 +15,9 @@ import (
 const SyncDelay = 20 * time.Millisecond
 
 const (
+	// maxUncertifiedDigests exceeds the slots that f Byzantine authors have in the DAG of 13 replicas.
+	maxUncertifiedDigests = 1024
+
 	spacingRounds  = 32
 	maxSyncSpacing = 50 * time.Millisecond
 	// syncTimePerByte corresponds to 250 Mbit/s.
@@ -20,18 +25,15 @@ const (
 )
 
 // ComputeSyncSpacing returns the least time between requests to different authors: about as long as
-// the largest recent round takes to arrive. The blocks of several authors usually lack the same
-// parents, and without spacing each author would send a copy of them.
+// the largest recent commit takes to arrive. The blocks of several authors usually lack the same
+// parents, and without spacing each author would send a copy of them. Only items with an effect count,
+// so Byzantine authors cannot lengthen the spacing.
 func (c *Core) ComputeSyncSpacing() time.Duration {
-	maxRoundCost := 0
+	maxRefund := 0
 	for depth := range uint64(spacingRounds) {
-		slots, roundCost := c.dag.getRound(c.quorumRound-depth).slots, 0
-		for author := range slots {
-			roundCost += slots[author].cost
-		}
-		maxRoundCost = max(maxRoundCost, roundCost)
+		maxRefund = max(maxRefund, c.dag.getRound(c.committedRound-depth).totalRefund)
 	}
-	return min(time.Duration(maxRoundCost)*syncTimePerByte, maxSyncSpacing)
+	return min(time.Duration(maxRefund/c.config.RefundFactor)*syncTimePerByte, maxSyncSpacing)
 }
 
 // FindBlockedRound returns the highest round in which a block of author has lacked a parent for
@@ -62,8 +64,25 @@ func (c *Core) BuildSyncRequest(lastRound uint64) *wire.SyncRequest {
 	for _, state := range c.dag.rounds {
 		request.CertifiedAuthors = append(request.CertifiedAuthors, uint64(state.certified))
 		request.HeldAuthors = append(request.HeldAuthors, uint64(state.held|state.delivered))
+		for author := range (state.held &^ state.certified).All() {
+			if state.round <= lastRound && len(request.UncertifiedDigests) < maxUncertifiedDigests {
+				request.UncertifiedDigests = append(request.UncertifiedDigests, getDigestPrefix(state.slots[author].block.Reference))
+			}
+		}
 	}
 	return request
+}
+
+// getDigestPrefix may collide, which costs the requester one more round trip.
+func getDigestPrefix(reference block.Reference) uint64 {
+	return binary.BigEndian.Uint64(reference.Digest[:])
+}
+
+// RequesterHasBlock reports whether the sender of request has the certified block of reference.
+func RequesterHasBlock(request *wire.SyncRequest, reference block.Reference) bool {
+	certified, held := GetRequesterSlots(request, reference.Round)
+	return held.Contains(reference.Author) && (certified.Contains(reference.Author) || len(request.UncertifiedDigests) >= maxUncertifiedDigests ||
+		slices.Contains(request.UncertifiedDigests, getDigestPrefix(reference)))
 }
 
 // GetRequesterSlots returns the authors whose certificate, and whose block, of round the sender of

@@ -20,6 +20,8 @@ type Effects struct {
 	// Closed lists the subjects whose tallies take no more votes.
 	Closed   []claim.Digest
 	Receipts []ClientReceipt
+	// Refunds is indexed by author, and holds what the items with an effect add to its ordering budget.
+	Refunds []int
 	// Accusations holds the JSON evidence of vote equivocation that this node could assemble. It
 	// and ConflictCount depend on the node's archive, so they may differ between nodes.
 	Accusations [][]byte
@@ -73,6 +75,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
 	e := &execution{Ledger: l, verifications: l.startVerifications(blocks)}
+	e.effects.Refunds = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
@@ -128,6 +131,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		if !e.isItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
 			continue
 		}
+		admissionCount, claimBytes := e.state.AdmissionCount, e.state.OpenClaimBytes
 		var retained bool
 		var err error
 		switch kind := item.Kind.(type) {
@@ -143,6 +147,8 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		}
 		if retained {
 			retainedIndexes = append(retainedIndexes, uint32(index))
+			e.effects.Refunds[delivered.Author] += e.GetRules().Ordering.ComputeRefund(
+				encoded, int(e.state.AdmissionCount-admissionCount), int(e.state.OpenClaimBytes-claimBytes))
 		}
 	}
 	if retainedIndexes != nil {

@@ -109,11 +109,8 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	switch {
 	case elapsed > syncTimeout:
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
-	case elapsed < syncTimeout/8 && response.GetIsTruncated():
-		// A lagging replica asks the peers in rotation, so each step of growth takes a request to every peer.
-		c.maxBytes = min(8*c.maxBytes, maxSyncResponseBytes)
-	case elapsed < syncTimeout/2 && response.GetIsTruncated():
-		c.maxBytes = min(2*c.maxBytes, maxSyncResponseBytes)
+	case c.queueingDelay < syncTimeout/2 && response.GetIsTruncated():
+		c.maxBytes = min(c.maxBytes*uint64(syncTimeout/2)/uint64(max(c.queueingDelay, time.Millisecond)), maxSyncResponseBytes)
 	}
 }
 

@@ -114,7 +114,7 @@ func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {
 	}
 	r.applyLedgerEffects(effects)
 
-	r.proposer.recordCommit(commit)
+	r.proposer.recordCommit(commit, effects)
 	r.updateReadiness()
 
 	switch {

@@ -3,14 +3,21 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// maxClientQueueBytes bounds the client items that wait for a block.
-const maxClientQueueBytes = 16 << 20
+const (
+	// These bound the batches that wait for a block.
+	maxClientQueueBytes, maxClientQueueLength = 16 << 20, 16384
+	// voteReserveCost is the part of the budget that only votes may use. Other items can be without
+	// effect, and would then leave no budget for the votes of the next blocks.
+	voteReserveCost = 32 << 10
+)
 
 // Errors of Submit. The item was not queued.
 var (
@@ -20,50 +27,97 @@ var (
 
 // mempool holds the items that wait for this replica's next blocks.
 type mempool struct {
-	// urgent holds votes, accusations and admin commands. Admitted work goes before new work.
-	urgent itemQueue
-	client itemQueue
+	// urgent holds votes, and client holds batches of submissions.
+	urgent, admin, client, accusations itemQueue
 }
 
-func (m *mempool) isEmpty() bool { return len(m.urgent.items)+len(m.client.items) == 0 }
+// listQueues returns the queues by priority. Admitted work goes before new work. Accusations are last,
+// because Byzantine replicas choose their number and only the first against each has an effect.
+func (m *mempool) listQueues() [4]*itemQueue {
+	return [...]*itemQueue{&m.urgent, &m.admin, &m.client, &m.accusations}
+}
+
+func (m *mempool) isEmpty() bool {
+	queues := m.listQueues()
+	return !slices.ContainsFunc(queues[:], func(queue *itemQueue) bool { return len(queue.items) > 0 })
+}
 
 // takePayload removes and returns the items of one block, which cost at most budget.
 func (m *mempool) takePayload(config consensus.Config, budget int) [][]byte {
 	var payload [][]byte
 	byteCount := 0
-	for _, queue := range []*itemQueue{&m.urgent, &m.client} {
-		for len(queue.items) > 0 && len(payload) < block.MaxItemCount && byteCount+len(queue.items[0]) <= block.MaxPayloadBytes {
-			cost := config.ComputeItemCost(queue.items[0])
+	for _, queue := range m.listQueues() {
+		for len(queue.items) > 0 && len(payload) < block.MaxItemCount-1 && byteCount+len(queue.items[0].encoded) <= block.MaxPayloadBytes {
+			cost := config.ComputeItemCost(queue.items[0].encoded)
 			if cost > budget {
-				break
+				// Smaller items of a later queue would keep the budget from ever covering this one.
+				return payload
 			}
-			budget, byteCount = budget-cost, byteCount+len(queue.items[0])
+			budget, byteCount = budget-cost, byteCount+len(queue.items[0].encoded)
 			payload = append(payload, queue.popItem())
+		}
+		if queue == &m.urgent {
+			budget -= voteReserveCost
 		}
 	}
 	return payload
 }
 
+// batchID is what a receipt names of its batch.
+type batchID struct {
+	clientKey            string
+	session, batchNumber uint64
+}
+
+type queuedItem struct {
+	encoded []byte
+	// batch is nil unless the item is a batch of submissions.
+	batch *batchID
+}
+
 type itemQueue struct {
-	items     [][]byte
+	items     []queuedItem
 	byteCount int
 }
 
-func (q *itemQueue) pushItem(item []byte) {
-	q.items = append(q.items, item)
-	q.byteCount += len(item)
+func (q *itemQueue) pushItem(encoded []byte) {
+	q.items = append(q.items, queuedItem{encoded: encoded})
+	q.byteCount += len(encoded)
 }
 
 func (q *itemQueue) popItem() []byte {
-	item := q.items[0]
-	q.items[0], q.items = nil, q.items[1:]
-	q.byteCount -= len(item)
-	return item
+	encoded := q.items[0].encoded
+	q.items[0], q.items = queuedItem{}, q.items[1:]
+	q.byteCount -= len(encoded)
+	return encoded
+}
+
+func (m *mempool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {
+	m.client.pushItem(encoded)
+	m.client.items[len(m.client.items)-1].batch = &batchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}
+}
+
+// removeAnsweredBatches drops the queued copies of the batches of receipts. A client resends a batch
+// to several replicas during an outage, and the copies would be ordered at the rate of the token bucket.
+func (m *mempool) removeAnsweredBatches(receipts []ledger.ClientReceipt) {
+	if len(receipts) == 0 || len(m.client.items) == 0 {
+		return
+	}
+	isAnswered := make(map[batchID]bool, len(receipts))
+	for _, receipt := range receipts {
+		isAnswered[batchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}] = true
+	}
+	m.client.items = slices.DeleteFunc(m.client.items, func(item queuedItem) bool {
+		if isAnswered[*item.batch] {
+			m.client.byteCount -= len(item.encoded)
+		}
+		return isAnswered[*item.batch]
+	})
 }
 
 func (m *mempool) queueAccusations(accusations [][]byte) {
 	for _, evidence := range accusations {
-		m.urgent.pushItem(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
+		m.accusations.pushItem(wire.Encode(&wire.Item{Kind: &wire.Item_Accusation{Accusation: evidence}}))
 	}
 }
 
@@ -79,16 +133,16 @@ func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
 		return errors.New("the item is neither a submission batch nor an admin command")
 	}
 	switch size := checked.SizeVT(); {
-	case size > block.MaxPayloadBytes:
-		return fmt.Errorf("the item has %d bytes; the limit is %d", size, block.MaxPayloadBytes)
+	case size > block.MaxItemBytes:
+		return fmt.Errorf("the item has %d bytes; the limit is %d", size, block.MaxItemBytes)
 	case !isAvailable:
 		return ErrUnavailable
 	case item.GetAdmin() != nil:
-		m.urgent.pushItem(wire.Encode(&checked))
+		m.admin.pushItem(wire.Encode(&checked))
 		return nil
-	case m.client.byteCount+size > maxClientQueueBytes:
+	case m.client.byteCount+size > maxClientQueueBytes || len(m.client.items) >= maxClientQueueLength:
 		return ErrQueueFull
 	}
-	m.client.pushItem(wire.Encode(&checked))
+	m.queueBatch(item.GetSubmissions(), wire.Encode(&checked))
 	return nil
 }

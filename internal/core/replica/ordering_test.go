@@ -97,20 +97,20 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	f.completeRounds(f.config.Consensus.GarbageDepth + 1)
 	require.True(t, f.mempool.isEmpty())
 	f.completeRounds(f.config.Consensus.GarbageDepth + 2)
-	require.Equal(t, [][]byte{item}, f.mempool.client.items)
+	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.config.Consensus, f.config.Consensus.BurstCost))
 }
 
 func TestBlockIsSentBeforeExecutionButCannotStarveIt(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
-	f.mempool.client.pushItem([]byte{})
+	f.mempool.urgent.pushItem([]byte{})
 	f.receiveRounds(2)
 	require.True(t, f.advanceConsensus())
 	require.Zero(t, f.dag.core.GetCommittedRound())
 	require.True(t, f.output.Sync)
 	require.NotNil(t, f.output.Messages[0].Content.GetBlock())
 
-	f.mempool.client.pushItem([]byte{})
+	f.mempool.urgent.pushItem([]byte{})
 	f.receiveRounds(4)
 	require.False(t, f.advanceConsensus())
 	require.EqualValues(t, 3, f.dag.core.GetCommittedRound())
@@ -156,6 +156,22 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	require.EqualValues(t, lastRound-1, f.dag.core.GetCommittedRound())
 	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
 	require.Greater(t, requestCount, 2)
+}
+
+// Replica 0 holds the certified block of replica 2, and another version of the block of replica 3.
+func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
+	source, f := newOrderingFixture(t), newOrderingFixture(t)
+	source.completeRounds(1)
+	f.dag.core.AddBlock(f.now, 2, f.signBlock(1, 2))
+	f.dag.core.AddBlock(f.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
+	f.peers[faultyPeer].status = source.buildStatus().GetStatus()
+	w := &responseWriter{peers: source.peers, peer: faultyPeer}
+	source.server.serveSync(w, f.takeSyncRequests(0)[faultyPeer])
+	for _, response := range w.messages {
+		require.NotEqual(t, f.signBlock(1, 2).Encoded, response.Content.GetBlock())
+		receiveMessage(f.Replica, response.Content)
+	}
+	require.Equal(t, peerSet, f.dag.core.GetAcceptedAuthors(1))
 }
 
 func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {

@@ -119,7 +119,7 @@ func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	r, _ := openReplica(t)
 	r.recovery.state = recoveryReady
-	for _, size := range []int{block.MaxPayloadBytes / 2, 1} {
+	for _, size := range []int{block.MaxItemBytes / 2, 1000, 1} {
 		batch := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Signature: make([]byte, size)}}}
 		for err := error(nil); err == nil; {
 			err = r.Submit(batch)

@@ -50,7 +50,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 		draft.Items, draft.Watermark = append(draft.Items, report), watermark
 	}
 	if isExcluded {
-		draft.Items, p.mempool.urgent, p.mempool.client = nil, itemQueue{}, itemQueue{}
+		draft.Items, *p.mempool = nil, mempool{}
 	}
 	signed := block.Sign(draft, p.epochs.getActiveMembership(), p.config.Key)
 	p.lastBlockTime = now
@@ -60,8 +60,11 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	return signed
 }
 
-// recordCommit removes the own blocks that commit has delivered or made undeliverable.
-func (p *proposer) recordCommit(commit consensus.Commit) {
+// recordCommit applies the refunds and receipts of commit, and removes the own blocks that it has
+// delivered or made undeliverable.
+func (p *proposer) recordCommit(commit consensus.Commit, effects ledger.Effects) {
+	p.dag.core.AddRefunds(effects.Refunds)
+	p.mempool.removeAnsweredBatches(effects.Receipts)
 	for _, delivered := range commit.Blocks {
 		if delivered.Author == p.self && delivered.Incarnation == p.config.Incarnation {
 			p.recordDelivery(delivered)
@@ -87,10 +90,12 @@ func (p *proposer) requeueBlock(own *block.Block) {
 		switch content := item.Kind.(type) {
 		case *wire.Item_Vote:
 			p.voting.RequeueVote(content.Vote, slices.Clone(encoded))
-		case *wire.Item_Accusation, *wire.Item_Admin:
-			p.mempool.urgent.pushItem(encoded)
+		case *wire.Item_Accusation:
+			p.mempool.accusations.pushItem(encoded)
+		case *wire.Item_Admin:
+			p.mempool.admin.pushItem(encoded)
 		case *wire.Item_Submissions:
-			p.mempool.client.pushItem(encoded)
+			p.mempool.queueBatch(content.Submissions, encoded)
 		}
 	}
 }

@@ -66,7 +66,7 @@ func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncReques
 				isCertificateSent = true
 				send(&wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: certificate.ToWire()}})
 			}
-			if held.Contains(reference.Author) {
+			if consensus.RequesterHasBlock(request, reference) {
 				continue
 			}
 			if encoded, err := s.blocks.getBlock(request.Epoch, reference); s.store.checkError(err) && encoded != nil {

@@ -1,5 +1,7 @@
 package rules
 
+import "google.golang.org/protobuf/encoding/protowire"
+
 // Ordering holds the constants that determine the commit sequence and which blocks are acknowledged.
 type Ordering struct {
 	// GarbageDepth is the number of rounds below the last commit whose blocks can still be delivered.
@@ -7,10 +9,15 @@ type Ordering struct {
 
 	// The cost of a payload item is its size in bytes plus ItemCost. An item that makes the ledger
 	// check a signature adds SignatureCost, and an accusation or admin command adds DocumentCost.
-	// One unit stands for about 10 ns of execution.
 	ItemCost, SignatureCost, DocumentCost int
-	// MaxBlockCost bounds the cost of one block, and CostPerSecond the sustained rate of one author.
-	MaxBlockCost, CostPerSecond int
+	// MaxBlockCost bounds the cost of one block.
+	MaxBlockCost int
+	// CostPerSecond and BurstCost are the rate and the size of an author's token bucket, which pays for
+	// the items that have no effect.
+	CostPerSecond, BurstCost int
+	// An item that has an effect is refunded RefundFactor times its cost. At most RefundedItemBytes of
+	// it count, plus the bytes of each admitted claim and RefundedSubmissionBytes, so padding does not.
+	RefundFactor, RefundedItemBytes, RefundedSubmissionBytes int
 }
 
 var orderingVersion2 = Ordering{
@@ -18,8 +25,40 @@ var orderingVersion2 = Ordering{
 
 	ItemCost:      64,
 	SignatureCost: 4 << 10,
-	DocumentCost:  64 << 10,
+	DocumentCost:  16 << 10,
 
 	MaxBlockCost:  1152 << 10,
-	CostPerSecond: 4 << 20,
+	CostPerSecond: 256 << 10,
+	BurstCost:     256 << 10,
+
+	RefundFactor:            2,
+	RefundedItemBytes:       512,
+	RefundedSubmissionBytes: 128,
+}
+
+// These are the field numbers of the kinds of wire.Item whose execution checks signatures. The
+// ledger ignores an item with more than one field, so the first tag determines the kind.
+const (
+	submissionsFieldNumber = 2
+	accusationFieldNumber  = 3
+	adminFieldNumber       = 4
+)
+
+// ComputeItemCost returns what an encoded payload item uses of its author's budget.
+func (o *Ordering) ComputeItemCost(item []byte) int {
+	cost := len(item) + o.ItemCost
+	switch fieldNumber, _, _ := protowire.ConsumeTag(item); fieldNumber {
+	case submissionsFieldNumber:
+		cost += o.SignatureCost
+	case accusationFieldNumber, adminFieldNumber:
+		cost += o.DocumentCost
+	}
+	return cost
+}
+
+// ComputeRefund returns what an item with an effect adds to its author's budget. The item has admitted
+// claimCount claims with a total size of claimBytes.
+func (o *Ordering) ComputeRefund(item []byte, claimCount, claimBytes int) int {
+	byteCount := min(len(item), o.RefundedItemBytes+claimCount*o.RefundedSubmissionBytes+claimBytes)
+	return o.RefundFactor * o.ComputeItemCost(item[:byteCount])
 }

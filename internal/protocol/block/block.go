@@ -20,6 +20,8 @@ const (
 	MaxEncodedBytes = 2 << 20
 	// MaxPayloadBytes bounds the items of an honest block; it leaves space for the framing.
 	MaxPayloadBytes = 1 << 20
+	// MaxItemBytes bounds one item of an honest block, so that it fits the budget of an author without refunds.
+	MaxItemBytes = 192 << 10
 	// MaxItemCount bounds the items of one block.
 	MaxItemCount = 16384
 	// MaxParentRounds bounds the distance in rounds from a block to its parents.

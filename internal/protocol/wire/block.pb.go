@@ -408,8 +408,11 @@ type SyncRequest struct {
 	// The response ends with the block at which it reaches this size. 0 asks for an empty response.
 	MaxBytes      uint64 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	RequestNumber uint64 `protobuf:"varint,7,opt,name=request_number,json=requestNumber,proto3" json:"request_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first 8 bytes of the digest of each block up to last_round that the sender has without a
+	// certificate. The receiver sends the certified block of such a slot if it is another one.
+	UncertifiedDigests []uint64 `protobuf:"fixed64,8,rep,packed,name=uncertified_digests,json=uncertifiedDigests,proto3" json:"uncertified_digests,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -489,6 +492,13 @@ func (x *SyncRequest) GetRequestNumber() uint64 {
 		return x.RequestNumber
 	}
 	return 0
+}
+
+func (x *SyncRequest) GetUncertifiedDigests() []uint64 {
+	if x != nil {
+		return x.UncertifiedDigests
+	}
+	return nil
 }
 
 // SyncResponse follows the certificates and blocks that answer a SyncRequest.
@@ -579,7 +589,7 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\adigests\x18\x05 \x01(\fR\adigests\x12\x1c\n" +
 	"\tsignature\x18\x06 \x01(\fR\tsignature\"[\n" +
 	"\x10RoundCertificate\x12G\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xf7\x01\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xa8\x02\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -589,7 +599,8 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\x11certified_authors\x18\x04 \x03(\x04R\x10certifiedAuthors\x12!\n" +
 	"\fheld_authors\x18\x05 \x03(\x04R\vheldAuthors\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12%\n" +
-	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\"X\n" +
+	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\x12/\n" +
+	"\x13uncertified_digests\x18\b \x03(\x06R\x12uncertifiedDigests\"X\n" +
 	"\fSyncResponse\x12!\n" +
 	"\fis_truncated\x18\x01 \x01(\bR\visTruncated\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumberB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"

@@ -237,6 +237,15 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 	if this.RequestNumber != that.RequestNumber {
 		return false
 	}
+	if len(this.UncertifiedDigests) != len(that.UncertifiedDigests) {
+		return false
+	}
+	for i, vx := range this.UncertifiedDigests {
+		vy := that.UncertifiedDigests[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -620,6 +629,15 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UncertifiedDigests) > 0 {
+		for iNdEx := len(m.UncertifiedDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UncertifiedDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncertifiedDigests)*8))
+		i--
+		dAtA[i] = 0x42
+	}
 	if m.RequestNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestNumber))
 		i--
@@ -902,6 +920,9 @@ func (m *SyncRequest) SizeVT() (n int) {
 	}
 	if m.RequestNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestNumber))
+	}
+	if len(m.UncertifiedDigests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UncertifiedDigests)*8)) + len(m.UncertifiedDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2072,6 +2093,58 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UncertifiedDigests = append(m.UncertifiedDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UncertifiedDigests) == 0 {
+					m.UncertifiedDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UncertifiedDigests = append(m.UncertifiedDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertifiedDigests", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -3318,6 +3391,58 @@ func (m *SyncRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UncertifiedDigests = append(m.UncertifiedDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UncertifiedDigests) == 0 {
+					m.UncertifiedDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UncertifiedDigests = append(m.UncertifiedDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncertifiedDigests", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -28,11 +28,11 @@ func newDisrupter(self identity, s *scenario.Scenario) behavior {
 		ClientKey: self.Cluster.ClientKeys[0].PublicKey, Submissions: []*wire.Submission{{}}, Signature: ed25519.Sign(self.Key, nil),
 	})
 	items := append(
-		slices.Repeat([]*wire.Item{forged}, config.MaxBlockCost/3/config.ComputeItemCost(wire.Encode(forged))),
-		wrapBatch(&wire.SubmissionBatch{Signature: make([]byte, config.MaxBlockCost/3)}),
+		slices.Repeat([]*wire.Item{forged}, config.BurstCost/3/config.ComputeItemCost(wire.Encode(forged))),
+		wrapBatch(&wire.SubmissionBatch{Signature: make([]byte, config.BurstCost/3)}),
 	)
 	return behavior{
-		takeItems: repeatItems(time.Second*time.Duration(config.MaxBlockCost)/time.Duration(config.CostPerSecond)*3/4, items...),
+		takeItems: repeatItems(time.Second*time.Duration(config.BurstCost)/time.Duration(config.CostPerSecond)*3/4, items...),
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
 			if own := message.GetAcknowledgement(); own != nil && slices.Contains(flooded, peer) {
 				next.Send(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{

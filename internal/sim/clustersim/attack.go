@@ -98,13 +98,17 @@ func (a *attack) submitLoad(rule *attackRule, p *process) {
 	if p.GetQueuedBytes() > block.MaxPayloadBytes {
 		return
 	}
-	batch := &wire.SubmissionBatch{}
+	var padding []byte
 	if a.hasBudget() {
-		batch.Signature = make([]byte, min(rule.PaddingBytes, block.MaxPayloadBytes-16))
-		a.forgedBytes += len(batch.Signature)
+		padding = make([]byte, rule.PaddingBytes)
+		a.forgedBytes += len(padding)
 	}
-	// An excluded replica refuses the items.
-	_ = p.Submit(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
+	for isFirst := true; isFirst || len(padding) > 0; isFirst = false {
+		batch := &wire.SubmissionBatch{Signature: padding[:min(len(padding), block.MaxItemBytes-16)]}
+		padding = padding[len(batch.Signature):]
+		// An excluded replica refuses the items.
+		_ = p.Submit(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
+	}
 	for range rule.ForgedBatchCount {
 		_ = p.Submit(a.forgeBatch())
 	}

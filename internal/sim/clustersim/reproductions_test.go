@@ -174,12 +174,13 @@ func TestCollectedParentDoesNotHaltOrdering(t *testing.T) {
 // uncollected rounds, and withholds their certificates so that one commit delivers them together.
 func TestOneCommitHasBoundedCost(t *testing.T) {
 	t.Parallel()
+	// Each block is as large as the budget allows, because a larger one is never certified.
 	// The CPU model charges an accusation for its signature alone, which is a 25th of its cost.
 	for name, test := range map[string]struct {
 		edit      blockEdit
 		stepLimit time.Duration
 	}{
-		"signatures":  {blockEdit{ForgedBatchCount: 128}, time.Second},
+		"signatures":  {blockEdit{ForgedBatchCount: 72}, time.Second / 25},
 		"accusations": {blockEdit{FalseAccusationCount: 8}, time.Second / 25},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func buildBatchItem(clientKey string, batchNumber uint64) *wire.Item {
+	return &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{ClientKey: []byte(clientKey), BatchNumber: batchNumber}}}
+}
+
+func TestLargestItemFitsTheBudgetWithoutRefunds(t *testing.T) {
+	m, config := &mempool{}, consensus.NewConfig(4, 0)
+	queueCommand := func(byteCount int) error {
+		return m.queueClientItem(&wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, byteCount)}}}, true)
+	}
+	require.ErrorContains(t, queueCommand(block.MaxItemBytes-7), "the limit is")
+	require.NoError(t, queueCommand(block.MaxItemBytes-8))
+	require.Len(t, m.takePayload(config, config.BurstCost-reservedCost), 1)
+}
+
+func TestOnlyVotesUseTheReserve(t *testing.T) {
+	m, config, vote := &mempool{}, consensus.NewConfig(4, 0), make([]byte, 200)
+	require.NoError(t, m.queueClientItem(buildBatchItem("key", 1), true))
+	m.queueAccusations([][]byte{{}})
+	m.urgent.pushItem(vote)
+	require.Equal(t, [][]byte{vote}, m.takePayload(config, voteReserveCost))
+	require.Len(t, m.takePayload(config, 2*voteReserveCost), 2)
+}
+
+func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {
+	m, config := &mempool{}, consensus.NewConfig(4, 0)
+	answered, later, foreign := buildBatchItem("key", 1), buildBatchItem("key", 2), buildBatchItem("other key", 1)
+	for _, item := range []*wire.Item{answered, later, answered, foreign} {
+		require.NoError(t, m.queueClientItem(item, true))
+	}
+	m.removeAnsweredBatches([]ledger.ClientReceipt{{ClientKey: []byte("key"), BatchReceipt: &wire.BatchReceipt{BatchNumber: 1}}})
+	require.Equal(t, later.SizeVT()+foreign.SizeVT(), m.client.byteCount)
+	require.Equal(t, [][]byte{wire.Encode(later), wire.Encode(foreign)}, m.takePayload(config, config.BurstCost))
+}
