@@ -102,6 +102,20 @@ func (c *restoredCluster) restoreNodes(backupNames ...string) {
 	}
 }
 
+func (c *restoredCluster) setColdStartWait(duration time.Duration) {
+	for _, name := range nodeNames {
+		path := c.getPath(filepath.Join(name, "node.json"))
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		var settings map[string]any
+		require.NoError(c.t, json.Unmarshal(content, &settings))
+		settings["cold_start_wait"] = duration.String()
+		content, err = json.Marshal(settings)
+		require.NoError(c.t, err)
+		require.NoError(c.t, os.WriteFile(path, content, 0o600))
+	}
+}
+
 // readReadiness returns the status code of a process's /readyz, followed by the body.
 func (c *restoredCluster) readReadiness(name string) string {
 	address := c.getGatewayAddress()
@@ -181,8 +195,10 @@ func (c *restoredCluster) getAcceptLossArguments() []string {
 func TestRestoreContinuesFromOneNewestBackup(t *testing.T) {
 	c := newRestoredCluster(t)
 
-	// No gateway runs, so only the cold-start wait keeps the first three nodes from continuing.
+	// No gateway runs, so only the cold-start wait keeps the first three nodes from continuing. It is
+	// longer than the test, so the last node starts within it on any machine, and nothing else ends it.
 	c.restoreNodes("old", "", "old", "new")
+	c.setColdStartWait(time.Hour)
 	c.startProcesses(nodeNames[:3]...)
 	c.waitForReadiness("^503 waiting for the last nodes", nodeNames[:3]...)
 	c.startProcesses(nodeNames[3])
