@@ -111,7 +111,7 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	}
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		ranking: c.rationaleRanking, finalCode: codes.NotFound, finalCount: c.quorum,
+		ranking: c.rationaleRanking, isSpread: true, finalCode: codes.NotFound, finalCount: c.quorum,
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)

@@ -10,7 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-func TestWithheldRationaleIsRequestedOnceFromEachNode(t *testing.T) {
+func TestWithheldRationaleIsRequestedOnceFromEachNodeInTwoRoundTrips(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		c := f.newClient(clientKey, Options{})
@@ -18,10 +19,14 @@ func TestWithheldRationaleIsRequestedOnceFromEachNode(t *testing.T) {
 		var callCount atomic.Int32
 		f.setScript(0, replicaCount, interceptMethod("GetRationale", func(scriptedCall) (any, error) {
 			callCount.Add(1)
+			time.Sleep(roundTrip)
 			return nil, status.Error(codes.NotFound, "no shards")
 		}))
+		start := time.Now()
 		bundle, err := c.GetAudit(f.ctx, "A")
 		require.NoError(t, err)
+		require.Less(t, time.Since(start), 3*roundTrip)
+		time.Sleep(roundTrip)
 		require.Len(t, bundle.ListMissingRationales(), len(bundle.Votes))
 		require.LessOrEqual(t, int(callCount.Load()), len(bundle.Votes)*replicaCount)
 	})

@@ -16,6 +16,8 @@ const hedgeDelay = 250 * time.Millisecond
 // hedgedCall gets from any one node a reply that the client can verify by itself.
 type hedgedCall[Reply any] struct {
 	ranking *ranking
+	// isSpread chooses each node at random among the best f+1, for calls that come in large numbers.
+	isSpread bool
 	// call asks one node and verifies its reply.
 	call func(ctx context.Context, n *node) (Reply, error)
 	// isOverdue, if set, must also hold before a node that has taken hedgeDelay is demoted.
@@ -44,9 +46,13 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 		newestStart        time.Time
 		noReply            Reply
 	)
+	choiceCount := 1
+	if h.isSpread {
+		choiceCount = c.witnessCount
+	}
 	askNextNode := func() {
 		newestStart = time.Now()
-		if newest = h.ranking.chooseNode(tried, 1); newest == nil {
+		if newest = h.ranking.chooseNode(tried, choiceCount); newest == nil {
 			// The next pass over the nodes starts after hedgeDelay.
 			tried = outstanding
 			return
@@ -83,6 +89,10 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 			}
 			outstanding.Remove(finished.node.index)
 			if finished.node == newest {
+				askNextNode()
+			}
+			// A final answer needs finalCount nodes, which one after another would take as many round trips.
+			for final != 0 && newest != nil && (final|outstanding).Count() < h.finalCount {
 				askNextNode()
 			}
 		case <-ticker.C:

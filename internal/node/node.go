@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -124,11 +126,10 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	n.relay = transport.NewRelay(config.Replica, config.Key, config.PeerAddresses)
-	defer n.relay.Close()
+	n.relay = transport.NewRelay(config.Replica, config.Key)
 	n.relay.SentBytes = n.metrics.sentBytes.WithLabelValues("relay")
-	n.relay.ReportTunnel = func(peer, firstHop int) {
-		n.logger.Warn("peer is reachable only through another node", "peer", peer, "through", firstHop)
+	n.relay.ReportRelayed = func(peer int, intermediates replicaset.Set) {
+		n.logger.Warn("peer is reachable only through another node", "peer", peer, "through", slices.Collect(intermediates.All()))
 	}
 	n.rationales, err = rationale.Open(rationale.Config{
 		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
@@ -200,7 +201,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	n.sender = applyHook(hooks.WrapSender, transport.Sender(n.mesh))
 
 	serverOptions := append([]grpc.ServerOption{
-		grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey), transport.WithRelay(n.relay), n.requireGenesis(fail),
+		grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey), n.requireGenesis(fail),
 	}, hooks.ServerOptions...)
 	server, err := transport.NewServer(n.config.Key, n.isKnownKey, serverOptions...)
 	if err != nil {
@@ -214,13 +215,13 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	rpc.RegisterClientServiceServer(server, clients)
 	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
+	go func() { fail(server.Serve(n.relay.GetListener())) }()
 
 	n.logger.Info("node started", "address", listener.Addr().String())
 	return n.runEventLoop(ctx)
 }
 
 func (n *node) connectPeers(membership *cluster.Membership) {
-	n.relay.SetMembership(membership)
 	n.mesh.SetMembership(membership)
 	n.rationales.SetMembership(membership)
 }

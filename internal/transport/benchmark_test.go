@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 	"testing"
 	"time"
@@ -15,10 +16,16 @@ import (
 // BenchmarkIdleMesh measures the heartbeats and pings of 13 replicas that send no message.
 func BenchmarkIdleMesh(b *testing.B) {
 	const replicaCount = 13
-	membership, listeners := newMembership(b, replicaCount)
+	var listeners []net.Listener
+	membership := newMembership(b, replicaCount, func(int) string {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(b, err)
+		listeners = append(listeners, listener)
+		return listener.Addr().String()
+	})
 	var nodes []*testNode
 	for index := range replicaCount {
-		nodes = append(nodes, startNode(b, index, simkeys.DeriveReplicaKey(index), membership, listeners[index], nil))
+		nodes = append(nodes, serveMesh(b, MeshConfig{Self: index, Key: simkeys.DeriveReplicaKey(index)}, membership, listeners[index]))
 	}
 	for index, node := range nodes {
 		node.waitUntilConnected(b, (index+1)%replicaCount, true)

@@ -84,14 +84,6 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
-func dialWithSilenceTimeout(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := dialTCP(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	return silenceDetector{connection}, nil
-}
-
 // silenceDetector fails a read after silenceTimeout. It replaces gRPC's client keepalive, whose
 // shortest interval is 10 s.
 type silenceDetector struct{ net.Conn }

@@ -23,9 +23,9 @@ type InboundSlot struct {
 
 // Serve is the body of the handler of a stream with context ctx, called by the peer of link. It
 // ends the previous stream, runs receive on a new goroutine once the previous one has returned,
-// and calls sendHeartbeat at once and then every HeartbeatInterval. It returns when either
+// and calls sendHeartbeat at once and then every heartbeatInterval. It returns when either
 // function fails, the link ends or a newer stream arrives.
-func (s *InboundSlot) Serve(ctx context.Context, link *Link, receive, sendHeartbeat func() error) error {
+func (s *InboundSlot) Serve(ctx context.Context, link *Link, heartbeatInterval time.Duration, receive, sendHeartbeat func() error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(link.Context, cancel)()
@@ -52,7 +52,7 @@ func (s *InboundSlot) Serve(ctx context.Context, link *Link, receive, sendHeartb
 			return err
 		}
 		select {
-		case <-time.After(delay.GetTimeToMultiple(HeartbeatInterval)):
+		case <-time.After(delay.GetTimeToMultiple(heartbeatInterval)):
 		case err := <-result:
 			return err
 		case <-ctx.Done():

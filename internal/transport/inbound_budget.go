@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -29,7 +30,7 @@ func newInboundBudget() inboundBudget {
 
 // waitForEnvelope blocks until the budget covers envelope, which slows that peer's stream alone.
 func (b inboundBudget) waitForEnvelope(ctx context.Context, envelope *wire.Envelope) error {
-	cost := messageCost + envelope.SizeVT()
+	cost := (1+len(envelope.GetFrames()))*messageCost + envelope.SizeVT()
 	for _, message := range envelope.GetMessages() {
 		cost += messageCost
 		// An empty item has 2 bytes, so a block of small items is charged as if all were empty.
@@ -43,4 +44,9 @@ func (b inboundBudget) waitForEnvelope(ctx context.Context, envelope *wire.Envel
 		}
 	}
 	return nil
+}
+
+// chargeHeartbeat returns the time after which the budget has covered heartbeat.
+func (b inboundBudget) chargeHeartbeat(heartbeat *wire.Heartbeat) time.Duration {
+	return b.limiter.ReserveN(time.Now(), messageCost+heartbeat.SizeVT()).Delay()
 }

@@ -3,7 +3,6 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
-	"net"
 	"slices"
 	"sync"
 
@@ -33,6 +32,8 @@ type LinksConfig struct {
 	// Addresses overrides the addresses of the membership.
 	Addresses   map[int]string
 	DialOptions []grpc.DialOption
+	// Dialer is nil for TCP.
+	Dialer Dialer
 	// Relay connects to the peers to which the direct path fails. It may be nil.
 	Relay *Relay
 	// Run is called on a new goroutine for each link, and must return when its context ends.
@@ -91,12 +92,14 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 }
 
 func (l *Links) listDialOptions(peer int) []grpc.DialOption {
-	if l.config.Relay == nil {
-		return l.config.DialOptions
+	dial := l.config.Dialer
+	if dial == nil {
+		dial = dialTCP
 	}
-	return append(slices.Clip(l.config.DialOptions), grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return l.config.Relay.dialPeer(ctx, peer, address)
-	}))
+	if l.config.Relay != nil {
+		dial = l.config.Relay.newDialer(peer, dial)
+	}
+	return append(slices.Clip(l.config.DialOptions), WithDialer(dial))
 }
 
 // Get returns the current link of peer, or nil if there is none.

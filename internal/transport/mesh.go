@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"sync"
@@ -19,8 +18,8 @@ import (
 // StreamRetryInterval separates the attempts to open a stream on a working connection.
 const StreamRetryInterval = 200 * time.Millisecond
 
-// defaultUnreachableTimeout exceeds a restart of a peer, which needs no warning.
-const defaultUnreachableTimeout = 10 * time.Second
+// unreachableTimeout exceeds a restart of a peer, which needs no warning.
+const unreachableTimeout = 10 * time.Second
 
 // Sender sends messages to peers, at most once each.
 type Sender interface {
@@ -36,48 +35,58 @@ type MeshConfig struct {
 	// Addresses overrides the addresses of the membership.
 	Addresses   map[int]string
 	DialOptions []grpc.DialOption
-	// Relay connects to the peers to which the direct path fails. It may be nil.
+	// Dialer is nil for TCP.
+	Dialer Dialer
+	// Relay connects to the peers to which the direct path fails. The mesh runs and closes it.
 	Relay *Relay
 	// Receive may block, which slows that peer alone. Calls for one peer do not overlap.
 	Receive func(peer int, messages []*wire.PeerMessage)
-	// SetConnected reports that peer has accepted the outbound stream, or that the stream has
-	// ended. For one peer the values alternate, starting with true.
+	// SetConnected reports that peer has accepted the outbound stream or a relay session, or that
+	// this path has ended. For one peer the values alternate, starting with true.
 	SetConnected func(peer int, connected bool)
-	// SentBytes counts encoded envelopes. It may be nil.
+	// SentBytes counts the messages that are sent directly. It may be nil.
 	SentBytes prometheus.Counter
 	// ReportUnreachable receives the last connection error, once for each outage of peer that lasts
 	// unreachableTimeout. It may be nil.
-	ReportUnreachable  func(peer int, err error)
-	unreachableTimeout time.Duration
+	ReportUnreachable func(peer int, err error)
 }
 
 // Mesh keeps one outbound and one inbound message stream with each peer.
 type Mesh struct {
 	config  MeshConfig
 	links   *Links
+	relay   *Relay
 	queues  [cluster.MaxReplicaCount]*sendQueue
 	slots   [cluster.MaxReplicaCount]InboundSlot
 	budgets [cluster.MaxReplicaCount]inboundBudget
-	// receiveMutex is read-locked during each call of Receive.
-	receiveMutex sync.RWMutex
+	// receiveTokens has an element during each call of Receive for a peer, whose stream and relay
+	// session can both deliver.
+	receiveTokens [cluster.MaxReplicaCount]chan struct{}
 }
 
 // NewMesh returns a mesh that connects at the first call of SetMembership.
 func NewMesh(config MeshConfig) *Mesh {
-	mesh := &Mesh{config: config}
+	mesh := &Mesh{config: config, relay: config.Relay}
 	mesh.links = NewLinks(LinksConfig{
-		Self: config.Self, Key: config.Key, Addresses: config.Addresses, DialOptions: config.DialOptions, Relay: config.Relay, Run: mesh.runLink,
+		Self: config.Self, Key: config.Key, Addresses: config.Addresses, DialOptions: config.DialOptions, Dialer: config.Dialer, Run: mesh.runLink,
 	})
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
 		mesh.budgets[peer] = newInboundBudget()
+		mesh.receiveTokens[peer] = make(chan struct{}, 1)
 	}
+	mesh.relay.queueFrame = func(peer int, frame *wire.RelayFrame) { mesh.queues[peer].pushFrame(frame) }
+	mesh.relay.receiveEnvelope = mesh.receiveRelayedEnvelope
+	go mesh.relay.runTicks()
 	return mesh
 }
 
 // SetMembership follows changes of keys and addresses, and ends the streams of replaced keys.
 // It does not block.
-func (m *Mesh) SetMembership(membership *cluster.Membership) { m.links.SetMembership(membership) }
+func (m *Mesh) SetMembership(membership *cluster.Membership) {
+	m.relay.setMembership(membership)
+	m.links.SetMembership(membership)
+}
 
 // Register makes server accept the peers' streams.
 func (m *Mesh) Register(server *grpc.Server) {
@@ -91,27 +100,65 @@ func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].pushMe
 // Close ends all streams. No callback is running once it returns, and none follows.
 func (m *Mesh) Close() {
 	m.links.Close()
-	m.receiveMutex.Lock()
-	defer m.receiveMutex.Unlock()
+	m.relay.cancel()
+	for _, token := range m.receiveTokens {
+		token <- struct{}{}
+		<-token
+	}
 }
 
-func (m *Mesh) deliverEnvelope(link *Link, envelope *wire.Envelope) error {
-	if err := m.budgets[link.Peer].waitForEnvelope(link.Context, envelope); err != nil {
+// deliverEnvelope fails once ctx has ended, which it does when the key of peer is replaced.
+func (m *Mesh) deliverEnvelope(ctx context.Context, peer int, envelope *wire.Envelope) error {
+	if err := m.budgets[peer].waitForEnvelope(ctx, envelope); err != nil {
 		return err
 	}
-	m.receiveMutex.RLock()
-	defer m.receiveMutex.RUnlock()
-	if err := link.Context.Err(); err != nil {
-		return err
+	for _, frame := range envelope.GetFrames() {
+		m.relay.receiveFrame(peer, frame)
 	}
-	m.config.Receive(link.Peer, envelope.GetMessages())
-	return nil
+	m.receiveTokens[peer] <- struct{}{}
+	defer func() { <-m.receiveTokens[peer] }()
+	if ctx.Err() == nil && len(envelope.GetMessages()) > 0 {
+		m.config.Receive(peer, envelope.GetMessages())
+	}
+	return ctx.Err()
 }
 
+// runLink reports each path to the peer as one connection, because messages can be lost between two paths.
 func (m *Mesh) runLink(link *Link) {
-	for link.Context.Err() == nil {
-		m.runOutboundStream(link)
-		delay.Sleep(link.Context, StreamRetryInterval)
+	openedStreams := make(chan context.Context)
+	var dialer sync.WaitGroup
+	defer dialer.Wait()
+	dialer.Go(func() {
+		for link.Context.Err() == nil {
+			m.runOutboundStream(link, openedStreams)
+			delay.Sleep(link.Context, StreamRetryInterval)
+		}
+	})
+	// streamEnd is nil while there is no direct stream.
+	var streamEnd <-chan struct{}
+	for queue := m.queues[link.Peer]; link.Context.Err() == nil; {
+		current := m.relay.GetRoute(link.Peer)
+		isConnected := current.IsRelayed() || streamEnd != nil
+		if isConnected {
+			queue.addStreams(1)
+			m.config.SetConnected(link.Peer, true)
+		}
+		if current.IsRelayed() {
+			m.runRelayedRoute(link, current)
+		} else {
+			select {
+			case stream := <-openedStreams:
+				streamEnd = stream.Done()
+			case <-streamEnd:
+				streamEnd = nil
+			case <-current.Context.Done():
+			case <-link.Context.Done():
+			}
+		}
+		if isConnected {
+			queue.addStreams(-1)
+			m.config.SetConnected(link.Peer, false)
+		}
 	}
 }
 
@@ -120,7 +167,7 @@ func (m *Mesh) runLink(link *Link) {
 func (m *Mesh) openStream(ctx context.Context, link *Link) (rpc.PeerService_StreamClient, error) {
 	client := rpc.NewPeerServiceClient(link.Connection)
 	firstCtx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(cmp.Or(m.config.unreachableTimeout, defaultUnreachableTimeout), cancel)
+	timer := time.AfterFunc(unreachableTimeout, cancel)
 	stream, err := client.Stream(firstCtx, grpc.WaitForReady(true))
 	if timer.Stop() {
 		return stream, err
@@ -131,43 +178,68 @@ func (m *Mesh) openStream(ctx context.Context, link *Link) (rpc.PeerService_Stre
 	return client.Stream(ctx, grpc.WaitForReady(true))
 }
 
-func (m *Mesh) runOutboundStream(link *Link) {
+// runOutboundStream passes the context of its stream to openedStreams once the peer has accepted it.
+func (m *Mesh) runOutboundStream(link *Link, openedStreams chan<- context.Context) {
 	ctx, cancel := context.WithCancel(link.Context)
 	defer cancel()
 	stream, err := m.openStream(ctx, link)
 	if err != nil {
 		return
 	}
-	if _, err := stream.Recv(); err != nil {
-		return
-	}
-	go func() {
-		defer cancel()
-		for {
-			if _, err := stream.Recv(); err != nil {
-				return
-			}
+	var sender sync.WaitGroup
+	for heartbeatCount := 1; ; heartbeatCount++ {
+		heartbeat, err := stream.Recv()
+		if err != nil {
+			break
 		}
-	}()
-	queue := m.queues[link.Peer]
-	queue.addStreams(1)
-	m.config.SetConnected(link.Peer, true)
-	defer m.config.SetConnected(link.Peer, false)
-	defer queue.addStreams(-1)
+		m.relay.recordHeartbeat(link.Peer, heartbeatCount, heartbeat)
+		if heartbeatCount == 1 {
+			sender.Go(func() {
+				defer cancel()
+				select {
+				case openedStreams <- ctx:
+					m.sendEnvelopes(ctx, link.Peer, stream)
+				case <-ctx.Done():
+				}
+			})
+		}
+		// The pause bounds the CPU time that a flood of heartbeats can use.
+		delay.Sleep(ctx, m.budgets[link.Peer].chargeHeartbeat(heartbeat))
+	}
+	cancel()
+	sender.Wait()
+}
+
+// sendEnvelopes sends the queue of peer whenever its route is direct, until stream fails or ctx ends.
+func (m *Mesh) sendEnvelopes(ctx context.Context, peer int, stream rpc.PeerService_StreamClient) {
+	queue, current := m.queues[peer], m.relay.GetRoute(peer)
 	for {
-		for envelope := queue.takeEnvelope(); envelope != nil; envelope = queue.takeEnvelope() {
-			if stream.Send(envelope) != nil {
+		var ready <-chan struct{}
+		for !current.IsRelayed() && current.Context.Err() == nil && ready == nil {
+			if envelope := queue.takeEnvelope(); envelope == nil {
+				ready = queue.ready
+			} else if stream.Send(envelope) != nil {
 				return
-			}
-			if m.config.SentBytes != nil {
-				m.config.SentBytes.Add(float64(envelope.SizeVT()))
+			} else {
+				m.countSentBytes(envelope)
 			}
 		}
 		select {
-		case <-queue.ready:
+		case <-ready:
+		case <-current.Context.Done():
+			current = m.relay.GetRoute(peer)
 		case <-ctx.Done():
 			return
 		}
+	}
+}
+
+func (m *Mesh) countSentBytes(envelope *wire.Envelope) {
+	if m.config.SentBytes != nil {
+		m.config.SentBytes.Add(float64((&wire.Envelope{Messages: envelope.GetMessages()}).SizeVT()))
+	}
+	if m.relay.SentBytes != nil && len(envelope.GetFrames()) > 0 {
+		m.relay.SentBytes.Add(float64((&wire.Envelope{Frames: envelope.GetFrames()}).SizeVT()))
 	}
 }
 
@@ -190,11 +262,11 @@ func (s peerServer) Stream(stream rpc.PeerService_StreamServer) error {
 			if err != nil {
 				return err
 			}
-			if err := s.mesh.deliverEnvelope(link, envelope); err != nil {
+			if err := s.mesh.deliverEnvelope(link.Context, link.Peer, envelope); err != nil {
 				return err
 			}
 		}
 	}
-	sendHeartbeat := func() error { return stream.Send(&wire.Heartbeat{}) }
-	return s.mesh.slots[link.Peer].Serve(stream.Context(), link, receive, sendHeartbeat)
+	sendHeartbeat := func() error { return stream.Send(s.mesh.relay.buildHeartbeat()) }
+	return s.mesh.slots[link.Peer].Serve(stream.Context(), link, tickInterval, receive, sendHeartbeat)
 }

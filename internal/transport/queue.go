@@ -3,6 +3,7 @@ package transport
 import (
 	"sync"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -14,6 +15,8 @@ const (
 	envelopeBytes = 1 << 20
 	// messageOverheadBytes covers a message's framing and its queue entry.
 	messageOverheadBytes = 64
+	// originFrameBytes bounds the queued frames of one origin. It holds a window and its retransmission.
+	originFrameBytes = 2 * (sessionWindowBytes + maxPacketBytes)
 )
 
 type queuedMessage struct {
@@ -34,6 +37,9 @@ type sendQueue struct {
 
 	mutex           sync.Mutex
 	consensus, bulk lane
+	// frames keep their order across origins, because a block follows the messages that it depends on.
+	frames     []*wire.RelayFrame
+	frameBytes [cluster.MaxReplicaCount]int
 	// streamCount is the number of open streams with the peer, in either direction. An inbound
 	// stream counts because the outbound one follows shortly, and replies should wait for it.
 	streamCount int
@@ -60,7 +66,19 @@ func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
 	wakeup.Send(q.ready)
 }
 
-// takeEnvelope removes the messages of the next envelope. It returns nil if the queue is empty.
+// pushFrame appends frame, or drops it if the peer is disconnected or its origin has filled its share.
+func (q *sendQueue) pushFrame(frame *wire.RelayFrame) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.streamCount == 0 || q.frameBytes[frame.GetOrigin()] >= originFrameBytes {
+		return
+	}
+	q.frames = append(q.frames, frame)
+	q.frameBytes[frame.GetOrigin()] += countWindowBytes(frame)
+	wakeup.Send(q.ready)
+}
+
+// takeEnvelope removes the messages and frames of the next envelope. It returns nil if the queue is empty.
 func (q *sendQueue) takeEnvelope() *wire.Envelope {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -76,10 +94,23 @@ func (q *sendQueue) takeEnvelope() *wire.Envelope {
 			size += entry.size
 		}
 	}
-	if messages == nil {
+	// Frames have their own share of each envelope, so neither they nor the messages can starve.
+	frames := q.takeFrames(min(envelopeBytes/4, MaxMessageBytes-size))
+	if messages == nil && frames == nil {
 		return nil
 	}
-	return &wire.Envelope{Messages: messages}
+	return &wire.Envelope{Messages: messages, Frames: frames}
+}
+
+// takeFrames requires q.mutex.
+func (q *sendQueue) takeFrames(byteLimit int) (frames []*wire.RelayFrame) {
+	for len(q.frames) > 0 && countWindowBytes(q.frames[0]) <= byteLimit {
+		frame := q.frames[0]
+		q.frames[0], q.frames = nil, q.frames[1:]
+		q.frameBytes[frame.GetOrigin()] -= countWindowBytes(frame)
+		frames, byteLimit = append(frames, frame), byteLimit-countWindowBytes(frame)
+	}
+	return frames
 }
 
 // addStreams changes the number of open streams by delta, and empties the queue if none is left.

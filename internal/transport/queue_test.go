@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 func drainQueue(t *testing.T, queue *sendQueue) (messageCount int) {
@@ -17,9 +15,6 @@ func drainQueue(t *testing.T, queue *sendQueue) (messageCount int) {
 }
 
 func TestQueueDropsWhatItCannotSend(t *testing.T) {
-	newBlockMessage := func(byteCount int) *wire.PeerMessage {
-		return &wire.PeerMessage{Kind: &wire.PeerMessage_Block{Block: make([]byte, byteCount)}}
-	}
 	queue, message := newSendQueue(), newBlockMessage(1<<20-100)
 	queue.pushMessage(message)
 	require.Zero(t, drainQueue(t, queue), "disconnected")

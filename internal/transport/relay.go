@@ -3,11 +3,9 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
-	"crypto/tls"
-	"encoding/binary"
-	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,211 +14,212 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A relay connection is a TLS connection to a node's ordinary port with the server name
-// relayServerName. The caller first sends one byte, a replica index:
-//
-//   - If it is the server's own index, the connection is a probe. Every HeartbeatInterval, the
-//     server sends the replicaset.Set of the peers that it reaches directly, as 8 big-endian bytes.
-//   - Otherwise the connection is a tunnel. The server connects to that replica and copies the bytes
-//     in both directions. They are another TLS session, which the server cannot read or change.
-//
-// A tunnel is not a gRPC stream, because each stream would let the caller fill a buffer of
-// MaxMessageBytes.
+// The relay measures time in ticks of its own loop. A process that is not scheduled makes no ticks,
+// so it does not mistake its own stall for the silence of its peers.
 const (
-	relayServerName = "relay"
-	// probeRetryInterval bounds how long a tunnel outlasts the failure of the direct path.
-	probeRetryInterval = 500 * time.Millisecond
+	// tickInterval also separates the heartbeats of a mesh stream.
+	tickInterval = 250 * time.Millisecond
+	// A peer stops being a neighbor after neighborSilenceTicks, and its direct path counts as failed
+	// after failureSilenceTicks. A peer that is silent to all therefore has no intermediate node.
+	neighborSilenceTicks = 3
+	failureSilenceTicks  = 5
+	// A peer becomes a neighbor after minNeighborHeartbeats on one stream. By then the other nodes have
+	// also reconnected to a restarted peer.
+	minNeighborHeartbeats = 8
+	// reportTicks is how long a peer is relayed before ReportRelayed is called.
+	reportTicks = 12
 )
 
-// Relay connects two nodes that cannot reach each other through a third node that reaches both.
-// A tunnel exists only while the direct path fails, so on a working network no traffic depends on
-// a third node, which may be Byzantine. It is safe for concurrent use.
+// Relay connects two nodes that cannot reach each other through the nodes that reach both. It sends
+// signed packets over the streams of a Mesh. It is safe for concurrent use, and maintains these invariants:
+//
+//   - A peer is relayed only if it has answered through another node while its direct path was silent,
+//     and only until its next direct heartbeat. On a working network no traffic depends on a third node.
+//   - A session delivers the chunks of its peer once and in order. Other nodes can neither forge nor
+//     replay them.
+//   - A packet that is not acknowledged within resendTicks is sent through f+1 intermediate nodes, or
+//     through all if there are fewer. One honest common neighbor therefore bounds its delay.
+//   - A node forwards within a rate and a queue size for each origin and target.
 type Relay struct {
-	// SentBytes counts the bytes that the node forwards for others, and ReportTunnel is called once for
-	// each failure of a direct path that leads to a tunnel. Both are optional; set them before use.
-	SentBytes    prometheus.Counter
-	ReportTunnel func(peer, firstHop int)
+	// SentBytes counts the frames that the node sends, as an origin or for others. ReportRelayed is called
+	// once for each lasting failure of a direct path, and must not block. Both are optional; set them before use.
+	SentBytes     prometheus.Counter
+	ReportRelayed func(peer int, intermediates replicaset.Set)
 
-	self        int
-	key         ed25519.PrivateKey
-	links       *Links
-	connections *quota
+	self int
+	key  ed25519.PrivateKey
+	// NewMesh supplies these two. queueFrame does not block.
+	queueFrame      func(peer int, frame *wire.RelayFrame)
+	receiveEnvelope func(ctx context.Context, peer int, encoded []byte) error
+	listener        *tunnelListener
+	ctx             context.Context
+	cancel          context.CancelFunc
 
-	mutex  sync.Mutex
-	routes [cluster.MaxReplicaCount]route
-	// excluded replicas are neither given tunnels nor used as intermediate nodes.
-	excluded replicaset.Set
-	// tunnelBudgets holds a token bucket for each caller and target.
-	tunnelBudgets map[[2]int]*rate.Limiter
+	mutex      sync.Mutex
+	membership *cluster.Membership
+	peers      [cluster.MaxReplicaCount]relayPeer
+	// excluded replicas are neither an end of a session nor on its path.
+	excluded  replicaset.Set
+	tickCount int
+	// rotation selects among equivalent paths, and advances when a packet needs to be resent.
+	rotation int
+	// forwardingBudgets holds a token bucket for each origin and target.
+	forwardingBudgets map[[2]int]*rate.Limiter
 }
 
-// route is what the probe of one peer has found.
-type route struct {
-	hasDirectPathFailed bool
-	// ctx ends when hasDirectPathFailed changes, or one of firstHops is excluded.
-	ctx    context.Context
-	cancel context.CancelFunc
-	// neighbors are the replicas to which the peer offers tunnels.
-	neighbors replicaset.Set
-	// tunnelCount is the number of tunnels that were dialed to the peer since ctx began, and firstHops
-	// holds their intermediate nodes.
-	tunnelCount int
-	firstHops   replicaset.Set
-	// heartbeatCount is the number of heartbeats on the current probe connection.
-	heartbeatCount int
+// relayPeer is what the relay knows of one peer.
+type relayPeer struct {
+	// These fields describe the heartbeats of the direct stream to the peer.
+	silentTicks, heartbeatCount int
+	neighbors                   replicaset.Set
+	// nonce belongs to the current session, or to the next one while session is nil.
+	nonce   uint64
+	session *session
+	// route is replaced under the mutex, and may be read without it.
+	route atomic.Pointer[Route]
 }
 
-// NewRelay returns a relay that connects at the first call of SetMembership. The addresses
-// override those of the membership.
-func NewRelay(self int, key ed25519.PrivateKey, addresses map[int]string) *Relay {
-	relay := &Relay{self: self, key: key, connections: newQuota(func(ed25519.PublicKey) bool { return true }, maxRelayConnections, 0)}
-	relay.tunnelBudgets = map[[2]int]*rate.Limiter{}
-	relay.links = NewLinks(LinksConfig{Self: self, Key: key, Addresses: addresses, Run: relay.runProbe})
-	for peer := range relay.routes {
-		relay.routes[peer] = newRoute(false)
+// Route is the path of the node's own traffic to one peer.
+type Route struct {
+	// session is nil for the direct path.
+	session   *session
+	StartTime time.Time
+	startTick int
+	// Context ends when the route is replaced.
+	Context context.Context
+	cancel  context.CancelFunc
+}
+
+// IsRelayed reports whether the route passes through other nodes.
+func (r Route) IsRelayed() bool { return r.session != nil }
+
+// NewRelay returns a relay, which starts to work once it is passed to NewMesh.
+func NewRelay(self int, key ed25519.PrivateKey) *Relay {
+	relay := &Relay{self: self, key: key, listener: newTunnelListener(), forwardingBudgets: map[[2]int]*rate.Limiter{}}
+	relay.ctx, relay.cancel = context.WithCancel(context.Background())
+	for peer := range relay.peers {
+		relay.peers[peer].nonce = drawNonce()
+		relay.peers[peer].route.Store(relay.newRoute(nil))
 	}
 	return relay
 }
 
-func newRoute(hasDirectPathFailed bool) route {
-	ctx, cancel := context.WithCancel(context.Background())
-	return route{hasDirectPathFailed: hasDirectPathFailed, ctx: ctx, cancel: cancel}
-}
-
-// SetMembership follows changes of keys and addresses. It does not block.
-func (r *Relay) SetMembership(membership *cluster.Membership) { r.links.SetMembership(membership) }
+// GetListener returns the tunnels that peers open to this node. The node's gRPC server must serve it.
+func (r *Relay) GetListener() net.Listener { return r.listener }
 
 // SetExcluded follows the exclusions of the ledger. It does not block.
 func (r *Relay) SetExcluded(excluded replicaset.Set) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	for peer := range (excluded &^ r.excluded).All() {
+		r.closeSession(peer)
+	}
 	r.excluded = excluded
-	for peer := range r.routes {
-		if current := &r.routes[peer]; current.firstHops&excluded != 0 {
-			current.cancel()
-			*current = newRoute(true)
-		}
-	}
 }
 
-// Close ends the probes and the tunnels that pass through this node.
-func (r *Relay) Close() { r.links.Close() }
-
-func (r *Relay) runProbe(link *Link) {
-	for link.Context.Err() == nil {
-		if connection, err := r.dialRelay(link.Context, link, link.Peer); err == nil {
-			stop := context.AfterFunc(link.Context, func() { connection.Close() })
-			for neighbors := replicaset.Set(0); binary.Read(connection, binary.BigEndian, &neighbors) == nil; {
-				r.recordProbe(link.Peer, false, neighbors)
-			}
-			stop()
-			connection.Close()
-		}
-		r.recordProbe(link.Peer, true, 0)
-		delay.Sleep(link.Context, probeRetryInterval)
+// GetRoute returns the current route to peer. All routes of a nil relay are direct.
+func (r *Relay) GetRoute(peer int) Route {
+	if r == nil {
+		return Route{Context: context.Background()}
 	}
+	return *r.peers[peer].route.Load()
 }
 
-func (r *Relay) recordProbe(peer int, hasFailed bool, neighbors replicaset.Set) {
+func (r *Relay) setMembership(membership *cluster.Membership) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	current := &r.routes[peer]
-	if current.hasDirectPathFailed != hasFailed {
-		current.cancel()
-		*current = newRoute(hasFailed)
+	for peer, key := range membership.Keys {
+		if r.membership != nil && !r.membership.Keys[peer].Equal(key) {
+			r.closeSession(peer)
+		}
 	}
-	if !hasFailed {
-		current.neighbors = neighbors
-		current.heartbeatCount++
+	r.membership = membership
+}
+
+// recordHeartbeat notes the heartbeatCount-th heartbeat of a direct stream to peer.
+func (r *Relay) recordHeartbeat(peer, heartbeatCount int, heartbeat *wire.Heartbeat) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	state := &r.peers[peer]
+	state.silentTicks, state.heartbeatCount, state.neighbors = 0, heartbeatCount, replicaset.Set(heartbeat.GetNeighbors())
+	r.setRoute(peer, nil)
+}
+
+func (r *Relay) buildHeartbeat() *wire.Heartbeat {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return &wire.Heartbeat{Neighbors: uint64(r.listNeighbors())}
+}
+
+func (r *Relay) runTicks() {
+	for delay.Sleep(r.ctx, delay.GetTimeToMultiple(tickInterval)) {
+		r.mutex.Lock()
+		r.tickCount++
+		for peer := range r.peers {
+			r.peers[peer].silentTicks++
+		}
+		r.maintainSessions()
+		r.replaceFailedRoutes()
+		r.mutex.Unlock()
 	}
 }
 
-// listNeighbors omits a peer until its third heartbeat. By then the other nodes have also
-// reconnected to a restarted peer, and do not open a tunnel only to close it again.
+// The remaining methods of this file require r.mutex.
+
+func (r *Relay) replaceFailedRoutes() {
+	if r.membership == nil {
+		return
+	}
+	for peer := range r.membership.GetSize() {
+		state := &r.peers[peer]
+		if state.silentTicks < failureSilenceTicks || !r.isUsablePeer(uint32(peer)) {
+			continue
+		}
+		switch intermediates := r.listIntermediates(peer); {
+		case intermediates == 0:
+		case state.session == nil:
+			r.sendHeader(&wire.RelayHeader{Target: uint32(peer), OriginNonce: state.nonce}, intermediates)
+		case !r.GetRoute(peer).IsRelayed():
+			// Only an answer that is newer than the failure shows that the peer is still running.
+			r.probeSession(state.session)
+		case r.tickCount == r.GetRoute(peer).startTick+reportTicks && r.ReportRelayed != nil:
+			r.ReportRelayed(peer, intermediates)
+		}
+	}
+}
+
+func (r *Relay) newRoute(current *session) *Route {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Route{session: current, StartTime: time.Now(), startTick: r.tickCount, Context: ctx, cancel: cancel}
+}
+
+func (r *Relay) setRoute(peer int, next *session) {
+	if r.GetRoute(peer).session != next {
+		r.peers[peer].route.Swap(r.newRoute(next)).cancel()
+	}
+}
+
+// isUsablePeer reports whether index names another replica that is not excluded.
+func (r *Relay) isUsablePeer(index uint32) bool {
+	return index < uint32(r.membership.GetSize()) && int(index) != r.self && !r.excluded.Contains(int(index))
+}
+
 func (r *Relay) listNeighbors() (neighbors replicaset.Set) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for peer := range r.routes {
-		neighbors.SetMember(peer, r.routes[peer].heartbeatCount >= 3 && !r.excluded.Contains(peer))
+	for peer := range r.peers {
+		state := &r.peers[peer]
+		neighbors.SetMember(peer, state.heartbeatCount >= minNeighborHeartbeats && state.silentTicks < neighborSilenceTicks)
 	}
-	return neighbors
+	return neighbors &^ r.excluded
 }
 
-// selectFirstHop returns the peer to connect to in order to reach target, which is normally target
-// itself, and a context that ends when the direct path fails or recovers.
-func (r *Relay) selectFirstHop(target int) (int, context.Context) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	current := &r.routes[target]
-	var candidates []int
-	for peer := range r.routes {
-		if current.hasDirectPathFailed && r.routes[peer].neighbors.Contains(target) && !r.excluded.Contains(peer) {
-			candidates = append(candidates, peer)
-		}
+// listIntermediates returns the peers that this node reaches directly, and that claim to reach target.
+func (r *Relay) listIntermediates(target int) (intermediates replicaset.Set) {
+	for peer := range r.peers {
+		state := &r.peers[peer]
+		intermediates.SetMember(peer, peer != target && state.silentTicks < failureSilenceTicks && state.neighbors.Contains(target))
 	}
-	if len(candidates) == 0 {
-		return target, current.ctx
-	}
-	// The indexes spread the tunnels evenly, and the count replaces a candidate whose tunnel failed.
-	current.tunnelCount++
-	firstHop := candidates[(r.self+target+current.tunnelCount)%len(candidates)]
-	current.firstHops.Add(firstHop)
-	if current.tunnelCount == 1 && r.ReportTunnel != nil {
-		r.ReportTunnel(target, firstHop)
-	}
-	return firstHop, current.ctx
-}
-
-// dialPeer is the gRPC dialer of the link to target. gRPC cancels ctx after its handshake.
-func (r *Relay) dialPeer(ctx context.Context, target int, address string) (net.Conn, error) {
-	firstHop, routeContext := r.selectFirstHop(target)
-	dialContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(routeContext, cancel)()
-	if firstHop != target {
-		tunnel, err := r.dialRelay(dialContext, r.links.Get(firstHop), target)
-		if err != nil {
-			return nil, fmt.Errorf("connect through replica %d: %w", firstHop, err)
-		}
-		stop := context.AfterFunc(routeContext, func() { tunnel.NetConn().Close() })
-		return countedConnection{tunnel, func() { stop() }}, nil
-	}
-	connection, err := dialWithSilenceTimeout(dialContext, address)
-	if err != nil {
-		return nil, err
-	}
-	// A failed probe ends a pending handshake, which would delay the tunnel by silenceTimeout.
-	stop := context.AfterFunc(routeContext, func() { connection.Close() })
-	context.AfterFunc(ctx, func() { stop() })
-	return connection, nil
-}
-
-// dialRelay opens a relay connection to the peer of link, and names target on it.
-func (r *Relay) dialRelay(ctx context.Context, link *Link, target int) (*tls.Conn, error) {
-	config, err := newTLSConfig(r.key, func(remoteKey ed25519.PublicKey) error {
-		if !remoteKey.Equal(link.key) {
-			return fmt.Errorf("the server at %s does not have the key of replica %d", link.address, link.Peer)
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	// gRPC's server credentials refuse a handshake that does not offer HTTP/2.
-	config.ServerName, config.NextProtos = relayServerName, []string{"h2"}
-	raw, err := dialWithSilenceTimeout(ctx, link.address)
-	if err != nil {
-		return nil, err
-	}
-	connection := tls.Client(raw, config)
-	if err = connection.HandshakeContext(ctx); err == nil {
-		_, err = connection.Write([]byte{byte(target)})
-	}
-	if err != nil {
-		raw.Close()
-		return nil, err
-	}
-	return connection, nil
+	return intermediates &^ r.excluded
 }

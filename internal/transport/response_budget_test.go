@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -24,29 +25,32 @@ func (echoService) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditRes
 }
 
 func TestUnreadResponsesAreBoundedForEachKey(t *testing.T) {
-	address := startEchoServer(t, acceptAnyKey)
-	requestAudit := func(connection *grpc.ClientConn) error {
-		_, err := rpc.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
-		return err
-	}
-	reader, stalled := dialServer(t, address, simkeys.DeriveReplicaKey(1)), dialServer(t, address, simkeys.DeriveReplicaKey(1))
-	callCount := maxUnreadResponseBytes/largeResponseBytes + 1
-	for range callCount {
-		require.NoError(t, requestAudit(reader), "a response that was read no longer counts")
-	}
-	for range callCount {
-		stream, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, rpc.ClientService_GetAudit_FullMethodName)
-		require.NoError(t, err)
-		require.NoError(t, stream.SendMsg(&wire.AuditRequest{}))
-		_, err = stream.Header()
-		require.NoError(t, err)
-	}
-	require.Equal(t, codes.ResourceExhausted, status.Code(requestAudit(reader)))
-	require.NoError(t, requestAudit(dialServer(t, address, simkeys.DeriveReplicaKey(2))))
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := startEchoServer(t, acceptAnyKey)
+		requestAudit := func(connection *grpc.ClientConn) error {
+			_, err := rpc.NewClientServiceClient(connection).GetAudit(t.Context(), &wire.AuditRequest{})
+			return err
+		}
+		reader, stalled := network.dialServer(simkeys.DeriveReplicaKey(1)), network.dialServer(simkeys.DeriveReplicaKey(1))
+		callCount := maxUnreadResponseBytes/largeResponseBytes + 1
+		for range callCount {
+			require.NoError(t, requestAudit(reader), "a response that was read no longer counts")
+		}
+		for range callCount {
+			stream, err := stalled.NewStream(t.Context(), &grpc.StreamDesc{}, rpc.ClientService_GetAudit_FullMethodName)
+			require.NoError(t, err)
+			require.NoError(t, stream.SendMsg(&wire.AuditRequest{}))
+			_, err = stream.Header()
+			require.NoError(t, err)
+		}
+		require.Equal(t, codes.ResourceExhausted, status.Code(requestAudit(reader)))
+		require.NoError(t, requestAudit(network.dialServer(simkeys.DeriveReplicaKey(2))))
 
-	require.NoError(t, stalled.Close())
-	require.Eventually(t, func() bool {
-		runtime.GC()
-		return requestAudit(reader) == nil
-	}, time.Minute, 10*time.Millisecond)
+		require.NoError(t, stalled.Close())
+		require.Eventually(t, func() bool {
+			runtime.GC()
+			return requestAudit(reader) == nil
+		}, time.Minute, 10*time.Millisecond)
+	})
 }

@@ -87,7 +87,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		return context.WithValue(ctx, requestTicketKey{}, &requestTicket{tokens: usage.requestTokens}), nil
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(limitedCredentials{dispatchRelayConnections(credentials.NewTLS(config), options), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
+		grpc.Creds(limitedCredentials{credentials.NewTLS(config), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
 		grpc.InTapHandle(admitStream),
 		grpc.StatsHandler(requestGate{}),
 		grpc.ChainUnaryInterceptor((&responseBudget{}).interceptCall),

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"io"
 	"net"
 	"strings"
 	"sync/atomic"
@@ -18,12 +19,12 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/status"
-	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/memorynet"
 )
 
 // echoService returns the caller's key as the status, and keeps every Watch open.
@@ -55,22 +56,16 @@ func (echoService) Watch(_ *wire.WatchRequest, stream rpc.ClientService_WatchSer
 
 func acceptAnyKey(ed25519.PublicKey) bool { return true }
 
-// startEchoServer serves with key 0.
-func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, options ...grpc.ServerOption) (address string) {
+// startEchoServer serves as node 0.
+func startEchoServer(t *testing.T, isAuthorized func(ed25519.PublicKey) bool, options ...grpc.ServerOption) *testNetwork {
+	network := newTestNetwork(t, 4)
 	server, err := NewServer(simkeys.DeriveReplicaKey(0), isAuthorized, options...)
 	require.NoError(t, err)
 	rpc.RegisterClientServiceServer(server, echoService{})
-	listener := listenOnLoopback(t)
+	listener := network.Listen(memorynet.GetAddress(0))
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return listener.Addr().String()
-}
-
-func dialServer(t *testing.T, address string, key ed25519.PrivateKey, options ...grpc.DialOption) *grpc.ClientConn {
-	connection, err := Dial(address, key, signing.GetPublicKey(simkeys.DeriveReplicaKey(0)), options...)
-	require.NoError(t, err)
-	t.Cleanup(func() { connection.Close() })
-	return connection
+	return network
 }
 
 func requestStatus(t *testing.T, connection *grpc.ClientConn) (*wire.StatusResponse, error) {
@@ -79,27 +74,29 @@ func requestStatus(t *testing.T, connection *grpc.ClientConn) (*wire.StatusRespo
 
 func TestBothKeysArePinned(t *testing.T) {
 	t.Parallel()
-	var isRevoked atomic.Bool
-	address := startEchoServer(t, func(key ed25519.PublicKey) bool {
-		return key.Equal(signing.GetPublicKey(simkeys.DeriveReplicaKey(1))) && !isRevoked.Load()
+	synctest.Test(t, func(t *testing.T) {
+		var isRevoked atomic.Bool
+		network := startEchoServer(t, func(key ed25519.PublicKey) bool {
+			return key.Equal(signing.GetPublicKey(simkeys.DeriveReplicaKey(1))) && !isRevoked.Load()
+		})
+		authorized := network.dialServer(simkeys.DeriveReplicaKey(1))
+		response, err := requestStatus(t, authorized)
+		require.NoError(t, err)
+		require.EqualValues(t, signing.GetPublicKey(simkeys.DeriveReplicaKey(1)), response.GetStatus())
+
+		_, err = requestStatus(t, network.dialServer(simkeys.DeriveReplicaKey(2)))
+		require.Equal(t, codes.Unavailable, status.Code(err), "the handshake must refuse an unknown client key")
+
+		mispinned, err := Dial(memorynet.GetAddress(0), simkeys.DeriveReplicaKey(1), signing.GetPublicKey(simkeys.DeriveReplicaKey(3)), WithDialer(network.Dial))
+		require.NoError(t, err)
+		defer mispinned.Close()
+		_, err = requestStatus(t, mispinned)
+		require.ErrorContains(t, err, "has key")
+
+		isRevoked.Store(true)
+		_, err = requestStatus(t, authorized)
+		require.Equal(t, codes.PermissionDenied, status.Code(err), "a revocation must apply to an open connection")
 	})
-	authorized := dialServer(t, address, simkeys.DeriveReplicaKey(1))
-	response, err := requestStatus(t, authorized)
-	require.NoError(t, err)
-	require.EqualValues(t, signing.GetPublicKey(simkeys.DeriveReplicaKey(1)), response.GetStatus())
-
-	_, err = requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
-	require.Equal(t, codes.Unavailable, status.Code(err), "the handshake must refuse an unknown client key")
-
-	mispinned, err := Dial(address, simkeys.DeriveReplicaKey(1), signing.GetPublicKey(simkeys.DeriveReplicaKey(3)))
-	require.NoError(t, err)
-	defer mispinned.Close()
-	_, err = requestStatus(t, mispinned)
-	require.ErrorContains(t, err, "has key")
-
-	isRevoked.Store(true)
-	_, err = requestStatus(t, authorized)
-	require.Equal(t, codes.PermissionDenied, status.Code(err), "a revocation must apply to an open connection")
 }
 
 func performHandshake(t *testing.T, editClient, editServer func(*tls.Config)) error {
@@ -110,14 +107,10 @@ func performHandshake(t *testing.T, editClient, editServer func(*tls.Config)) er
 		edit(config)
 		configs[index] = config
 	}
-	listener := listenOnLoopback(t)
-	client, err := net.Dial("tcp", listener.Addr().String())
-	require.NoError(t, err)
+	client, server := net.Pipe()
 	defer client.Close()
-	server, err := listener.Accept()
-	require.NoError(t, err)
 	defer server.Close()
-	go func() { _ = tls.Client(client, configs[0]).Handshake() }()
+	go func() { _, _ = io.Copy(io.Discard, tls.Client(client, configs[0])) }()
 	return tls.Server(server, configs[1]).Handshake()
 }
 
@@ -140,89 +133,85 @@ func TestHandshakeDependsOnKeyAlone(t *testing.T) {
 
 func TestReplicaKeyHasBoundedStreams(t *testing.T) {
 	t.Parallel()
-	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
-	connections := []*grpc.ClientConn{dialServer(t, address, simkeys.DeriveReplicaKey(1)), dialServer(t, address, simkeys.DeriveReplicaKey(1))}
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	for index := range MaxReplicaStreams {
-		stream, err := rpc.NewClientServiceClient(connections[index%2]).Watch(ctx, &wire.WatchRequest{})
-		require.NoError(t, err)
-		_, err = stream.Recv()
-		require.NoError(t, err)
-	}
-	_, err := requestStatus(t, connections[0])
-	require.Equal(t, codes.ResourceExhausted, status.Code(err))
-	_, err = requestStatus(t, dialServer(t, address, simkeys.DeriveReplicaKey(2)))
-	require.NoError(t, err, "another key has its own limit")
-	cancel()
-	require.Eventually(t, func() bool { _, err := requestStatus(t, connections[0]); return err == nil }, testTimeout, 5*time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		network := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
+		connections := []*grpc.ClientConn{network.dialServer(simkeys.DeriveReplicaKey(1)), network.dialServer(simkeys.DeriveReplicaKey(1))}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index := range MaxReplicaStreams {
+			stream, err := rpc.NewClientServiceClient(connections[index%2]).Watch(ctx, &wire.WatchRequest{})
+			require.NoError(t, err)
+			_, err = stream.Recv()
+			require.NoError(t, err)
+		}
+		_, err := requestStatus(t, connections[0])
+		require.Equal(t, codes.ResourceExhausted, status.Code(err))
+		_, err = requestStatus(t, network.dialServer(simkeys.DeriveReplicaKey(2)))
+		require.NoError(t, err, "another key has its own limit")
+		cancel()
+		require.Eventually(t, func() bool { _, err := requestStatus(t, connections[0]); return err == nil }, testTimeout, 5*time.Millisecond)
+	})
 }
 
 func TestReplicaKeyHasBoundedConnections(t *testing.T) {
 	t.Parallel()
-	address := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
-	var accepted *grpc.ClientConn
-	for range maxReplicaConnections {
-		accepted = dialServer(t, address, simkeys.DeriveReplicaKey(1))
-		_, err := requestStatus(t, accepted)
-		require.NoError(t, err)
-	}
-	refused := dialServer(t, address, simkeys.DeriveReplicaKey(1))
-	_, err := requestStatus(t, refused)
-	require.Equal(t, codes.Unavailable, status.Code(err))
-	require.NoError(t, accepted.Close())
-	require.Eventually(t, func() bool { _, err := requestStatus(t, refused); return err == nil }, testTimeout, 5*time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		network := startEchoServer(t, acceptAnyKey, WithReplicaKeys(acceptAnyKey))
+		var accepted *grpc.ClientConn
+		for range maxReplicaConnections {
+			accepted = network.dialServer(simkeys.DeriveReplicaKey(1))
+			_, err := requestStatus(t, accepted)
+			require.NoError(t, err)
+		}
+		refused := network.dialServer(simkeys.DeriveReplicaKey(1))
+		_, err := requestStatus(t, refused)
+		require.Equal(t, codes.Unavailable, status.Code(err))
+		require.NoError(t, accepted.Close())
+		require.Eventually(t, func() bool { _, err := requestStatus(t, refused); return err == nil }, testTimeout, 5*time.Millisecond)
+	})
 }
 
 func TestIdleConnectionStaysOpen(t *testing.T) {
 	t.Parallel()
-	connection := dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1))
-	_, err := requestStatus(t, connection)
-	require.NoError(t, err)
-	ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout+time.Second)
-	defer cancel()
-	require.False(t, connection.WaitForStateChange(ctx, connectivity.Ready))
+	synctest.Test(t, func(t *testing.T) {
+		connection := startEchoServer(t, acceptAnyKey).dialServer(simkeys.DeriveReplicaKey(1))
+		_, err := requestStatus(t, connection)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), silenceTimeout+time.Second)
+		defer cancel()
+		require.False(t, connection.WaitForStateChange(ctx, connectivity.Ready))
+	})
 }
 
 func TestServerBoundsMessages(t *testing.T) {
 	t.Parallel()
-	client := rpc.NewClientServiceClient(dialServer(t, startEchoServer(t, acceptAnyKey), simkeys.DeriveReplicaKey(1)))
-	submit := func(item *wire.Item) error {
-		_, err := client.Submit(t.Context(), item, grpc.MaxCallSendMsgSize(2*MaxMessageBytes))
-		return err
-	}
-	newAccusation := func(byteCount int) *wire.Item {
-		// The bytes look like fields, which must not count as elements.
-		return &wire.Item{Kind: &wire.Item_Accusation{Accusation: bytes.Repeat([]byte{0x0a, 0}, byteCount/2)}}
-	}
-	require.NoError(t, submit(newAccusation(MaxMessageBytes-100)))
-	require.Equal(t, codes.ResourceExhausted, status.Code(submit(newAccusation(MaxMessageBytes))))
-	err := submit(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ReasonCodes: make([]string, maxElementCount)}}})
-	require.ErrorContains(t, err, "elements")
+	synctest.Test(t, func(t *testing.T) {
+		client := rpc.NewClientServiceClient(startEchoServer(t, acceptAnyKey).dialServer(simkeys.DeriveReplicaKey(1)))
+		submit := func(item *wire.Item) error {
+			_, err := client.Submit(t.Context(), item, grpc.MaxCallSendMsgSize(2*MaxMessageBytes))
+			return err
+		}
+		newAccusation := func(byteCount int) *wire.Item {
+			// The bytes look like fields, which must not count as elements.
+			return &wire.Item{Kind: &wire.Item_Accusation{Accusation: bytes.Repeat([]byte{0x0a, 0}, byteCount/2)}}
+		}
+		require.NoError(t, submit(newAccusation(MaxMessageBytes-100)))
+		require.Equal(t, codes.ResourceExhausted, status.Code(submit(newAccusation(MaxMessageBytes))))
+		err := submit(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ReasonCodes: make([]string, maxElementCount)}}})
+		require.ErrorContains(t, err, "elements")
+	})
 }
 
-// The server runs on in-memory connections, so that synctest.Wait can tell when every request has
-// either reached its handler or is blocked.
 func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var receivedCount atomic.Int32
-		server, err := NewServer(simkeys.DeriveReplicaKey(0), acceptAnyKey, grpc.UnaryInterceptor(
+		network := startEchoServer(t, acceptAnyKey, grpc.UnaryInterceptor(
 			func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 				receivedCount.Add(1)
 				return handler(ctx, request)
 			}))
-		require.NoError(t, err)
-		rpc.RegisterClientServiceServer(server, echoService{})
-		listener := bufconn.Listen(1 << 20)
-		go func() { _ = server.Serve(listener) }()
-		defer server.Stop()
-		dialWithKey := func(keyIndex int) *grpc.ClientConn {
-			return dialServer(t, "memory", simkeys.DeriveReplicaKey(keyIndex),
-				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) }))
-		}
-
-		connection := dialWithKey(1)
+		connection := network.dialServer(simkeys.DeriveReplicaKey(1))
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		startLookups := func(idBytes, expectedCount int) {
@@ -236,7 +225,7 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 		startLookups(10, 3*maxLargeRequests)
 		startLookups(largeRequestBytes, 4*maxLargeRequests)
 
-		_, err = requestStatus(t, dialWithKey(2))
+		_, err := requestStatus(t, network.dialServer(simkeys.DeriveReplicaKey(2)))
 		require.NoError(t, err, "another key has its own limit")
 		cancel()
 		_, err = requestStatus(t, connection)
@@ -246,15 +235,17 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 
 func TestCallerWithAnotherGenesisIsRefused(t *testing.T) {
 	t.Parallel()
-	mismatches := make(chan string, 1)
-	address := startEchoServer(t, acceptAnyKey, RequireGenesis("original", func(_ ed25519.PublicKey, digest string) { mismatches <- digest }))
-	key := simkeys.DeriveReplicaKey(1)
-	for _, options := range [][]grpc.DialOption{nil, {WithGenesis("original")}} {
-		_, err := requestStatus(t, dialServer(t, address, key, options...))
-		require.NoError(t, err)
-	}
-	_, err := requestStatus(t, dialServer(t, address, key, WithGenesis("edited")))
-	require.Equal(t, GenesisMismatchCode, status.Code(err))
-	require.ErrorContains(t, err, "cluster.json has genesis digest edited and the node's has original")
-	require.Equal(t, "edited", <-mismatches)
+	synctest.Test(t, func(t *testing.T) {
+		mismatches := make(chan string, 1)
+		network := startEchoServer(t, acceptAnyKey, RequireGenesis("original", func(_ ed25519.PublicKey, digest string) { mismatches <- digest }))
+		key := simkeys.DeriveReplicaKey(1)
+		for _, options := range [][]grpc.DialOption{nil, {WithGenesis("original")}} {
+			_, err := requestStatus(t, network.dialServer(key, options...))
+			require.NoError(t, err)
+		}
+		_, err := requestStatus(t, network.dialServer(key, WithGenesis("edited")))
+		require.Equal(t, GenesisMismatchCode, status.Code(err))
+		require.ErrorContains(t, err, "cluster.json has genesis digest edited and the node's has original")
+		require.Equal(t, "edited", <-mismatches)
+	})
 }

@@ -54,16 +54,26 @@ func (n *Network) AddRoute(source, target int, targetAddress string) (string, er
 		return "", err
 	}
 	context.AfterFunc(n.ctx, func() { listener.Close() })
+	dialTarget := func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", targetAddress)
+	}
 	n.goroutines.Go(func() {
 		for {
 			connection, err := listener.Accept()
 			if err != nil {
 				return
 			}
-			n.goroutines.Go(func() { n.relayConnection(connection, source, target, targetAddress) })
+			n.goroutines.Go(func() { n.relayConnection(connection, source, target, dialTarget) })
 		}
 	})
 	return listener.Addr().String(), nil
+}
+
+// Connect returns an in-memory connection of node source to node target, which dialTarget reaches.
+func (n *Network) Connect(source, target int, dialTarget func(context.Context) (net.Conn, error)) net.Conn {
+	connection, proxyEnd := net.Pipe()
+	go n.relayConnection(proxyEnd, source, target, dialTarget)
+	return connection
 }
 
 // SetConditions replaces the delay and the bandwidth limit.

@@ -20,15 +20,14 @@ type chunk struct {
 	due  time.Time
 }
 
-func (n *Network) relayConnection(sourceConnection net.Conn, source, target int, targetAddress string) {
+func (n *Network) relayConnection(sourceConnection net.Conn, source, target int, dialTarget func(context.Context) (net.Conn, error)) {
 	defer sourceConnection.Close()
 	ctx, cancel := context.WithCancel(n.ctx)
 	defer cancel()
 	if n.waitUntilReachable(ctx, source, target) != nil {
 		return
 	}
-	var dialer net.Dialer
-	targetConnection, err := dialer.DialContext(ctx, "tcp", targetAddress)
+	targetConnection, err := dialTarget(ctx)
 	if err != nil {
 		return
 	}

@@ -345,7 +345,7 @@ func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
 		_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		committee.disperseTexts(1, 0)
-		queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes)
+		queued, _ := holder.peers[excluded].outbox.takeBatch(batchBytes, false)
 		require.Empty(t, queued)
 		// Audits still need the rationales of the votes that it made before its exclusion.
 		committee.waitForShards(earlier, 0)

@@ -19,8 +19,10 @@ const (
 // collectRequest describes one call of collectShards.
 type collectRequest struct {
 	segments []*wire.ShardSummary
-	// holders are asked in this order, and after hedgeDelay all at once.
+	// holders are asked in this order: firstCount at once, then as many as are needed, and after
+	// hedgeDelay all.
 	holders    []int
+	firstCount int
 	hedgeDelay time.Duration
 	// decode receives each shard set that suffices for its code, and reports whether it is usable.
 	decode func(set []*wire.Shard) bool
@@ -63,7 +65,7 @@ func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 	return set, setSize
 }
 
-// collectShards asks as few holders as could suffice, and more as answers fail or are late, until
+// collectShards asks further holders as answers fail or are late, until
 // every segment is settled, all holders have answered or ctx ends.
 func (s *Service) collectShards(ctx context.Context, request collectRequest) []collection {
 	ctx, cancel := context.WithCancel(ctx)
@@ -76,7 +78,7 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 	answers := make(chan holderAnswer, len(unasked))
 	hedge := time.After(request.hedgeDelay)
 	minPendingCount, pendingCount := 1, 0
-	for neededCount := s.coder.base.dataShardCount; neededCount > 0; {
+	for neededCount := max(request.firstCount, s.coder.base.dataShardCount); neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
 			unasked = unasked[1:]

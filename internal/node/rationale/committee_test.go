@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -41,19 +40,23 @@ type testReplica struct {
 	settings      settings
 	serverOptions []grpc.ServerOption
 	logger        *slog.Logger
-	server        *grpc.Server
-	listener      net.Listener
-	failures      chan error
+	// mesh is nil unless the committee has relays.
+	mesh     *transport.Mesh
+	server   *grpc.Server
+	listener net.Listener
+	failures chan error
 }
 
 // testCommittee runs on in-memory connections. Tests create it inside synctest.Test, so that no
 // timeout depends on the speed of the machine.
 type testCommittee struct {
-	network    memorynet.Network
+	network    *memorynet.Network
 	t          testing.TB
 	membership *cluster.Membership
 	replicas   []*testReplica
 	textCount  int
+	// hasRelays gives each replica a relay, and subjects its connections to network.Faults.
+	hasRelays bool
 }
 
 // savedText is a reply for which Disperse has returned.
@@ -65,7 +68,7 @@ type savedText struct {
 
 // newTestCommittee returns stopped replicas with in-memory disks.
 func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
-	committee := &testCommittee{t: t}
+	committee := &testCommittee{t: t, network: memorynet.New(t)}
 	var members []cluster.Replica
 	for index := range replicaCount {
 		replica := &testReplica{key: simkeys.DeriveReplicaKey(index), directory: testDirectory, settings: newDefaultSettings()}
@@ -74,7 +77,7 @@ func newTestCommittee(t testing.TB, replicaCount int) *testCommittee {
 		replica.setDisk(vfs.NewCrashableMem())
 		committee.replicas = append(committee.replicas, replica)
 		members = append(members, cluster.Replica{
-			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: fmt.Sprintf("replica%d.test:1", index),
+			Index: index, VerifierKey: simkeys.FormatVerifierKey(index, replica.key), Address: memorynet.GetAddress(index),
 		})
 	}
 	var err error
@@ -105,16 +108,27 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 	for _, index := range indexes {
 		replica := c.replicas[index]
 		failures := make(chan error, 1)
-		service, err := openWithSettings(Config{
+		config := Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
-			DialOptions: []grpc.DialOption{transport.WithDialer(c.network.Dial)},
-			Logger:      replica.logger, Fail: func(err error) { failures <- err },
-		}, c.membership, replica.settings)
+			Dialer: c.network.Dial, Logger: replica.logger, Fail: func(err error) { failures <- err },
+		}
+		if c.hasRelays {
+			config.Dialer, config.Relay = c.network.NewFaultyDialer(index), transport.NewRelay(index, replica.key)
+		}
+		service, err := openWithSettings(config, c.membership, replica.settings)
 		require.NoError(c.t, err)
 		acceptKey := func(ed25519.PublicKey) bool { return true }
 		server, err := transport.NewServer(replica.key, acceptKey, append(replica.serverOptions, transport.WithReplicaKeys(acceptKey))...)
 		require.NoError(c.t, err)
 		service.Register(server)
+		if c.hasRelays {
+			replica.mesh = transport.NewMesh(transport.MeshConfig{
+				Self: index, Key: replica.key, Dialer: config.Dialer, Relay: config.Relay, SetConnected: func(int, bool) {},
+			})
+			replica.mesh.Register(server)
+			replica.mesh.SetMembership(c.membership)
+			go func() { _ = server.Serve(config.Relay.GetListener()) }()
+		}
 		listener := c.network.Listen(c.membership.Replicas[index].Address)
 		go func() { _ = server.Serve(listener) }()
 		replica.Service, replica.server, replica.listener, replica.failures = service, server, listener, failures
@@ -127,6 +141,9 @@ func (c *testCommittee) stopReplicas(indexes ...int) {
 			replica.server.Stop()
 			replica.listener.Close()
 			replica.Close()
+			if replica.mesh != nil {
+				replica.mesh.Close()
+			}
 			replica.Service = nil
 		}
 	}

@@ -21,21 +21,27 @@ const stallTimeout = time.Second
 // has none to acknowledge counts, so an idle node can disperse. It does not block.
 func (s *Service) CanDisperse() bool {
 	holderCount := 0
-	for holder, peer := range s.peers {
-		if start := peer.outbox.waitStart.Load(); !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout) {
+	for holder := range s.peers {
+		if s.isAcknowledging(holder) {
 			holderCount++
 		}
 	}
 	return holderCount >= s.membership.Load().GetQuorum()
 }
 
+func (s *Service) isAcknowledging(holder int) bool {
+	start := s.peers[holder].outbox.waitStart.Load()
+	return !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout)
+}
+
 // storeFunc stores a batch at one holder.
 type storeFunc func(*wire.ShardBatch) (*wire.ShardAcknowledgement, error)
 
 // drainOutbox delivers one batch at a time, so batches grow up to window while a holder is busy.
-func (s *Service) drainOutbox(outbox *outbox, window *congestionWindow, store storeFunc) error {
+func (s *Service) drainOutbox(holder int, window *congestionWindow, store storeFunc) error {
+	outbox := s.peers[holder].outbox
 	for {
-		batch, backlogStart := outbox.takeBatch(window.byteLimit)
+		batch, backlogStart := outbox.takeBatch(window.byteLimit, s.isRelayed(holder))
 		if len(batch) == 0 {
 			return nil
 		}
@@ -65,7 +71,7 @@ func (s *Service) storeBatch(batch *wire.ShardBatch) (*wire.ShardAcknowledgement
 
 func (s *Service) runLocalDelivery() {
 	outbox, window := s.peers[s.config.Self].outbox, newCongestionWindow(deliveryBatchBytes)
-	for s.drainOutbox(outbox, &window, s.storeBatch) == nil {
+	for s.drainOutbox(s.config.Self, &window, s.storeBatch) == nil {
 		select {
 		case <-outbox.ready:
 		case <-s.ctx.Done():
@@ -77,8 +83,14 @@ func (s *Service) runLocalDelivery() {
 func (s *Service) runRemoteDelivery(link *transport.Link) {
 	outbox := s.peers[link.Peer].outbox
 	for {
+		route := s.config.Relay.GetRoute(link.Peer)
+		if !route.IsRelayed() && !outbox.isEmpty() {
+			wakeup.Send(outbox.ready)
+		}
 		select {
 		case <-outbox.ready:
+		case <-route.Context.Done():
+			continue
 		case <-link.Context.Done():
 			return
 		}
@@ -98,31 +110,33 @@ func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
 		return err
 	}
 	store := func(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
-		return s.exchangeBatch(stream, batch)
+		return s.exchangeBatch(link.Peer, stream, batch)
 	}
 	window := newCongestionWindow(deliveryBatchBytes)
 	idleTimer := time.NewTimer(idleTimeout)
 	for {
-		if err := s.drainOutbox(outbox, &window, store); err != nil {
+		if err := s.drainOutbox(link.Peer, &window, store); err != nil {
 			return err
 		}
 		idleTimer.Reset(idleTimeout)
 		select {
 		case <-outbox.ready:
 		case <-idleTimer.C:
-			return nil
+			if outbox.isEmpty() || s.isRelayed(link.Peer) {
+				return nil
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
 }
 
-func (s *Service) exchangeBatch(stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
+func (s *Service) exchangeBatch(holder int, stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
 	shards := batch.GetShards()
 	if err := stream.Send(batch); err != nil {
 		return nil, err
 	}
-	s.countSentBytes(batch)
+	s.countSentBytes(holder, batch)
 	for {
 		acknowledgement, err := stream.Recv()
 		if err != nil {

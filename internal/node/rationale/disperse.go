@@ -138,10 +138,6 @@ func (s *Service) sealSegment(segment *dispersal) {
 	packSegment(segment.texts, s.selectVocabulary(segment), func(packed []byte) {
 		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
 		segment.texts, segment.sealTime = nil, time.Now()
-		for holder, shard := range shards {
-			if !s.isExcluded(holder) {
-				s.peers[holder].outbox.addDelivery(delivery{segment, shard})
-			}
-		}
+		s.queueShards(segment, shards)
 	})
 }

@@ -173,7 +173,7 @@ func TestOutboxKeepsAwaitedShardsBeyondLimit(t *testing.T) {
 		outbox.addDelivery(delivery{segment: abandoned})
 		outbox.addDelivery(delivery{segment: awaited})
 	}
-	batch, _ := outbox.takeBatch(batchBytes)
+	batch, _ := outbox.takeBatch(batchBytes, false)
 	require.Len(t, batch, 10)
 	require.NotContains(t, batch, delivery{segment: abandoned})
 }
@@ -265,10 +265,10 @@ func TestOutboxSendsAwaitedShardsBeforeBacklog(t *testing.T) {
 	awaited.waiterCount.Store(1)
 	oldest, shard := &dispersal{number: 3}, &wire.Shard{Data: []byte("data")}
 	for _, segment := range []*dispersal{oldest, {number: 4}, {number: 5}, awaited} {
-		outbox.addDelivery(delivery{segment, shard})
+		outbox.addDelivery(delivery{segment, shard, false})
 	}
-	batch, backlogStart := outbox.takeBatch(2 * shard.SizeVT())
-	require.Equal(t, []delivery{{awaited, shard}, {oldest, shard}}, batch)
+	batch, backlogStart := outbox.takeBatch(2*shard.SizeVT(), false)
+	require.Equal(t, []delivery{{awaited, shard, false}, {oldest, shard, false}}, batch)
 	require.EqualValues(t, 4, backlogStart)
 }
 

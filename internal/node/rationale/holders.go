@@ -21,9 +21,9 @@ func (p *peer) recordFetch(start time.Time) {
 }
 
 // rankHolders returns all holders in the order in which to ask them: the node itself, the peers by
-// the end of their backoff, and last the excluded replicas.
+// the end of their backoff, and last the relayed and the excluded replicas.
 func (s *Service) rankHolders() []int {
-	var preferred, excluded []int
+	var preferred, relayed, excluded []int
 	backoffEnds := make([]time.Time, len(s.peers))
 	for holder, peer := range s.peers {
 		backoffEnds[holder] = peer.lastFetch.Load().backoffEnd
@@ -31,12 +31,14 @@ func (s *Service) rankHolders() []int {
 		case holder == s.config.Self:
 		case s.isExcluded(holder):
 			excluded = append(excluded, holder)
+		case s.isRelayed(holder):
+			relayed = append(relayed, holder)
 		default:
 			preferred = append(preferred, holder)
 		}
 	}
 	slices.SortFunc(preferred, func(a, b int) int { return backoffEnds[a].Compare(backoffEnds[b]) })
-	return slices.Concat([]int{s.config.Self}, preferred, excluded)
+	return slices.Concat([]int{s.config.Self}, preferred, relayed, excluded)
 }
 
 // rankRepairHolders omits up to f holders whose latest fetch exceeded repairHedgeDelay. Without that,

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -18,12 +20,17 @@ const (
 	maxBatchShards     = 256
 	// deliveryOverheadBytes covers the memory of a queued shard other than its data.
 	deliveryOverheadBytes = 1 << 10
+	// deferredBytesPerSecond paces the deferred shards of one holder after a partial partition. At 11
+	// claims/s it is 4 times the rate of new shards.
+	deferredBytesPerSecond = 64 << 10
 )
 
 // delivery is a shard that its holder has not acknowledged.
 type delivery struct {
 	segment *dispersal
 	shard   *wire.Shard
+	// isDeferred is set if the holder was relayed, and the segment does not need this shard.
+	isDeferred bool
 }
 
 func (d delivery) getByteCount() int { return len(d.shard.GetData()) + deliveryOverheadBytes }
@@ -45,22 +52,23 @@ type outbox struct {
 	// ready has an element whenever the outbox may be non-empty.
 	ready chan struct{}
 	// waitStart is the time since which the holder has had shards to acknowledge and has acknowledged
-	// none. It is nil if no shard is queued or in flight.
+	// none. It is nil if no shard is in flight, and none but deferred ones are queued.
 	waitStart atomic.Pointer[time.Time]
 
-	mutex      sync.Mutex
-	deliveries []delivery
-	byteCount  int
+	mutex         sync.Mutex
+	deliveries    []delivery
+	byteCount     int
+	deferredBytes *rate.Limiter
 }
 
 func newOutbox(byteLimit int) *outbox {
-	return &outbox{byteLimit: byteLimit, ready: make(chan struct{}, 1)}
+	deferredBytes := rate.NewLimiter(deferredBytesPerSecond, deferredBytesPerSecond*int(idleTimeout.Seconds()))
+	return &outbox{byteLimit: byteLimit, ready: make(chan struct{}, 1), deferredBytes: deferredBytes}
 }
 
 func (o *outbox) addDelivery(next delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.waitStart.CompareAndSwap(nil, new(time.Now()))
 	o.deliveries = append(o.deliveries, next)
 	o.byteCount += next.getByteCount()
 	if o.byteCount > o.byteLimit {
@@ -73,24 +81,55 @@ func (o *outbox) addDelivery(next delivery) {
 			return isDropped
 		})
 	}
+	if !next.isDeferred {
+		o.startWait()
+	}
+}
+
+func (o *outbox) startWait() {
+	o.waitStart.CompareAndSwap(nil, new(time.Now()))
 	wakeup.Send(o.ready)
 }
 
-// takeBatch removes deliveries until they reach byteLimit: the awaited ones first, and of each kind
-// the oldest. backlogStart is the lowest segment number that stays queued, or 0.
-func (o *outbox) takeBatch(byteLimit int) (batch []delivery, backlogStart uint64) {
+// releaseIfAwaited ends the deferral of the shard of segment, if a caller still waits for the segment.
+func (o *outbox) releaseIfAwaited(segment *dispersal) {
+	if !(delivery{segment: segment}).isAwaited() {
+		return
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	byteCount := 0
+	if index := slices.IndexFunc(o.deliveries, func(queued delivery) bool { return queued.segment == segment }); index >= 0 {
+		o.deliveries[index].isDeferred = false
+		o.startWait()
+	}
+}
+
+func (o *outbox) isEmpty() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return len(o.deliveries) == 0
+}
+
+// takeBatch removes deliveries until they reach byteLimit: the awaited ones first, and of each kind
+// the oldest. It takes no deferred ones if isRelayed. backlogStart is the lowest segment number that
+// stays queued, or 0.
+func (o *outbox) takeBatch(byteLimit int, isRelayed bool) (batch []delivery, backlogStart uint64) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	byteCount, now := 0, time.Now()
 	for _, takesAll := range []bool{false, true} {
 		o.deliveries = slices.DeleteFunc(o.deliveries, func(queued delivery) bool {
-			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll || queued.isAwaited())
+			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll || queued.isAwaited()) &&
+				(!queued.isDeferred || !isRelayed && o.deferredBytes.AllowN(now, min(queued.shard.SizeVT(), o.deferredBytes.Burst())))
 			if isTaken {
 				batch, byteCount = append(batch, queued), byteCount+queued.shard.SizeVT()
 				o.byteCount -= queued.getByteCount()
 			}
 			return isTaken
 		})
+	}
+	if len(batch) == 0 {
+		o.waitStart.Store(nil)
 	}
 	for _, queued := range o.deliveries {
 		if backlogStart == 0 || queued.segment.number < backlogStart {
@@ -101,15 +140,7 @@ func (o *outbox) takeBatch(byteLimit int) (batch []delivery, backlogStart uint64
 }
 
 // recordAcknowledgement notes that the holder has answered the batch in flight.
-func (o *outbox) recordAcknowledgement() {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if len(o.deliveries) == 0 {
-		o.waitStart.Store(nil)
-	} else {
-		o.waitStart.Store(new(time.Now()))
-	}
-}
+func (o *outbox) recordAcknowledgement() { o.waitStart.Store(new(time.Now())) }
 
 // returnBatch undoes takeBatch.
 func (o *outbox) returnBatch(batch []delivery) {

@@ -61,7 +61,7 @@ func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, resu
 		case source == s.config.Self:
 			selected = append(selected, segment)
 		case entries[index] != nil:
-		case backlogStart != 0 && segment.GetSegment() >= backlogStart || !s.hasRepairQuota(source, segment.GetAuthor()):
+		case backlogStart != 0 && segment.GetSegment() >= backlogStart, s.isDeferredByAuthor(segment), !s.hasRepairQuota(source, segment.GetAuthor()):
 			result.postponed = append(result.postponed, segment)
 		default:
 			selected = append(selected, segment)
@@ -142,7 +142,7 @@ func (s *Service) rebuildBatch(ctx context.Context, source int, segments []*wire
 	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
 	defer cancel()
 	coder, isRebuilt := newCoder(len(s.peers), true), make(map[segmentID]bool, len(segments))
-	collections := s.collectShards(ctx, collectRequest{segments, s.rankRepairHolders(), repairHedgeDelay, func(set []*wire.Shard) bool {
+	collections := s.collectShards(ctx, collectRequest{segments: segments, holders: s.rankRepairHolders(), hedgeDelay: repairHedgeDelay, decode: func(set []*wire.Shard) bool {
 		// Other shards under the same root cannot succeed where these fail.
 		if shard, err := coder.rebuildShard(set, s.config.Self); err == nil {
 			rebuilt, isRebuilt[getSegmentID(shard)] = append(rebuilt, shard), true

@@ -80,7 +80,7 @@ func (r *repairer) followListing(ctx context.Context) bool {
 // listPage returns the source's next page, or nil if the source gives no valid one.
 func (r *repairer) listPage(ctx context.Context) *wire.ListShardsResponse {
 	cursor, err := r.store.index.getPeerCursor(r.source)
-	if err != nil || r.isExcluded(r.source) {
+	if err != nil || r.isExcluded(r.source) || r.isRelayed(r.source) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)

@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,9 @@ const (
 	// maxAuthorRetrievals bounds the memory of the segments that are being decoded. It applies to each
 	// author, so that one whose segments are unavailable delays only the readers of its own replies.
 	maxAuthorRetrievals = 2
-	retrievalHedgeDelay = 250 * time.Millisecond
+	// maxCachedVocabularies also applies to each author.
+	maxCachedVocabularies = 4
+	retrievalHedgeDelay   = 250 * time.Millisecond
 	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
 	// the faulty holders never answer.
 	retrievalTimeout = 3 * time.Second
@@ -31,6 +34,9 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	if locator.Segment < s.getRetentionCutoff() {
 		return nil, fmt.Errorf("segment %d of replica %d: %w", locator.Segment, author, ErrDropped)
 	}
+	if s.isExcluded(s.config.Self) {
+		return nil, fmt.Errorf("%w: %w, because this replica is excluded", ErrUnavailable, ErrNoQuorum)
+	}
 	retrievals := s.peers[author].retrievals
 	if err := retrievals.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -38,10 +44,23 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	defer retrievals.Release(1)
 	deadline := time.Now().Add(retrievalTimeout)
 	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
-		return s.rebuildText(ctx, deadline, author, vocabulary, func(Locator) ([]byte, error) {
-			return nil, errors.New("a vocabulary must not depend on another vocabulary")
-		})
+		return s.loadVocabulary(ctx, deadline, author, vocabulary)
 	})
+}
+
+// loadVocabulary caches its result, because a vocabulary is about 15 times as large as a compressed reply.
+func (s *Service) loadVocabulary(ctx context.Context, deadline time.Time, author int, locator Locator) ([]byte, error) {
+	cache := s.peers[author].vocabularies
+	if cached, exists := cache.Get(locator); exists {
+		return cached, nil
+	}
+	stored, err := s.rebuildText(ctx, deadline, author, locator, func(Locator) ([]byte, error) {
+		return nil, errors.New("a vocabulary must not depend on another vocabulary")
+	})
+	if err == nil {
+		cache.Add(locator, bytes.Clone(stored))
+	}
+	return stored, err
 }
 
 // rebuildText retries until deadline while needed holders do not answer, because a call fails at
@@ -50,11 +69,13 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 	var text []byte
 	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
+	// The answers of a quorum rebuild a segment of either code or show its absence, in one round trip.
+	quorum := cluster.ComputeQuorum(len(s.peers))
 	var result collection
 	collectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	for {
-		result = s.collectShards(collectContext, collectRequest{segments, s.rankHolders(), retrievalHedgeDelay, func(set []*wire.Shard) bool {
+		result = s.collectShards(collectContext, collectRequest{segments, s.rankHolders(), quorum, retrievalHedgeDelay, func(set []*wire.Shard) bool {
 			text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
 			return err == nil
 		}})[0]
@@ -67,7 +88,7 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 		return text, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case err == nil && !result.isSettled() && result.answerCount < cluster.ComputeQuorum(len(s.peers)):
+	case err == nil && !result.isSettled() && result.answerCount < quorum:
 		err = ErrNoQuorum
 	case err == nil:
 		err = fmt.Errorf("%d replicas answered with %d matching shards, and at least %d more are needed",

@@ -67,7 +67,7 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 			}
 		}
 	}
-	return author.inbound.Serve(stream.Context(), link, receive, func() error { return acknowledge(&wire.ShardAcknowledgement{}) })
+	return author.inbound.Serve(stream.Context(), link, transport.HeartbeatInterval, receive, func() error { return acknowledge(&wire.ShardAcknowledgement{}) })
 }
 
 func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
@@ -125,7 +125,7 @@ func (s shardServer) FetchShards(request *wire.FetchShardsRequest, stream rpc.Sh
 	if err := stream.Send(batch); err != nil {
 		return err
 	}
-	s.service.countSentBytes(batch)
+	s.service.countSentBytes(caller.index, batch)
 	// This Send blocks until the batch has left. gRPC would buffer a unary response after the call
 	// has ended, so a peer that never reads could accumulate them.
 	return stream.Send(&wire.ShardBatch{})

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
@@ -46,6 +47,8 @@ type Config struct {
 	// Addresses overrides the addresses of the membership.
 	Addresses   map[int]string
 	DialOptions []grpc.DialOption
+	// Dialer is nil for TCP.
+	Dialer transport.Dialer
 	// Relay connects to the peers to which the direct path fails. It may be nil.
 	Relay *transport.Relay
 	// SentBytes counts the shards sent to peers. It may be nil.
@@ -146,6 +149,7 @@ type Service struct {
 
 // peer is the state that is kept for one replica index, the node's own included.
 type peer struct {
+	index         int
 	outbox        *outbox
 	inbound       transport.InboundSlot
 	quotaWarnings rate.Sometimes
@@ -154,8 +158,9 @@ type peer struct {
 	// servedBytes is charged for the calls from the peer.
 	servedBytes *rate.Limiter
 	// retrievals bounds the calls of Retrieve for the peer's replies.
-	retrievals *semaphore.Weighted
-	lastFetch  atomic.Pointer[fetchRecord]
+	retrievals   *semaphore.Weighted
+	vocabularies *lru.Cache[Locator, []byte]
+	lastFetch    atomic.Pointer[fetchRecord]
 
 	// spentTransferTokens belongs to the stream that inbound has admitted.
 	spentTransferTokens uint64
@@ -200,6 +205,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	}
 	for index := range membership.GetSize() {
 		s.peers = append(s.peers, &peer{
+			index:         index,
 			quotaWarnings: rate.Sometimes{Interval: time.Minute},
 			outbox:        newOutbox(settings.backlogBytes),
 			fetches:       semaphore.NewWeighted(maxConcurrentFetches),
@@ -207,13 +213,14 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 			servedBytes:   rate.NewLimiter(rate.Limit(settings.readBytesPerSecond), settings.readBytesPerSecond),
 			retrievals:    semaphore.NewWeighted(maxAuthorRetrievals),
 		})
+		s.peers[index].vocabularies, _ = lru.New[Locator, []byte](maxCachedVocabularies) // Only a size below 1 fails.
 		s.peers[index].lastFetch.Store(&fetchRecord{})
 		for range membership.GetSize() {
 			s.peers[index].wastedDownloads = append(s.peers[index].wastedDownloads, rate.NewLimiter(transferBytesPerSecond, int(settings.burstBytes)))
 		}
 	}
 	s.links = transport.NewLinks(transport.LinksConfig{
-		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Relay: config.Relay, Run: s.runLink,
+		Self: config.Self, Key: config.Key, Addresses: config.Addresses, Dialer: config.Dialer, Relay: config.Relay, Run: s.runLink,
 		DialOptions: append([]grpc.DialOption{grpc.WithIdleTimeout(idleTimeout)}, config.DialOptions...),
 	})
 	s.SetMembership(membership)
@@ -266,8 +273,9 @@ func (s *Service) runLink(link *transport.Link) {
 	repair.Wait()
 }
 
-func (s *Service) countSentBytes(batch *wire.ShardBatch) {
-	if s.config.SentBytes != nil {
+// countSentBytes omits a relayed batch, which the relay counts.
+func (s *Service) countSentBytes(receiver int, batch *wire.ShardBatch) {
+	if s.config.SentBytes != nil && !s.isRelayed(receiver) {
 		s.config.SentBytes.Add(float64(batch.SizeVT()))
 	}
 }

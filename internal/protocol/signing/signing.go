@@ -21,6 +21,7 @@ const (
 	DomainAdmin           Domain = "quorate admin v1"
 	DomainLoss            Domain = "quorate loss v1"
 	DomainAcknowledgement Domain = "quorate acknowledgement v1"
+	DomainRelay           Domain = "quorate relay v1"
 )
 
 // signMessage and verifySignature are variables only so that ReplaceScheme can replace them.

@@ -23,7 +23,9 @@ const (
 
 // Heartbeat tells the sender that the receiver accepted the stream and is still running.
 type Heartbeat struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Bit mask of the peers that the receiver reaches directly.
+	Neighbors     uint64 `protobuf:"varint,1,opt,name=neighbors,proto3" json:"neighbors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -58,9 +60,17 @@ func (*Heartbeat) Descriptor() ([]byte, []int) {
 	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Heartbeat) GetNeighbors() uint64 {
+	if x != nil {
+		return x.Neighbors
+	}
+	return 0
+}
+
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	Frames        []*RelayFrame          `protobuf:"bytes,2,rep,name=frames,proto3" json:"frames,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -98,6 +108,13 @@ func (*Envelope) Descriptor() ([]byte, []int) {
 func (x *Envelope) GetMessages() []*PeerMessage {
 	if x != nil {
 		return x.Messages
+	}
+	return nil
+}
+
+func (x *Envelope) GetFrames() []*RelayFrame {
+	if x != nil {
+		return x.Frames
 	}
 	return nil
 }
@@ -1049,10 +1066,12 @@ var File_quorate_v1_peer_proto protoreflect.FileDescriptor
 const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/peer.proto\x12\n" +
-	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\"\v\n" +
-	"\tHeartbeat\"?\n" +
+	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\x1a\x16quorate/v1/relay.proto\")\n" +
+	"\tHeartbeat\x12\x1c\n" +
+	"\tneighbors\x18\x01 \x01(\x04R\tneighbors\"o\n" +
 	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\"\xf0\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\x12.\n" +
+	"\x06frames\x18\x02 \x03(\v2\x16.quorate.v1.RelayFrameR\x06frames\"\xf0\n" +
 	"\n" +
 	"\vPeerMessage\x12\x16\n" +
 	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
@@ -1146,44 +1165,46 @@ var file_quorate_v1_peer_proto_goTypes = []any{
 	(*LogResponse)(nil),          // 10: quorate.v1.LogResponse
 	(*SnapshotChunkRequest)(nil), // 11: quorate.v1.SnapshotChunkRequest
 	(*SnapshotChunk)(nil),        // 12: quorate.v1.SnapshotChunk
-	(*ArchiveRequest)(nil),       // 13: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),      // 14: quorate.v1.ArchiveResponse
-	(*HistoryReport)(nil),        // 15: quorate.v1.HistoryReport
-	(*Acknowledgement)(nil),      // 16: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 17: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 18: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 19: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 20: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 21: quorate.v1.LogRange
+	(*RelayFrame)(nil),           // 13: quorate.v1.RelayFrame
+	(*ArchiveRequest)(nil),       // 14: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),      // 15: quorate.v1.ArchiveResponse
+	(*HistoryReport)(nil),        // 16: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 17: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 18: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 19: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 20: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 21: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 22: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
-	3,  // 1: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
-	4,  // 2: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
-	5,  // 3: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
-	6,  // 4: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
-	7,  // 5: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
-	8,  // 6: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
-	9,  // 7: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
-	10, // 8: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
-	11, // 9: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
-	12, // 10: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
-	13, // 11: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
-	14, // 12: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
-	15, // 13: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
-	16, // 14: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	17, // 15: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	18, // 16: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	19, // 17: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	20, // 18: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	20, // 19: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	17, // 20: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
-	21, // 21: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 1: quorate.v1.Envelope.frames:type_name -> quorate.v1.RelayFrame
+	3,  // 2: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
+	4,  // 3: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
+	5,  // 4: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
+	6,  // 5: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
+	7,  // 6: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
+	8,  // 7: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
+	9,  // 8: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
+	10, // 9: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
+	11, // 10: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
+	12, // 11: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
+	14, // 12: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
+	15, // 13: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
+	16, // 14: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	17, // 15: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	18, // 16: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	19, // 17: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	20, // 18: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	21, // 19: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	21, // 20: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	18, // 21: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
+	22, // 22: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1196,6 +1217,7 @@ func file_quorate_v1_peer_proto_init() {
 	file_quorate_v1_history_proto_init()
 	file_quorate_v1_item_proto_init()
 	file_quorate_v1_log_proto_init()
+	file_quorate_v1_relay_proto_init()
 	file_quorate_v1_peer_proto_msgTypes[2].OneofWrappers = []any{
 		(*PeerMessage_Block)(nil),
 		(*PeerMessage_CheckpointSignature)(nil),

@@ -1,0 +1,80 @@
+package rationale
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/bench/faultproxy"
+)
+
+const linkDelay = 40 * time.Millisecond
+
+// startDistantCommittee returns 4 connected replicas with relays, whose links have linkDelay.
+func startDistantCommittee(t *testing.T) *testCommittee {
+	committee := newTestCommittee(t, 4)
+	committee.hasRelays = true
+	committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: linkDelay})
+	for _, replica := range committee.replicas {
+		replica.settings.pollInterval, replica.settings.sampleBytes = time.Second, 100_000
+	}
+	committee.startReplicas(0, 1, 2, 3)
+	time.Sleep(3 * time.Second)
+	return committee
+}
+
+// The author reaches holder 1 directly, and needs one of the relayed holders 2 and 3 for its quorum.
+func TestOnlyTheShardsOfAQuorumCrossAPartition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startDistantCommittee(t)
+		committee.network.Faults.SetPartition([][]int{{0}, {2, 3}})
+		time.Sleep(2 * time.Second)
+		committee.disperseTexts(1, 0) // The first segment waits for a tunnel to open.
+		time.Sleep(time.Second)
+		saved := committee.disperseTexts(3, 0)
+		time.Sleep(3 * time.Second)
+		require.True(t, committee.replicas[0].CanDisperse())
+		require.True(t, committee.hasShards(2, saved))
+		for index := range saved {
+			require.False(t, committee.hasShards(3, saved[index:][:1]), "neither the author nor repair may supply a deferred shard")
+		}
+
+		// Holder 2 now refuses the author's shards.
+		committee.replicas[2].SetLedgerState(LedgerState{Excluded: 1 << 0})
+		start := time.Now()
+		committee.requireRetrievable(3, committee.disperseTexts(1, 0))
+		require.Less(t, time.Since(start), 3*deferralTimeout)
+
+		// With both other sources down, the deferred shards can come only from the author.
+		committee.stopReplicas(1, 2)
+		committee.network.Faults.SetPartition(nil)
+		committee.waitForShards(saved, 3)
+	})
+}
+
+func TestRetrievalTakesOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startDistantCommittee(t)
+		author, reader := committee.replicas[0], committee.replicas[1]
+		var locator Locator
+		for seed, usesVocabulary := 0, false; !usesVocabulary; seed++ {
+			usesVocabulary = author.vocabulary.Load() != nil
+			locator, _ = author.Disperse(committee.newContext(), generateProse(seed, 20_000))
+		}
+		countRoundTrips := func(locator Locator, expectedErr error) int {
+			start := time.Now()
+			_, err := reader.Retrieve(t.Context(), 0, locator)
+			require.ErrorIs(t, err, expectedErr)
+			return int(time.Since(start) / (2 * linkDelay))
+		}
+		require.Equal(t, 2, countRoundTrips(locator, nil), "the first retrieval also loads the vocabulary")
+		require.Equal(t, 1, countRoundTrips(locator, nil))
+		require.Equal(t, 1, countRoundTrips(Locator{Segment: 1}, ErrUnavailable))
+		reader.SetLedgerState(LedgerState{Excluded: 1 << 1})
+		require.Zero(t, countRoundTrips(locator, ErrNoQuorum))
+	})
+}
