@@ -97,6 +97,13 @@ func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
 		return Form{}, err
 	}
 	body := text[len(prefix):]
+	// The decoder reads byte by byte, and the rationale is nearly all of a reply.
+	if before, after, found := cutRationale(body); found {
+		form, suffix, err := parseObject(slices.Concat(before, after), codes)
+		if err == nil && len(suffix) < len(after) && checkSuffix(suffix, fence, form.Verdict) == nil {
+			return form, nil
+		}
+	}
 	form, suffix, err := parseObject(body, codes)
 	if errors.Is(err, ErrInvalidJSON) {
 		// The rationale has no effect on the form, so raw control characters and invalid escapes
@@ -110,6 +117,23 @@ func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
 		return Form{}, err
 	}
 	return form, nil
+}
+
+// cutRationale returns the text before and after the content of the first string with the key "rationale".
+func cutRationale(body []byte) (before, after []byte, found bool) {
+	_, rest, _ := bytes.Cut(body, []byte(`"rationale":`))
+	content, isString := bytes.CutPrefix(bytes.TrimLeft(rest, " "), []byte(`"`))
+	for end := 0; isString; end++ {
+		length := bytes.IndexByte(content[end:], '"')
+		if length < 0 {
+			break
+		}
+		end += length
+		if backslashCount := end - len(bytes.TrimRight(content[:end], `\`)); backslashCount%2 == 0 {
+			return body[:len(body)-len(content)], content[end:], true
+		}
+	}
+	return nil, nil, false
 }
 
 // parseObject parses the JSON object at the start of body, and returns the text after it.
