@@ -1,25 +1,38 @@
 package block
 
 import (
-	"github.com/transparency-dev/merkle/compact"
+	"crypto/sha256"
+
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 )
 
-var rangeFactory = compact.RangeFactory{Hash: rfc6962.DefaultHasher.HashChildren}
-
-// hashItems returns the RFC 6962 root of items.
+// hashItems returns the RFC 6962 root of items. Every node hashes every vote here, so it avoids the
+// library's hasher, which allocates five times for each item.
 func hashItems(items [][]byte) [32]byte {
 	if len(items) == 0 {
 		return [32]byte(rfc6962.DefaultHasher.EmptyRoot())
 	}
-	tree := rangeFactory.NewEmptyRange(0)
+	hasher, leafPrefix := sha256.New(), []byte{rfc6962.RFC6962LeafHashPrefix}
+	level := make([]byte, 0, sha256.Size*len(items))
 	for _, item := range items {
-		requireNoError(tree.Append(rfc6962.DefaultHasher.HashLeaf(item), nil))
+		hasher.Reset()
+		hasher.Write(leafPrefix)
+		hasher.Write(item)
+		level = hasher.Sum(level)
 	}
-	root, err := tree.GetRootHash(nil)
-	requireNoError(err)
-	return [32]byte(root)
+	node := [1 + 2*sha256.Size]byte{rfc6962.RFC6962NodeHashPrefix}
+	for len(level) > sha256.Size {
+		// Each level overwrites the one below it, and a last node without a sibling moves up unchanged.
+		parents := level[:0]
+		for ; len(level) > sha256.Size; level = level[2*sha256.Size:] {
+			copy(node[1:], level)
+			hash := sha256.Sum256(node[:])
+			parents = append(parents, hash[:]...)
+		}
+		level = append(parents, level...)
+	}
+	return [32]byte(level)
 }
 
 // ProveItem returns the inclusion proof of items[index] under the payload root.
