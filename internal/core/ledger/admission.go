@@ -75,7 +75,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if e.config.FindCommittee(submitted.ID) != e.committee {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}, nil
 	}
-	state, err := e.readClaimState(submitted.ID)
+	state, err := e.readClaimStateWithHint(submitted.ID, source.parsed.isHistoryUnstored)
 	if err != nil {
 		return nil, err
 	}

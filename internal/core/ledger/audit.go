@@ -27,7 +27,7 @@ func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	if err != nil {
 		return nil, err
 	}
-	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(l.buildRuleInput(stored.Input, nil))}
+	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(l.buildRuleInput(stored.Input, nil, &l.ballots))}
 	if audit.Claim, err = (&claimReader{ledger: l}).readClaim(stored); err != nil {
 		return nil, err
 	}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"crypto/ed25519"
-	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -12,11 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// minConcurrentSubmissions is the size of a commit from which other goroutines save more time than
-// it takes to wake their threads.
-const minConcurrentSubmissions = 64
-
-// verifiedBatch is the part of a batch's execution that reads no state.
+// verifiedBatch is the part of a batch's execution that changes no state.
 type verifiedBatch struct {
 	hasValidSignature bool
 	// claims is indexed like the submissions, or empty if they have not been parsed.
@@ -27,24 +22,28 @@ type verifiedBatch struct {
 type parsedClaim struct {
 	claim *claim.Claim
 	facts claim.Facts
+	// isHistoryUnstored is true if the store is known to have no row of the history. Rows change only between commits.
+	isHistoryUnstored bool
 }
 
-func parseClaim(encoded []byte) parsedClaim {
+func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 	submitted, err := claim.Parse(encoded)
 	if err != nil {
 		return parsedClaim{}
 	}
-	return parsedClaim{submitted, submitted.GetFacts()}
+	// Execution repeats a read that fails, and reports the error.
+	row, err := l.readStoredRow(claim.GetOriginalID(submitted.ID))
+	return parsedClaim{submitted, submitted.GetFacts(), row == nil && err == nil}
 }
 
-// verifyBatch parses the claims only if the batch is signed by one of clients.
-func verifyBatch(batch *wire.SubmissionBatch, origin string, clients ClientSet) (verified verifiedBatch) {
-	verified.hasValidSignature = signing.Verify(batch.ClientKey, signing.DomainSubmission, origin, signing.HashSubmissionBatch(batch), batch.Signature)
-	if verified.hasValidSignature && clients.ContainsKey(batch.ClientKey) {
+// verifyBatch parses the claims only if the batch is signed by an authorized client.
+func (l *Ledger) verifyBatch(batch *wire.SubmissionBatch) (verified verifiedBatch) {
+	verified.hasValidSignature = signing.Verify(batch.ClientKey, signing.DomainSubmission, l.membership.Origin, signing.HashSubmissionBatch(batch), batch.Signature)
+	if verified.hasValidSignature && l.GetClients().ContainsKey(batch.ClientKey) {
 		verified.claims = make([]parsedClaim, len(batch.Submissions))
 		for index, submission := range batch.Submissions {
 			if len(submission.Resolution) == 0 {
-				verified.claims[index] = parseClaim(submission.Claim)
+				verified.claims[index] = l.parseClaim(submission.Claim)
 			}
 		}
 	}
@@ -61,15 +60,18 @@ type itemPosition struct {
 	index int
 }
 
-// batchVerifications holds functions that compute their result once, on the first goroutine that calls them.
-type batchVerifications map[itemPosition]func() verifiedBatch
+type batchVerification struct {
+	batch  *wire.SubmissionBatch
+	result verifiedBatch
+}
 
-// startVerifications verifies the batches of a commit on other goroutines while its votes execute.
+type batchVerifications map[itemPosition]*batchVerification
+
+// selectVerifications returns the batches of a commit that prepareCommit verifies in advance.
 // It covers only the batches that execution would reach even if all of them had no effect, so an
 // author can cause no work beyond MaxWastedMicroseconds.
-func (l *Ledger) startVerifications(blocks []*block.Block) batchVerifications {
-	verifications, submissionCount := batchVerifications{}, 0
-	origin, clients, limit := l.membership.Origin, l.GetClients(), l.GetRules().Voting.MaxWastedMicroseconds
+func (l *Ledger) selectVerifications(blocks []*block.Block) batchVerifications {
+	verifications, limit := batchVerifications{}, l.GetRules().Voting.MaxWastedMicroseconds
 	addedMicroseconds := make([]uint64, len(l.state.Replicas))
 	for _, delivered := range blocks {
 		author, added := l.state.Replicas[delivered.Author], &addedMicroseconds[delivered.Author]
@@ -90,14 +92,8 @@ func (l *Ledger) startVerifications(blocks []*block.Block) batchVerifications {
 			}
 			batch := item.GetSubmissions()
 			if *added += l.estimateBatchMicroseconds(batch, len(encoded)); isVerifiable(batch) {
-				submissionCount += len(batch.Submissions)
-				verifications[itemPosition{delivered, index}] = sync.OnceValue(func() verifiedBatch { return verifyBatch(batch, origin, clients) })
+				verifications[itemPosition{delivered, index}] = &batchVerification{batch: batch}
 			}
-		}
-	}
-	if submissionCount >= minConcurrentSubmissions && !l.options.IsSequential {
-		for _, verify := range verifications {
-			go verify()
 		}
 	}
 	return verifications
@@ -117,11 +113,11 @@ func (l *Ledger) estimateBatchMicroseconds(batch *wire.SubmissionBatch, byteCoun
 
 // getVerifiedBatch returns the parsed claims whenever the signature is valid and the client is authorized.
 func (e *execution) getVerifiedBatch(position itemPosition, batch *wire.SubmissionBatch) verifiedBatch {
-	if verify := e.verifications[position]; verify != nil {
+	if verification := e.verifications[position]; verification != nil {
 		// The claims are missing if an earlier item of this commit has authorized the client.
-		if verified := verify(); !verified.hasValidSignature || verified.claims != nil || !e.GetClients().ContainsKey(batch.ClientKey) {
+		if verified := verification.result; !verified.hasValidSignature || verified.claims != nil || !e.GetClients().ContainsKey(batch.ClientKey) {
 			return verified
 		}
 	}
-	return verifyBatch(batch, e.membership.Origin, e.GetClients())
+	return e.verifyBatch(batch)
 }

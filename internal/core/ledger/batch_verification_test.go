@@ -16,7 +16,7 @@ func TestConcurrentVerificationKeepsOrderAndRejectsForgeries(t *testing.T) {
 	f := newFixture(t, Options{})
 	var items [][]byte
 	var expectedIDs, admittedIDs []string
-	for index := range 2 * minConcurrentSubmissions {
+	for index := range elementsPerTask {
 		claimID := fmt.Sprint("A", index)
 		batch := f.signBatch(clientKey, f.newSubmission(newClaim(claimID, 1)))
 		if index%3 == 0 {
@@ -38,11 +38,11 @@ func TestOnlyExecutedBatchesAreVerifiedInAdvance(t *testing.T) {
 	f.executeCommit(f.signBlock(0, replayed))
 	const batchCount = 500
 	flood := f.signBlock(1, slices.Repeat([][]byte{replayed}, batchCount)...)
-	verificationCount := len(f.startVerifications([]*block.Block{flood}))
+	verificationCount := len(f.selectVerifications([]*block.Block{flood}))
 	require.Positive(t, verificationCount)
 	require.Less(t, verificationCount, batchCount)
 	require.Len(t, f.executeCommit(flood).Receipts, verificationCount)
-	require.Empty(t, f.startVerifications([]*block.Block{flood}))
+	require.Empty(t, f.selectVerifications([]*block.Block{flood}))
 }
 
 func TestBatchIsJudgedByTheClientsAtItsPositionInTheCommit(t *testing.T) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -52,8 +53,9 @@ func (f *fixture) buildCommits(profile loadProfile, claimCount int) (commits [][
 	// The subject of an amendment depends on what is owed at its admission, so another ledger supplies it.
 	source := newFixture(f.t, Options{})
 	for commit := range items {
-		if submissions[commit] != nil {
-			items[commit][0] = append(items[commit][0], encodeBatch(f.signBatch(clientKey, submissions[commit]...)))
+		for index, batch := range slices.Collect(slices.Chunk(submissions[commit], 80)) {
+			payload := &items[commit][index%replicaCount]
+			*payload = append(*payload, encodeBatch(f.signBatch(clientKey, batch...)))
 		}
 		var blocks []*block.Block
 		for author, payload := range items[commit] {
@@ -80,6 +82,7 @@ func BenchmarkExecute(b *testing.B) {
 		{name: "block-per-vote", claimsPerCommit: 1, openCommitCount: 1},
 		{name: "4000-open", claimsPerCommit: 80, openCommitCount: 50},
 		{name: "32000-open", claimsPerCommit: 80, openCommitCount: 400},
+		{name: "large-commits", claimsPerCommit: 1500, openCommitCount: 30},
 		{name: "one-history", claimsPerCommit: 80, openCommitCount: 50, isOneHistory: true},
 	} {
 		b.Run(profile.name, func(b *testing.B) {

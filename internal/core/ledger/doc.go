@@ -5,6 +5,9 @@
 //
 //   - The replicated state is a function of the commit sequence alone. The package reads no clock,
 //     iterates over no map where order matters, and puts no local library's error text into a record.
+//   - A large commit checks its votes and batches, evaluates its tallies and encodes its snapshot on
+//     several goroutines (runTasks). Their results are applied in commit order, and all of them have
+//     finished when the method returns.
 //   - A decision stops waiting for a replica's ballot only on the reports of a quorum: that the answer
 //     window has passed, that the attempt has expired, or that the replica is unreachable. It never
 //     counts rounds or other replicas' votes for that purpose, because Byzantine replicas influence both.

@@ -8,6 +8,23 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// evaluation applies the decision rule to some tallies. It writes only to them and to its own fields,
+// so the evaluations of disjoint tallies can run concurrently.
+type evaluation struct {
+	*Ledger
+	ballots ballotBuffer
+	decided []*tally
+	revotes []claim.Digest
+}
+
+func (e *evaluation) evaluateTallies(candidates []*tally) {
+	for _, open := range candidates {
+		if open.Input == nil {
+			e.evaluateTally(open)
+		}
+	}
+}
+
 // evaluateTally decides an undecided tally if it can, and otherwise asks for the second ballots that
 // could complete a semantic commit. It determines which outstanding ballots a decision waits for:
 //
@@ -15,7 +32,7 @@ import (
 //   - A semantic commit waits for the reachable replicas that could contest it.
 //   - A weaker outcome waits for every reachable replica. Until the answer window has passed, it also
 //     waits for those that became unreachable less than a window ago.
-func (e *execution) evaluateTally(open *tally) {
+func (e *evaluation) evaluateTally(open *tally) {
 	hasWindowPassed := open.AdmissionIndex < e.watermarks.window
 	if e.isExpired(open) || hasWindowPassed && !e.needsLateAnswers(open) {
 		e.decideOnCastBallots(open)
@@ -54,7 +71,7 @@ func (l *Ledger) needsLateAnswers(open *tally) bool {
 
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first
 // half of the answer window. Replicas that withhold their votes thus cannot delay a revote for longer.
-func (e *execution) requestRevotes(open *tally, maxSupporterCount int) {
+func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 	// Up to f supporters can still have their ballots discarded, by equivocating.
 	expectedCount := -e.membership.GetFaultLimit()
 	if open.AdmissionIndex >= e.watermarks.revote {
@@ -67,11 +84,11 @@ func (e *execution) requestRevotes(open *tally, maxSupporterCount int) {
 	if addedMask := uint64(revoters) &^ open.RevoteMask; addedMask != 0 {
 		open.RevoteMask |= addedMask
 		open.PendingRevoteMask |= addedMask
-		e.effects.Revotes = append(e.effects.Revotes, open.subject)
+		e.revotes = append(e.revotes, open.subject)
 	}
 }
 
-func (e *execution) decideOnCastBallots(open *tally) {
+func (e *evaluation) decideOnCastBallots(open *tally) {
 	result, isCertain := e.rule.Evaluate(e.buildCurrentInput(open, 0), open.policy, &open.facts)
 	if !isCertain {
 		panic("the decision rule left a tally without awaited ballots undecided")
@@ -79,7 +96,7 @@ func (e *execution) decideOnCastBallots(open *tally) {
 	e.recordResult(open, 0, result)
 }
 
-func (e *execution) recordResult(open *tally, awaitedMask uint64, result decision.Result) {
+func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decision.Result) {
 	open.Input, open.claim = e.buildStoredInput(open, awaitedMask), nil
 	open.Pending = &wire.PendingDecision{
 		Outcome: string(result.Outcome), AbortReason: string(result.AbortReason),
@@ -89,8 +106,10 @@ func (e *execution) recordResult(open *tally, awaitedMask uint64, result decisio
 	for index, replica := range result.Supporters {
 		open.Pending.Supporters[index] = uint32(replica)
 	}
-	delete(e.undecidedByIndex, open.AdmissionIndex)
-	e.effects.Decided = append(e.effects.Decided, open.subject)
+	e.decided = append(e.decided, open)
+	if open.isFirstInHistory {
+		open.record = e.buildRecord(open, 1, &e.ballots)
+	}
 }
 
 func (l *Ledger) isExpired(open *tally) bool { return open.AdmissionIndex < l.watermarks.expiry }
@@ -107,14 +126,21 @@ func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.Decisio
 	}
 }
 
-func (l *Ledger) buildCurrentInput(open *tally, awaitedMask uint64) decision.Input {
-	return l.buildRuleInput(l.buildStoredInput(open, awaitedMask), open.votes)
+func (e *evaluation) buildCurrentInput(open *tally, awaitedMask uint64) decision.Input {
+	return e.buildRuleInput(e.buildStoredInput(open, awaitedMask), open.votes, &e.ballots)
 }
 
-// buildRuleInput returns the argument of the decision rule. The next call overwrites its ballots.
-func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) decision.Input {
-	for replica := range l.ballots {
-		l.ballots[replica] = decision.Ballot{
+// ballotBuffer is memory that buildRuleInput reuses. Its zero value is ready.
+type ballotBuffer []decision.Ballot
+
+// buildRuleInput returns the argument of the decision rule, whose ballots are stored in buffer.
+func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote, buffer *ballotBuffer) decision.Input {
+	if *buffer == nil {
+		*buffer = make(ballotBuffer, l.membership.GetSize())
+	}
+	ballots := *buffer
+	for replica := range ballots {
+		ballots[replica] = decision.Ballot{
 			Cast:       hasReplica(input.CastMask, replica),
 			SecondCast: hasReplica(input.SecondCastMask, replica),
 			Awaited:    hasReplica(input.AwaitedMask, replica),
@@ -122,14 +148,14 @@ func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote) 
 		}
 	}
 	for index := range votes {
-		switch vote, ballot := &votes[index], &l.ballots[votes[index].replica]; {
+		switch vote, ballot := &votes[index], &ballots[votes[index].replica]; {
 		case !vote.isSecond && ballot.Cast:
 			ballot.Form, ballot.Abstention = vote.getForm(), vote.labels.abstention
 		case vote.isSecond && ballot.SecondCast:
 			ballot.SecondForm = vote.getForm()
 		}
 	}
-	return decision.Input{Ballots: l.ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution)}
+	return decision.Input{Ballots: ballots, Expired: input.Expired, SupportMargin: decision.SupportMargin(input.Caution)}
 }
 
 func getStanding(excludedMask, abstainingMask uint64, replica int) decision.Standing {

@@ -56,8 +56,9 @@ type ClientReceipt struct {
 // execution is the scratch state of one Execute.
 type execution struct {
 	*Ledger
-	effects       Effects
-	verifications batchVerifications
+	preparation
+	effects Effects
+	decoder itemDecoder
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
@@ -74,7 +75,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l, verifications: l.startVerifications(blocks)}
+	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks)}
 	e.effects.Refunds = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
@@ -119,29 +120,14 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	author, limits := e.state.Replicas[delivered.Author], &e.GetRules().Ledger
 	e.state.ReplayMicroseconds += limits.BlockMicroseconds
 	var retainedIndexes []uint32
-	reused := &wire.Item_Vote{Vote: &wire.Vote{}}
+	checkedVotes := e.checkedVotes[delivered]
 	for index, encoded := range delivered.Items {
 		if author.Excluded {
 			break
 		}
 		e.state.ReplayMicroseconds += limits.ItemMicroseconds + uint64(len(encoded))/limits.PayloadBytesPerMicrosecond
-		// Decoding into a reused vote saves three allocations. An item of no kind keeps the empty vote.
-		*reused.Vote = wire.Vote{ReasonCodes: reused.Vote.ReasonCodes[:0]}
-		item := wire.Item{Kind: reused}
-		if !e.isItemDecodable(encoded) || item.UnmarshalVTUnsafe(encoded) != nil {
-			continue
-		}
 		admissionCount, claimBytes := e.state.AdmissionCount, e.state.OpenClaimBytes
-		var retained bool
-		var err error
-		switch kind := item.Kind.(type) {
-		case *wire.Item_Vote:
-			retained = e.executeVote(delivered, index, kind.Vote)
-		case *wire.Item_Report:
-			e.executeReport(delivered, kind.Report)
-		default:
-			retained, err = e.executeSignedItem(author, itemPosition{delivered, index}, &item, len(encoded))
-		}
+		retained, err := e.executeItem(itemPosition{delivered, index}, &checkedVotes[index])
 		if err != nil {
 			return err
 		}
@@ -157,6 +143,28 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
 	// A batch for the whole commit would outgrow the CPU cache.
 	return e.commitBatch()
+}
+
+// executeItem reports whether the item had an effect for which the archive must keep it.
+func (e *execution) executeItem(position itemPosition, checked *checkedVote) (retained bool, err error) {
+	if e.executeCheckedVote(checked) {
+		return true, nil
+	}
+	encoded := position.block.Items[position.index]
+	if !e.isItemDecodable(encoded) {
+		return false, nil
+	}
+	item := e.decoder.decodeItem(encoded)
+	switch kind := item.GetKind().(type) {
+	case nil:
+	case *wire.Item_Vote:
+		retained = e.executeVote(position.block, position.index, kind.Vote)
+	case *wire.Item_Report:
+		e.executeReport(position.block, kind.Report)
+	default:
+		return e.executeSignedItem(e.state.Replicas[position.block.Author], position, item, len(encoded))
+	}
+	return retained, nil
 }
 
 // executeSignedItem executes a batch, an accusation or an admin command, and charges the author for

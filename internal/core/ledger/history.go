@@ -3,7 +3,6 @@ package ledger
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/record"
 )
 
 // pendingHistory is the queue, in admission order, of one history's tallies that have no record.
@@ -28,11 +27,18 @@ type claimState struct {
 	lastClaimDigest []byte
 }
 
-func (l *Ledger) readClaimState(claimID string) (state claimState, err error) {
+func (l *Ledger) readClaimState(claimID string) (claimState, error) {
+	return l.readClaimStateWithHint(claimID, false)
+}
+
+// readClaimStateWithHint skips the store if the caller knows that it has no row of the history.
+func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) (state claimState, err error) {
 	originalID := claim.GetOriginalID(claimID)
 	queue := l.pendingHistories[originalID]
 	var history *wire.ClaimRow
-	if queue == nil || !queue.first.isFirstInHistory {
+	if isHistoryUnstored {
+		history = l.changedRows[originalID]
+	} else if queue == nil || !queue.first.isFirstInHistory {
 		if history, err = l.readRow(originalID); err != nil {
 			return claimState{}, err
 		}
@@ -110,23 +116,4 @@ func (l *Ledger) findHistoryRecord(originalID string, sequence uint64) (uint64, 
 		return 0, err
 	}
 	return indexes[0], nil
-}
-
-// appendDecision completes the decision of open, which is the first pending tally of its history,
-// appends it to the log and returns its index.
-func (l *Ledger) appendDecision(open *tally, decided *claim.Decision) (uint64, error) {
-	decided.Sequence = 1
-	if !open.isFirstInHistory {
-		history, err := l.readRow(open.getOriginalID())
-		if err != nil {
-			return 0, err
-		}
-		decided.Sequence += history.GetDecidedCount()
-	}
-	decided.RulesVersion, decided.Terms = open.RulesVersion, open.facts.GetSummary()
-	decided.Submitter = claim.Submitter{ClientKey: open.ClientKey, TokenName: open.TokenName}
-	open.ClientKey, open.TokenName = nil, ""
-	entry := record.Entry{Kind: record.KindDecision, Decision: decided}
-	recordIndex := l.appendRecord(entry)
-	return recordIndex, l.indexRecord(entry, recordIndex)
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -20,8 +21,11 @@ type voteLabels struct {
 
 // interner returns shared copies of the strings in votes. A decoded vote points into its block,
 // which an open tally must not retain, and shared copies stay in the CPU cache while tens of
-// thousands of tallies are open.
-type interner struct{ labels map[string]*voteLabels }
+// thousands of tallies are open. It is safe for concurrent use.
+type interner struct {
+	mutex  sync.Mutex
+	labels map[string]*voteLabels
+}
 
 // internLabels returns the strings of vote. Those of an abstention are rare, and are not shared.
 func (i *interner) internLabels(vote *wire.Vote, maxPromptVersionBytes int) *voteLabels {
@@ -39,6 +43,8 @@ func (i *interner) internAnswer(codes []string, promptVersion string) *voteLabel
 	for _, code := range codes {
 		key = append(append(key, code...), ',')
 	}
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
 	shared := i.labels[string(key)]
 	if shared != nil && slices.Equal(shared.reasonCodes, codes) {
 		return shared

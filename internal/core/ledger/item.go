@@ -30,3 +30,21 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 	}
 	return true
 }
+
+// itemDecoder decodes votes without allocating. Each call overwrites the result of the previous one.
+type itemDecoder struct {
+	item wire.Item
+	kind wire.Item_Vote
+	vote wire.Vote
+}
+
+// decodeItem returns nil if encoded is malformed, and an empty vote if it has no kind. The result points into encoded.
+func (d *itemDecoder) decodeItem(encoded []byte) *wire.Item {
+	d.vote = wire.Vote{ReasonCodes: d.vote.ReasonCodes[:0]}
+	d.kind.Vote = &d.vote
+	d.item = wire.Item{Kind: &d.kind}
+	if d.item.UnmarshalVTUnsafe(encoded) != nil {
+		return nil
+	}
+	return &d.item
+}

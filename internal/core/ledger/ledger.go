@@ -86,7 +86,7 @@ type storageState struct {
 // scratchState only saves allocations. Each use overwrites the buffers.
 type scratchState struct {
 	interner     interner
-	ballots      []decision.Ballot
+	ballots      ballotBuffer
 	observations []calibration.Observation
 	voteBuffer   voteBuffer
 	entryBuffer  []byte
@@ -121,7 +121,7 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 			store: store, localState: newLocalState(membership.GetSize()),
 		},
 		scratchState: scratchState{
-			ballots: make([]decision.Ballot, membership.GetSize()), observations: make([]calibration.Observation, membership.GetSize()),
+			observations: make([]calibration.Observation, membership.GetSize()),
 		},
 	}
 	if err := l.loadManifest(); err != nil {

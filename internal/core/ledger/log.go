@@ -14,13 +14,9 @@ func (l *Ledger) GetLogSize() uint64 { return l.log.GetSize() }
 // GetLogRoot returns the RFC 6962 root of all records.
 func (l *Ledger) GetLogRoot() [32]byte { return l.log.GetRoot() }
 
-// appendRecord gives entry the current time and returns its index.
+// appendRecord gives entry, which is not a decision, the current time and returns its index.
 func (l *Ledger) appendRecord(entry record.Entry) uint64 {
-	if entry.Decision != nil {
-		entry.Decision.Time = l.GetTime()
-	} else {
-		entry.Time = l.GetTime()
-	}
+	entry.Time = l.GetTime()
 	return l.appendEncodedRecord(record.Encode(entry))
 }
 

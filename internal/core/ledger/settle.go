@@ -3,11 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/protocol/block"
-	"github.com/lorvane/quorate/internal/protocol/decision"
-	"github.com/lorvane/quorate/record"
 )
 
 // touchTally schedules a tally for evaluation at the end of the commit.
@@ -47,13 +44,9 @@ func (e *execution) settleTallies() error {
 		} else if !isFirstPass {
 			return nil
 		}
-		for _, open := range candidates {
-			// A tally without votes waits for a vote or its expiry.
-			if open.element != nil && open.votedMask != 0 {
-				if err := e.settleTally(open); err != nil {
-					return err
-				}
-			}
+		// A tally without votes waits for a vote or its expiry.
+		if err := e.settleCandidates(slices.DeleteFunc(candidates, func(open *tally) bool { return open.element == nil || open.votedMask == 0 })...); err != nil {
+			return err
 		}
 		if err := e.expireTallies(); err != nil {
 			return err
@@ -64,24 +57,38 @@ func (e *execution) settleTallies() error {
 func (e *execution) expireTallies() error {
 	for oldest := e.openTallies.Front(); oldest != nil && e.isExpired(oldest.Value.(*tally)); oldest = e.openTallies.Front() {
 		// The oldest open tally is the first of its history, so it is emitted and closes.
-		if err := e.settleTally(oldest.Value.(*tally)); err != nil {
+		if err := e.settleCandidates(oldest.Value.(*tally)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (e *execution) settleTally(open *tally) error {
-	if open.Input == nil {
-		e.evaluateTally(open)
+// settleCandidates evaluates the tallies concurrently, and then emits and closes them in order.
+func (e *execution) settleCandidates(candidates ...*tally) error {
+	var evaluations []*evaluation
+	var tasks []func()
+	for part := range slices.Chunk(candidates, elementsPerTask) {
+		next := &evaluation{Ledger: e.Ledger}
+		evaluations, tasks = append(evaluations, next), append(tasks, func() { next.evaluateTallies(part) })
 	}
-	if open.Pending != nil {
-		if err := e.emitDecisions(open.getOriginalID()); err != nil {
-			return err
+	e.runTasks(tasks, len(candidates))
+	for _, finished := range evaluations {
+		e.effects.Revotes = append(e.effects.Revotes, finished.revotes...)
+		for _, open := range finished.decided {
+			delete(e.undecidedByIndex, open.AdmissionIndex)
+			e.effects.Decided = append(e.effects.Decided, open.subject)
 		}
 	}
-	if open.element != nil && open.RecordIndex != nil && e.isComplete(open) {
-		e.closeTally(open)
+	for _, open := range candidates {
+		if open.Pending != nil {
+			if err := e.emitDecisions(open.getOriginalID()); err != nil {
+				return err
+			}
+		}
+		if open.element != nil && open.RecordIndex != nil && e.isComplete(open) {
+			e.closeTally(open)
+		}
 	}
 	return nil
 }
@@ -98,7 +105,7 @@ func (e *execution) emitDecisions(originalID string) error {
 	queue := e.pendingHistories[originalID]
 	for queue.first != nil && queue.first.Pending != nil {
 		open := queue.first
-		recordIndex, err := e.appendDecision(open, e.buildDecision(open))
+		recordIndex, err := e.appendDecision(open)
 		if err != nil {
 			return err
 		}
@@ -115,35 +122,6 @@ func (e *execution) emitDecisions(originalID string) error {
 		delete(e.pendingHistories, originalID)
 	}
 	return nil
-}
-
-func (l *Ledger) buildDecision(open *tally) *claim.Decision {
-	digests := make([]decision.BallotDigests, l.membership.GetSize())
-	for index := range open.votes {
-		if vote := &open.votes[index]; vote.isSecond {
-			digests[vote.replica].Second = vote.itemDigest
-		} else {
-			digests[vote.replica].First = vote.itemDigest
-		}
-	}
-	pending, input := open.Pending, l.buildRuleInput(open.Input, open.votes)
-	decided := &claim.Decision{
-		Kind: record.KindDecision, ClaimID: open.facts.ID, Attempt: open.facts.Attempt,
-		Outcome: claim.Outcome(pending.Outcome), Verdict: claim.Verdict(pending.Verdict),
-		ReasonCodes: pending.ReasonCodes, AbortReason: claim.AbortReason(pending.AbortReason),
-		Supporters:  make([]int, len(pending.Supporters)),
-		ClaimDigest: open.claimDigest, PolicyDigest: open.policy.GetDigest(),
-		VotesDigest: decision.ComputeVotesDigest(input, digests),
-		Simulated:   l.config.Simulated,
-	}
-	decided.Explanation = l.rule.Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
-	if decided.Outcome == claim.SemanticCommit {
-		decided.PayoutCents = &pending.PayoutCents
-	}
-	for index, replica := range pending.Supporters {
-		decided.Supporters[index] = int(replica)
-	}
-	return decided
 }
 
 // closeTally gives the votes of an emitted tally to calibration and moves it to the archive.

@@ -16,6 +16,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// snapshotPartCount bounds the encoded groups of tallies that are in memory at once, to about 4 MiB.
+const snapshotPartCount = 32
+
 func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 	state := &wire.LedgerState{ArchiveDigest: make([]byte, sha256.Size)}
 	for _, replica := range l.membership.Replicas {
@@ -31,8 +34,8 @@ func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
 	}
 }
 
-// encodeSnapshot yields the encoding of a wire.LedgerSnapshot in parts, which share a buffer. Each
-// tally, an element of the last field, is one part.
+// encodeSnapshot yields the encoding of a wire.LedgerSnapshot in parts, each of which is valid until the
+// next. The tallies are the last field, so groups of them are encoded concurrently and concatenated.
 func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 	root := l.GetLogRoot()
 	snapshot := &wire.LedgerSnapshot{
@@ -41,25 +44,45 @@ func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 		Calibration: l.calibration.Encode(),
 	}
 	policyDigests := []claim.Digest{l.policy.GetDigest()}
-	for open := range l.iterateTallies {
+	tallies := slices.AppendSeq(make([]*tally, 0, l.openTallies.Len()), l.iterateTallies)
+	for _, open := range tallies {
 		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
 			policyDigests = append(policyDigests, policyDigest)
 			snapshot.Policies = append(snapshot.Policies, open.policy.GetDocument())
 		}
 	}
-	part := wire.Encode(snapshot)
-	element := &wire.LedgerSnapshot{Tallies: make([]*wire.Tally, 1)}
-	for open := range l.iterateTallies {
-		if !yield(part) {
-			return
+	if !yield(wire.Encode(snapshot)) {
+		return
+	}
+	var parts [snapshotPartCount][]byte
+	for section := range slices.Chunk(tallies, snapshotPartCount*elementsPerTask) {
+		var tasks []func()
+		for group := range slices.Chunk(section, elementsPerTask) {
+			part := &parts[len(tasks)]
+			tasks = append(tasks, func() { *part = appendTallies((*part)[:0], group) })
 		}
-		policyDigest := open.policy.GetDigest()
-		open.Facts, open.PolicyDigest, open.Votes = encodeFacts(&open.facts), policyDigest[:], l.voteBuffer.convertVotes(open.votes)
+		l.runTasks(tasks, len(section))
+		for _, part := range parts[:len(tasks)] {
+			if !yield(part) {
+				return
+			}
+		}
+	}
+}
+
+// appendTallies appends tallies to encoded as elements of wire.LedgerSnapshot.Tallies.
+func appendTallies(encoded []byte, tallies []*tally) []byte {
+	var votes voteBuffer
+	var policyDigest claim.Digest
+	element := &wire.LedgerSnapshot{Tallies: make([]*wire.Tally, 1)}
+	for _, open := range tallies {
+		policyDigest = open.policy.GetDigest()
+		open.Facts, open.PolicyDigest, open.Votes = encodeFacts(&open.facts), policyDigest[:], votes.convertVotes(open.votes)
 		element.Tallies[0] = open.Tally
-		part = wire.Append(part[:0], element)
+		encoded = wire.Append(encoded, element)
 		open.Facts, open.PolicyDigest, open.Votes = nil, nil, nil
 	}
-	yield(part)
+	return encoded
 }
 
 func decodeSnapshot(body []byte) (*wire.LedgerSnapshot, error) {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"container/list"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -19,6 +20,8 @@ type tally struct {
 	votes []countedVote
 	// The masks include the discarded votes. approvingMask and denyingMask cover both ballots.
 	votedMask, revotedMask, approvingMask, denyingMask uint64
+	// checkedMask holds the authors whose vote a preparation has checked. It affects no result.
+	checkedMask atomic.Uint64
 	// element is nil once the tally has closed.
 	element   *list.Element
 	isTouched bool
@@ -27,6 +30,8 @@ type tally struct {
 	// claim saves reading a whole archived block for a second ballot. It is nil after the decision, and
 	// after a restart. The host shares it, so it is immutable.
 	claim *claim.Claim
+	// record is set from the decision of a tally that is first in its history until its emission, in the same commit.
+	record *decisionRecord
 
 	policy        *checker.Policy
 	facts         claim.Facts

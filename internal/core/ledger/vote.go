@@ -11,16 +11,35 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// findVotedTally returns the open tally that vote names with a valid ordinal and rules version, or nil.
+func (l *Ledger) findVotedTally(vote *wire.Vote) *tally {
+	if len(vote.GetSubject()) != len(claim.Digest{}) || vote.Ordinal != decision.FirstOrdinal && vote.Ordinal != decision.SecondOrdinal {
+		return nil
+	}
+	if open := l.talliesBySubject[claim.Digest(vote.Subject)]; open != nil && vote.RulesVersion == open.RulesVersion {
+		return open
+	}
+	return nil
+}
+
+// executeCheckedVote is executeVote for a prepared item. If it returns false, the item still needs execution.
+func (e *execution) executeCheckedVote(checked *checkedVote) bool {
+	if checked.tally == nil || checked.tally.getNeededOrdinal(int(checked.vote.replica)) != decision.FirstOrdinal {
+		return false
+	}
+	e.observeVote(int(checked.vote.replica))
+	e.touchTally(checked.tally)
+	e.countVote(checked.tally, checked.vote)
+	return true
+}
+
 // executeVote adds a ballot to its tally, and reports whether it did.
 func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wire.Vote) bool {
-	if len(vote.GetSubject()) != len(claim.Digest{}) {
+	open := e.findVotedTally(vote)
+	if open == nil {
 		return false
 	}
-	open := e.talliesBySubject[claim.Digest(vote.Subject)]
 	isSecond := vote.Ordinal == decision.SecondOrdinal
-	if open == nil || vote.RulesVersion != open.RulesVersion || vote.Ordinal != decision.FirstOrdinal && !isSecond {
-		return false
-	}
 	itemDigest := sha256.Sum256(delivered.Items[itemIndex])
 	if open.getNeededOrdinal(delivered.Author) != vote.Ordinal {
 		if earlier := open.findVote(delivered.Author, isSecond); earlier != nil && earlier.itemDigest != itemDigest {
@@ -38,19 +57,30 @@ func (e *execution) executeVote(delivered *block.Block, itemIndex int, vote *wir
 			return false
 		}
 	}
-	form := decision.ParseForm(vote)
-	if !open.isValidForm(form) {
+	if !open.isValidForm(decision.ParseForm(vote)) {
 		// Even an author that is not accountable for this block gets only one failed check on a tally.
 		open.DiscardedMask |= 1 << delivered.Author
 		e.excludeForFailedCheck(open, delivered, itemIndex)
 		return false
 	}
-	open.appendVote(countedVote{
-		labels: e.interner.internLabels(vote, getNearestRules(open.RulesVersion).Calibration.MaxPromptVersionBytes), payoutCents: form.PayoutCents, verdict: form.Verdict,
-		archiveIndex: e.state.ArchiveSize, itemIndex: uint32(itemIndex), itemDigest: itemDigest,
-		replica: uint8(delivered.Author), incarnation: delivered.Incarnation, isSecond: isSecond,
-	}, e.membership.GetSize())
+	e.countVote(open, e.newCountedVote(itemPosition{delivered, itemIndex}, vote, itemDigest))
 	return true
+}
+
+// newCountedVote leaves archiveIndex to countVote.
+func (l *Ledger) newCountedVote(position itemPosition, vote *wire.Vote, itemDigest [sha256.Size]byte) countedVote {
+	form := decision.ParseForm(vote)
+	return countedVote{
+		labels:      l.interner.internLabels(vote, getNearestRules(vote.RulesVersion).Calibration.MaxPromptVersionBytes),
+		payoutCents: form.PayoutCents, verdict: form.Verdict, itemIndex: uint32(position.index), itemDigest: itemDigest,
+		replica: uint8(position.block.Author), incarnation: position.block.Incarnation, isSecond: vote.Ordinal == decision.SecondOrdinal,
+	}
+}
+
+// countVote adds a vote of the running block, which becomes the next archive entry.
+func (l *Ledger) countVote(open *tally, vote countedVote) {
+	vote.archiveIndex = l.state.ArchiveSize
+	open.appendVote(vote, l.membership.GetSize())
 }
 
 // isValidForm runs the checker, except for the rules that an earlier vote has passed with the same input.

@@ -1,0 +1,68 @@
+package ledger
+
+import (
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/record"
+)
+
+// decisionRecord is a decision with its encoding in the log.
+type decisionRecord struct {
+	entry   record.Entry
+	encoded []byte
+}
+
+// buildRecord returns the record of a decided tally that has sequence in its history. It changes no state.
+func (l *Ledger) buildRecord(open *tally, sequence uint64, ballots *ballotBuffer) *decisionRecord {
+	entry := record.Entry{Kind: record.KindDecision, Decision: l.buildDecision(open, ballots)}
+	entry.Decision.Sequence = sequence
+	return &decisionRecord{entry, record.Encode(entry)}
+}
+
+func (l *Ledger) buildDecision(open *tally, ballots *ballotBuffer) *claim.Decision {
+	var digests [cluster.MaxReplicaCount]decision.BallotDigests
+	for index := range open.votes {
+		if vote := &open.votes[index]; vote.isSecond {
+			digests[vote.replica].Second = vote.itemDigest
+		} else {
+			digests[vote.replica].First = vote.itemDigest
+		}
+	}
+	pending, input := open.Pending, l.buildRuleInput(open.Input, open.votes, ballots)
+	decided := &claim.Decision{
+		Kind: record.KindDecision, ClaimID: open.facts.ID, Attempt: open.facts.Attempt,
+		Outcome: claim.Outcome(pending.Outcome), Verdict: claim.Verdict(pending.Verdict),
+		ReasonCodes: pending.ReasonCodes, AbortReason: claim.AbortReason(pending.AbortReason),
+		Supporters:  make([]int, len(pending.Supporters)),
+		ClaimDigest: open.claimDigest, PolicyDigest: open.policy.GetDigest(),
+		VotesDigest: decision.ComputeVotesDigest(input, digests[:]),
+		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
+		Submitter: claim.Submitter{ClientKey: open.ClientKey, TokenName: open.TokenName}, Time: l.GetTime(),
+	}
+	decided.Explanation = l.rule.Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
+	if decided.Outcome == claim.SemanticCommit {
+		decided.PayoutCents = &pending.PayoutCents
+	}
+	for index, replica := range pending.Supporters {
+		decided.Supporters[index] = int(replica)
+	}
+	return decided
+}
+
+// appendDecision appends the record of open, which is the first pending tally of its history, to the
+// log and returns its index.
+func (l *Ledger) appendDecision(open *tally) (uint64, error) {
+	built := open.record
+	open.record = nil
+	if built == nil {
+		history, err := l.readRow(open.getOriginalID())
+		if err != nil {
+			return 0, err
+		}
+		built = l.buildRecord(open, history.GetDecidedCount()+1, &l.ballots)
+	}
+	open.ClientKey, open.TokenName = nil, ""
+	recordIndex := l.appendEncodedRecord(built.encoded)
+	return recordIndex, l.indexRecord(built.entry, recordIndex)
+}
