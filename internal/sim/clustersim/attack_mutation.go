@@ -103,6 +103,10 @@ func (m *mutator) listWorkloadSetters() []func() {
 			plan.Paused = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 0, 1, 4}))
 			plan.PauseDuration = m.drawMilliseconds(700, 1400, 3000)
 		},
+		func() {
+			plan.NarrativeBytes = drawElement(m.random, []int{0, 0, 0, 4 << 10, 32 << 10})
+			plan.HasByzantineEntry = plan.NarrativeBytes > 0
+		},
 		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 40}) },
 		func() { plan.LoadDuration = m.drawMilliseconds(1000, 2000, 4000, 7000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },

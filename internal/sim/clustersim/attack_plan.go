@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -27,6 +28,10 @@ type attackPlan struct {
 	// BurstCount claims arrive at once, and then claims arrive at the peak rate for LoadDuration.
 	BurstCount   int
 	LoadDuration time.Duration
+	// NarrativeBytes is the size of each claim. With HasByzantineEntry, each claim has a companion that
+	// enters through a Byzantine replica, whose budget thus grows. That replica may delay it at will.
+	NarrativeBytes    int
+	HasByzantineEntry bool
 	// The honest models of Slow answer after SlowLatency, and the others after FastLatency.
 	Slow                     replicaset.Set
 	SlowLatency, FastLatency time.Duration
@@ -135,6 +140,7 @@ func runPlan(plan attackPlan, options Options) (measurement, error) {
 			r.pauseReplicas(plan.Paused, plan.PauseDuration)
 			r.runFor(plan.PauseDuration + catchUpLimit)
 		}
+		r.client.narrative, r.hasByzantineEntry = strings.Repeat("x", plan.NarrativeBytes), plan.HasByzantineEntry
 		getReplies := func(index int) ballotReplies { return plan.getReplies(len(r.claims), index) }
 		for range plan.BurstCount {
 			r.submitClaim(getReplies)

@@ -70,11 +70,11 @@ func TestSearchResumesFromCorpus(t *testing.T) {
 	require.Equal(t, stored.best, resumed.best)
 }
 
-// The search found these plans, which paused ordering for 2.0 and 1.5 s, and prevented a revote.
-// journal/attack-search.md describes them.
+// The search found these plans, which paused ordering for 2.0 and 1.5 s, prevented a revote, and lost
+// a dissent. journal/attack-search.md describes them.
 func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot"} {
+	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan, err := readPlan(filepath.Join("testdata", name+".json"))

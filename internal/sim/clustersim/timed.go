@@ -39,6 +39,8 @@ type timedRun struct {
 	// impaired holds the honest replicas to which a script applies a fault. Their ballots may be late.
 	impaired replicaset.Set
 	claims   []*timedClaim
+	// hasByzantineEntry is attackPlan.HasByzantineEntry.
+	hasByzantineEntry bool
 	// lastCommits holds, by replica index, the last commit and the time since which the replica has
 	// been waiting for the next one.
 	lastCommits [productionReplicaCount]timedCommit
@@ -158,6 +160,21 @@ func (r *timedRun) submitClaim(getReplies func(index int) ballotReplies) {
 	}
 	r.notifyInput(entry.process)
 	r.claims = append(r.claims, &timedClaim{submission: added, submitTime: r.now})
+	if r.hasByzantineEntry {
+		r.submitCompanion(added)
+	}
+}
+
+// submitCompanion gives a Byzantine replica a claim with the ballots of original. The oracle checks its
+// decision, if it gets one.
+func (r *timedRun) submitCompanion(original *submission) {
+	h := &history{originalID: original.claim.ID + "-companion"}
+	added := r.addSubmission(h, h.originalID, 1)
+	added.replies = original.replies
+	entry := r.machines[slices.Collect(r.byzantine.All())[len(r.claims)%r.byzantine.Count()]].process
+	// An excluded replica refuses the claim.
+	_ = entry.Submit(r.signBatch(added, nil).item)
+	r.notifyInput(entry)
 }
 
 // runLoad submits one claim in each interval of duration.
