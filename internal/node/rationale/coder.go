@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/klauspost/reedsolomon"
 	"github.com/transparency-dev/merkle/proof"
@@ -81,7 +82,12 @@ func buildShards(header *wire.Shard, data [][]byte) []*wire.Shard {
 	hashes := hashShardData(data)
 	shards := make([]*wire.Shard, len(data))
 	for holder := range shards {
-		shards[holder] = buildShard(header, hashes, holder, data[holder])
+		inclusionProof := block.ProveItem(hashes, holder)
+		root, err := computeRoot(holder, len(hashes), hashes[holder], inclusionProof)
+		if err != nil {
+			panic(err) // The proof was built for this index and count.
+		}
+		shards[holder] = newShard(header, root, inclusionProof, data[holder])
 	}
 	return shards
 }
@@ -95,12 +101,7 @@ func hashShardData(data [][]byte) [][]byte {
 	return hashes
 }
 
-func buildShard(header *wire.Shard, hashes [][]byte, holder int, data []byte) *wire.Shard {
-	inclusionProof := block.ProveItem(hashes, holder)
-	root, err := computeRoot(holder, len(hashes), hashes[holder], inclusionProof)
-	if err != nil {
-		panic(err) // The proof was built for this index and count.
-	}
+func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
 		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(),
 		Root: root, Proof: inclusionProof, Data: data,
@@ -140,18 +141,35 @@ func (c *coder) decodeText(shards []*wire.Shard, digest [32]byte, loadVocabulary
 	return extractText(bytes.Join(data[:code.dataShardCount], nil), digest, loadVocabulary)
 }
 
-// rebuildShard returns the shard of holder from a shard set. It fails if the author did not commit
-// to a valid code word.
+// rebuildShard returns the shard of holder from a shard set. It fails if the author committed to
+// other data for that holder than the code gives.
 func (c *coder) rebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, error) {
 	header, data := splitShardSet(shards)
 	if err := c.getCode(header).Reconstruct(data); err != nil {
 		return nil, fmt.Errorf("decode the segment: %w", err)
 	}
-	rebuilt := buildShard(header, hashShardData(data), holder, data[holder])
-	if !bytes.Equal(rebuilt.GetRoot(), header.GetRoot()) {
+	// Hashing is most of a rebuild, so only the smallest subtree that holds a known shard is hashed.
+	// The rest of the proof is that of the known shard.
+	first, end := findKnownSubtree(shards, holder)
+	known, hashes := slices.IndexFunc(shards[first:end], isPresent), hashShardData(data[first:end])
+	inclusionProof := append(block.ProveItem(hashes, holder-first), shards[first+known].GetProof()[len(block.ProveItem(hashes, known)):]...)
+	root, err := computeRoot(holder, len(shards), hashes[holder-first], inclusionProof)
+	if err != nil || !bytes.Equal(root, header.GetRoot()) {
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
-	return rebuilt, nil
+	return newShard(header, root, inclusionProof, data[holder]), nil
+}
+
+func isPresent(shard *wire.Shard) bool { return shard != nil }
+
+// findKnownSubtree returns the smallest subtree of the Merkle tree that holds the index holder and a shard of the set.
+func findKnownSubtree(shards []*wire.Shard, holder int) (first, end int) {
+	for size := 1; ; size *= 2 {
+		first = holder / size * size
+		if end = min(first+size, len(shards)); slices.ContainsFunc(shards[first:end], isPresent) {
+			return first, end
+		}
+	}
 }
 
 // splitShardSet returns one shard of a set, for the fields that all share, and the data of each.

@@ -21,14 +21,18 @@ type dispersal struct {
 	number    uint64
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
-	isHighRate    bool
-	sealTime      time.Time
+	// hasRepeatedText is set if a text has been in a segment that failed.
+	hasRepeatedText bool
+	isHighRate      bool
+	sealTime        time.Time
 
 	waiterCount, storedCount, conflictCount atomic.Int32
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
 	err        error
+
+	stragglerWait sync.Once
 }
 
 func (d *dispersal) isFull() bool {
@@ -60,42 +64,16 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 		if !segment.isHighRate {
 			segment.setResult(nil)
 		}
-		// The other holders may be faulty, so they get only as long again as the quorum took.
-		time.AfterFunc(max(s.settings.minStragglerTimeout, time.Since(segment.sealTime)), func() {
-			if int(segment.storedCount.Load()) < highRateHolderCount {
-				s.codeSelector.recordTimeout()
-				segment.setResult(errTooFewHolders)
-			}
-		})
+		time.AfterFunc(s.codeSelector.recordQuorum(time.Since(segment.sealTime)), func() { s.settleStragglers(segment, errTooFewHolders) })
 	case highRateHolderCount:
-		s.codeSelector.recordSuccess(segment.sealTime.Add(-s.settings.baseCodeDuration))
-		segment.setResult(nil)
+		s.settleStragglers(segment, nil)
 	}
 }
 
-// codeSelector chooses the code of new segments from the acknowledgements of earlier ones, of either
-// code. The zero value chooses the base code.
-type codeSelector struct {
-	mutex       sync.Mutex
-	isHighRate  bool
-	lastTimeout time.Time
-}
-
-func (c *codeSelector) isHighRateUsable() bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.isHighRate
-}
-
-func (c *codeSelector) recordTimeout() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isHighRate, c.lastTimeout = false, time.Now()
-}
-
-// recordSuccess selects the high-rate code, unless a segment has timed out after since.
-func (c *codeSelector) recordSuccess(since time.Time) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isHighRate = c.isHighRate || c.lastTimeout.Before(since)
+// settleStragglers ends the wait for the holders beyond a quorum. Only its first call has an effect.
+func (s *Service) settleStragglers(segment *dispersal, err error) {
+	segment.stragglerWait.Do(func() {
+		s.codeSelector.recordOutcome(segment, err == nil)
+		segment.setResult(err)
+	})
 }

@@ -32,7 +32,7 @@ func newBatcher() batcher {
 	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
 }
 
-func (b *batcher) addText(text []byte, isVocabulary bool) *dispersal {
+func (b *batcher) addText(text []byte, isVocabulary, isRepeated bool) *dispersal {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if len(b.unsealed) == 0 || b.unsealed[len(b.unsealed)-1].isFull() {
@@ -43,6 +43,7 @@ func (b *batcher) addText(text []byte, isVocabulary bool) *dispersal {
 	open.texts = append(open.texts, text)
 	open.byteCount += len(text)
 	open.hasVocabulary = open.hasVocabulary || isVocabulary
+	open.hasRepeatedText = open.hasRepeatedText || isRepeated
 	open.waiterCount.Add(1)
 	if open.isFull() {
 		wakeup.Send(b.filled)
@@ -72,8 +73,8 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 		return Locator{}, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
 	}
 	digest := sha256.Sum256(text)
-	for s.ctx.Err() == nil {
-		segment := s.batcher.addText(text, isVocabulary)
+	for isRepeated := false; s.ctx.Err() == nil; isRepeated = true {
+		segment := s.batcher.addText(text, isVocabulary, isRepeated)
 		select {
 		case <-segment.done:
 			if segment.err == nil {
@@ -133,8 +134,9 @@ func convertToSegmentNumber(instant time.Time) uint64 {
 }
 
 func (s *Service) sealSegment(segment *dispersal) {
-	// A vocabulary must be readable wherever a segment in the base code is.
-	segment.isHighRate = !segment.hasVocabulary && s.codeSelector.isHighRateUsable()
+	// A vocabulary must be readable wherever a segment in the base code is, and no reply may
+	// wait for the stragglers twice.
+	segment.isHighRate = s.codeSelector.selectHighRate() && !segment.hasVocabulary && !segment.hasRepeatedText
 	packSegment(segment.texts, s.selectVocabulary(segment), func(packed []byte) {
 		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
 		segment.texts, segment.sealTime = nil, time.Now()

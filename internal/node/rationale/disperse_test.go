@@ -247,7 +247,6 @@ func TestAuthorFallsBackToBaseCodeWhenHoldersFail(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 7)
-		committee.replicas[0].settings.baseCodeDuration = 0
 		committee.startReplicas(listRange(0, 7)...)
 		committee.disperseHighRateTexts(0)
 		committee.stopReplicas(5, 6)

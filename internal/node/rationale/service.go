@@ -74,12 +74,6 @@ type settings struct {
 	// readBytesPerSecond is the rate and the capacity of the token bucket for the reads of each peer. A
 	// rebuild at 100 MiB/s downloads 67 MiB/s from each of 12 holders.
 	readBytesPerSecond int
-	// minStragglerTimeout is the least time that a segment in the high-rate code waits for the holders
-	// beyond a quorum. Faulty holders can add it, and one more dispersal, to the delay of a vote.
-	minStragglerTimeout time.Duration
-	// baseCodeDuration is how long an author keeps the base code after that timeout. It bounds the share
-	// of replies that faulty holders can have stored twice.
-	baseCodeDuration time.Duration
 	// sampleBytes is the total size of the replies from which a vocabulary is built.
 	sampleBytes int
 	// pollInterval separates the requests for a peer's new shards.
@@ -92,8 +86,7 @@ type settings struct {
 func newDefaultSettings() settings {
 	return settings{
 		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 1 << 20,
-		burstBytes: 256 << 20, minStragglerTimeout: 150 * time.Millisecond, baseCodeDuration: 2 * time.Second,
-		pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readBytesPerSecond: 96 << 20, readClock: time.Now,
+		burstBytes: 256 << 20, pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readBytesPerSecond: 96 << 20, readClock: time.Now,
 	}
 }
 
