@@ -4,7 +4,6 @@
 package checker
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	_ "embed"
@@ -17,6 +16,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 const (
@@ -103,7 +103,7 @@ func ParsePolicy(document []byte) (*Policy, error) { return parsePolicy(document
 func ParseAdoptedPolicy(document []byte) (*Policy, error) { return parsePolicy(document, false) }
 
 func parsePolicy(document []byte, limitsCost bool) (*Policy, error) {
-	document = bytes.TrimPrefix(document, []byte("\ufeff"))
+	document = textdecoding.DecodeBytes(document)
 	policy := &Policy{}
 	if err := policy.loadDocument(document, limitsCost); err != nil {
 		return nil, fmt.Errorf("policy: %w", locateError(document, err))

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // MaxReplyBytes is the maximum size of a model's reply.
@@ -74,7 +76,7 @@ func Canonicalize(reply []byte, codes CodeCatalogue) (Form, error) {
 	if len(reply) > MaxReplyBytes {
 		return Form{}, ErrReplyTooLarge
 	}
-	text := bytes.TrimSpace(bytes.TrimPrefix(reply, []byte("\ufeff")))
+	text := bytes.TrimSpace(textdecoding.DecodeBytes(reply))
 	// The whole text is tried first, so that a tag which a rationale quotes has no effect.
 	form, err := parseAnswer(text, codes)
 	if err == nil || bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("```")) {

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -34,6 +36,9 @@ func (c *Client) ProposeCommand(ctx context.Context, committee int, command reco
 	if err != nil {
 		return ApprovedCommand{}, err
 	}
+	if !status.Admins.ContainsKey(signing.GetPublicKey(c.key)) {
+		return ApprovedCommand{}, errors.New("the key is not the admin_key of the cluster or one of its further admin keys")
+	}
 	command.Sequence = status.AdminSequence + 1
 	approved := ApprovedCommand{Committee: committee, Command: command}
 	err = approved.AddSignature(c.config, c.key)
@@ -47,14 +52,41 @@ func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) 
 	if err := c.checkCommittee(approved.Committee); err != nil {
 		return nil, err
 	}
-	signed, err := approved.encodeVerified(c.config)
+	encoded, err := approved.encodeVerified(c.config)
 	if err != nil {
 		return nil, err
 	}
-	if len(signed.Approvals) < c.config.GetAdminThreshold() {
-		return nil, fmt.Errorf("the command has %d of the %d admin signatures that admin_threshold requires", len(signed.Approvals), c.config.GetAdminThreshold())
+	status, err := c.GetCommitteeStatus(ctx, approved.Committee)
+	if err == nil {
+		err = c.checkSigners(approved, status.Admins)
+	}
+	if err != nil {
+		return nil, err
+	}
+	signed := &wire.SignedAdminCommand{Command: encoded}
+	for _, approval := range status.Admins.SelectSignatures(approved.Signatures) {
+		signed.Approvals = append(signed.Approvals, &wire.AdminApproval{PublicKey: approval.PublicKey, Signature: approval.Signature})
 	}
 	return c.committees[approved.Committee].executeCommand(ctx, approved.Command, &wire.Item{Kind: &wire.Item_Admin{Admin: signed}})
+}
+
+// checkSigners requires the threshold of the current admins. A change of the admins also needs that of the
+// new ones, so that a wrong public key cannot lock everybody out.
+func (c *Client) checkSigners(approved ApprovedCommand, current cluster.Admins) error {
+	if count := len(current.SelectSignatures(approved.Signatures)); count < current.Threshold {
+		return fmt.Errorf("the command has %d of the %d admin signatures that admin_threshold requires", count, current.Threshold)
+	}
+	next := approved.Command.Admins
+	if next == nil {
+		return nil
+	}
+	if !next.ContainsKey(signing.GetPublicKey(c.key)) {
+		return errors.New("an admin cannot retire its own key, because it could not read the result; add the new key first, and retire the old one with it")
+	}
+	if count := len(next.SelectSignatures(approved.Signatures)); count < next.Threshold {
+		return fmt.Errorf("the command has %d of the %d signatures that it needs from the new admins; have them approve a proposal", count, next.Threshold)
+	}
+	return nil
 }
 
 func (c *committee) executeCommand(ctx context.Context, command record.AdminCommand, item *wire.Item) (*verify.Event, error) {

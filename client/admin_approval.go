@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/ed25519"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -11,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -23,38 +21,35 @@ type ApprovedCommand struct {
 	Signatures []cluster.AdminSignature `json:"signatures"`
 }
 
-// AddSignature signs the command with an admin key of config, unless that key has signed already.
+// AddSignature signs the command with key, unless that key has signed already. Only
+// ExecuteApproved can tell whether it is still an admin key.
 func (a *ApprovedCommand) AddSignature(config *cluster.Config, key ed25519.PrivateKey) error {
 	publicKey := signing.GetPublicKey(key)
-	if !config.IsAdminKey(publicKey) {
-		return errors.New("the key is not the admin_key of the cluster or one of its additional_admin_keys")
-	}
-	signed, err := a.encodeVerified(config)
+	encoded, err := a.encodeVerified(config)
 	if err != nil || slices.ContainsFunc(a.Signatures, func(other cluster.AdminSignature) bool { return other.PublicKey.Equal(publicKey) }) {
 		return err
 	}
-	signature := signing.Sign(key, signing.DomainAdmin, config.GetOrigin(a.Committee), sha256.Sum256(signed.Command))
+	signature := signing.Sign(key, signing.DomainAdmin, config.GetOrigin(a.Committee), sha256.Sum256(encoded))
 	a.Signatures = append(a.Signatures, cluster.AdminSignature{PublicKey: publicKey, Signature: signature})
 	return nil
 }
 
 // encodeVerified checks each signature, because the ledger ignores a command with an invalid one
 // and the caller would otherwise see only a timeout.
-func (a *ApprovedCommand) encodeVerified(config *cluster.Config) (*wire.SignedAdminCommand, error) {
+func (a *ApprovedCommand) encodeVerified(config *cluster.Config) ([]byte, error) {
 	encoded, err := json.Marshal(a.Command)
 	if err != nil {
 		return nil, fmt.Errorf("admin command: %w", err)
 	}
-	signed, signers := &wire.SignedAdminCommand{Command: encoded}, map[string]bool{}
+	signers := map[string]bool{}
 	for index, approval := range a.Signatures {
-		if !config.IsAdminKey(approval.PublicKey) || signers[string(approval.PublicKey)] {
-			return nil, fmt.Errorf("signatures[%d].public_key is repeated or is not an admin key", index)
+		if signers[string(approval.PublicKey)] {
+			return nil, fmt.Errorf("signatures[%d].public_key is repeated", index)
 		}
 		if !signing.Verify(approval.PublicKey, signing.DomainAdmin, config.GetOrigin(a.Committee), sha256.Sum256(encoded), approval.Signature) {
 			return nil, fmt.Errorf("signatures[%d] does not match the command, which was changed after it was signed", index)
 		}
 		signers[string(approval.PublicKey)] = true
-		signed.Approvals = append(signed.Approvals, &wire.AdminApproval{PublicKey: approval.PublicKey, Signature: approval.Signature})
 	}
-	return signed, nil
+	return encoded, nil
 }

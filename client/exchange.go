@@ -42,7 +42,7 @@ func (n *node) confirmLog(ctx context.Context) error {
 	if shown == nil {
 		shown = n.committee.witnessed.Load()
 	}
-	state, err := n.exchangeHistory(ctx, shown, n.committee.epochs.Load().EncodedAcceptance)
+	state, err := n.exchangeHistory(ctx, n.committee.buildHistoryReport(shown))
 	n.hasConfirmedLog.Store(state.GetIncludesCheckpoints())
 	if err == nil && !state.IncludesCheckpoints {
 		n.unconfirmed.Store(shown)
@@ -64,15 +64,20 @@ func (n *node) confirmLogBeforeCall(
 	return invoke(ctx, method, request, reply, channel, options...)
 }
 
-// exchangeHistory returns the node's state after it has seen shown and encodedAcceptance, and
-// adopts a later log generation that the node proves.
-func (n *node) exchangeHistory(ctx context.Context, shown *witnessedCheckpoint, encodedAcceptance []byte) (*wire.HistoryState, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	report := &wire.HistoryReport{LossAcceptance: encodedAcceptance, EpochCertificates: n.committee.epochs.Load().EncodedCertificates}
+func (c *committee) buildHistoryReport(shown *witnessedCheckpoint) *wire.HistoryReport {
+	chain := c.epochs.Load()
+	report := &wire.HistoryReport{LossAcceptance: chain.EncodedAcceptance, EpochCertificates: chain.EncodedCertificates}
 	if shown.note != "" {
 		report.Checkpoints = [][]byte{[]byte(shown.note)}
 	}
+	return report
+}
+
+// exchangeHistory returns the node's state after it has seen report, and adopts any later log
+// generation and epochs that the node proves.
+func (n *node) exchangeHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	state, err := n.getService().ExchangeHistory(ctx, report)
 	n.isHalted.Store(state.GetProblem() != "")
 	if err == nil {
@@ -81,5 +86,6 @@ func (n *node) exchangeHistory(ctx context.Context, shown *witnessedCheckpoint, 
 	if err != nil {
 		return nil, err
 	}
+	_ = n.committee.learnEpochs(0, state.EpochCertificates) // The epochs of the other side of a fork do not verify.
 	return state, nil
 }

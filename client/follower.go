@@ -25,6 +25,8 @@ type follower struct {
 	targetTime time.Time
 	// cancelRead ends the running read.
 	cancelRead context.CancelFunc
+	// generationChanged is closed and replaced by restartAt.
+	generationChanged chan struct{}
 }
 
 // waiter is shared by the submissions of one claim digest.
@@ -37,7 +39,10 @@ type waiter struct {
 }
 
 func newFollower(committee *committee) *follower {
-	return &follower{committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}, cancelRead: func() {}}
+	return &follower{
+		committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}, cancelRead: func() {},
+		generationChanged: make(chan struct{}),
+	}
 }
 
 // addWaiter returns a waiter that receives the decision on digest, provided that the decision is
@@ -114,6 +119,14 @@ func (f *follower) restartAt(logSize uint64) {
 	defer f.mutex.Unlock()
 	f.position, f.targetSize = min(f.position, logSize), 0
 	f.cancelRead()
+	close(f.generationChanged)
+	f.generationChanged = make(chan struct{})
+}
+
+func (f *follower) getGenerationSignal() <-chan struct{} {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.generationChanged
 }
 
 // readNextRecords delivers at least the record at position, unless ctx ends.

@@ -3,13 +3,28 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// lossAcceptanceLifetime is the time that the admins have to sign and deliver a draft.
+const lossAcceptanceLifetime = 24 * time.Hour
+
+// GetAdmins returns the admin keys of the newest epoch that the client has verified. Unlike a status, it
+// is available from a halted committee, after DraftLossAcceptance.
+func (c *Client) GetAdmins(committee int) (cluster.Admins, error) {
+	if err := c.checkCommittee(committee); err != nil {
+		return cluster.Admins{}, err
+	}
+	return c.committees[committee].getMembership().Admins, nil
+}
 
 // DraftLossAcceptance returns the unsigned JSON statement that lets a halted committee continue from
 // the log that a quorum of its nodes holds. It returns nil if the committee is serving. It fails if
@@ -19,11 +34,12 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 		return nil, err
 	}
 	for target := c.committees[committee]; !target.hasResponsiveQuorum(); {
-		states := target.collectStates(ctx, target.epochs.Load().EncodedAcceptance)
+		states := target.collectStates(ctx, target.buildHistoryReport(target.witnessed.Load()))
 		if draft := target.findHaltedLog(states); draft != nil {
 			if err := checkNoLongerLog(draft, states); err != nil {
 				return nil, err
 			}
+			draft.Expiry = time.Now().Add(lossAcceptanceLifetime).UTC().Truncate(time.Second)
 			return draft.Encode(), nil
 		}
 		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
@@ -33,9 +49,8 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	return nil, nil
 }
 
-// CheckLossAcceptance returns nil if encoded, apart from its signatures, is the current result of
-// DraftLossAcceptance or has already taken effect. Each admin must call it before signing, because
-// nodes obey an acceptance even while they are serving.
+// CheckLossAcceptance returns nil if encoded, apart from its signatures and expiry, is the current result
+// of DraftLossAcceptance and has not expired, or has already taken effect. Each admin calls it before signing.
 func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
 	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
 	if err != nil {
@@ -46,14 +61,19 @@ func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded
 		return err
 	}
 	encodeUnsigned := func(signed checkpoint.LossAcceptance) []byte {
-		signed.Signatures = nil
+		signed.Expiry, signed.Signatures, signed.EpochCertificates, signed.Endorsements = time.Time{}, nil, nil, nil
 		return signed.Encode()
 	}
-	if current := c.committees[committee].epochs.Load().Acceptance; current != nil && current.Generation == acceptance.Generation {
-		draft = encodeUnsigned(*current)
+	if current := c.committees[committee].epochs.Load().Acceptance; current != nil && bytes.Equal(encodeUnsigned(*current), encodeUnsigned(*acceptance)) {
+		return nil
 	}
-	if !bytes.Equal(draft, encodeUnsigned(*acceptance)) {
+	if expected, err := checkpoint.ParseLossAcceptance(draft); err != nil || !bytes.Equal(encodeUnsigned(*expected), encodeUnsigned(*acceptance)) {
 		return errors.New("the nodes' log has changed since the loss acceptance was drafted, so it was not signed or sent; delete the proposal")
+	}
+	// The hour allows for differences between the admins' clocks.
+	if remaining := time.Until(acceptance.Expiry); remaining < 0 || remaining > lossAcceptanceLifetime+time.Hour {
+		return fmt.Errorf("expiry %s of the loss acceptance is not within the next %v, so it was not signed or sent; delete the proposal",
+			acceptance.Expiry.Format(time.RFC3339), lossAcceptanceLifetime)
 	}
 	return nil
 }
@@ -65,15 +85,21 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(c.checkCommittee(committee), acceptance.Verify(c.config, c.config.GetOrigin(committee))); err != nil {
-		return err
-	}
 	if err := c.CheckLossAcceptance(ctx, committee, encoded); err != nil {
 		return err
 	}
 	target := c.committees[committee]
+	if err := target.collectEndorsements(ctx, acceptance); err != nil {
+		return err
+	}
 	for target.getGeneration() < acceptance.Generation || !target.hasResponsiveQuorum() || target.getCertifiedSize() < acceptance.Size {
-		target.collectStates(ctx, encoded)
+		if target.getGeneration() >= acceptance.Generation && errors.Is(target.checkAccess(), ErrKeyRevoked) {
+			c.options.Logger.Warn("the loss includes the change that added this key; the earlier keys apply again", "committee", committee)
+			return nil
+		}
+		report := target.buildHistoryReport(target.witnessed.Load())
+		report.LossAcceptance = acceptance.Encode()
+		target.collectStates(ctx, report)
 		if err := c.sleepUnlessClosed(ctx, watchRetryInterval); err != nil {
 			return target.explainFailure(err)
 		}
@@ -81,12 +107,39 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 	return nil
 }
 
+// collectEndorsements completes acceptance, unless its generation has already started.
+func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpoint.LossAcceptance) error {
+	for proposed := acceptance.Encode(); c.getGeneration() < acceptance.Generation; {
+		chain, report := c.epochs.Load(), c.buildHistoryReport(c.witnessed.Load())
+		if err := acceptance.VerifyAdminSignatures(chain.GetMembership()); err != nil {
+			return err
+		}
+		report.ProposedLossAcceptance, acceptance.EpochCertificates, acceptance.Endorsements = proposed, nil, make([][]byte, len(c.nodes))
+		for _, certificate := range chain.EncodedCertificates {
+			acceptance.EpochCertificates = append(acceptance.EpochCertificates, certificate)
+		}
+		for replica, state := range c.collectStates(ctx, report) {
+			if len(state.GetEndorsement()) == ed25519.SignatureSize {
+				acceptance.Endorsements[replica] = state.Endorsement
+			}
+		}
+		err := acceptance.VerifyEndorsements(chain.GetMembership())
+		if err == nil {
+			break
+		}
+		if c.client.sleepUnlessClosed(ctx, watchRetryInterval) != nil {
+			return fmt.Errorf("%w; check that the nodes are still halted, and that their clocks are right", err)
+		}
+	}
+	return nil
+}
+
 // collectStates returns the state of each node, or nil for one that does not answer.
-func (c *committee) collectStates(ctx context.Context, encodedAcceptance []byte) []*wire.HistoryState {
+func (c *committee) collectStates(ctx context.Context, report *wire.HistoryReport) []*wire.HistoryState {
 	states := make([]*wire.HistoryState, len(c.nodes))
 	var calls sync.WaitGroup
 	for index, n := range c.nodes {
-		calls.Go(func() { states[index], _ = n.exchangeHistory(ctx, c.witnessed.Load(), encodedAcceptance) })
+		calls.Go(func() { states[index], _ = n.exchangeHistory(ctx, report) })
 	}
 	calls.Wait()
 	return states

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -15,12 +16,17 @@ import (
 // Pending is a submission whose decision may not exist yet. It needs no cleanup.
 type Pending struct {
 	client *Client
+	key    attemptKey
+	// generationChanged is closed when the client adopts a later log generation than that of the submission.
+	generationChanged <-chan struct{}
 	// abandon ends the context of the submission.
 	abandon context.CancelCauseFunc
 	// resolved is closed once err, or else waiter, is final.
 	resolved chan struct{}
 	err      error
 	waiter   *waiter
+	// isLost is set once Wait has found the admission void, and has released waiter.
+	isLost atomic.Bool
 }
 
 type tokenNameKey struct{}
@@ -93,7 +99,9 @@ func (c *Client) startSubmission(ctx context.Context, s, dependency *submission)
 		return err
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
-	s.ctx, s.pending = ctx, &Pending{client: c, abandon: abandon, resolved: make(chan struct{})}
+	s.ctx, s.pending = ctx, &Pending{
+		client: c, key: s.key, generationChanged: committee.follower.getGenerationSignal(), abandon: abandon, resolved: make(chan struct{}),
+	}
 	// During an outage of the models, the preparation tells a repeated submission from a new one.
 	needsPreparation := !s.key.isFirstOfHistory() || committee.checkModels() != nil
 	s.isPrepared = !needsPreparation
@@ -116,7 +124,7 @@ func (p *Pending) WaitAdmitted() error {
 
 // Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
 // the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
-// as it would with the context of Enqueue.
+// as it would with the context of Enqueue. An accepted loss can cause ErrAdmissionLost.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:
@@ -126,16 +134,34 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	if err := p.WaitAdmitted(); err != nil {
 		return nil, err
 	}
-	select {
-	case <-p.waiter.decided:
-	case <-ctx.Done():
-	case <-p.client.lifetime.Done():
-		return nil, newUnavailableError(context.Cause(p.client.lifetime))
+	for generationChanged := p.generationChanged; !isClosed(p.waiter.decided) && ctx.Err() == nil; {
+		select {
+		case <-p.waiter.decided:
+		case <-ctx.Done():
+		case <-p.client.lifetime.Done():
+			return nil, newUnavailableError(context.Cause(p.client.lifetime))
+		case <-generationChanged:
+			follower := p.client.findCommittee(p.key.claimID).follower
+			generationChanged = follower.getGenerationSignal()
+			if p.isAdmissionLost(ctx) && !p.isLost.Swap(true) {
+				follower.releaseWaiter(p.waiter)
+			}
+			if p.isLost.Load() {
+				return nil, ErrAdmissionLost
+			}
+		}
 	}
 	if !isClosed(p.waiter.decided) {
 		return nil, fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
 	}
 	return p.waiter.decision.buildResult(), nil
+}
+
+// isAdmissionLost reports whether the log lacks the attempt, or has decided other content in its place.
+// It reports false if ctx ends first.
+func (p *Pending) isAdmissionLost(ctx context.Context) bool {
+	newest, err := p.client.findCommittee(p.key.claimID).readNewest(ctx, p.key.claimID, selectAttempt(p.key.claimID, p.key.attempt))
+	return errors.Is(err, ErrNotFound) || err == nil && newest[0].entry.Decision.ClaimDigest != p.waiter.digest
 }
 
 func isClosed(channel <-chan struct{}) bool {

@@ -1,8 +1,8 @@
 package cluster
 
 import (
+	"cmp"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -12,34 +12,48 @@ import (
 // MaxAdminKeyCount limits the admin keys, and with them the signature checks of one command.
 const MaxAdminKeyCount = 16
 
+// Admins is a set of admin keys, of which Threshold must sign a command. It is immutable.
+type Admins struct {
+	Keys      []ed25519.PublicKey `json:"keys"`
+	Threshold int                 `json:"threshold"`
+}
+
 // AdminSignature is the Ed25519 signature of one admin key.
 type AdminSignature struct {
 	PublicKey ed25519.PublicKey `json:"public_key"`
 	Signature []byte            `json:"signature"`
 }
 
-// ListAdminKeys returns AdminKey, followed by AdditionalAdminKeys.
-func (c *Config) ListAdminKeys() []ed25519.PublicKey {
-	return append([]ed25519.PublicKey{c.AdminKey}, c.AdditionalAdminKeys...)
+// GetAdmins returns the admins of epoch 0: AdminKey, followed by AdditionalAdminKeys.
+func (c *Config) GetAdmins() Admins {
+	return Admins{Keys: append([]ed25519.PublicKey{c.AdminKey}, c.AdditionalAdminKeys...), Threshold: cmp.Or(c.AdminThreshold, 1)}
 }
 
-// IsAdminKey reports whether key is one of the admin keys.
-func (c *Config) IsAdminKey(key ed25519.PublicKey) bool { return containsKey(c.ListAdminKeys(), key) }
+// ContainsKey reports whether key is one of the admin keys.
+func (a Admins) ContainsKey(key ed25519.PublicKey) bool { return containsKey(a.Keys, key) }
 
-// GetAdminThreshold returns the number of admin keys that must sign a command.
-func (c *Config) GetAdminThreshold() int { return max(1, c.AdminThreshold) }
+// Equal reports whether two valid sets have the same threshold and the same keys, in any order.
+func (a Admins) Equal(other Admins) bool {
+	return a.Threshold == other.Threshold && len(a.Keys) == len(other.Keys) &&
+		!slices.ContainsFunc(a.Keys, func(key ed25519.PublicKey) bool { return !other.ContainsKey(key) })
+}
 
-// VerifyAdminSignatures returns nil if signatures holds valid signatures of message by at least
-// GetAdminThreshold distinct admin keys, and nothing else. It stops at the first invalid entry.
-func (c *Config) VerifyAdminSignatures(message []byte, signatures []AdminSignature) error {
-	if len(signatures) < c.GetAdminThreshold() {
-		return fmt.Errorf("the number of admin signatures is %d; admin_threshold is %d", len(signatures), c.GetAdminThreshold())
+// SelectSignatures returns the signatures whose keys are in the set. It does not verify them.
+func (a Admins) SelectSignatures(signatures []AdminSignature) []AdminSignature {
+	return slices.DeleteFunc(slices.Clone(signatures), func(signature AdminSignature) bool { return !a.ContainsKey(signature.PublicKey) })
+}
+
+// VerifySignatures returns nil if signatures holds valid signatures of message by at least
+// Threshold distinct admin keys, and nothing else. It stops at the first invalid entry.
+func (a Admins) VerifySignatures(message []byte, signatures []AdminSignature) error {
+	if len(signatures) < max(1, a.Threshold) {
+		return fmt.Errorf("the number of admin signatures is %d; admin_threshold is %d", len(signatures), a.Threshold)
 	}
 	var signers []ed25519.PublicKey
 	for index, signature := range signatures {
 		switch {
-		case !c.IsAdminKey(signature.PublicKey):
-			return fmt.Errorf("the key of signature %d is not an admin key of cluster %s", index, c.ID)
+		case !a.ContainsKey(signature.PublicKey):
+			return fmt.Errorf("the key of signature %d is not an admin key", index)
 		case containsKey(signers, signature.PublicKey):
 			return fmt.Errorf("signature %d repeats the admin key of an earlier signature", index)
 		case !signing.VerifyMessage(signature.PublicKey, message, signature.Signature):
@@ -50,22 +64,20 @@ func (c *Config) VerifyAdminSignatures(message []byte, signatures []AdminSignatu
 	return nil
 }
 
-func (c *Config) validateAdminKeys() error {
-	keys := c.ListAdminKeys()
+// Validate returns nil if the keys are distinct Ed25519 keys that can reach the threshold.
+func (a Admins) Validate() error {
 	switch {
-	case len(c.AdminKey) != ed25519.PublicKeySize:
-		return errors.New("admin_key is not an Ed25519 public key")
-	case len(keys) > MaxAdminKeyCount:
-		return fmt.Errorf("additional_admin_keys has %d entries; the limit is %d", len(c.AdditionalAdminKeys), MaxAdminKeyCount-1)
-	case c.AdminThreshold < 0 || c.AdminThreshold > len(keys):
-		return fmt.Errorf("admin_threshold is %d; it must be between 1 and the number of admin keys, %d", c.AdminThreshold, len(keys))
+	case len(a.Keys) > MaxAdminKeyCount:
+		return fmt.Errorf("there are %d admin keys; the limit is %d", len(a.Keys), MaxAdminKeyCount)
+	case a.Threshold < 1 || a.Threshold > len(a.Keys):
+		return fmt.Errorf("admin_threshold is %d; it must be between 1 and the number of admin keys, %d", a.Threshold, len(a.Keys))
 	}
-	for index, key := range c.AdditionalAdminKeys {
+	for index, key := range a.Keys {
 		if len(key) != ed25519.PublicKeySize {
-			return fmt.Errorf("additional_admin_keys[%d] is not an Ed25519 public key", index)
+			return fmt.Errorf("admin_key %d of %d is not an Ed25519 public key", index+1, len(a.Keys))
 		}
-		if containsKey(keys[:index+1], key) {
-			return fmt.Errorf("additional_admin_keys[%d] repeats an earlier admin key", index)
+		if containsKey(a.Keys[:index], key) {
+			return fmt.Errorf("admin_key %d of %d repeats an earlier admin key", index+1, len(a.Keys))
 		}
 	}
 	return nil

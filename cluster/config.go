@@ -3,7 +3,6 @@
 package cluster
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
@@ -16,6 +15,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // FormatVersion is the version of cluster.json that this package writes. It also reads version 1,
@@ -74,10 +75,10 @@ func Load(path string) (*Config, error) {
 	return config, nil
 }
 
-// Parse decodes and validates the content of cluster.json. It skips a leading UTF-8 byte-order
+// Parse decodes and validates the content of cluster.json. It skips a leading byte-order
 // mark, which some editors add.
 func Parse(data []byte) (*Config, error) {
-	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	data = textdecoding.DecodeBytes(data)
 	var config Config
 	if err := json.Unmarshal(data, &config, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("not a cluster configuration: %w", err)
@@ -98,7 +99,7 @@ func (c *Config) Validate() error {
 	case len(c.Committees) == 0:
 		return errors.New("committees is empty")
 	}
-	if err := c.validateAdminKeys(); err != nil {
+	if err := c.GetAdmins().Validate(); err != nil {
 		return err
 	}
 	for index, key := range c.ClientKeys {
@@ -146,6 +147,7 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 	if err != nil {
 		return nil, err
 	}
+	membership.Admins = c.GetAdmins()
 	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {
 		return nil, err
 	}

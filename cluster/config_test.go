@@ -59,7 +59,7 @@ func TestParseSkipsByteOrderMark(t *testing.T) {
 	require.NotContains(t, string(encoded), "admin_threshold", "the first release refuses unknown members")
 	parsed, err := cluster.Parse(append([]byte("\uFEFF"), encoded...))
 	require.NoError(t, err)
-	require.Equal(t, 1, parsed.GetAdminThreshold())
+	require.Equal(t, 1, parsed.GetAdmins().Threshold)
 }
 
 func TestAdminThreshold(t *testing.T) {
@@ -69,18 +69,18 @@ func TestAdminThreshold(t *testing.T) {
 	signAs := func(name string) cluster.AdminSignature {
 		return cluster.AdminSignature{PublicKey: derivePublicKey(name), Signature: ed25519.Sign(simkeys.DeriveKey(name), message)}
 	}
-	require.NoError(t, config.VerifyAdminSignatures(message, []cluster.AdminSignature{signAs("c"), signAs("a")}))
+	require.NoError(t, config.GetAdmins().VerifySignatures(message, []cluster.AdminSignature{signAs("c"), signAs("a")}))
 	for expectedMessage, signatures := range map[string][]cluster.AdminSignature{
 		"admin_threshold is 2":   {signAs("a")},
 		"repeats the admin key":  {signAs("b"), signAs("b")},
 		"is not an admin key":    {signAs("a"), signAs("client")},
 		"signature 1 is invalid": {signAs("a"), {PublicKey: derivePublicKey("b"), Signature: signAs("a").Signature}},
 	} {
-		require.ErrorContains(t, config.VerifyAdminSignatures(message, signatures), expectedMessage)
+		require.ErrorContains(t, config.GetAdmins().VerifySignatures(message, signatures), expectedMessage)
 	}
 
 	config.AdminThreshold = 4
 	require.ErrorContains(t, config.Validate(), "admin_threshold is 4")
 	config.AdminThreshold, config.AdditionalAdminKeys[1] = 2, config.AdminKey
-	require.ErrorContains(t, config.Validate(), "additional_admin_keys[1] repeats")
+	require.ErrorContains(t, config.Validate(), "admin_key 3 of 3 repeats")
 }

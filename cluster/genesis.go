@@ -18,7 +18,7 @@ import (
 // cluster can move to other machines.
 func (c *Config) ComputeGenesisDigest() (string, error) {
 	normalized := *c
-	normalized.AdminThreshold, normalized.Committees = c.GetAdminThreshold(), nil
+	normalized.AdminThreshold, normalized.Committees = c.GetAdmins().Threshold, nil
 	for _, committee := range c.Committees {
 		replicas := slices.Clone(committee.Replicas)
 		for index := range replicas {

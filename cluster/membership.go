@@ -22,6 +22,8 @@ type Membership struct {
 	Keys []ed25519.PublicKey
 	// GenesisDigest is the result of Config.ComputeGenesisDigest, if the membership derives from a Config.
 	GenesisDigest string
+	// Admins holds the admin keys of the epoch, under the same condition.
+	Admins Admins
 }
 
 // NewMembership validates replicas and decodes their keys.
@@ -106,8 +108,18 @@ func (m *Membership) WithReplacement(index int, verifierKey, address string) (*M
 	if next.Keys[index].Equal(m.Keys[index]) {
 		return nil, fmt.Errorf("the new key of replica %d equals its current key", index)
 	}
-	next.GenesisDigest = m.GenesisDigest
+	next.GenesisDigest, next.Admins = m.GenesisDigest, m.Admins
 	return next, nil
+}
+
+// WithAdmins returns the next epoch, which has the same replicas and other admin keys.
+func (m *Membership) WithAdmins(admins Admins) (*Membership, error) {
+	if err := admins.Validate(); err != nil {
+		return nil, err
+	}
+	next := *m
+	next.Epoch, next.Admins = m.Epoch+1, admins
+	return &next, nil
 }
 
 // FormatVerifierKey returns the signed-note verifier key of replica index.

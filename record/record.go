@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 )
 
 // The values of a record's "kind" member.
@@ -92,6 +93,9 @@ type Epoch struct {
 	Replica     int    `json:"replica"`
 	VerifierKey string `json:"verifier_key"`
 	Address     string `json:"address,omitzero"`
+	// Admins is set if the epoch changes the admin keys instead. Replica and VerifierKey then repeat
+	// the key of replica 0, so that a verifier of certificates treats every epoch record alike.
+	Admins *cluster.Admins `json:"admins,omitzero"`
 }
 
 // The values of AdminCommand.Action.
@@ -105,20 +109,23 @@ const (
 	ActionActivateRules = "activate_rules"
 	// ActionSetRetention drops the narratives, votes and rationales of the claims submitted before Horizon.
 	ActionSetRetention = "set_retention"
+	// ActionSetAdmins starts an epoch whose admin keys are Admins.
+	ActionSetAdmins = "set_admins"
 )
 
 // AdminCommand is what the holders of the admin keys sign. Action selects the other fields.
 type AdminCommand struct {
-	Sequence     uint64         `json:"sequence"`
-	Action       string         `json:"action"`
-	Replica      int            `json:"replica,omitzero"`
-	VerifierKey  string         `json:"verifier_key,omitzero"`
-	Address      string         `json:"address,omitzero"`
-	Name         string         `json:"name,omitzero"`
-	PublicKey    []byte         `json:"public_key,omitzero"`
-	Policy       jsontext.Value `json:"policy,omitzero"`
-	RulesVersion uint32         `json:"rules_version,omitzero"`
-	Horizon      time.Time      `json:"horizon,omitzero"`
+	Sequence     uint64          `json:"sequence"`
+	Action       string          `json:"action"`
+	Replica      int             `json:"replica,omitzero"`
+	VerifierKey  string          `json:"verifier_key,omitzero"`
+	Address      string          `json:"address,omitzero"`
+	Name         string          `json:"name,omitzero"`
+	PublicKey    []byte          `json:"public_key,omitzero"`
+	Policy       jsontext.Value  `json:"policy,omitzero"`
+	RulesVersion uint32          `json:"rules_version,omitzero"`
+	Horizon      time.Time       `json:"horizon,omitzero"`
+	Admins       *cluster.Admins `json:"admins,omitzero"`
 }
 
 type tagged[Body any] struct {

@@ -27,6 +27,7 @@ type Status struct {
 	// ExclusionRecords holds the log index of every exclusion record.
 	ExclusionRecords []uint64            `json:"exclusion_records"`
 	ClientKeys       []cluster.ClientKey `json:"client_keys"`
+	Admins           cluster.Admins      `json:"admins"`
 	// RulesVersion is the version of the replicated rules that the next admission pins.
 	RulesVersion uint32 `json:"rules_version"`
 	// Time is the time that the next record would carry.

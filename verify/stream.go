@@ -11,21 +11,17 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // maxNoteFileBytes exceeds the size of any signed note.
 const maxNoteFileBytes = 1 << 20
 
-// decodeText lets a byte-order mark select UTF-8 or UTF-16, in which some shells save redirected output.
-func decodeText(input io.Reader) io.Reader {
-	return transform.NewReader(input, unicode.BOMOverride(transform.Nop))
+func newDecoder(input io.Reader) *jsontext.Decoder {
+	return jsontext.NewDecoder(textdecoding.NewReader(input))
 }
-
-func newDecoder(input io.Reader) *jsontext.Decoder { return jsontext.NewDecoder(decodeText(input)) }
 
 // VerifyStream applies VerifyDocument to each JSON document in input, such as the lines of a JSON
 // Lines file, and writes the descriptions to output. It stops at the first document that is invalid,
@@ -59,7 +55,7 @@ func (v *Verifier) VerifyStream(input io.Reader, output io.Writer) error {
 // ReadCheckpoints returns the largest checkpoint of each committee in input, without checking its
 // signatures. The input is a signed note, or any JSON with certificates, such as a result or an export.
 func ReadCheckpoints(input io.Reader) (signedNotes []string, err error) {
-	text := bufio.NewReader(decodeText(input))
+	text := bufio.NewReader(textdecoding.NewReader(input))
 	if start, _ := text.Peek(len("quorate/")); string(start) == "quorate/" {
 		signedNote, err := io.ReadAll(io.LimitReader(text, maxNoteFileBytes))
 		// A note ends in exactly one LF, but jq -r appends another, and some shells write CRLF.

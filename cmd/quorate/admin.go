@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -11,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/cli/display"
 )
@@ -21,7 +25,7 @@ type adminOperation func(ctx context.Context, session *admin.Session, arguments 
 func newAdminCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "admin",
-		Short: "Replace or reinstate a replica, change the policy, or manage client keys",
+		Short: "Replace or reinstate a replica, change the policy, or manage keys",
 		Long: `Change a running cluster with the key in DIR/admin. These commands connect to the nodes, not to
 a gateway. Each returns once its change is certified, and can be repeated after an interruption.
 
@@ -31,27 +35,16 @@ approve that file, and then apply it.`,
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(newReplaceReplicaCommand(), newReinstateReplicaCommand(), newSetPolicyCommand(), newAddClientKeyCommand(), newRevokeClientKeyCommand())
-	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
+	command.AddCommand(newSetRetentionCommand(), newActivateRulesCommand(), newSetAdminsCommand(), newApproveCommand(), newApplyCommand(), newAcceptLossCommand())
 	return command
 }
 
 func newAdminSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
-	var (
-		timeout time.Duration
-		isJSON  bool
-	)
+	var isJSON bool
 	command := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(argumentCount)}
-	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time limit of the whole command")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each committee's certified record as one line of JSON")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		session, err := admin.Open(arguments[0], slog.Default())
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
-		defer cancel()
-		outcomes, operationError := operation(ctx, session, arguments[1:])
+	setSessionHandler(command, func(ctx context.Context, session *admin.Session, arguments []string) (err error) {
+		outcomes, operationError := operation(ctx, session, arguments)
 		for _, outcome := range outcomes {
 			switch {
 			case outcome.IsProposed:
@@ -69,8 +62,27 @@ func newAdminSubcommand(use, short string, argumentCount int, operation adminOpe
 			}
 		}
 		return operationError
-	}
+	})
 	return command
+}
+
+// setSessionHandler makes command call handle with a session of the admin directory in its first
+// argument, and with the other arguments.
+func setSessionHandler(command *cobra.Command, handle func(context.Context, *admin.Session, []string) error) {
+	timeout := command.Flags().Duration("timeout", time.Minute, "time limit of the whole command")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		session, err := admin.Open(arguments[0], slog.Default())
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
+		defer cancel()
+		if err = handle(ctx, session, arguments[1:]); errors.Is(err, client.ErrKeyRevoked) {
+			return fmt.Errorf("the nodes refuse the key in %s, because it is not a current admin key of the cluster", arguments[0])
+		}
+		return err
+	}
 }
 
 func addReplicaFlags(command *cobra.Command, committee, replica *int) {
@@ -96,7 +108,7 @@ func newReplaceReplicaCommand() *cobra.Command {
 					return nil, fmt.Errorf("--model: %w", err)
 				}
 			}
-			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil && !session.NeedsApprovals() {
+			if outcomes, err = session.ReplaceReplica(ctx, replacement); err == nil && !outcomes[0].IsProposed {
 				slog.Info("stop the old node and run quorate node on the new directory", "directory", replacement.OutputDirectory)
 			}
 			return outcomes, err
@@ -152,14 +164,17 @@ func newRevokeClientKeyCommand() *cobra.Command {
 }
 
 func newSetRetentionCommand() *cobra.Command {
-	return newProposingSubcommand("set-retention DIR/admin TIME", "Drop the narratives and rationales from before an RFC 3339 time, permanently", 2,
+	var dropsQueued bool
+	command := newProposingSubcommand("set-retention DIR/admin TIME", "Drop the narratives and rationales from before an RFC 3339 time, permanently", 2,
 		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
 			horizon, err := time.Parse(time.RFC3339, arguments[0])
 			if err != nil {
 				return nil, fmt.Errorf("TIME %q is not an RFC 3339 time such as 2020-01-01T00:00:00Z", arguments[0])
 			}
-			return session.SetRetention(ctx, horizon)
+			return session.SetRetention(ctx, horizon, dropsQueued)
 		})
+	command.Flags().BoolVar(&dropsQueued, "drop-queued", false, "also drop the data of claims that still need a person")
+	return command
 }
 
 func newActivateRulesCommand() *cobra.Command {
@@ -171,4 +186,20 @@ func newActivateRulesCommand() *cobra.Command {
 			}
 			return session.ActivateRules(ctx, uint32(version))
 		})
+}
+
+func newSetAdminsCommand() *cobra.Command {
+	var admins cluster.Admins
+	command := newProposingSubcommand("set-admins DIR/admin --admin-keys FILES", "Replace the admin keys and their threshold", 1,
+		func(ctx context.Context, session *admin.Session, _ []string) ([]admin.Outcome, error) {
+			admins.Threshold = cmp.Or(admins.Threshold, len(admins.Keys)/2+1)
+			return session.SetAdmins(ctx, admins)
+		})
+	command.Long = `Replace the admin keys and their threshold. The command needs the threshold of the current admins and
+that of the new ones, and the admin who executes it must be in both sets. To replace a single key,
+add the new key with --admin-threshold 1, and then run the command again with only that key.`
+	addPublicKeyListFlag(command, &admins.Keys, "admin-keys", "comma-separated public key `files` or admin directories of all admins from now on (required)")
+	cobra.CheckErr(command.MarkFlagRequired("admin-keys"))
+	command.Flags().IntVar(&admins.Threshold, "admin-threshold", 0, "number of admin keys that must sign a command (default: a majority)")
+	return command
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,10 +12,7 @@ import (
 )
 
 func newAcceptLossCommand() *cobra.Command {
-	var (
-		timeout      time.Duration
-		proposalPath string
-	)
+	var proposalPath string
 	command := &cobra.Command{
 		Use:   "accept-loss DIR/admin",
 		Short: "Let a halted cluster continue from a log that lacks certified records",
@@ -24,19 +20,11 @@ func newAcceptLossCommand() *cobra.Command {
 the certificates and cursors beyond that log become void, and their claims can be decided again.
 Follow "Restore the whole cluster" in docs/runbooks.md first. A committee that is serving is not changed.
 
-If admin_threshold is above 1, each admin runs this command with the same --proposal file.`,
+If several admins must sign, each runs this command with the same --proposal file, within 24 hours.`,
 		Args: cobra.ExactArgs(1),
 	}
-	command.Flags().DurationVar(&timeout, "timeout", time.Minute, "time limit of the whole command")
 	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		session, err := admin.Open(arguments[0], slog.Default())
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		ctx, cancel := context.WithTimeout(command.Context(), timeout)
-		defer cancel()
+	setSessionHandler(command, func(ctx context.Context, session *admin.Session, _ []string) error {
 		losses, isDelivered, err := session.AcceptLoss(ctx, proposalPath)
 		if err == nil && len(losses) == 0 {
 			slog.Info("no committee has halted, so no change is needed")
@@ -51,6 +39,6 @@ If admin_threshold is above 1, each admin runs this command with the same --prop
 			err = errors.Join(err, printErr)
 		}
 		return err
-	}
+	})
 	return command
 }

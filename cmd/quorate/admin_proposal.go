@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -38,16 +37,14 @@ func newApplyCommand() *cobra.Command {
 func newProposingSubcommand(use, short string, argumentCount int, operation adminOperation) *cobra.Command {
 	var proposalPath string
 	command := newAdminSubcommand(use, short, argumentCount, func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
-		if session.NeedsApprovals() && proposalPath == "" {
-			return nil, errors.New("--proposal is required, because admin_threshold in cluster.json is above 1")
-		}
-		if !session.NeedsApprovals() && proposalPath != "" {
-			return nil, errors.New("--proposal is not allowed, because admin_threshold in cluster.json is 1")
-		}
-		outcomes, err := operation(ctx, session, arguments)
 		if proposalPath == "" {
-			return outcomes, err
+			if err := session.CheckSingleAdmin(ctx); err != nil {
+				return nil, err
+			}
+			return operation(ctx, session, arguments)
 		}
+		session.StartProposal()
+		outcomes, err := operation(ctx, session, arguments)
 		if err == nil {
 			err = session.WriteProposal(proposalPath)
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // gatewayFlags holds the flags of every command that calls a gateway.
@@ -45,7 +46,7 @@ func (f *gatewayFlags) newClient() (*api.Client, error) {
 		}
 		token = string(content)
 	}
-	token = strings.TrimSpace(strings.TrimPrefix(token, "\ufeff"))
+	token = strings.TrimSpace(string(textdecoding.DecodeBytes([]byte(token))))
 	if token == "" || strings.ContainsFunc(token, func(character rune) bool { return character <= ' ' || character > '~' }) {
 		return nil, errors.New("no bearer token: pass --token-file with the file named token in the gateway's directory, or set QUORATE_TOKEN to its content")
 	}

@@ -8,11 +8,10 @@ import (
 	"strconv"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/cli/display"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -86,7 +85,7 @@ func readOptionalClaim(path string) (*claim.Claim, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), claim.MaxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(textdecoding.NewReader(file), claim.MaxBytes+1))
 	if err != nil {
 		return nil, err
 	}

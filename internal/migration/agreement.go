@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -32,14 +31,15 @@ type agreement struct {
 	changeCounts map[int]int
 	// convertedCuts holds, by replica, the cut that this node has tried to convert, or nil.
 	convertedCuts []*wire.MigrationCut
-	// clients holds the client keys as of the node's own cut, and history its newest certified checkpoint.
-	clients ledger.ClientSet
+	// hasMigratedPeer is set if a peer was of format 2 when it first replied.
+	hasMigratedPeer bool
+	// history holds the node's newest certified checkpoint.
 	history *wire.HistoryReport
 }
 
 func newAgreement(old *source) (*agreement, error) {
 	own := &wire.MigrationStatus{Cut: old.cut, MinLogSize: old.cut.LogSize, Candidates: make([]string, old.getMembership().GetSize())}
-	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own, changeCounts: map[int]int{}, clients: old.buildGenesis().State.Clients}
+	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own, changeCounts: map[int]int{}}
 	a.convertedCuts = make([]*wire.MigrationCut, len(own.Candidates))
 	if old.manifest.ImportedLogSize != nil {
 		// An interrupted state transfer leaves records without their archive entries.
@@ -62,6 +62,7 @@ func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) erro
 		a.changeCounts[replica]++
 		a.changeCount++
 	}
+	a.hasMigratedPeer = a.hasMigratedPeer || a.statuses[replica] == nil && len(status.Candidates) == 0
 	a.statuses[replica] = status
 	if a.provesRollback(status.RequesterHeader) {
 		// This node's own log no longer shows what it may have signed.
@@ -81,9 +82,6 @@ func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) erro
 	switch {
 	case err == nil:
 		a.own.Candidates[replica] = string(converted.checkpoint.FormatText())
-		if status == a.own {
-			a.clients = converted.clients
-		}
 	case !errors.Is(err, errUnavailable):
 		return err
 	case status == a.own:
@@ -100,6 +98,18 @@ func (a *agreement) provesRollback(header *wire.BlockHeader) bool {
 	}
 	_, err := block.VerifyHeader(header, a.findMembership(header.Epoch))
 	return err == nil
+}
+
+// hasCommonCut reports whether a quorum has stopped at this node's cut. No further cut can then be held
+// by f+1 honest nodes, so there is no reason to wait for the statuses of the others to settle.
+func (a *agreement) hasCommonCut() bool {
+	count := 0
+	for _, cut := range a.convertedCuts {
+		if cut != nil && cut.EqualVT(a.own.Cut) {
+			count++
+		}
+	}
+	return count >= a.getMembership().GetQuorum()
 }
 
 // signCandidate signs the best candidate, if there is one and the node has not signed yet.

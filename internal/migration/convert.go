@@ -35,7 +35,6 @@ type conversion struct {
 	snapshot   []byte
 	// closingEntries continue the archive with the tallies that were decided but still took votes.
 	closingEntries []*wire.ArchiveEntry
-	clients        []*wire.AuthorizedClient
 }
 
 // converter advances a format 1 snapshot through the records and archive entries that follow it.
@@ -93,7 +92,7 @@ func (s *source) convertCut(cut *wire.MigrationCut) (*conversion, error) {
 	if err != nil {
 		return nil, err
 	}
-	converted := &conversion{clients: c.state.Clients}
+	converted := &conversion{}
 	if converted.closingEntries, err = c.closeDecidedTallies(); err != nil {
 		return nil, err
 	}

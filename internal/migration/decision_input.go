@@ -1,11 +1,11 @@
 package migration
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -30,9 +30,9 @@ func (s *standings) setStanding(replica int, isExcluded, isAbstaining bool) {
 // tally closed, but the record certifies its digest and few inputs are possible: a prefix of the
 // votes, one of the standings, a caution, and a subset of the missing replicas to wait for.
 func findDecisionInput(decided *tally, candidates []standings, replicaCount int) *wire.DecisionInput {
-	itemDigests, votedMasks := make([][]byte, replicaCount), []uint64{0}
+	itemDigests, votedMasks := make([]decision.BallotDigests, replicaCount), []uint64{0}
 	for index, vote := range decided.Votes {
-		itemDigests[vote.Replica] = vote.ItemDigest
+		copy(itemDigests[vote.Replica].First[:], vote.ItemDigest)
 		votedMasks = append(votedMasks, votedMasks[index]|1<<vote.Replica)
 	}
 	stepCount := 0
@@ -54,11 +54,13 @@ func findDecisionInput(decided *tally, candidates []standings, replicaCount int)
 }
 
 // completeInput searches for the awaited replicas, caution and expiry that yield the expected digest.
-func completeInput(input *wire.DecisionInput, missingMask uint64, itemDigests [][]byte, expected claim.Digest, stepCount *int) bool {
+func completeInput(input *wire.DecisionInput, missingMask uint64, itemDigests []decision.BallotDigests, expected claim.Digest, stepCount *int) bool {
 	for input.AwaitedMask = missingMask; *stepCount < maxSearchSteps; input.AwaitedMask = (input.AwaitedMask - 1) & missingMask {
-		for variant := range uint64(len(itemDigests)) {
-			input.Caution, input.Expired = variant/2, variant%2 == 1
-			if *stepCount++; computeVotesDigest(input, itemDigests) == expected {
+		ballots := buildBallots(input, len(itemDigests))
+		for variant := range itemDigests {
+			candidate := decision.Input{Ballots: ballots, SupportMargin: decision.SupportMargin(variant / 2), Expired: variant%2 == 1}
+			if *stepCount++; decision.ComputeVotesDigest(candidate, itemDigests) == expected {
+				input.Caution, input.Expired = uint64(candidate.SupportMargin), candidate.Expired
 				return true
 			}
 		}
@@ -69,19 +71,17 @@ func completeInput(input *wire.DecisionInput, missingMask uint64, itemDigests []
 	return false
 }
 
-// computeVotesDigest returns the votes_digest of a format 1 record.
-func computeVotesDigest(input *wire.DecisionInput, itemDigests [][]byte) claim.Digest {
-	data := append(make([]byte, 0, 1024), "quorate votes v1\x00\x00"...)
-	if input.Expired {
-		data[len(data)-1] = 1
-	}
-	data = binary.BigEndian.AppendUint64(data, input.Caution)
-	for replica, itemDigest := range itemDigests {
-		getBit := func(mask uint64) byte { return byte(mask >> replica & 1) }
-		data = append(data, getBit(input.AbstainingMask)+2*getBit(input.ExcludedMask), getBit(input.AwaitedMask), getBit(input.CastMask))
-		if getBit(input.CastMask) == 1 {
-			data = append(data, itemDigest...)
+// buildBallots returns the ballots of input without their forms.
+func buildBallots(input *wire.DecisionInput, replicaCount int) []decision.Ballot {
+	ballots := make([]decision.Ballot, replicaCount)
+	for replica := range ballots {
+		isSet := func(mask uint64) bool { return replicaset.Set(mask).Contains(replica) }
+		ballots[replica] = decision.Ballot{Cast: isSet(input.CastMask), Awaited: isSet(input.AwaitedMask)}
+		if isSet(input.ExcludedMask) {
+			ballots[replica].Standing = decision.Excluded
+		} else if isSet(input.AbstainingMask) {
+			ballots[replica].Standing = decision.Abstaining
 		}
 	}
-	return sha256.Sum256(data)
+	return ballots
 }

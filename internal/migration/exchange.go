@@ -62,11 +62,13 @@ type exchange struct {
 	*agreement
 	peers     map[int]rpc.MigrationServiceClient
 	published atomic.Pointer[wire.MigrationStatus]
+	// elapsedWait is the part of the cold-start wait for absent peers that the exchange has completed.
+	elapsedWait time.Duration
 }
 
 // runExchange agrees with the peers on the first snapshot of format 2, and passes its quorum-signed
 // note to applyNote. It serves the note to slower peers until that returns.
-func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNote func([]byte) error) error {
+func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNote func(note []byte, elapsedWait time.Duration) error) error {
 	state, err := newAgreement(old)
 	if err != nil {
 		return err
@@ -94,15 +96,14 @@ func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNot
 	if err := e.pollUntilCertified(ctx, logger); err != nil {
 		return err
 	}
-	return applyNote(e.own.Certificate)
+	return applyNote(e.own.Certificate, e.elapsedWait)
 }
 
 func (e *exchange) startServer() (*grpc.Server, error) {
-	// A client would take a refused handshake for the revocation of its key. It finds no service instead.
 	server, err := transport.NewServer(e.config.Key, func(key ed25519.PublicKey) bool {
 		_, isReplica := e.getMembership().FindReplica(key)
-		return isReplica || e.clients.ContainsKey(key) || e.config.Cluster.IsAdminKey(key)
-	}, grpc.WaitForHandlers(true))
+		return isReplica
+	}, grpc.WaitForHandlers(true), transport.WithSilentRefusal(func() bool { return true }))
 	if err != nil {
 		return nil, err
 	}
@@ -134,12 +135,17 @@ func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) 
 			unchangedCount = 0
 		}
 		hasWaited := len(e.statuses) == e.getMembership().GetSize() || time.Since(lastArrivalTime) >= e.config.ColdStartWait
-		if hasWaited && unchangedCount >= stablePollCount {
+		if hasWaited && (unchangedCount >= stablePollCount || e.hasCommonCut()) {
 			e.signCandidate()
 		}
 		e.own.Certificate = e.findCertificate()
 		e.published.Store(proto.CloneOf(e.own))
 		if e.own.Certificate != nil {
+			// Only a peer that was already of format 2 can hold more than the migrated log, and the
+			// cold start must hear it again.
+			if len(e.statuses) >= e.getMembership().GetQuorum() && !e.hasMigratedPeer {
+				e.elapsedWait = time.Since(lastArrivalTime)
+			}
 			return nil
 		}
 		if hasWaited && len(e.statuses) >= e.getMembership().GetQuorum() && unchangedCount >= failurePollCount {

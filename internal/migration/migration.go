@@ -10,6 +10,9 @@
 // only if that log is at least as long as its own (agreement.go). A quorum of such signatures
 // shares an honest signer with every earlier certificate.
 //
+// If the honest nodes have stopped at one cut, no f Byzantine nodes can fail the agreement. Otherwise they
+// can, by staying silent: records that at most f nodes hold can be neither trusted nor dropped.
+//
 // The directory does not change until the node holds that quorum's note. One atomic batch then
 // replaces the state (rewrite.go), and every later step can be repeated after a crash.
 package migration
@@ -18,6 +21,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -25,15 +29,16 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
-// Run migrates the format 1 data directory at path, together with the node's peers.
-func Run(ctx context.Context, config *deployment.NodeConfig, path string, logger *slog.Logger) (err error) {
+// Run migrates the format 1 data directory at path, together with the node's peers. It returns what is
+// left of the cold-start wait, so that the committee waits for an absent peer only once.
+func Run(ctx context.Context, config *deployment.NodeConfig, path string, logger *slog.Logger) (remainingWait time.Duration, err error) {
 	identity, err := storage.NewIdentity(config.Cluster, config.Committee, config.Replica, signing.GetPublicKey(config.Key))
 	if err != nil {
-		return err
+		return 0, err
 	}
 	directory, err := storage.OpenFormat1Directory(path, identity)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	finishMigration := func() error {
@@ -48,19 +53,21 @@ func Run(ctx context.Context, config *deployment.NodeConfig, path string, logger
 		return storage.WriteIdentity(path, identity)
 	}
 	if note, err := directory.Store.Get([]byte{keyCertificate}); err != nil {
-		return err
+		return 0, err
 	} else if note != nil {
-		return finishMigration()
+		return config.ColdStartWait, finishMigration()
 	}
 	old, err := openSource(config, directory.Store)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	logger.Info("the data directory is of format 1; waiting for the peers to migrate it", "log_size", old.cut.LogSize)
-	return runExchange(ctx, old, logger, func(note []byte) error {
+	err = runExchange(ctx, old, logger, func(note []byte, elapsedWait time.Duration) error {
+		remainingWait = max(time.Millisecond, config.ColdStartWait-elapsedWait)
 		if err := old.rewriteStore(note); err != nil {
 			return err
 		}
 		return finishMigration()
 	})
+	return remainingWait, err
 }

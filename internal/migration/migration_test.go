@@ -21,6 +21,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
@@ -144,13 +145,13 @@ func TestRestoredQuorumDoesNotMigrateAShorterLog(t *testing.T) {
 }
 
 func TestDecisionInputOfThirteenReplicasIsFound(t *testing.T) {
-	decided, itemDigests := &tally{Tally: &wire.Tally{}}, make([][]byte, 13)
+	decided, itemDigests := &tally{Tally: &wire.Tally{}}, make([]decision.BallotDigests, 13)
 	for _, replica := range []uint32{4, 0, 9, 2, 7, 1, 11, 3, 5, 6} {
-		itemDigests[replica] = []byte{31: byte(replica)}
-		decided.Votes = append(decided.Votes, &wire.TallyVote{Replica: replica, ItemDigest: itemDigests[replica]})
+		itemDigests[replica].First[31] = byte(replica)
+		decided.Votes = append(decided.Votes, &wire.TallyVote{Replica: replica, ItemDigest: itemDigests[replica].First[:]})
 	}
 	expected := &wire.DecisionInput{CastMask: 1<<4 | 1<<0 | 1<<2 | 1<<7, AwaitedMask: 1<<1 | 1<<12, ExcludedMask: 1 << 9, AbstainingMask: 1 << 2, Caution: 2}
-	decided.decision = &claim.Decision{VotesDigest: computeVotesDigest(expected, itemDigests)}
+	decided.decision = &claim.Decision{VotesDigest: decision.ComputeVotesDigest(decision.Input{Ballots: buildBallots(expected, 13), SupportMargin: 2}, itemDigests)}
 	require.True(t, expected.EqualVT(findDecisionInput(decided, []standings{{}, {excludedMask: 1 << 9, abstainingMask: 1 << 2}}, 13)))
 }
 
@@ -169,29 +170,28 @@ func TestCutWhoseLogAndArchiveDisagreeIsNotConverted(t *testing.T) {
 }
 
 // fakePeer answers a poll without a network.
-type fakePeer func() *wire.MigrationStatus
+type fakePeer func(requester uint32) *wire.MigrationStatus
 
-func (p fakePeer) GetMigrationStatus(context.Context, *wire.MigrationRequest, ...grpc.CallOption) (*wire.MigrationStatus, error) {
-	return p(), nil
+func (p fakePeer) GetMigrationStatus(_ context.Context, request *wire.MigrationRequest, _ ...grpc.CallOption) (*wire.MigrationStatus, error) {
+	return p(request.Replica), nil
 }
 
-func TestPeerThatKeepsChangingItsStatusDoesNotStallTheMigration(t *testing.T) {
-	const faultyReplica = 1
-	sources, exchanges, peers := openSources(t), map[int]*exchange{}, map[int]rpc.MigrationServiceClient{}
-	var pollCount atomic.Uint64
-	peers[faultyReplica] = fakePeer(func() *wire.MigrationStatus {
-		count := pollCount.Add(1)
-		return &wire.MigrationStatus{Cut: sources[count%2].cut, MinLogSize: count}
-	})
+// runExchanges runs the agreement of nodes 0, 2 and 3 in virtual time. faulty is
+// replica 1, or nil if that is absent. It returns the exchange of node 0.
+func runExchanges(t *testing.T, sources []*source, faulty fakePeer, timeout time.Duration) *exchange {
+	exchanges, peers := map[int]*exchange{}, map[int]rpc.MigrationServiceClient{}
+	if faulty != nil {
+		peers[1] = faulty
+	}
 	for _, replica := range []int{0, 2, 3} {
 		state, err := newAgreement(sources[replica])
 		require.NoError(t, err)
 		e := &exchange{agreement: state}
 		e.published.Store(proto.CloneOf(e.own))
-		exchanges[replica], peers[replica] = e, fakePeer(e.published.Load)
+		exchanges[replica], peers[replica] = e, fakePeer(func(uint32) *wire.MigrationStatus { return e.published.Load() })
 	}
 	synctest.Test(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		defer cancel()
 		var group errgroup.Group
 		for replica, e := range exchanges {
@@ -201,4 +201,34 @@ func TestPeerThatKeepsChangingItsStatusDoesNotStallTheMigration(t *testing.T) {
 		}
 		require.NoError(t, group.Wait())
 	})
+	return exchanges[0]
+}
+
+func TestByzantinePeerNeitherSplitsNorStallsNodesThatStoppedAtOneCut(t *testing.T) {
+	sources := openSources(t)
+	lagging, err := newAgreement(sources[1])
+	require.NoError(t, err)
+	var pollCount atomic.Uint64
+	runExchanges(t, sources, func(requester uint32) *wire.MigrationStatus {
+		time.Sleep(pollTimeout)
+		return &wire.MigrationStatus{Cut: sources[requester%2].cut, MinLogSize: pollCount.Add(1), Candidates: lagging.own.Candidates[:requester]}
+	}, 10*time.Second)
+}
+
+func TestPeerThatKeepsChangingItsStatusDoesNotStallTheMigration(t *testing.T) {
+	sources := openSources(t)
+	sources[3].cut = sources[1].cut
+	var pollCount atomic.Uint64
+	runExchanges(t, sources, func(uint32) *wire.MigrationStatus {
+		count := pollCount.Add(1)
+		return &wire.MigrationStatus{Cut: sources[count%2].cut, MinLogSize: count}
+	}, 10*time.Second)
+}
+
+func TestAbsentPeerIsAwaitedOnlyOnce(t *testing.T) {
+	sources := openSources(t)
+	wait := sources[0].config.ColdStartWait
+	require.GreaterOrEqual(t, runExchanges(t, sources, nil, wait+time.Second).elapsedWait, wait)
+	migrated := func(uint32) *wire.MigrationStatus { return &wire.MigrationStatus{} }
+	require.Zero(t, runExchanges(t, sources, migrated, wait).elapsedWait, "a peer of format 2 may hold newer data")
 }

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"path/filepath"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -44,7 +47,25 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
+	if certificates := n.replica.GetEpochCertificates(); len(certificates) > len(report.GetEpochCertificates()) {
+		state.EpochCertificates = certificates
+	}
+	state.Endorsement = n.endorseLoss(report.GetProposedLossAcceptance(), state)
 	return state, nil
+}
+
+// endorseLoss signs an encoded loss acceptance if the current admins have signed it, it has not expired,
+// and the node has halted at its log. It returns nil otherwise.
+func (n *node) endorseLoss(encoded []byte, state *wire.HistoryState) []byte {
+	if state.Problem == "" {
+		return nil
+	}
+	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
+	if err != nil || acceptance.CommitIndex != state.CommitIndex || acceptance.Size != state.LogSize || !bytes.Equal(acceptance.Root[:], state.LogRoot) ||
+		time.Now().After(acceptance.Expiry) || acceptance.VerifyAdminSignatures(n.replica.GetMembership()) != nil {
+		return nil
+	}
+	return acceptance.SignEndorsement(n.config.Key)
 }
 
 // reportLogProblem follows each change of the replica's log problem.

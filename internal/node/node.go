@@ -103,7 +103,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	logger := cmp.Or(options.Logger, slog.Default()).With("committee", config.Committee, "replica", config.Replica)
 	directory, err := storage.OpenDirectory(options.DataDirectory, identity)
 	if errors.Is(err, storage.ErrFormat1) {
-		if err := migration.Run(ctx, config, options.DataDirectory, logger); err != nil {
+		config = new(*config)
+		if config.ColdStartWait, err = migration.Run(ctx, config, options.DataDirectory, logger); err != nil {
 			return ignoreAfterStop(ctx, fmt.Errorf("migrate %s from format 1: %w", options.DataDirectory, err))
 		}
 		directory, err = storage.OpenDirectory(options.DataDirectory, identity)
@@ -202,6 +203,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 
 	serverOptions := append([]grpc.ServerOption{
 		grpc.WaitForHandlers(true), transport.WithReplicaKeys(n.isReplicaKey), n.requireGenesis(fail),
+		transport.WithSilentRefusal(func() bool { return !n.view.Load().ready }),
 	}, hooks.ServerOptions...)
 	server, err := transport.NewServer(n.config.Key, n.isKnownKey, serverOptions...)
 	if err != nil {
@@ -237,7 +239,8 @@ func (n *node) isReplicaKey(key ed25519.PublicKey) bool {
 }
 
 func (n *node) isClientKey(key ed25519.PublicKey) bool {
-	return n.config.Cluster.IsAdminKey(key) || n.view.Load().clients.ContainsKey(key)
+	current := n.view.Load()
+	return current.membership.Admins.ContainsKey(key) || current.clients.ContainsKey(key)
 }
 
 // getTime returns monotonic time. No decision depends on the wall clock.

@@ -120,7 +120,7 @@ func checkCount(field string, count, limit int) error {
 }
 
 func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.SubmitResponse, error) {
-	if item.GetAdmin() != nil && !s.node.config.Cluster.IsAdminKey(transport.GetCallerKey(ctx)) {
+	if item.GetAdmin() != nil && !s.node.view.Load().membership.Admins.ContainsKey(transport.GetCallerKey(ctx)) {
 		return nil, status.Error(codes.PermissionDenied, "an admin command needs an admin key as the TLS key")
 	}
 	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {

@@ -63,6 +63,8 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		switch typed := option.(type) {
 		case replicaKeysOption:
 			isReplica = typed.isReplica
+		case silentRefusalOption:
+			typed.applyTo(config)
 		case genesisOption:
 			genesis = typed
 		}

@@ -5,12 +5,14 @@ package admin
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"log/slog"
 	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -29,8 +31,9 @@ type Outcome struct {
 type Session struct {
 	config *deployment.AdminConfig
 	client *client.Client
-	// proposed holds the commands that await other admins.
-	proposed []client.ApprovedCommand
+	// While isProposing is set, operations only sign their commands and add them to proposed.
+	isProposing bool
+	proposed    []client.ApprovedCommand
 }
 
 // Open connects to the cluster of the admin directory.
@@ -58,14 +61,31 @@ func (s *Session) SetPolicy(ctx context.Context, document []byte) ([]Outcome, er
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetPolicy, Policy: policy.GetDocument()})
 }
 
-// SetRetention makes every committee drop the narratives and rationales from before horizon.
-func (s *Session) SetRetention(ctx context.Context, horizon time.Time) ([]Outcome, error) {
+// SetRetention makes every committee drop the narratives and rationales from before horizon. Unless
+// dropsQueued is set, it refuses while a claim from before horizon still waits for a person.
+func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueued bool) ([]Outcome, error) {
+	queue, err := s.client.ReadQueue(ctx, "", 1)
+	if err != nil {
+		return nil, err
+	}
+	if !dropsQueued && len(queue.Items) > 0 && queue.Items[0].Record.GetTime().Before(horizon) {
+		return nil, fmt.Errorf("claim %s is older than the horizon and still needs a person, who would lose its narrative and votes; "+
+			"resolve the old items of quorate queue, or pass --drop-queued", queue.Items[0].ClaimID)
+	}
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon.UTC()})
 }
 
 // ActivateRules activates a rules version although some replicas do not support it. Those stop.
 func (s *Session) ActivateRules(ctx context.Context, version uint32) ([]Outcome, error) {
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: version})
+}
+
+// SetAdmins replaces the admin keys and their threshold on every committee.
+func (s *Session) SetAdmins(ctx context.Context, admins cluster.Admins) ([]Outcome, error) {
+	if err := admins.Validate(); err != nil {
+		return nil, err
+	}
+	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetAdmins, Admins: &admins})
 }
 
 // applyToAll returns the outcomes up to the first committee that fails.
@@ -81,16 +101,23 @@ func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (
 	return outcomes, nil
 }
 
-// applyCommand executes command, or only signs it if other admins must approve it too.
+// applyCommand calls issueCommand unless command is unsafe or has already taken effect.
 func (s *Session) applyCommand(ctx context.Context, committee int, command record.AdminCommand) (Outcome, error) {
-	outcome := Outcome{Committee: committee}
-	isNeeded, err := s.checkCommand(ctx, committee, command)
-	if isNeeded && s.NeedsApprovals() {
+	if isNeeded, err := s.checkCommand(ctx, committee, command); !isNeeded {
+		return Outcome{Committee: committee}, err
+	}
+	return s.issueCommand(ctx, committee, command)
+}
+
+// issueCommand executes command, or only signs it if other admins must approve it too.
+func (s *Session) issueCommand(ctx context.Context, committee int, command record.AdminCommand) (outcome Outcome, err error) {
+	outcome.Committee = committee
+	if s.isProposing {
 		var approved client.ApprovedCommand
 		if approved, err = s.client.ProposeCommand(ctx, committee, command); err == nil {
 			s.proposed, outcome.IsProposed = append(s.proposed, approved), true
 		}
-	} else if isNeeded {
+	} else {
 		outcome.Event, err = s.client.Administer(ctx, committee, command)
 	}
 	if err != nil {
@@ -114,8 +141,9 @@ func (s *Session) checkCommand(ctx context.Context, committee int, command recor
 func isApplied(command record.AdminCommand, status record.Status) bool {
 	switch command.Action {
 	case record.ActionSetPolicy:
-		policy, err := checker.ParsePolicy(command.Policy)
-		return err == nil && status.PolicyDigest == policy.GetDigest()
+		// The command holds the canonical document, which a proposal file indents.
+		document := command.Policy.Clone()
+		return document.Canonicalize() == nil && status.PolicyDigest == sha256.Sum256(document)
 	case record.ActionAddClientKey:
 		return bytes.Equal(findClientKey(status, command.Name), command.PublicKey)
 	case record.ActionRevokeClientKey:
@@ -124,6 +152,8 @@ func isApplied(command record.AdminCommand, status record.Status) bool {
 		return status.Replicas[command.Replica].Standing != record.Excluded
 	case record.ActionReplaceReplica:
 		return status.Replicas[command.Replica].VerifierKey == command.VerifierKey
+	case record.ActionSetAdmins:
+		return command.Admins != nil && status.Admins.Equal(*command.Admins)
 	case record.ActionSetRetention:
 		return status.RetentionHorizon.Equal(command.Horizon)
 	case record.ActionActivateRules:

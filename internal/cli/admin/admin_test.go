@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -22,8 +23,13 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
 	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -270,4 +276,53 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	evidence, err := f.api.ListEvidence(f.ctx)
 	require.NoError(t, err)
 	require.Empty(t, evidence)
+}
+
+func TestNodeThatIsNotReadyDoesNotReportAKeyAsRevoked(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	membership, err := c.Config.NewMembership(0)
+	require.NoError(t, err)
+	isRefusedWithAlert := func() bool {
+		connection, err := transport.Dial(membership.Replicas[0].Address, simkeys.DeriveKey("unknown"), membership.Keys[0])
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = rpc.NewClientServiceClient(connection).ExchangeHistory(t.Context(), &wire.HistoryReport{})
+		require.Error(t, err)
+		return strings.Contains(err.Error(), "tls: bad certificate")
+	}
+	require.Eventually(t, isRefusedWithAlert, testTimeout, time.Millisecond)
+	for index := range c.Nodes {
+		c.StopNode(index)
+	}
+	c.StartNode(0)
+	for range 50 {
+		require.False(t, isRefusedWithAlert())
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+type abstainingEvaluator struct{}
+
+func (abstainingEvaluator) EvaluateAttempt(context.Context, *voter.Attempt) voter.Evaluation {
+	return voter.Evaluation{AbstentionReason: "invalid_json"}
+}
+
+func TestRetentionKeepsTheClaimsThatNeedAPerson(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return abstainingEvaluator{} }
+	}})
+	result, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
+		session.StartProposal()
+		horizon := result.Decision.Time.Add(time.Millisecond)
+		require.Eventually(t, func() bool {
+			_, err := session.SetRetention(ctx, horizon, false)
+			return err != nil && strings.Contains(err.Error(), result.Decision.ClaimID)
+		}, testTimeout, testTimeout/1000)
+		_, err := session.SetRetention(ctx, horizon, true)
+		require.NoError(t, err)
+	})
 }

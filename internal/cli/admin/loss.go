@@ -12,6 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // AcceptedLoss is the loss acceptance of one committee.
@@ -24,10 +25,6 @@ type AcceptedLoss struct {
 // enough signatures. If the cluster requires several admins, the acceptances pass between them in
 // the file at proposalPath: the first call creates it, and each call adds one signature.
 func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses []AcceptedLoss, isDelivered bool, err error) {
-	threshold := s.config.Cluster.GetAdminThreshold()
-	if threshold > 1 && proposalPath == "" {
-		return nil, false, fmt.Errorf("--proposal is required, because admin_threshold in cluster.json is %d", threshold)
-	}
 	if losses, err = readLosses(proposalPath); errors.Is(err, fs.ErrNotExist) {
 		losses, err = s.draftLosses(ctx)
 	}
@@ -39,8 +36,15 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		if err := s.client.CheckLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode()); err != nil {
 			return nil, false, fmt.Errorf("committee %d: %w", loss.Committee, err)
 		}
+		admins, err := s.client.GetAdmins(loss.Committee)
+		if err != nil {
+			return nil, false, err
+		}
+		if admins.Threshold > 1 && proposalPath == "" {
+			return nil, false, newProposalRequiredError(admins)
+		}
 		losses[index].Acceptance.AddSignature(s.config.Key)
-		isDelivered = isDelivered && len(losses[index].Acceptance.Signatures) >= threshold
+		isDelivered = isDelivered && len(losses[index].Acceptance.Signatures) >= admins.Threshold
 	}
 	if !isDelivered {
 		return losses, false, writeLosses(proposalPath, losses)
@@ -75,7 +79,7 @@ func readLosses(path string) (losses []AcceptedLoss, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(content, &losses, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &losses, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s is not a proposal of accept-loss: %w", path, err)
 	}
 	return losses, nil

@@ -2,21 +2,30 @@ package admin_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/internal/transport"
 )
 
 func runInSession(t *testing.T, directory string, run func(context.Context, *admin.Session)) {
@@ -85,7 +94,6 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 	_, err = witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 
-	// With this signature, the author of the file could void the log of a serving cluster.
 	forged := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1}
 	require.NoError(t, os.WriteFile(proposalPath, fmt.Appendf(nil, `[{"committee":0,"acceptance":%s}]`, forged.Encode()), 0o600))
 	runInSession(t, secondDirectory, func(ctx context.Context, session *admin.Session) {
@@ -112,4 +120,81 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 		require.True(t, isDelivered)
 		requireDecisionInGeneration1(ctx, t, witness)
 	})
+}
+
+func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	witness := c.NewClient()
+	_, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
+	require.NoError(t, err)
+	membership, err := c.Config.NewMembership(0)
+	require.NoError(t, err)
+	connection, err := transport.Dial(membership.Replicas[0].Address, config.Key, membership.Keys[0], transport.WithGenesis(membership.GenesisDigest))
+	require.NoError(t, err)
+	defer connection.Close()
+	exchangeHistory := func(report *wire.HistoryReport) (*wire.HistoryState, error) {
+		return rpc.NewClientServiceClient(connection).ExchangeHistory(t.Context(), report, grpc.WaitForReady(true))
+	}
+
+	restartWithEmptyDisks(c)
+	require.Eventually(t, func() bool {
+		state, _ := exchangeHistory(&wire.HistoryReport{})
+		return state.GetProblem() != ""
+	}, testTimeout, testTimeout/1000)
+	for name, edit := range map[string]func(*checkpoint.LossAcceptance){
+		"current":      func(*checkpoint.LossAcceptance) {},
+		"expired":      func(a *checkpoint.LossAcceptance) { a.Expiry = time.Now().Add(-time.Minute) },
+		"other commit": func(a *checkpoint.LossAcceptance) { a.CommitIndex++ },
+		"other log":    func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
+		"other signer": func(a *checkpoint.LossAcceptance) { a.AddSignature(simkeys.DeriveKey("other")) },
+	} {
+		acceptance := &checkpoint.LossAcceptance{Origin: membership.Origin, Generation: 1, Root: sha256.Sum256(nil), Expiry: time.Now().Add(time.Hour)}
+		edit(acceptance)
+		acceptance.AddSignature(config.Key)
+		state, err := exchangeHistory(&wire.HistoryReport{ProposedLossAcceptance: acceptance.Encode()})
+		require.NoError(t, err)
+		require.Equal(t, name == "current", state.Endorsement != nil, name)
+		_, err = exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
+		require.Error(t, err, "admin signatures alone start no generation")
+	}
+}
+
+func TestAcceptedLossEndsTheWaitForAVoidAdmission(t *testing.T) {
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+		options.Config.Expiry = time.Hour
+		options.Hooks.WrapEvaluator = func(inner voter.Evaluator) voter.Evaluator { return blockingEvaluator{inner} }
+	}})
+	witness := c.NewClient()
+	_, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	subject := testcluster.NewClaim(2)
+	subject.ID = blockedClaimID
+	pending, err := witness.Submit(t.Context(), subject)
+	require.NoError(t, err)
+	restartWithEmptyDisks(c)
+	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
+		require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
+		_, _, err := session.AcceptLoss(ctx, "")
+		require.NoError(t, err)
+		for range 2 {
+			_, err = pending.Wait(ctx)
+			require.ErrorIs(t, err, client.ErrAdmissionLost)
+		}
+	})
+}
+
+const blockedClaimID = "BLOCKED"
+
+// blockingEvaluator never answers the claim blockedClaimID.
+type blockingEvaluator struct{ voter.Evaluator }
+
+func (e blockingEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
+	if attempt.Claim.ID == blockedClaimID {
+		<-ctx.Done()
+	}
+	return e.Evaluator.EvaluateAttempt(ctx, attempt)
 }

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -13,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 const proposalVersion = 1
@@ -24,9 +24,24 @@ type proposal struct {
 	Commands  []client.ApprovedCommand `json:"commands"`
 }
 
-// NeedsApprovals reports whether the session's operations only sign their commands, which
-// WriteProposal then saves for the other admins.
-func (s *Session) NeedsApprovals() bool { return s.config.Cluster.GetAdminThreshold() > 1 }
+// CheckSingleAdmin returns nil if one admin's signature is enough on every committee.
+func (s *Session) CheckSingleAdmin(ctx context.Context) error {
+	statuses, err := s.client.GetStatus(ctx)
+	for _, status := range statuses {
+		if status.Admins.Threshold > 1 {
+			return newProposalRequiredError(status.Admins)
+		}
+	}
+	return err
+}
+
+func newProposalRequiredError(admins cluster.Admins) error {
+	return fmt.Errorf("--proposal is required, because %d admins must sign", admins.Threshold)
+}
+
+// StartProposal makes the session's operations only sign their commands, which WriteProposal then
+// saves for the other admins.
+func (s *Session) StartProposal() { s.isProposing = true }
 
 // WriteProposal saves the commands that the session's operations have signed.
 func (s *Session) WriteProposal(path string) error {
@@ -78,7 +93,7 @@ func readProposal(path string, config *cluster.Config) (*proposal, error) {
 		return nil, err
 	}
 	var proposed proposal
-	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &proposed, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &proposed, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s is not a proposal: %w", path, err)
 	}
 	if proposed.Version != proposalVersion {

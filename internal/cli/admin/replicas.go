@@ -42,9 +42,6 @@ type Replacement struct {
 
 // ReinstateReplica ends the exclusion of a replica, which keeps its key.
 func (s *Session) ReinstateReplica(ctx context.Context, committee, replica int) ([]Outcome, error) {
-	if _, err := s.readReplica(ctx, committee, replica); err != nil {
-		return nil, err
-	}
 	command := record.AdminCommand{Action: record.ActionReinstateReplica, Replica: replica}
 	outcome, err := s.applyCommand(ctx, committee, command)
 	if err != nil {
@@ -71,9 +68,11 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	command := record.AdminCommand{
 		Action: record.ActionReplaceReplica, Replica: replacement.Replica, VerifierKey: verifierKey, Address: replacement.Address,
 	}
-	outcome, err := s.applyCommand(ctx, replacement.Committee, command)
-	if err != nil {
-		return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
+	outcome := Outcome{Committee: replacement.Committee}
+	if !isApplied(command, status) {
+		if outcome, err = s.issueCommand(ctx, replacement.Committee, command); err != nil {
+			return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
+		}
 	}
 	epoch := status.Epoch
 	if outcome.Event != nil {

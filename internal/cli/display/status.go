@@ -42,6 +42,7 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 		names[index] = key.Name
 	}
 	fmt.Fprintf(table, "client keys\t%s\n", joinText(names))
+	fmt.Fprintf(table, "admin keys\t%d of %d must sign\n", status.Admins.Threshold, len(status.Admins.Keys))
 
 	fmt.Fprint(table, "\nREPLICA\tFAMILY\tTEMPERATURE\tRESPONSIVE\tDIVERGENCE\tSCORED\tPROMPT\tVERSION\tRULES\tSTANDING\n")
 	for _, replica := range status.Replicas {

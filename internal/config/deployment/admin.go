@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
 // AdminConfig is the content of the admin directory.
@@ -22,7 +21,7 @@ func (w *treeWriter) createAdminDirectory(directory string, config *cluster.Conf
 	w.createSecrets(directory, adminKeyFileName, key)
 }
 
-// LoadAdmin reads and validates an admin directory.
+// LoadAdmin reads an admin directory. Only the nodes know whether its key is a current admin key.
 func LoadAdmin(directory string) (*AdminConfig, error) {
 	keyPath := filepath.Join(directory, adminKeyFileName)
 	key, err := readKey(keyPath)
@@ -32,9 +31,6 @@ func LoadAdmin(directory string) (*AdminConfig, error) {
 	config, err := cluster.Load(GetClusterPath(directory))
 	if err != nil {
 		return nil, err
-	}
-	if !config.IsAdminKey(signing.GetPublicKey(key)) {
-		return nil, fmt.Errorf("%s is not the admin key of cluster %s", keyPath, config.ID)
 	}
 	return &AdminConfig{Directory: directory, Cluster: config, Key: key}, nil
 }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // DefaultExpiry is how long after admission a node keeps waiting for the votes on an attempt.
@@ -114,7 +115,7 @@ func LoadNode(directory string) (*NodeConfig, error) {
 		return nil, fmt.Errorf("%s is not a node directory: %w", directory, err)
 	}
 	var file nodeFile
-	if err := json.Unmarshal(trimByteOrderMark(content), &file, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &file, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	clusterConfig, err := cluster.Load(GetClusterPath(directory))

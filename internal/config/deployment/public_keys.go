@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // PublicKeyFileName is the file in which GenerateRoleKey stores the public half of a key.
@@ -48,13 +49,21 @@ func GenerateRoleKey(directory, role string) error {
 	return writer.finishTree()
 }
 
-// ReadPublicKey reads the public half that GenerateRoleKey wrote.
+// ReadPublicKey reads the public half that GenerateRoleKey wrote. path may also be an admin directory,
+// because one whose key Init has generated has no such file.
 func ReadPublicKey(path string) (ed25519.PublicKey, error) {
+	if information, err := os.Stat(path); err == nil && information.IsDir() {
+		key, err := readKey(filepath.Join(path, adminKeyFileName))
+		if err != nil {
+			return nil, err
+		}
+		return signing.GetPublicKey(key), nil
+	}
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(trimByteOrderMark(content)); block != nil {
+	if block, _ := pem.Decode(textdecoding.DecodeBytes(content)); block != nil {
 		parsed, _ := x509.ParsePKIXPublicKey(block.Bytes)
 		if key, ok := parsed.(ed25519.PublicKey); ok {
 			return key, nil

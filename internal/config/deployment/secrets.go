@@ -1,7 +1,6 @@
 package deployment
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -9,6 +8,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // ReadSecret returns the content of path. It refuses a file that other users can access.
@@ -21,10 +22,8 @@ func ReadSecret(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s is a secret with mode %04o, which gives other users access; run chmod 600 on it", path, mode)
 	}
 	content, err := os.ReadFile(path)
-	return trimByteOrderMark(content), err
+	return textdecoding.DecodeBytes(content), err
 }
-
-func trimByteOrderMark(content []byte) []byte { return bytes.TrimPrefix(content, []byte("\ufeff")) }
 
 func generateKey() ed25519.PrivateKey {
 	// With a nil reader, GenerateKey uses the system generator, which returns no error.

@@ -17,6 +17,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // Scope names a group of gateway routes that a token may call.
@@ -76,7 +77,7 @@ func (s TokenStore) readDefaultSecret() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	secret := bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff")))
+	secret := bytes.TrimSpace(textdecoding.DecodeBytes(content))
 	if len(secret) < minTokenLength {
 		return "", fmt.Errorf("%s holds a token of %d bytes; the minimum is %d", path, len(secret), minTokenLength)
 	}
@@ -110,7 +111,7 @@ func readToken(path string) (Token, error) {
 		return Token{}, err
 	}
 	token := Token{path: path}
-	if err := json.Unmarshal(trimByteOrderMark(content), &token); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &token); err != nil {
 		return Token{}, fmt.Errorf("token file %s: %w", path, err)
 	}
 	return token, nil

@@ -49,7 +49,7 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 			e.state.Replicas[command.Replica].Address = command.Address
 		}
 		e.state.EpochRecords = append(e.state.EpochRecords, e.appendRecord(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{
-			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: command.Address,
+			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: command.Address, Admins: command.Admins,
 		}}))
 	}
 }
@@ -68,7 +68,7 @@ func (e *execution) verifyAdminSignatures(signed *wire.SignedAdminCommand) (sign
 	}
 	e.state.ReplayMicroseconds += e.GetRules().Ledger.SignatureMicroseconds * uint64(len(signatures))
 	message := signing.BuildMessage(signing.DomainAdmin, e.membership.Origin, sha256.Sum256(signed.Command))
-	if e.config.VerifyAdminSignatures(message, signatures) != nil {
+	if e.getAdmins().VerifySignatures(message, signatures) != nil {
 		return nil, false
 	}
 	for _, signature := range signatures {
@@ -80,7 +80,12 @@ func (e *execution) verifyAdminSignatures(signed *wire.SignedAdminCommand) (sign
 // applyAdminCommand changes nothing if it returns an error. The error's text enters the log, so it
 // wraps no other error: the JSON library words its errors differently in each process.
 func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
+	if (command.Admins != nil) != (command.Action == record.ActionSetAdmins) {
+		return errors.New("admins is required for set_admins, and not allowed for any other action")
+	}
 	switch command.Action {
+	case record.ActionSetAdmins:
+		return e.setAdmins(command)
 	case record.ActionReplaceReplica, record.ActionReinstateReplica:
 		if command.Replica < 0 || command.Replica >= e.membership.GetSize() {
 			return fmt.Errorf("replica %d does not exist; the committee has %d", command.Replica, e.membership.GetSize())
@@ -108,6 +113,33 @@ func (e *execution) applyAdminCommand(command *record.AdminCommand) error {
 	return errors.New("action is unknown")
 }
 
+func (l *Ledger) getAdmins() cluster.Admins {
+	if len(l.state.AdminKeys) == 0 {
+		return l.config.GetAdmins()
+	}
+	admins := cluster.Admins{Threshold: int(l.state.AdminThreshold)}
+	for _, key := range l.state.AdminKeys {
+		admins.Keys = append(admins.Keys, key)
+	}
+	return admins
+}
+
+// setAdmins ends the epoch, because nodes and clients keep epoch records outside the log. A node that
+// has lost its data therefore still refuses the retired keys.
+func (e *execution) setAdmins(command *record.AdminCommand) (err error) {
+	if command.Replica != 0 || command.Address != "" {
+		return errors.New("replica and address are not allowed for set_admins")
+	}
+	if e.nextMembership, err = e.membership.WithAdmins(*command.Admins); err != nil {
+		return errors.New("admins must have distinct Ed25519 keys, and a threshold that they can reach")
+	}
+	e.state.AdminKeys, e.state.AdminThreshold = nil, uint32(command.Admins.Threshold)
+	for _, key := range command.Admins.Keys {
+		e.state.AdminKeys = append(e.state.AdminKeys, key)
+	}
+	return nil
+}
+
 func (e *execution) reinstateReplica(index int) error {
 	replica := e.state.Replicas[index]
 	if !replica.Excluded {
@@ -124,7 +156,7 @@ func (e *execution) reinstateReplica(index int) error {
 
 // startEpoch runs after the last block of the commit, because all of them are of the old epoch.
 func (e *execution) startEpoch() {
-	e.membership = e.nextMembership
+	e.membership, e.effects.EpochEnded = e.nextMembership, true
 	e.state.Epoch = e.membership.Epoch
 	e.state.HighestRound -= e.state.HighestRound % checkpoint.RoundsPerGeneration
 	for _, replica := range e.state.Replicas {
@@ -133,8 +165,10 @@ func (e *execution) startEpoch() {
 	// The new replica keeps the watermark, which never decreases, and the time of the last block, so
 	// that nobody waits for a replica that has not started yet.
 	replica, replaced := e.state.Replicas[e.replacedReplica], e.membership.Replicas[e.replacedReplica]
+	if replica.VerifierKey == replaced.VerifierKey {
+		return // Only the admin keys have changed.
+	}
 	replica.VerifierKey, replica.Excluded, replica.Report = replaced.VerifierKey, false, nil
 	e.observeVote(e.replacedReplica)
 	e.calibration.ResetReplica(e.replacedReplica)
-	e.effects.EpochEnded = true
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -142,4 +143,20 @@ func TestReplacementEndsTheEpoch(t *testing.T) {
 	require.Equal(t, claim.SemanticCommit, f.verifyAudit(3, epochCertificate).Result.Decision.Outcome)
 	f.decideClaim("B", 1, approval)
 	require.Contains(t, f.getLastEntry().Decision.Supporters, 12)
+}
+
+func TestNewAdminsReplaceTheOldOnesAndNoReplica(t *testing.T) {
+	f, newKey := newFixture(t, Options{}), simkeys.DeriveKey("new")
+	f.executeAccusation(f.newBlockEquivocation(0, 1, 0))
+	admins := cluster.Admins{Keys: []ed25519.PublicKey{signing.GetPublicKey(newKey)}, Threshold: 2}
+	command := record.AdminCommand{Sequence: 1, Action: record.ActionSetAdmins, Admins: &admins}
+	require.False(t, f.executeRound([]int{1}, f.encodeCommand(adminKey, command)).EpochEnded)
+	command.Sequence, admins.Threshold = 2, 1
+	require.True(t, f.executeRound([]int{1}, f.encodeCommand(adminKey, command)).EpochEnded)
+
+	f.restartLedger()
+	f.executeRound([]int{1}, f.encodeCommand(adminKey, record.AdminCommand{Sequence: 3, Action: record.ActionReinstateReplica}))
+	require.Equal(t, admins, f.GetStatus().Admins)
+	require.EqualValues(t, 2, f.GetStatus().AdminSequence)
+	require.True(t, f.IsExcluded(0))
 }

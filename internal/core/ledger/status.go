@@ -62,6 +62,7 @@ func (l *Ledger) GetStatus() record.Status {
 	for _, client := range l.state.Clients {
 		status.ClientKeys = append(status.ClientKeys, cluster.ClientKey{Name: client.Name, PublicKey: client.PublicKey})
 	}
+	status.Admins = l.getAdmins()
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status
 }

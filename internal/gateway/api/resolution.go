@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
@@ -35,7 +35,7 @@ var resolutionMemberTypes = map[string]string{
 // ParseResolution decodes the body of a resolution of claimID into the arguments of client.Client.Resolve.
 func ParseResolution(claimID string, content []byte) (request record.ResolutionRequest, subject *claim.Claim, err error) {
 	var body resolutionBody
-	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &body, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &body, json.RejectUnknownMembers(true)); err != nil {
 		return request, nil, convertDecodeError(err)
 	}
 	request = record.ResolutionRequest{

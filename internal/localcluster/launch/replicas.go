@@ -3,7 +3,6 @@
 package launch
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
@@ -46,7 +46,7 @@ func LoadModels(path string) ([]deployment.ReplicaOptions, error) {
 		return nil, err
 	}
 	var file modelsFile
-	if err := json.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &file, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &file, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	var replicas []deployment.ReplicaOptions

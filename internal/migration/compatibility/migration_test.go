@@ -2,16 +2,15 @@ package compatibility
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -125,11 +124,18 @@ func TestMigratingNodeDoesNotReportTheClientKeyAsRevoked(t *testing.T) {
 	t.Parallel()
 	c := loadStoredCluster(t, loadedFixture)
 	c.StartNode(0)
-	connection, err := transport.Dial(c.Nodes[0].ListenAddress, c.Gateway.Key, signing.GetPublicKey(c.Nodes[0].Key))
-	require.NoError(t, err)
-	defer connection.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	_, err = rpc.NewClientServiceClient(connection).GetStatus(ctx, &wire.StatusRequest{}, grpc.WaitForReady(true))
-	require.Equal(t, codes.Unimplemented, status.Code(err), err)
+	// The alert can be lost in the reset that follows it, so one handshake would not show it reliably.
+	handshakeCount := 0
+	require.Eventually(t, func() bool {
+		connection, err := transport.Dial(c.Nodes[0].ListenAddress, c.Gateway.Key, signing.GetPublicKey(c.Nodes[0].Key))
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = rpc.NewClientServiceClient(connection).GetStatus(t.Context(), &wire.StatusRequest{})
+		require.Equal(t, codes.Unavailable, status.Code(err), err)
+		require.NotContains(t, err.Error(), "bad certificate")
+		if !strings.Contains(err.Error(), "connection refused") {
+			handshakeCount++
+		}
+		return handshakeCount == 20
+	}, time.Minute, 10*time.Millisecond)
 }

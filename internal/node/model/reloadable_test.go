@@ -220,7 +220,7 @@ func TestReloadAppliesOnlyValidSettings(t *testing.T) {
 	f.writeFile("prompt", "{{.Narrative}}")
 	f.writeSettings(`"api_key_file":"key","prompt_file":"prompt","prompt_version":"v2"`)
 	requireReply("Bearer rotated false", "v1")
-	f.writeFile("prompt", byteOrderMark+"Custom prompt with {{len .Codes}} codes")
+	f.writeFile("prompt", "\ufeff"+"Custom prompt with {{len .Codes}} codes")
 	requireReply("Bearer rotated true", "v2")
 	f.writeFile("model.json", "{")
 	requireReply("Bearer rotated true", "v2")

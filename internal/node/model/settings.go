@@ -1,7 +1,6 @@
 package model
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,13 +17,13 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // SettingsVersion is the value of Settings.Version.
 const SettingsVersion = 1
 
 const (
-	byteOrderMark = "\ufeff"
 	// maxModelNameBytes bounds the name that every vote carries.
 	maxModelNameBytes = 256
 )
@@ -93,7 +92,7 @@ type configuration struct {
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
 	settings := Settings{ResponseFormat: formatStrictSchema, CallSettings: NewCallSettings(defaultMaxConcurrency)}
-	if err := json.Unmarshal(bytes.TrimPrefix(data, []byte(byteOrderMark)), &settings, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &settings, json.RejectUnknownMembers(true)); err != nil {
 		return settings, err
 	}
 	return settings, settings.validateFields()
@@ -113,7 +112,7 @@ func loadConfiguration(path string) (*configuration, error) {
 		if err != nil {
 			return nil, fmt.Errorf("prompt_file: %w", err)
 		}
-		config.promptTemplate = strings.TrimPrefix(string(text), byteOrderMark)
+		config.promptTemplate = string(textdecoding.DecodeBytes(text))
 	}
 	config.apiKey, err = config.readAPIKey(path)
 	return config, err
@@ -208,7 +207,7 @@ func (s *Settings) readAPIKey(settingsPath string) (string, error) {
 	default:
 		return "", nil
 	}
-	if key = strings.TrimSpace(strings.TrimPrefix(key, byteOrderMark)); !apiKeyPattern.MatchString(key) {
+	if key = strings.TrimSpace(string(textdecoding.DecodeBytes([]byte(key)))); !apiKeyPattern.MatchString(key) {
 		return "", fmt.Errorf("%s must hold one non-empty key of printable ASCII characters", source)
 	}
 	return key, nil

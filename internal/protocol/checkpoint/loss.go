@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -20,13 +22,22 @@ const (
 	RoundsPerGeneration = 1 << 40
 	// MaxGeneration keeps every round below 2^53.
 	MaxGeneration = 1<<13 - 2
-	// maxLossAcceptanceBytes has space for all admin signatures and a thousand epochs.
-	maxLossAcceptanceBytes = 64 << 10
+	// maxLossAcceptanceBytes has space for all signatures and the certificates of about two hundred epochs.
+	maxLossAcceptanceBytes = 512 << 10
+)
+
+// The roles in which a key signs a loss acceptance.
+const (
+	adminRole   = "admin"
+	replicaRole = "replica"
 )
 
 // LossAcceptance is the admin's statement that a committee continues from one commit, although a
 // quorum has certified records that the log of this commit lacks. It starts a new generation of
 // the log. Nodes and clients that hold it ignore the checkpoints of all earlier generations.
+//
+// It takes effect only with the endorsements of f+1 replicas. An honest one endorses it only before
+// Expiry and while it has halted at that commit, so unused admin signatures cannot void a later log.
 type LossAcceptance struct {
 	Origin     string `json:"origin"`
 	Generation uint32 `json:"generation"`
@@ -37,7 +48,12 @@ type LossAcceptance struct {
 	// EpochDigests holds the SHA-256 digest of each epoch record in that log, from epoch 1. Any
 	// other key change of an earlier generation is void.
 	EpochDigests [][]byte                 `json:"epoch_digests"`
+	Expiry       time.Time                `json:"expiry"`
 	Signatures   []cluster.AdminSignature `json:"signatures"`
+	// EpochCertificates, from epoch 1, prove the keys of the admins and of the endorsing replicas. They
+	// may include epochs that the acceptance voids. Endorsements is indexed by replica.
+	EpochCertificates []jsontext.Value `json:"epoch_certificates,omitempty"`
+	Endorsements      [][]byte         `json:"endorsements,omitempty"`
 }
 
 // ParseLossAcceptance decodes the result of Encode. It checks no signature.
@@ -68,23 +84,42 @@ func (a *LossAcceptance) Encode() []byte {
 func (a *LossAcceptance) AddSignature(key ed25519.PrivateKey) {
 	publicKey := signing.GetPublicKey(key)
 	if !slices.ContainsFunc(a.Signatures, func(signature cluster.AdminSignature) bool { return publicKey.Equal(signature.PublicKey) }) {
-		a.Signatures = append(a.Signatures, cluster.AdminSignature{PublicKey: publicKey, Signature: signing.SignMessage(key, a.buildMessage())})
+		a.Signatures = append(a.Signatures, cluster.AdminSignature{PublicKey: publicKey, Signature: signing.SignMessage(key, a.buildMessage(adminRole))})
 	}
 }
 
-// Verify returns nil if the required number of admin keys have signed the acceptance for origin.
-func (a *LossAcceptance) Verify(config *cluster.Config, origin string) error {
-	if a.Origin != origin {
-		return errors.New("the loss acceptance is not for committee " + origin)
+// VerifyAdminSignatures returns nil if the required number of the admins of membership have signed.
+func (a *LossAcceptance) VerifyAdminSignatures(membership *cluster.Membership) error {
+	if a.Origin != membership.Origin {
+		return errors.New("the loss acceptance is not for committee " + membership.Origin)
 	}
-	if err := config.VerifyAdminSignatures(a.buildMessage(), a.Signatures); err != nil {
+	if err := membership.Admins.VerifySignatures(a.buildMessage(adminRole), a.Signatures); err != nil {
 		return fmt.Errorf("loss acceptance of generation %d: %w", a.Generation, err)
 	}
 	return nil
 }
 
-func (a *LossAcceptance) buildMessage() []byte {
-	text := fmt.Appendf(nil, "generation %d\ncommit %d\nlog %d %x\n", a.Generation, a.CommitIndex, a.Size, a.Root)
+// SignEndorsement returns the endorsement of the replica that has key.
+func (a *LossAcceptance) SignEndorsement(key ed25519.PrivateKey) []byte {
+	return signing.SignMessage(key, a.buildMessage(replicaRole))
+}
+
+// VerifyEndorsements returns nil if more than f replicas of membership have endorsed the acceptance.
+func (a *LossAcceptance) VerifyEndorsements(membership *cluster.Membership) error {
+	message, validCount := a.buildMessage(replicaRole), 0
+	for replica := range min(len(a.Endorsements), membership.GetSize()) {
+		if signing.VerifyMessage(membership.Keys[replica], message, a.Endorsements[replica]) {
+			validCount++
+		}
+	}
+	if validCount <= membership.GetFaultLimit() {
+		return fmt.Errorf("%d halted nodes have endorsed the loss acceptance of generation %d; %d are required", validCount, a.Generation, membership.GetFaultLimit()+1)
+	}
+	return nil
+}
+
+func (a *LossAcceptance) buildMessage(role string) []byte {
+	text := fmt.Appendf(nil, "%s\ngeneration %d\ncommit %d\nlog %d %x\nexpiry %d\n", role, a.Generation, a.CommitIndex, a.Size, a.Root, a.Expiry.Unix())
 	for _, digest := range a.EpochDigests {
 		text = fmt.Appendf(text, "epoch %x\n", digest)
 	}

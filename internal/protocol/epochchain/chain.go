@@ -30,7 +30,6 @@ type Chain struct {
 	Acceptance        *checkpoint.LossAcceptance
 	EncodedAcceptance []byte
 
-	config *cluster.Config
 	// memberships is indexed by epoch.
 	memberships []*cluster.Membership
 }
@@ -41,7 +40,7 @@ func New(config *cluster.Config, committee int) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{config: config, memberships: []*cluster.Membership{genesis}}, nil
+	return &Chain{memberships: []*cluster.Membership{genesis}}, nil
 }
 
 // GetMembership returns the membership of the newest epoch.
@@ -154,14 +153,29 @@ func (c *Chain) AcceptLoss(encoded []byte, minEpoch uint32) (*Chain, error) {
 	if err != nil || acceptance.Generation <= c.GetGeneration() {
 		return c, err
 	}
-	if err := acceptance.Verify(c.config, c.GetMembership().Origin); err != nil {
+	if err := c.verifyAcceptance(acceptance); err != nil {
 		return c, err
 	}
-	next := &Chain{config: c.config, Acceptance: acceptance, EncodedAcceptance: acceptance.Encode()}
+	next := &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode()}
 	epoch := min(int(minEpoch), len(c.Certificates))
 	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
 		epoch++
 	}
 	next.memberships, next.Certificates, next.EncodedCertificates = c.memberships[:epoch+1], c.Certificates[:epoch], c.EncodedCertificates[:epoch]
 	return next, nil
+}
+
+// verifyAcceptance uses only the epochs that acceptance proves, so that every node and client gets the
+// same result, whichever epochs it knows. The endorsing replicas have checked that the admins are current.
+func (c *Chain) verifyAcceptance(acceptance *checkpoint.LossAcceptance) (err error) {
+	proven := &Chain{memberships: c.memberships[:1]}
+	for index, encoded := range acceptance.EpochCertificates {
+		if proven, err = proven.appendEpoch(encoded); err != nil {
+			return fmt.Errorf("epoch_certificates[%d] of the loss acceptance: %w", index, err)
+		}
+	}
+	if err := acceptance.VerifyAdminSignatures(proven.GetMembership()); err != nil {
+		return err
+	}
+	return acceptance.VerifyEndorsements(proven.GetMembership())
 }

@@ -3,6 +3,7 @@ package epochchain
 import (
 	"crypto/ed25519"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
@@ -45,9 +46,14 @@ func certifyReplacement(t *testing.T, keyName string, generation uint32) (note [
 	return note, [][]byte{certificate}
 }
 
+func signAcceptance(acceptance *checkpoint.LossAcceptance) {
+	acceptance.AddSignature(adminKey)
+	acceptance.Endorsements = [][]byte{acceptance.SignEndorsement(committee.Keys[0]), nil, acceptance.SignEndorsement(committee.Keys[2])}
+}
+
 func acceptLoss(t *testing.T, chain *Chain, generation uint32, epochDigests [][]byte) *Chain {
 	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: generation, EpochDigests: epochDigests}
-	acceptance.AddSignature(adminKey)
+	signAcceptance(&acceptance)
 	next, err := chain.AcceptLoss(acceptance.Encode(), 0)
 	require.NoError(t, err)
 	return next
@@ -69,9 +75,12 @@ func TestAdminSignatureCoversEveryField(t *testing.T) {
 		func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
 		func(a *checkpoint.LossAcceptance) { a.EpochDigests = [][]byte{nil} },
 		func(a *checkpoint.LossAcceptance) { a.Signatures = nil },
+		func(a *checkpoint.LossAcceptance) { a.Expiry = a.Expiry.Add(time.Second) },
+		func(a *checkpoint.LossAcceptance) { a.Endorsements[2] = a.Endorsements[0] },
+		func(a *checkpoint.LossAcceptance) { a.EpochCertificates = append(a.EpochCertificates, []byte("{}")) },
 	} {
 		acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1}
-		acceptance.AddSignature(adminKey)
+		signAcceptance(&acceptance)
 		edit(&acceptance)
 		next, err := chain.AcceptLoss(acceptance.Encode(), 0)
 		require.Error(t, err, index)

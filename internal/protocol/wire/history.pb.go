@@ -34,9 +34,11 @@ type HistoryReport struct {
 	// The sender's newest certified epoch.
 	Epoch uint32 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The sender is a replica that is still in its cold-start wait.
-	IsStarting    bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// A JSON loss acceptance with the admins' signatures, which a client asks the node to endorse.
+	ProposedLossAcceptance []byte `protobuf:"bytes,6,opt,name=proposed_loss_acceptance,json=proposedLossAcceptance,proto3" json:"proposed_loss_acceptance,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -104,6 +106,13 @@ func (x *HistoryReport) GetIsStarting() bool {
 	return false
 }
 
+func (x *HistoryReport) GetProposedLossAcceptance() []byte {
+	if x != nil {
+		return x.ProposedLossAcceptance
+	}
+	return nil
+}
+
 // HistoryState is a node's answer to a client's HistoryReport.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -118,7 +127,11 @@ type HistoryState struct {
 	// The SHA-256 digest of each epoch record in that log, from epoch 1.
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
 	// Why the node's log keeps it from signing, and the operator action; empty if it does not.
-	Problem       string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	// JSON certificates of the epoch records, from epoch 1, if the report had fewer.
+	EpochCertificates [][]byte `protobuf:"bytes,8,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
+	// The node's signature of proposed_loss_acceptance, if it has halted at exactly that log.
+	Endorsement   []byte `protobuf:"bytes,9,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -202,19 +215,34 @@ func (x *HistoryState) GetProblem() string {
 	return ""
 }
 
+func (x *HistoryState) GetEpochCertificates() [][]byte {
+	if x != nil {
+		return x.EpochCertificates
+	}
+	return nil
+}
+
+func (x *HistoryState) GetEndorsement() []byte {
+	if x != nil {
+		return x.Endorsement
+	}
+	return nil
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\"\xc0\x01\n" +
+	"quorate.v1\"\xfa\x01\n" +
 	"\rHistoryReport\x12 \n" +
 	"\vcheckpoints\x18\x01 \x03(\fR\vcheckpoints\x12'\n" +
 	"\x0floss_acceptance\x18\x02 \x01(\fR\x0elossAcceptance\x12-\n" +
 	"\x12epoch_certificates\x18\x03 \x03(\fR\x11epochCertificates\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
-	"isStarting\"\x82\x02\n" +
+	"isStarting\x128\n" +
+	"\x18proposed_loss_acceptance\x18\x06 \x01(\fR\x16proposedLossAcceptance\"\xd3\x02\n" +
 	"\fHistoryState\x12'\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fR\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -222,7 +250,9 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12\x19\n" +
 	"\blog_root\x18\x04 \x01(\fR\alogRoot\x12#\n" +
 	"\repoch_digests\x18\x05 \x03(\fR\fepochDigests\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblemB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12-\n" +
+	"\x12epoch_certificates\x18\b \x03(\fR\x11epochCertificates\x12 \n" +
+	"\vendorsement\x18\t \x01(\fR\vendorsementB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once

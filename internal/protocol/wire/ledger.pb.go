@@ -161,6 +161,9 @@ type LedgerState struct {
 	RetentionCommitIndex uint64 `protobuf:"varint,21,opt,name=retention_commit_index,json=retentionCommitIndex,proto3" json:"retention_commit_index,omitempty"`
 	// The sum of claim_bytes over the open tallies.
 	OpenClaimBytes uint64 `protobuf:"varint,22,opt,name=open_claim_bytes,json=openClaimBytes,proto3" json:"open_claim_bytes,omitempty"`
+	// The admins of the newest applied set_admins command; empty while those of cluster.json apply.
+	AdminKeys      [][]byte `protobuf:"bytes,23,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
+	AdminThreshold uint32   `protobuf:"varint,24,opt,name=admin_threshold,json=adminThreshold,proto3" json:"admin_threshold,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -345,6 +348,20 @@ func (x *LedgerState) GetRetentionCommitIndex() uint64 {
 func (x *LedgerState) GetOpenClaimBytes() uint64 {
 	if x != nil {
 		return x.OpenClaimBytes
+	}
+	return 0
+}
+
+func (x *LedgerState) GetAdminKeys() [][]byte {
+	if x != nil {
+		return x.AdminKeys
+	}
+	return nil
+}
+
+func (x *LedgerState) GetAdminThreshold() uint32 {
+	if x != nil {
+		return x.AdminThreshold
 	}
 	return 0
 }
@@ -784,7 +801,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\x8b\a\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xd3\a\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -809,7 +826,10 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x0farchive_time_ms\x18\x13 \x01(\x03R\rarchiveTimeMs\x120\n" +
 	"\x14retention_horizon_ms\x18\x14 \x01(\x03R\x12retentionHorizonMs\x124\n" +
 	"\x16retention_commit_index\x18\x15 \x01(\x04R\x14retentionCommitIndex\x12(\n" +
-	"\x10open_claim_bytes\x18\x16 \x01(\x04R\x0eopenClaimBytes\"E\n" +
+	"\x10open_claim_bytes\x18\x16 \x01(\x04R\x0eopenClaimBytes\x12\x1d\n" +
+	"\n" +
+	"admin_keys\x18\x17 \x03(\fR\tadminKeys\x12'\n" +
+	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +

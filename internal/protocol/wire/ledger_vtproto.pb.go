@@ -192,6 +192,18 @@ func (this *LedgerState) EqualVT(that *LedgerState) bool {
 	if this.OpenClaimBytes != that.OpenClaimBytes {
 		return false
 	}
+	if len(this.AdminKeys) != len(that.AdminKeys) {
+		return false
+	}
+	for i, vx := range this.AdminKeys {
+		vy := that.AdminKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	if this.AdminThreshold != that.AdminThreshold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -527,6 +539,24 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AdminThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdminThreshold))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.AdminKeys) > 0 {
+		for iNdEx := len(m.AdminKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AdminKeys[iNdEx])
+			copy(dAtA[i:], m.AdminKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdminKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
 	}
 	if m.OpenClaimBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenClaimBytes))
@@ -1186,6 +1216,15 @@ func (m *LedgerState) SizeVT() (n int) {
 	}
 	if m.OpenClaimBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OpenClaimBytes))
+	}
+	if len(m.AdminKeys) > 0 {
+		for _, b := range m.AdminKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.AdminThreshold != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AdminThreshold))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2240,6 +2279,57 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenClaimBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminKeys = append(m.AdminKeys, make([]byte, postIndex-iNdEx))
+			copy(m.AdminKeys[len(m.AdminKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminThreshold", wireType)
+			}
+			m.AdminThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdminThreshold |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4148,6 +4238,56 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenClaimBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdminKeys = append(m.AdminKeys, dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdminThreshold", wireType)
+			}
+			m.AdminThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AdminThreshold |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -212,6 +212,9 @@ func (r *restore) acceptLoss() {
 		Origin: r.config.GetOrigin(0), Generation: r.generation, CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot),
 	}
 	acceptance.AddSignature(r.adminKey)
+	for _, m := range r.machines {
+		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
+	}
 	// One replica is enough, because it passes the acceptance on.
 	requireValue(r.machines[0].process.ExchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()}))
 	r.runFor(10 * time.Second)

@@ -1,7 +1,6 @@
 package scenario
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -12,6 +11,8 @@ import (
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/ast"
 	"github.com/goccy/go-yaml/parser"
+
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // KeyError reports an invalid key or value of a scenario file.
@@ -64,7 +65,7 @@ func (d document) newError(key, format string, arguments ...any) *KeyError {
 
 // decodeDocument decodes data over the defaults in target.
 func decodeDocument(data []byte, target *Scenario) (nodes document, err error) {
-	file, err := parser.ParseBytes(bytes.TrimPrefix(data, []byte("\ufeff")), 0)
+	file, err := parser.ParseBytes(textdecoding.DecodeBytes(data), 0)
 	switch {
 	case err != nil:
 		return nil, nodes.locateError(err)
