@@ -16,19 +16,33 @@ import (
 // modelServer is a mock chat-completions endpoint. A simulated cluster owes nothing, so checking
 // payments needs a cluster that is configured with model endpoints. The requested model is the family.
 type modelServer struct {
-	rationaleBytes int
+	rationaleBytes uint
+	// Each rationale is a range of corpus, because generating one costs as much CPU as a node spends on it.
+	corpus []byte
 	// callCounts holds an *atomic.Uint64 for each claim, family and temperature.
 	callCounts sync.Map
+}
+
+// corpusBytes is so large that the rationales which a node compresses together rarely overlap.
+const corpusBytes = 16 << 20
+
+func generateWords(byteCount uint) []byte {
+	var text []byte
+	for words := rand.NewZipf(rand.New(rand.NewPCG(1, 0)), 1.2, 4, 5000); uint(len(text)) < byteCount; {
+		text = append(strconv.AppendUint(text, words.Uint64()*2654435761%60466176, 36), ' ')
+	}
+	return text
 }
 
 func runModel(arguments []string) error {
 	flags := flag.NewFlagSet("model", flag.ExitOnError)
 	address := flags.String("listen", "127.0.0.1:8490", "listen `address`")
-	rationaleBytes := flags.Int("rationale-bytes", 20000, "size of a rationale")
+	rationaleBytes := flags.Uint("rationale-bytes", 20000, "size of a rationale")
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
-	server := &http.Server{Addr: *address, Handler: &modelServer{rationaleBytes: *rationaleBytes}, ReadHeaderTimeout: time.Minute}
+	handler := &modelServer{rationaleBytes: *rationaleBytes, corpus: generateWords(corpusBytes + *rationaleBytes)}
+	server := &http.Server{Addr: *address, Handler: handler, ReadHeaderTimeout: time.Minute}
 	return server.ListenAndServe()
 }
 
@@ -76,12 +90,8 @@ func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Requ
 		return
 	case <-time.After(time.Duration(min(8, max(0.5, 2*math.Exp(0.6*random.NormFloat64()))) * float64(time.Second))):
 	}
-	var rationale []byte
-	for words := rand.NewZipf(random, 1.2, 4, 5000); len(rationale) < m.rationaleBytes; {
-		rationale = append(strconv.AppendUint(rationale, words.Uint64()*2654435761%60466176, 36), ' ')
-	}
-	reply := fmt.Sprintf(`{"rationale":"%s","verdict":%q,"payout":%d.%02d,"reason_codes":[%q]}`,
-		rationale, drawn.Verdict, drawn.PayoutCents/100, drawn.PayoutCents%100, drawn.ReasonCodes[0])
 	response.Header().Set("Content-Type", "application/json")
-	fmt.Fprintf(response, `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":%q}}]}`, reply)
+	fmt.Fprintf(response, `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":`+
+		`"{\"rationale\":\"%s\",\"verdict\":\"%s\",\"payout\":%d.%02d,\"reason_codes\":[\"%s\"]}"}}]}`,
+		m.corpus[random.IntN(corpusBytes):][:m.rationaleBytes], drawn.Verdict, drawn.PayoutCents/100, drawn.PayoutCents%100, drawn.ReasonCodes[0])
 }
