@@ -156,7 +156,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 	}
 	setLoad := func() {
 		rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 1 << 13, 1 << 15, 1 << 17, block.MaxPayloadBytes})
-		rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 128})
+		rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 0, 2, 128})
 	}
 	editSetters := []func(){
 		setSalt,
@@ -174,7 +174,7 @@ func (m *mutator) listRuleSetters(rule *attackRule) []func() {
 		func() {
 			rule.PaddingBytes = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 1, 1 << 13, 1 << 15, 300 << 10, block.MaxPayloadBytes - 1<<15})
 		},
-		func() { rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 0, 128}) },
+		func() { rule.ForgedBatchCount = drawElement(m.random, []int{0, 0, 0, 0, 0, 0, 0, 2, 60, 128}) },
 	}
 	return append(map[attackAction][]func(){
 		actionDrop:    {setKinds},

@@ -60,7 +60,7 @@ type process struct {
 	isBusy bool
 	// hasInput is set by an input that arrives meanwhile.
 	hasInput bool
-	// inputCost is the CPU time of the inputs since the last Advance.
+	// inputCost is the CPU time of the inputs and commits since the end of the last Advance.
 	inputCost time.Duration
 	// timerTime is the time of the earliest scheduled Advance, or 0.
 	timerTime time.Duration
@@ -117,7 +117,13 @@ func (s *simulation) startMachine(m *machine) {
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
-		ColdStartWait: s.parameters.coldStartWait, ObserveCommit: s.signed.recordCommit,
+		ColdStartWait: s.parameters.coldStartWait,
+		ObserveCommit: func(commit consensus.Commit) {
+			s.signed.recordCommit(commit)
+			for _, delivered := range commit.Blocks {
+				p.inputCost += time.Duration(len(delivered.Items)) * executedItemCost
+			}
+		},
 		// Replicas with an even index keep the default, which no simulated run reaches.
 		TransferLagRecords: uint64(m.index % 2),
 	}, m.store, s.getClock(p))
@@ -205,7 +211,8 @@ func (s *simulation) advanceProcess(p *process) {
 	p.SetHostState(s.buildHostState(p))
 	var output replica.Output
 	var err error
-	cost := p.inputCost + s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
+	cost := s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
+	cost += p.inputCost
 	for _, message := range output.Messages {
 		cost += messageCost + time.Duration(message.Content.SizeVT())*byteCost
 	}

@@ -157,7 +157,7 @@ func (s *simulation) receiveMessage(receiver *process, sender *machine, content 
 	}
 	receiver.inputCost += messageCost + sizeCost + s.measureSignatures(func() { receiver.Receive(s.getClock(receiver), sender.index, inbound) })
 	if inbound.Block != nil {
-		receiver.inputCost += time.Duration(len(inbound.Block.Items)) * itemCost
+		receiver.inputCost += time.Duration(len(inbound.Block.Items)) * receivedItemCost
 	}
 	s.notifyInput(receiver)
 }

@@ -10,10 +10,11 @@ import (
 // that cost delays only that peer's later messages. Everything else shares the event loop, and
 // delays the next output. Signatures are counted; the other costs are estimated from sizes.
 const (
-	// The event loop pays messageCost for each message that it receives or builds, and itemCost for
-	// each item of a received block.
-	messageCost = 5 * time.Microsecond
-	itemCost    = time.Microsecond
+	// The event loop pays messageCost for each message that it receives or builds, receivedItemCost for
+	// each item of a received block, and executedItemCost for each item of a delivered one.
+	messageCost      = 5 * time.Microsecond
+	receivedItemCost = 25 * time.Nanosecond
+	executedItemCost = 4 * time.Microsecond
 	// byteCost is charged to the peer's goroutine for hashing, and to the event loop for storing or reading.
 	byteCost = time.Nanosecond
 	// framingBytes approximates the TCP, TLS and gRPC headers of a message.
