@@ -10,11 +10,15 @@ import (
 	"github.com/klauspost/reedsolomon"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
+	"google.golang.org/grpc/mem"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// shardBuffers recycles the data of the shards that their holders have acknowledged.
+var shardBuffers = mem.NewTieredBufferPool(1<<10, 2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 96<<10, 128<<10, 192<<10, 256<<10, 512<<10)
 
 // coder converts between segments and shards. A shard set is a slice indexed by holder, with nil
 // for a missing shard, whose shards have the same root and code.
@@ -64,8 +68,10 @@ func (c *coder) encodeSegment(id segmentID, isHighRate bool, segment []byte) []*
 	data := make([][]byte, c.shardCount)
 	shardBytes := code.computeShardBytes(len(segment))
 	for index := range data {
-		data[index] = make([]byte, shardBytes)
-		segment = segment[copy(data[index], segment):]
+		data[index] = *shardBuffers.Get(shardBytes)
+		copiedBytes := copy(data[index], segment)
+		clear(data[index][copiedBytes:])
+		segment = segment[copiedBytes:]
 	}
 	if err := code.Encode(data); err != nil {
 		panic(err) // The shards have the right count and equal sizes.

@@ -58,6 +58,7 @@ func (s *Service) drainOutbox(holder int, window *congestionWindow, store storeF
 		outbox.recordAcknowledgement()
 		for index := range batch {
 			s.recordAnswer(batch[index].segment, acknowledgement.GetStored()[index])
+			shardBuffers.Put(new(batch[index].shard.GetData()))
 		}
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// blockBytes is the alignment of the address, offset and length of a direct write.
+// blockBytes is the alignment of the address, offset and length of a direct read or write.
 const blockBytes = 4096
 
 // fileWriter appends to one file. It bypasses the page cache, because shards are rarely read, and
@@ -49,14 +49,19 @@ func (f shardFiles) createFile(lastNumber uint64) (*fileWriter, error) {
 
 func roundUpToBlock(byteCount int) int { return (byteCount + blockBytes - 1) &^ (blockBytes - 1) }
 
+// allocateBlocks returns at least byteCount bytes whose address, length and capacity are multiples of blockBytes.
+func allocateBlocks(byteCount int) []byte {
+	length := roundUpToBlock(byteCount)
+	memory := make([]byte, length+blockBytes)
+	offset := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
+	return memory[offset : offset+length : offset+length]
+}
+
 // extendBuffer appends byteCount bytes of undefined content to w.buffer, and returns them.
 func (w *fileWriter) extendBuffer(byteCount int) []byte {
 	start, end := len(w.buffer), len(w.buffer)+byteCount
 	if end > cap(w.buffer) {
-		capacity := roundUpToBlock(2 * end)
-		memory := make([]byte, capacity+blockBytes)
-		offset := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
-		w.buffer = append(memory[offset:offset:offset+capacity], w.buffer...)
+		w.buffer = append(allocateBlocks(2 * end)[:0], w.buffer...)
 	}
 	w.buffer = w.buffer[:end]
 	return w.buffer[start:]

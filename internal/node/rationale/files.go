@@ -103,47 +103,6 @@ func parseRecord(record, marker []byte) (*wire.Shard, error) {
 	return shard, nil
 }
 
-// fileReader reads records, and keeps the last file open. It refuses every record that a replay
-// would skip, so that repair replaces it. It is not safe for concurrent use.
-type fileReader struct {
-	files  shardFiles
-	file   vfs.File
-	number uint64
-	marker []byte
-}
-
-func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
-
-func (r *fileReader) readRecord(stored entry) (*wire.Shard, error) {
-	if r.file == nil || r.number != stored.file {
-		r.closeFile()
-		file, err := r.files.FileSystem.Open(r.files.getPath(stored.file))
-		if err != nil {
-			return nil, err
-		}
-		if r.marker, err = readMarker(file); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		r.file, r.number = file, stored.file
-	}
-	record := make([]byte, stored.length)
-	if count, err := r.file.ReadAt(record, int64(stored.offset)); count < len(record) {
-		return nil, err
-	}
-	shard, err := parseRecord(record, r.marker)
-	if err == nil && getSegmentID(shard) != stored.id {
-		return nil, errors.New("the record belongs to another segment")
-	}
-	return shard, err
-}
-
-func (r *fileReader) closeFile() {
-	if r.file != nil {
-		r.file.Close()
-		r.file = nil
-	}
-}
-
 // replayFile returns the entries of the intact records from start to the end of its file. It
 // syncs the file, whose last records may only be in the page cache.
 func (f shardFiles) replayFile(start position) (entries []entry, err error) {

@@ -82,6 +82,9 @@ func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
 	return prefix
 }
 
+// getEnd returns the offset after the record.
+func (e entry) getEnd() uint32 { return e.offset + e.length }
+
 func (e entry) encodeValue() []byte {
 	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes))
 	return append(binary.BigEndian.AppendUint32(value, e.length), e.rootPrefix[:]...)

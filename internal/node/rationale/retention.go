@@ -116,19 +116,22 @@ func sumLengths(records []entry) (byteCount int) {
 
 // copyRecords stores the shards of records again. It queues the unreadable ones for repair.
 func (s *shardStore) copyRecords(records []entry) error {
-	reader := s.files.newReader()
-	defer reader.closeFile()
 	for len(records) > 0 {
+		count := 0
+		for byteCount := 0; count < len(records) && byteCount < batchBytes; count++ {
+			byteCount += int(records[count].length)
+		}
+		intact, err := s.readEntries(records[:count])
+		if err != nil {
+			return err
+		}
 		var shards []*wire.Shard
-		for byteCount := 0; len(records) > 0 && byteCount < batchBytes; records = records[1:] {
-			shard, err := s.readEntry(reader, records[0])
-			if err != nil {
-				return err
-			}
-			if shard != nil {
-				shards, byteCount = append(shards, shard), byteCount+int(records[0].length)
+		for _, record := range records[:count] {
+			if shard := intact[record.id]; shard != nil {
+				shards = append(shards, shard)
 			}
 		}
+		records = records[count:]
 		if _, err := s.appendShards(shards); err != nil {
 			return err
 		}

@@ -37,13 +37,8 @@ func (s *Service) scrubPage() (byteCount int, isFinished bool, err error) {
 	if len(entries) == 0 {
 		return 0, true, index.setScrubCursor(nil)
 	}
-	reader := s.store.files.newReader()
-	defer reader.closeFile()
-	for _, entry := range entries {
-		if _, err := s.store.readEntry(reader, entry); err != nil {
-			return 0, false, err
-		}
-		byteCount += int(entry.length)
+	if _, err := s.store.readEntries(entries); err != nil {
+		return 0, false, err
 	}
-	return byteCount, false, index.setScrubCursor(&entries[len(entries)-1].id)
+	return sumLengths(entries), false, index.setScrubCursor(&entries[len(entries)-1].id)
 }

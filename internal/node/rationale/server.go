@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -29,6 +30,19 @@ func (s shardServer) findCaller(ctx context.Context) (*transport.Link, error) {
 	return link, err
 }
 
+// reusableBatch decodes each batch of a stream into the memory of the previous one, which spares the
+// garbage collector every received byte. The shards are valid until the next call of UnmarshalVT.
+type reusableBatch struct {
+	wire.ShardBatch
+	encoded []byte
+}
+
+func (b *reusableBatch) UnmarshalVT(encoded []byte) error {
+	b.Reset()
+	b.encoded = append(b.encoded[:0], encoded...)
+	return b.UnmarshalVTUnsafe(b.encoded)
+}
+
 func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) error {
 	link, err := s.findCaller(stream.Context())
 	if err != nil {
@@ -43,9 +57,9 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 	author := s.service.peers[link.Peer]
 	receive := func() error {
 		defer author.backlogStart.Store(0)
-		for {
-			batch, err := stream.Recv()
-			if err != nil {
+		var received reusableBatch
+		for batch := &received.ShardBatch; ; {
+			if err := stream.RecvMsg(&received); err != nil {
 				return err
 			}
 			if s.service.isExcluded(link.Peer) {
@@ -153,23 +167,20 @@ func (s *Service) readLocalShards(segments []*wire.ShardSummary) (*wire.ShardBat
 	if err != nil {
 		return nil, err
 	}
-	reader := s.store.files.newReader()
-	defer reader.closeFile()
-	batch, byteCount, cutoff := &wire.ShardBatch{}, 0, s.getRetentionCutoff()
-	for _, stored := range entries {
-		var shard *wire.Shard
-		if stored != nil && stored.id.number >= cutoff {
-			if shard, err = s.store.readEntry(reader, *stored); err != nil {
-				return nil, err
-			}
+	var selected []entry
+	answerCount, cutoff := 0, s.getRetentionCutoff()
+	for byteCount := 0; answerCount < len(entries) && byteCount < batchBytes; answerCount++ {
+		if stored := entries[answerCount]; stored != nil && stored.id.number >= cutoff {
+			selected, byteCount = append(selected, *stored), byteCount+int(stored.length)
 		}
-		if shard == nil {
-			shard = &wire.Shard{}
-		}
-		batch.Shards = append(batch.Shards, shard)
-		if byteCount += len(shard.GetData()); byteCount >= batchBytes {
-			break
-		}
+	}
+	shards, err := s.store.readEntries(selected)
+	if err != nil {
+		return nil, err
+	}
+	batch := &wire.ShardBatch{}
+	for _, segment := range segments[:answerCount] {
+		batch.Shards = append(batch.Shards, cmp.Or(shards[getSegmentID(segment)], &wire.Shard{}))
 	}
 	return batch, nil
 }

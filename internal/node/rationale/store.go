@@ -235,19 +235,6 @@ func (s *shardStore) finishFile() error {
 	return s.index.syncRows()
 }
 
-// readEntry returns nil for an unreadable record, and queues its shard for repair.
-func (s *shardStore) readEntry(reader *fileReader, stored entry) (*wire.Shard, error) {
-	shard, err := reader.readRecord(stored)
-	if err != nil {
-		s.warnings.Do(func() {
-			s.files.Logger.Warn("a shard is unreadable and will be rebuilt",
-				"path", s.files.getPath(stored.file), "offset", stored.offset, "error", err)
-		})
-		return nil, s.index.queueCorrupt(s.self, stored)
-	}
-	return shard, nil
-}
-
 func (s *shardStore) Close() error {
 	hasFailed := s.ctx.Err() != nil
 	s.cancel()

@@ -203,3 +203,31 @@ func (x *index) findEntry(id segmentID) (found entry, exists bool, err error) {
 	}
 	return parseEntry(id, value), true, nil
 }
+
+func TestReadEntriesIsolatesDamagedRecords(t *testing.T) {
+	disk := vfs.NewMem()
+	store := openTestStore(t, disk)
+	defer store.Close()
+	var shards []*wire.Shard
+	for number := range 40 {
+		shards = append(shards, &wire.Shard{Segment: uint64(number), Data: generateText(number, 1000)})
+	}
+	_, err := store.appendShards(shards)
+	require.NoError(t, err)
+	stored, err := store.index.listEntries(nil)
+	require.NoError(t, err)
+	faultfs.EditFile(t, disk, store.files.getPath(stored[0].file), func(content []byte) []byte {
+		content[stored[2].offset+100] ^= 1
+		return content[:stored[39].offset+100]
+	})
+	// The request is unsorted, repeats a segment, and has a gap that needs a second read.
+	intact, err := store.readEntries([]entry{stored[38], stored[3], stored[39], stored[0], stored[2], stored[3]})
+	require.NoError(t, err)
+	require.Len(t, intact, 3)
+	for _, number := range []int{0, 3, 38} {
+		require.True(t, shards[number].EqualVT(intact[stored[number].id]), "segment %d", number)
+	}
+	queued, err := store.index.listRepairs(store.self, nil, len(stored), func(segmentID) bool { return true })
+	require.NoError(t, err)
+	require.Equal(t, []*wire.ShardSummary{stored[2].newSummary(), stored[39].newSummary()}, queued)
+}

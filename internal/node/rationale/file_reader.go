@@ -1,0 +1,112 @@
+package rationale
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// maxReadGapBytes is the largest gap between two records that one read covers.
+const maxReadGapBytes = 8 << 10
+
+// fileReader reads records with direct I/O, and keeps the last file open. It refuses every record that
+// a replay would skip, so that repair replaces it. It is not safe for concurrent use.
+type fileReader struct {
+	files  shardFiles
+	file   vfs.File
+	number uint64
+	marker []byte
+	// span holds the bytes of the file from spanStart. It is never reused, because shards refer to it.
+	span      []byte
+	spanStart uint32
+}
+
+func (f shardFiles) newReader() *fileReader { return &fileReader{files: f} }
+
+// readRecord returns the shard of stored. following holds the entries of the next calls, sorted by
+// position. One read covers the nearby ones, since a lightly loaded cluster writes records of 1 KB.
+func (r *fileReader) readRecord(stored entry, following ...entry) (*wire.Shard, error) {
+	if err := r.openFile(stored.file); err != nil {
+		return nil, err
+	}
+	if stored.offset < r.spanStart || stored.getEnd() > r.spanStart+uint32(len(r.span)) {
+		if err := r.readSpan(stored, following); err != nil {
+			return nil, err
+		}
+	}
+	shard, err := parseRecord(r.span[stored.offset-r.spanStart:][:stored.length], r.marker)
+	if err == nil && getSegmentID(shard) != stored.id {
+		return nil, errors.New("the record belongs to another segment")
+	}
+	return shard, err
+}
+
+func (r *fileReader) readSpan(first entry, following []entry) error {
+	end := first.getEnd()
+	for _, next := range following {
+		if next.file != first.file || next.offset > end+maxReadGapBytes {
+			break
+		}
+		end = max(end, next.getEnd())
+	}
+	r.spanStart = first.offset &^ (blockBytes - 1)
+	blocks := allocateBlocks(int(end - r.spanStart))
+	byteCount, err := r.file.ReadAt(blocks, int64(r.spanStart))
+	if r.span = blocks[:byteCount]; r.spanStart+uint32(byteCount) < first.getEnd() {
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return nil
+}
+
+func (r *fileReader) openFile(number uint64) error {
+	if r.file != nil && r.number == number {
+		return nil
+	}
+	r.closeFile()
+	file, err := r.files.FileSystem.Open(r.files.getPath(number))
+	if err != nil {
+		return err
+	}
+	if r.marker, err = readMarker(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	enableDirectIO(file)
+	r.file, r.number = file, number
+	return nil
+}
+
+func (r *fileReader) closeFile() {
+	if r.file != nil {
+		r.file.Close()
+		r.file, r.span = nil, nil
+	}
+}
+
+// readEntries returns the intact shards of entries, by segment. It queues the others for repair.
+func (s *shardStore) readEntries(entries []entry) (map[segmentID]*wire.Shard, error) {
+	entries = slices.SortedFunc(slices.Values(entries), func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.offset, b.offset))
+	})
+	reader, shards := s.files.newReader(), make(map[segmentID]*wire.Shard, len(entries))
+	defer reader.closeFile()
+	for index, stored := range entries {
+		shard, err := reader.readRecord(stored, entries[index+1:]...)
+		if err == nil {
+			shards[stored.id] = shard
+			continue
+		}
+		s.warnings.Do(func() {
+			s.files.Logger.Warn("a shard is unreadable and will be rebuilt",
+				"path", s.files.getPath(stored.file), "offset", stored.offset, "error", err)
+		})
+		if err := s.index.queueCorrupt(s.self, stored); err != nil {
+			return nil, err
+		}
+	}
+	return shards, nil
+}
