@@ -33,9 +33,12 @@ const (
 
 // delivery is a sequence of batches that one entry node at a time receives in order.
 type delivery struct {
-	batches   []*batch
-	byteCount int
-	sendCount int
+	batches    []*batch
+	byteCount  int
+	claimCount int
+	sendCount  int
+	// startAdmittedCount is the admittedCount of the send window at the creation.
+	startAdmittedCount int
 	// wake is signalled when a batch is resolved.
 	wake chan struct{}
 }
@@ -67,6 +70,7 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 	l.batch.unresolvedCount++
 	l.batch.byteCount += size
 	d.byteCount += size
+	d.claimCount++
 }
 
 func (b *submitter) signBatch(unsigned *batch) {
@@ -114,6 +118,7 @@ func (b *submitter) deliverBatch(d *delivery) {
 		tried.Add(entry.index)
 		if sendTime := time.Now(); b.sendAndWait(d, unresolved, entry) {
 			b.recordAdmission(start, sendTime)
+			b.resizeWindow(d, time.Since(start))
 			return
 		}
 	}

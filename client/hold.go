@@ -1,39 +1,76 @@
 package client
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 )
 
-// The dispatcher holds the claims beyond what the models have been shown to serve. The first replies to
-// a burst either raise that number, or else the held claims are refused before they are signed.
+// The dispatcher holds the claims beyond what the models and the ordering have been shown to serve. The
+// first replies to a burst either raise that number, or else the held claims are refused before they are signed.
 const (
 	holdTimeout = 3 * time.Second
 	// Admission is stalled while a batch has been unresolved for admissionStallTimeout.
 	admissionStallTimeout = time.Second
+	// An admission that takes longer than maxAdmissionLatency limits the claims in transit for sendWindowLifetime.
+	maxAdmissionLatency = 2 * time.Second
+	sendWindowLifetime  = 10 * time.Second
+	minSendWindow       = 64
 )
 
-// getSendBudgetLocked returns the number of further claims that at most f nodes lack the proven
-// headroom for. It also records a stall, in which a hold says nothing about the models.
+// sendWindow limits the claims that are sent but not admitted. No node counts them in its headroom, and
+// they cannot be refused any more, so a slow link would otherwise queue them without a bound.
+type sendWindow struct {
+	admittedCount int
+	// size applies until endTime.
+	size    int
+	endTime time.Time
+}
+
+// resizeWindow takes a resolved delivery. A slow one sets the size by Little's law, and prompt ones
+// double it in each round trip.
+func (b *submitter) resizeWindow(d *delivery, latency time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	w := &b.window
+	if latency <= maxAdmissionLatency {
+		w.size += d.claimCount
+		return
+	}
+	w.size = max(minSendWindow, int(float64(w.admittedCount-d.startAdmittedCount)*float64(maxAdmissionLatency)/float64(latency)))
+	w.endTime = time.Now().Add(sendWindowLifetime)
+}
+
+// getSendBudgetLocked returns the number of further claims that fit the send window, and that a quorum
+// of voting nodes has the proven headroom for. It also records a stall, in which a hold says nothing about the
+// capacity. Admission that was slow just before is overloaded, and not stalled.
 func (b *submitter) getSendBudgetLocked(canSend bool) int {
 	now, sentCount, isStalled := time.Now(), 0, !canSend
+	hasWindow := now.Before(b.window.endTime)
 	for _, sent := range b.batches {
 		sentCount += sent.unresolvedCount
-		isStalled = isStalled || now.Sub(sent.creationTime) > admissionStallTimeout
+		isStalled = isStalled || !hasWindow && now.Sub(sent.creationTime) > admissionStallTimeout
 	}
 	if isStalled {
 		b.lastStallTime = now
 	}
-	budgets := make([]int, len(b.committee.nodes))
-	for index, n := range b.committee.nodes {
-		budgets[index] = math.MaxInt
-		if headroom := n.provenHeadroom.Load(); headroom != nil && n.isResponsive() {
-			budgets[index] = int(min(*headroom, math.MaxInt32)) - max(0, sentCount-int(n.unprovenCount.Load()))
+	var budgets []int
+	for _, n := range b.committee.nodes {
+		if report := n.getReport(); report != nil && !report.ModelUnavailable {
+			headroom := *cmp.Or(n.provenHeadroom.Load(), new(uint32(math.MaxInt32)))
+			budgets = append(budgets, int(min(headroom, math.MaxInt32))-max(0, sentCount-int(n.unprovenCount.Load())))
 		}
 	}
-	slices.Sort(budgets)
-	return budgets[b.committee.witnessCount-1]
+	// While f nodes are down, every decision waits for the slowest of the others.
+	budget := math.MaxInt
+	if slices.Sort(budgets); len(budgets) > 0 {
+		budget = budgets[max(0, len(budgets)-b.committee.quorum)]
+	}
+	if hasWindow {
+		return min(budget, b.window.size-sentCount)
+	}
+	return budget
 }
 
 // isNewClaim reports whether s would cause model calls, and no submission of its content is signed.

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -43,6 +45,17 @@ func TestHeldClaimsAreAdmittedOrRefusedUnsigned(t *testing.T) {
 	})
 }
 
+func TestSlowestNodeHoldsClaimsWhileFNodesAreDown(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.setScript(replicaCount-faultLimit, replicaCount, script{isWatchSilent: true})
+		c := f.newClient(clientKey, Options{})
+		f.setProvenHeadroom(1, script{}, 0)
+		_, err := c.Submit(f.ctx, newClaim("A"))
+		require.ErrorIs(t, err, ErrOverloaded)
+	})
+}
+
 func TestStalledAdmissionRefusesNoHeldClaim(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
@@ -60,5 +73,32 @@ func TestStalledAdmissionRefusesNoHeldClaim(t *testing.T) {
 		for _, pending := range pendings {
 			require.NoError(t, pending.WaitAdmitted())
 		}
+	})
+}
+
+func TestBurstBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.holdVotes()
+		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+			time.Sleep(maxAdmissionLatency + 200*time.Millisecond)
+			return call.serve()
+		}))
+		_, err := c.Submit(f.ctx, newClaim("A"))
+		require.NoError(t, err)
+		var burst []*claim.Claim
+		for index := range 4 * minSendWindow {
+			burst = append(burst, newClaim(fmt.Sprint("B", index)))
+		}
+		for index, pending := range f.enqueueAll(f.ctx, c, burst...) {
+			if err := pending.WaitAdmitted(); index < 2*minSendWindow {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, ErrOverloaded)
+			}
+		}
+		time.Sleep(2 * maxAdmissionLatency)
+		require.Len(t, f.listAdmittedIDs(), 1+2*minSendWindow)
 	})
 }

@@ -29,6 +29,7 @@ type submitter struct {
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
 	// lastStallTime restarts the holdTimeout of every held submission.
 	lastStallTime time.Time
+	window        sendWindow
 }
 
 func newSubmitter(committee *committee) *submitter {
@@ -119,6 +120,9 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 	s.isFinished, s.hasFailed = true, !isAdmitted
 	if s.hasFailed && s.dependent != nil {
 		defer b.failLocked(s.dependent, errDependencyFailed)
+	}
+	if isAdmitted {
+		b.window.admittedCount++
 	}
 	s.stopWatchingContext()
 	b.unadmittedCount--
@@ -218,7 +222,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 		}
 		// A run stays in one delivery, so that one node orders all of it.
 		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
-			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
+			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1), startAdmittedCount: b.window.admittedCount})
 		}
 		for _, l := range h.run {
 			if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {

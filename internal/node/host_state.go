@@ -12,6 +12,6 @@ func (n *node) getHostState() replica.HostState {
 	modelState := n.voter.getModelState()
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
-		IsModelUnavailable: !modelState.IsAvailable, IsModelBacklogged: modelState.IsBacklogged,
+		IsModelUnavailable: !modelState.IsAvailable, IsHoldingBallots: modelState.IsHoldingBallots, IsModelQueuing: modelState.IsQueuing,
 	}
 }

@@ -41,11 +41,14 @@ func (n *node) getHeadroom() uint32 {
 	return uint32(max(0, headroom))
 }
 
-// getProvenHeadroom returns the number of further claims that the model has been shown to serve in
-// time. isScarce is true if a client may be holding claims until that number rises.
+// getProvenHeadroom returns one session's share of the further claims that the model and the node have
+// been shown to serve in time. All sessions together thus stay within that number, and a single busy
+// one reaches it in a few round trips. isScarce is true if a client may be holding claims until the
+// share rises.
 func (n *node) getProvenHeadroom() (headroom uint32, isScarce bool) {
 	state, ballotCount := n.voter.getModelState(), n.voter.GetFirstBallotCount()
-	return uint32(max(0, state.AdmissionLimit-ballotCount)), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
+	totalCount, sessionCount := max(0, min(state.AdmissionLimit-ballotCount, n.limiter.GetProvenHeadroom())), max(1, n.sessions.countSessions())
+	return uint32((totalCount + sessionCount - 1) / sessionCount), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
 }
 
 // updateLimiter requires n.mutex.

@@ -105,23 +105,25 @@ func (m constantModel) Ask(context.Context, model.Call) (model.Reply, error) {
 	return model.Reply{Text: m}, nil
 }
 
+func dialAsGateway(t *testing.T, cluster *testcluster.Cluster) rpc.ClientServiceClient {
+	membership, err := cluster.Config.NewMembership(0)
+	require.NoError(t, err)
+	return dialFirstNode(t, cluster, cluster.Gateway.Key, transport.WithGenesis(membership.GenesisDigest))
+}
+
 func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	cluster, _ := startBlockedCluster(t, make(constantModel, rationale.MaxTextBytes))
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
-	membership, err := cluster.Config.NewMembership(0)
-	require.NoError(t, err)
-	connection, err := transport.Dial(membership.Replicas[0].Address, cluster.Gateway.Key, membership.Keys[0], transport.WithGenesis(membership.GenesisDigest))
-	require.NoError(t, err)
-	defer connection.Close()
+	service := dialAsGateway(t, cluster)
 	submitBatch := func() codes.Code {
 		item := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{BatchNumber: 1}}}
-		_, err := rpc.NewClientServiceClient(connection).Submit(ctx, item)
+		_, err := service.Submit(ctx, item)
 		return status.Code(err)
 	}
 	require.Equal(t, codes.OK, submitBatch())
 
-	_, err = enqueueClaims(ctx, cluster.NewClient(), 0, 50)
+	_, err := enqueueClaims(ctx, cluster.NewClient(), 0, 50)
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { return submitBatch() == codes.ResourceExhausted }, overloadTimeout, 20*time.Millisecond)
 }
@@ -167,4 +169,29 @@ func TestClusterRefusesClaimsThatWouldQueueForTheModel(t *testing.T) {
 		return !errors.Is(err, client.ErrOverloaded)
 	}, overloadTimeout, 50*time.Millisecond)
 	require.NoError(t, err)
+}
+
+// blockedModel replies to no call, so its node never proves more than the initial admission limit.
+type blockedModel struct{ settings model.CallSettings }
+
+func (m blockedModel) GetCallSettings() model.CallSettings { return m.settings }
+
+func (blockedModel) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
+	<-ctx.Done()
+	return model.Reply{}, ctx.Err()
+}
+
+func TestSessionsShareTheProvenHeadroom(t *testing.T) {
+	source := blockedModel{model.NewCallSettings(model.HighestMaxConcurrency)}
+	source.settings.InitialAdmissionLimit = 120
+	cluster, _ := startBlockedCluster(t, source)
+	service := dialAsGateway(t, cluster)
+	// The cluster's own client may or may not have connected to this node yet.
+	for session := range uint32(4) {
+		stream, err := service.Watch(t.Context(), &wire.WatchRequest{Session: uint64(session)})
+		require.NoError(t, err)
+		notification, err := stream.Recv()
+		require.NoError(t, err)
+		require.Contains(t, []uint32{120 / (session + 1), 120 / (session + 2)}, notification.GetProvenHeadroom())
+	}
 }

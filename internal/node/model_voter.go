@@ -13,7 +13,8 @@ type modelVoter struct {
 
 func newModelVoter(n *node, options Options) *modelVoter {
 	evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{
-		Model: options.Model, Timeout: n.config.Expiry, GetProgress: n.getTallyProgress, Logger: n.logger, Registerer: n.metrics.registry,
+		Model: options.Model, Timeout: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
+		GetProgress: n.getTallyProgress, HasModelQuorum: func() bool { return n.view.Load().hasModelQuorum },
 	})
 	for _, reason := range voter.ListAbstentionReasons() {
 		n.metrics.votes.WithLabelValues(reason)
@@ -25,11 +26,16 @@ func newModelVoter(n *node, options Options) *modelVoter {
 	})}
 }
 
+// getTallyProgress reports no missing votes while the node is saturated, so that its hedges yield
+// to the first calls of further claims.
 func (n *node) getTallyProgress(attempt *voter.Attempt) voter.Progress {
+	voteDelay, isSaturated := n.limiter.GetCongestion()
+	if isSaturated {
+		return voter.Progress{}
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	missingCount, outstandingCount := n.replica.GetLedger().CountMissingSupporters(attempt.Subject)
-	return voter.Progress{MissingCount: max(0, missingCount), OutstandingCount: outstandingCount}
+	return voter.Progress{Progress: n.replica.GetLedger().MeasureProgress(attempt.Subject), VoteDelay: voteDelay}
 }
 
 func (v *modelVoter) getModelState() voter.ModelState { return v.evaluator.GetState() }

@@ -16,8 +16,8 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
-func dialFirstNode(t *testing.T, c *testcluster.Cluster, key ed25519.PrivateKey) rpc.ClientServiceClient {
-	connection, err := transport.Dial(c.Nodes[0].ListenAddress, key, c.Nodes[0].Key.Public().(ed25519.PublicKey))
+func dialFirstNode(t *testing.T, c *testcluster.Cluster, key ed25519.PrivateKey, options ...grpc.DialOption) rpc.ClientServiceClient {
+	connection, err := transport.Dial(c.Nodes[0].ListenAddress, key, c.Nodes[0].Key.Public().(ed25519.PublicKey), options...)
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = connection.Close() })
 	return rpc.NewClientServiceClient(connection)

@@ -17,6 +17,7 @@ type view struct {
 	isInColdStartWait bool
 	logProblem        error
 	generation        uint32
+	hasModelQuorum    bool
 	hasArchiveGap     bool
 	membership        *cluster.Membership
 	clients           ledger.ClientSet
@@ -44,6 +45,7 @@ func (n *node) captureView(previous *view) *view {
 		isInColdStartWait: n.replica.IsInColdStartWait(),
 		logProblem:        n.replica.GetLogProblem(),
 		generation:        n.replica.GetCertified().Generation,
+		hasModelQuorum:    state.HasModelQuorum(),
 		hasArchiveGap:     state.NextArchiveRequest() != nil,
 		membership:        n.replica.GetMembership(),
 		clients:           state.GetClients(),
@@ -75,7 +77,12 @@ func (n *node) publishView(current *view) {
 	if current.ready && !n.view.Load().ready && current.admissionCount > 0 {
 		n.limiter.SuspendColdStartLimit(n.getTime())
 	}
-	previous := n.view.Swap(current)
+	previous := n.view.Load()
+	// The evidence must exist before /readyz names it.
+	if !errors.Is(current.logProblem, previous.logProblem) {
+		n.reportLogProblem(current)
+	}
+	n.view.Store(current)
 	n.rationales.SetLedgerState(current.rationaleState)
 	n.relay.SetExcluded(current.rationaleState.Excluded)
 	if current.certifiedChanged != previous.certifiedChanged {
@@ -83,9 +90,6 @@ func (n *node) publishView(current *view) {
 	}
 	if current.ready != previous.ready {
 		n.logger.Info("readiness changed", "ready", current.ready, "round", current.round, "log_size", current.logSize)
-	}
-	if !errors.Is(current.logProblem, previous.logProblem) {
-		n.reportLogProblem(current)
 	}
 	if current.hasLostState && !previous.hasLostState {
 		n.logger.Warn("the data directory lacks blocks that this replica signed; recovering from peers")

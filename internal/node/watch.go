@@ -84,6 +84,15 @@ func (s *sessions) registerSession(clientKey string, session uint64) (queue *rec
 	}, nil
 }
 
+func (s *sessions) countSessions() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, queues := range s.queues {
+		count += len(queues)
+	}
+	return count
+}
+
 func (s *sessions) deliverReceipts(receipts []ledger.ClientReceipt) {
 	if len(receipts) == 0 {
 		return

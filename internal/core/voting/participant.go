@@ -24,9 +24,12 @@ type HostState struct {
 	// WallClock may be zero. The replica then does not contribute to the time of records.
 	WallClock       time.Time
 	SoftwareVersion string
-	// IsDispersalStalled and IsModelBacklogged stop the timers, because votes cannot be made in time.
-	IsDispersalStalled, IsModelBacklogged bool
-	IsModelUnavailable                    bool
+	// IsDispersalStalled and IsHoldingBallots stop the timers, because votes cannot be made in time.
+	IsDispersalStalled, IsHoldingBallots bool
+	// IsModelQueuing keeps every answer window open until the expiry. The window allows for the latency
+	// of the calls, and not for their wait for a slot.
+	IsModelQueuing     bool
+	IsModelUnavailable bool
 }
 
 // State adds what the replica knows to the state of its host.

@@ -155,7 +155,7 @@ func TestInterruptionStopsTheTimersAndRestartsTheWindow(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){
 		"ordering":  func(f *fixture) { f.state.CanOrder = false; f.advanceTime(time.Minute) },
 		"dispersal": func(f *fixture) { f.state.IsDispersalStalled = true; f.advanceTime(time.Minute) },
-		"backlog":   func(f *fixture) { f.state.IsModelBacklogged = true; f.advanceTime(time.Minute) },
+		"outage":    func(f *fixture) { f.state.IsHoldingBallots = true; f.advanceTime(time.Minute) },
 		"pause":     func(f *fixture) { f.now += time.Minute; f.advanceTime(tick) },
 	} {
 		f := newFixture(t)
@@ -186,6 +186,17 @@ func TestSlowModelLengthensTheWindow(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), window+3*time.Second)
 	require.Zero(t, f.advanceTime(windowEnd+6*time.Second-tick-f.now).WindowWatermark)
+	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
+}
+
+func TestQueueAtTheModelDefersTheWindowButNotTheExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.answerAfter(f.admitClaim(), 0)
+	f.state.IsModelQueuing = true
+	require.Zero(t, f.advanceTime(expiry+tick).WindowWatermark)
+	_, expiryWatermark := f.BuildReport(true)
+	require.EqualValues(t, 1, expiryWatermark)
+	f.state.IsModelQueuing = false
 	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
 }
 

@@ -32,7 +32,7 @@ type health struct {
 // AdvanceTimers moves the timers to the host's time now. The host calls it at least twice a second.
 func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.state = state
-	step := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsModelBacklogged)
+	step := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
 	p.advanceWatermarks()
 	p.advanceSilences(step)
 	p.observed.health.isModelUnavailable = state.IsModelUnavailable
@@ -55,7 +55,7 @@ func (p *Participant) advanceWatermarks() {
 		}),
 		p.windowTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
 			// A replica whose own model is still working has no reason to expect answers of the others.
-			if mark.admissionCount > unansweredIndex {
+			if mark.admissionCount > unansweredIndex || p.state.IsModelQueuing {
 				return noDeadline
 			}
 			return max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window) + WindowMargin

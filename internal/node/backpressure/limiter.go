@@ -44,6 +44,13 @@ const (
 	// capacity. Clients deduct their unadmitted claims, so its depth covers the admission latency.
 	pacingFactor = 1.5
 	pacingDepth  = 2500 * time.Millisecond
+	// A node whose votes have been executed with a delay for minStandingTime has shown its capacity.
+	// Clients then hold the claims that would wait for longer than maxQueueingTime, also within minLimit.
+	minStandingTime = 1500 * time.Millisecond
+	maxQueueingTime = 8 * time.Second
+	minProvenLimit  = 256
+	// A node near either minLimit or its proven limit is saturated from a vote delay of saturatedDelay.
+	saturatedDelay = 400 * time.Millisecond
 
 	probeInterval = 50 * time.Millisecond
 	// rateAveragingTime is the time constant of the vote rate. A gap between executed votes counts
@@ -82,6 +89,11 @@ type Limiter struct {
 	voteRate, capacity float64
 	lastExecutionTime  time.Duration
 	voteDelay          time.Duration
+	// executedDelay is the delay of the last sampled vote that was executed. The delays have been
+	// at least congestedDelay for standingTime, which excludes stalls.
+	executedDelay, standingTime time.Duration
+	// hasShownCapacity holds from minStandingTime until the congestion ends.
+	hasShownCapacity bool
 	// congestedUntil is after lastUpdateTime while the node is congested, and 0 otherwise.
 	congestedUntil time.Duration
 	fullUntil      time.Duration
@@ -141,11 +153,16 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 			return false
 		}
 		l.executedCount += sample.replyCount
+		l.executedDelay = now - sample.replyTime
 		return true
 	})
 	if l.executedCount > previousCount {
-		l.updateCapacity(l.executedCount-previousCount, min(max(now-l.lastExecutionTime, time.Microsecond), maxRateGap))
+		gap := min(max(now-l.lastExecutionTime, time.Microsecond), maxRateGap)
+		l.updateCapacity(l.executedCount-previousCount, gap)
 		l.lastExecutionTime = now
+		if l.standingTime += gap; l.executedDelay < congestedDelay {
+			l.standingTime = 0
+		}
 	}
 	l.voteDelay = 0
 	if len(l.probes) > 0 {
@@ -156,6 +173,7 @@ func (l *Limiter) Update(now time.Duration, needsVote func(claim.Digest) bool) {
 	} else if now >= l.congestedUntil {
 		l.congestedUntil = 0
 	}
+	l.hasShownCapacity = l.congestedUntil != 0 && (l.hasShownCapacity || l.standingTime >= minStandingTime)
 	l.isOverloaded = l.congestedUntil != 0 && (l.isOverloaded || l.voteDelay >= overloadedDelay || now < l.fullUntil)
 	if float64(l.countOutstanding()) >= fullFraction*float64(l.computeLimit()) {
 		l.fullUntil = now + releaseTime
@@ -190,6 +208,33 @@ func (l *Limiter) GetHeadroom() int {
 	defer l.mutex.Unlock()
 	outstandingCount := l.countOutstanding()
 	return max(0, min(l.computeLimit()-outstandingCount, max(minBurstCount, outstandingCount)))
+}
+
+// GetProvenHeadroom returns the number of further claims that the node has been shown to vote on in
+// time, or math.MaxInt if it has met no such bound.
+func (l *Limiter) GetProvenHeadroom() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.hasShownCapacity {
+		return math.MaxInt
+	}
+	return max(0, l.computeProvenLimit()-l.countOutstanding())
+}
+
+func (l *Limiter) computeProvenLimit() int {
+	return max(minProvenLimit, int(l.capacity*(l.meanLatencySeconds+maxQueueingTime.Seconds())))
+}
+
+// GetCongestion returns the time that a reply now takes to become an executed vote, and whether the
+// node has no capacity to spare for extra model calls.
+func (l *Limiter) GetCongestion() (voteDelay time.Duration, isSaturated bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	voteDelay, limit := max(l.voteDelay, l.executedDelay), minLimit
+	if l.hasShownCapacity {
+		limit = min(limit, l.computeProvenLimit())
+	}
+	return voteDelay, voteDelay >= saturatedDelay && float64(l.countOutstanding()) >= fullFraction*float64(limit)
 }
 
 func (l *Limiter) countOutstanding() int { return l.callCount + l.replyCount - l.executedCount }

@@ -40,6 +40,7 @@ type outcome struct {
 	admittedCounts []int
 	// maxDelay covers the whole run, and finalDelay is the vote delay at its end.
 	maxDelay, finalDelay time.Duration
+	isSaturated          bool
 }
 
 func newConstant(value float64) func(time.Duration) float64 {
@@ -60,7 +61,7 @@ func (w workload) simulateLoad() (result outcome) {
 		limiter.SuspendColdStartLimit(0)
 	}
 	for now := step; now < w.duration; now += step {
-		headroom := limiter.GetHeadroom()
+		headroom := min(limiter.GetHeadroom(), limiter.GetProvenHeadroom())
 		for arrivals += w.arrivalRate(now) * step.Seconds(); arrivals >= 1; arrivals-- {
 			if unadmitted < headroom {
 				unadmitted++
@@ -92,7 +93,24 @@ func (w workload) simulateLoad() (result outcome) {
 		result.finalDelay = limiter.GetVoteDelay()
 		result.maxDelay = max(result.maxDelay, result.finalDelay)
 	}
+	_, result.isSaturated = limiter.GetCongestion()
 	return result
+}
+
+// At these capacities, minLimit alone would admit 30 s to 100 s of work.
+func TestSlowNodeAdmitsOnlyWhatItCanFinish(t *testing.T) {
+	for _, capacity := range []float64{30, 100} {
+		load := workload{
+			capacity: newConstant(capacity), arrivalRate: newConstant(3 * capacity),
+			medianLatency: 2 * time.Second, measureFrom: 5 * time.Second, duration: time.Minute,
+		}
+		result := load.simulateLoad()
+		require.Greater(t, result.votesPerSecond, 0.95*capacity)
+		require.Less(t, result.maxDelay, 15*time.Second)
+		require.True(t, result.isSaturated)
+		load.arrivalRate = newConstant(capacity / 2)
+		require.False(t, load.simulateLoad().isSaturated)
+	}
 }
 
 func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
@@ -179,7 +197,7 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 		"cold start with slow rounds":   {capacity: newConstant(4200), arrivalRate: newConstant(4000), medianLatency: 2 * time.Second, consensusLatency: 800 * time.Millisecond},
 		"stalls near capacity":          {capacity: newStalls, arrivalRate: newConstant(4000), medianLatency: 2 * time.Second, consensusLatency: 500 * time.Millisecond},
 		"slow models":                   {capacity: newConstant(5000), arrivalRate: newConstant(1500), medianLatency: 8 * time.Second},
-		"burst on a slow machine":       {capacity: newConstant(100), arrivalRate: newBurst, medianLatency: 2 * time.Second},
+		"burst on a slow machine":       {capacity: newConstant(200), arrivalRate: newBurst, medianLatency: 2 * time.Second},
 		"partition":                     {capacity: newPartition, arrivalRate: newConstant(50), medianLatency: 2 * time.Second},
 	} {
 		load.duration = 70 * time.Second

@@ -31,45 +31,71 @@ const (
 // errConcurrencyExceeded marks a rate-limit response that the node's other calls may have caused.
 var errConcurrencyExceeded = errors.New("too many concurrent calls")
 
-// callWithRetries makes the first call of a first ballot, and repeats it after transient failures.
-func (r *race) callWithRetries(ctx context.Context) Evaluation {
-	e, call, retryCount := r.evaluator, r.newCall(0), 0
-	for kind := firstCall; ; kind = retryCall {
-		if !e.waitForSlot(ctx, r.startTime) {
-			return Evaluation{AbstentionReason: ReasonModelTimeout}
+// callWithRetries makes the primary call of a ballot. It repeats the call after a transient failure,
+// and after an outage that ends while the ballot is held.
+func (r *race) callWithRetries() Evaluation {
+	e, call, kind, retryCount := r.evaluator, r.newCall(0), firstCall, 0
+	if r.attempt.isSecondBallot() {
+		kind = revoteCall
+	}
+	for ; ; kind = retryCall {
+		if reason := r.waitForSlot(); reason != "" {
+			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := e.callInSlot(ctx, kind, call)
+		reply, err := e.callInSlot(r.ctx, kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
-		if !isFailure || !failure.IsTransient {
+		if !isFailure {
 			return EvaluateReply(call, reply, err)
 		}
-		r.hasFailedCall.Store(true)
+		r.stopHedging()
+		e.lockState()
+		e.raiseSuspicion()
+		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime
+		e.mutex.Unlock()
 		backOff := minBackOff << min(retryCount, maxBackOffExponent)
 		backOff = max(failure.RetryAfter, backOff-rand.N(backOff/4))
 		// The limiter has reacted to errConcurrencyExceeded, so that retry does not count.
 		if !errors.Is(err, errConcurrencyExceeded) {
 			retryCount++
 		}
-		// A delay beyond the deadline ends the ballot now, so that no replica waits for the abstention.
-		if retryCount > *r.settings.MaxRetries || backOff >= e.getTimeUntil(r.deadline) || !delay.Sleep(ctx, backOff) {
+		// A delay beyond the deadline is not awaited, so that no replica waits for the abstention.
+		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && backOff < remainingTime
+		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !e.waitForRecovery(r.ctx, suspicion) {
 			return EvaluateReply(call, reply, err)
 		}
 	}
 }
 
-// waitForSlot reports whether it took a slot before ctx ended. The oldest ballot is served first.
-func (e *ModelEvaluator) waitForSlot(ctx context.Context, ballotStartTime time.Duration) bool {
+// waitForSlot takes a slot for the primary call, or returns the reason to abstain. Second ballots
+// are served first, because their attempts are the oldest, and then first ballots by their age.
+func (r *race) waitForSlot() (abstentionReason string) {
+	e := r.evaluator
 	e.lockState()
-	request := e.limiter.requestSlot(e.now, ballotStartTime)
+	for e.outage.isConfirmed() {
+		suspicion := e.outage.suspicion
+		e.mutex.Unlock()
+		if !e.waitForRecovery(r.ctx, suspicion) {
+			return ReasonModelUnavailable
+		}
+		e.lockState()
+	}
+	priorityTime := r.startTime
+	if r.attempt.isSecondBallot() {
+		priorityTime -= e.config.Timeout
+	}
+	request := e.limiter.requestSlot(e.now, priorityTime)
 	e.mutex.Unlock()
+	if request == nil {
+		return ""
+	}
 	select {
 	case <-request.granted:
-		return true
-	case <-ctx.Done():
+		return ""
+	case <-r.ctx.Done():
 		e.lockState()
 		defer e.mutex.Unlock()
 		e.limiter.withdrawRequest(e.now, request)
-		return false
+		return ReasonModelTimeout
 	}
 }
 
@@ -78,7 +104,7 @@ func (e *ModelEvaluator) waitForSlot(ctx context.Context, ballotStartTime time.D
 func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
-	start := callStart{inFlightCount: e.limiter.inFlightCount, servedCount: e.limiter.servedCount}
+	start := callStart{time: e.now, inFlightCount: e.limiter.inFlightCount, servedCount: e.limiter.servedCount}
 	suspicion := e.outage.suspicion
 	suspicion.addNewCalls(1)
 	if kind == firstCall {
@@ -87,23 +113,22 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	e.mutex.Unlock()
 
 	reply, err := e.askModel(ctx, kind, call)
+	failure, isFailure := errors.AsType[*model.EndpointError](err)
+	isServed := !isFailure && (err == nil || ctx.Err() == nil)
 
 	e.lockState()
 	defer e.mutex.Unlock()
 	defer e.limiter.releaseSlot(e.now)
-	failure, isFailure := errors.AsType[*model.EndpointError](err)
-	isServed := !isFailure && (err == nil || ctx.Err() == nil)
 	e.hedging.latency.finishSample(sample, e.now, isServed)
 	suspicion.addNewCalls(-1)
-	if isFailure && call.Index == 0 {
-		e.raiseSuspicion()
-	}
 	switch {
 	case isServed:
-		e.limiter.recordReply(e.now, sample.startTime)
-		e.recordThroughput(start, sample.duration)
-		e.recordEndpointSuccess(sample.startTime)
-	case isFailure && failure.IsRateLimited && e.limiter.inFlightCount > 1:
+		e.limiter.recordReply(e.now, start)
+		e.recordThroughput(start)
+		e.recordEndpointSuccess(start.time)
+	case !isFailure:
+		e.limiter.recordCancellation(e.now, start)
+	case failure.IsRateLimited && e.limiter.inFlightCount > 1:
 		e.limiter.recordRejection(e.now)
 		err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
 	}

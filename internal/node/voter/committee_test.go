@@ -44,131 +44,169 @@ func (m meteredModel) Ask(ctx context.Context, call model.Call) (model.Reply, er
 	return m.Model.Ask(ctx, call)
 }
 
-// committeeResult has its costs per claim, and a p99 that excludes voteDelay.
+// committeeResult has its costs per claim, and a p99 that excludes the delay of the last vote.
 type committeeResult struct{ p99Seconds, callCount, modelSeconds, payableShare float64 }
 
-// simulateCommittee runs 13 evaluators and the decision rule at peak rate, in virtual time and
-// without second ballots. models is the value of a scenario's key "models". The last burstCount claims
-// arrive together.
-func simulateCommittee(t *testing.T, models string, deadReplicas []int, claimCount, burstCount int) (result committeeResult) {
-	parsed, err := scenario.Parse([]byte("models: {rationale_bytes: 0, " + models + "}"))
+// committeeLoad describes a run of 13 evaluators and the decision rule at peak rate, in virtual time.
+type committeeLoad struct {
+	// models is the value of a scenario's key "models".
+	models       string
+	deadReplicas []int
+	// The last burstCount of the claims arrive together.
+	claimCount, burstCount int
+	// extraVoteDelay is added to voteDelay.
+	extraVoteDelay time.Duration
+}
+
+func (load committeeLoad) simulateCommittee(t *testing.T) committeeResult {
+	parsed, err := scenario.Parse([]byte("models: {rationale_bytes: 0, " + load.models + "}"))
 	require.NoError(t, err)
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
-	var callCount, nanoseconds, payableCount atomic.Int64
-	waits := make([]time.Duration, claimCount)
+	var callCount, nanoseconds atomic.Int64
+	tallies := make([]*simulatedTally, load.claimCount)
 	synctest.Test(t, func(*testing.T) {
-		evaluators, sampler := map[int]*ModelEvaluator{}, simmodel.NewSampler(parsed)
-		var tallies sync.Map
+		committee := &simulatedCommittee{rule: rule, evaluators: map[int]*ModelEvaluator{}, voteDelay: voteDelay + load.extraVoteDelay}
+		sampler := simmodel.NewSampler(parsed)
+		var talliesByClaim sync.Map
 		for replica := range parsed.ListReplicas() {
-			if slices.Contains(deadReplicas, replica) {
+			if slices.Contains(load.deadReplicas, replica) {
 				continue
 			}
 			source := sampler.NewModel(replica, func() time.Duration { return 0 })
-			evaluators[replica] = NewModelEvaluator(EvaluatorConfig{
+			committee.evaluators[replica] = NewModelEvaluator(EvaluatorConfig{
 				Model: meteredModel{source, source.(model.Configured), &callCount, &nanoseconds}, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
 				GetProgress: func(attempt *Attempt) Progress {
-					tally, _ := tallies.Load(attempt.Claim)
+					tally, _ := talliesByClaim.Load(attempt.Claim)
 					return tally.(*simulatedTally).getProgress()
 				},
 			})
-			defer evaluators[replica].Close()
+			defer committee.evaluators[replica].Close()
 		}
-		var ballots sync.WaitGroup
 		random := rand.New(rand.NewPCG(1, 2))
-		for index := range claimCount {
-			if index < claimCount-burstCount {
+		for index := range tallies {
+			if index < load.claimCount-load.burstCount {
 				time.Sleep(time.Duration(random.ExpFloat64() / parsed.Load.Rate * float64(time.Second)))
 			}
-			subject, start := simmodel.GenerateClaim(1, uint64(index), 0), time.Now()
-			tally := newSimulatedTally(rule, subject, deadReplicas)
-			tallies.Store(subject, tally)
-			attempt := &Attempt{Subject: tally.facts.ComputeDigest(), Ordinal: firstOrdinal, Claim: subject, Policy: checker.GetDefaultPolicy(), Decided: tally.decided}
-			for replica, evaluator := range evaluators {
-				ballots.Go(func() {
-					form := evaluator.EvaluateAttempt(context.Background(), attempt).Form
-					time.Sleep(voteDelay)
-					if outcome, isDeciding := tally.addBallot(replica, form); isDeciding {
-						waits[index] = time.Since(start) - voteDelay
-						if outcome == claim.SemanticCommit {
-							payableCount.Add(1)
-						}
-					}
-				})
-			}
+			tallies[index] = &simulatedTally{simulatedCommittee: committee, claim: simmodel.GenerateClaim(1, uint64(index), 0)}
+			talliesByClaim.Store(tallies[index].claim, tallies[index])
+			tallies[index].admitClaim()
 		}
-		ballots.Wait()
+		committee.tasks.Wait()
 	})
+	var waits []time.Duration
+	payableCount, total := 0.0, float64(load.claimCount)
+	for _, tally := range tallies {
+		if waits = append(waits, tally.wait); tally.outcome == claim.SemanticCommit {
+			payableCount++
+		}
+	}
 	slices.Sort(waits)
-	total := float64(claimCount)
 	return committeeResult{
-		p99Seconds: waits[claimCount*99/100].Seconds(), callCount: float64(callCount.Load()) / total,
-		modelSeconds: time.Duration(nanoseconds.Load()).Seconds() / total, payableShare: float64(payableCount.Load()) / total,
+		p99Seconds: waits[load.claimCount*99/100].Seconds(), callCount: float64(callCount.Load()) / total,
+		modelSeconds: time.Duration(nanoseconds.Load()).Seconds() / total, payableShare: payableCount / total,
 	}
 }
 
+type simulatedCommittee struct {
+	rule       *decision.Rule
+	evaluators map[int]*ModelEvaluator
+	voteDelay  time.Duration
+	tasks      sync.WaitGroup
+}
+
+// simulatedTally stands for the ledger, without its timers.
 type simulatedTally struct {
-	rule    *decision.Rule
-	facts   claim.Facts
-	decided chan struct{}
+	*simulatedCommittee
+	claim *claim.Claim
 
-	mutex     sync.Mutex
-	ballots   []decision.Ballot
-	progress  Progress
-	isDecided bool
+	mutex         sync.Mutex
+	facts         claim.Facts
+	admissionTime time.Time
+	ballots       [13]decision.Ballot
+	attempts      []*Attempt
+	// outcome is empty before the decision.
+	outcome claim.Outcome
+	wait    time.Duration
 }
 
-func newSimulatedTally(rule *decision.Rule, subject *claim.Claim, deadReplicas []int) *simulatedTally {
-	tally := &simulatedTally{rule: rule, facts: subject.GetFacts(), decided: make(chan struct{}), ballots: make([]decision.Ballot, 13)}
-	for replica := range tally.ballots {
-		tally.ballots[replica].Awaited = !slices.Contains(deadReplicas, replica)
+func (s *simulatedTally) admitClaim() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.facts, s.admissionTime = s.claim.GetFacts(), time.Now()
+	subject := s.facts.ComputeDigest()
+	for replica := range s.evaluators {
+		s.requestBallot(replica, subject, firstOrdinal)
 	}
-	tally.progress = Progress{MissingCount: rule.GetThreshold(), OutstandingCount: len(tally.ballots) - len(deadReplicas)}
-	return tally
+}
+
+func (s *simulatedTally) requestBallot(replica int, subject claim.Digest, ordinal int) {
+	attempt := &Attempt{Subject: subject, Ordinal: ordinal, Claim: s.claim, Policy: checker.GetDefaultPolicy()}
+	s.attempts, s.ballots[replica].Awaited = append(s.attempts, attempt), true
+	s.tasks.Go(func() {
+		form := s.evaluators[replica].EvaluateAttempt(context.Background(), attempt).Form
+		time.Sleep(s.voteDelay)
+		s.addBallot(replica, form)
+	})
 }
 
 func (s *simulatedTally) getProgress() Progress {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.progress
+	return Progress{Progress: s.rule.MeasureProgress(decision.Input{Ballots: s.ballots[:]}, checker.GetDefaultPolicy()), VoteDelay: s.voteDelay}
 }
 
-func (s *simulatedTally) addBallot(replica int, form claim.Form) (outcome claim.Outcome, isDeciding bool) {
+func (s *simulatedTally) addBallot(replica int, form claim.Form) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isDecided {
-		return outcome, false
+	if s.outcome != "" {
+		return
 	}
-	s.ballots[replica] = decision.Ballot{Cast: true, Form: form}
-	missingCount := s.rule.GetThreshold()
-	for _, other := range s.ballots {
-		if form.Verdict != claim.NoVerdict && decision.Agree(&form, &other.Form, checker.GetDefaultPolicy()) {
-			missingCount--
+	if first := s.ballots[replica]; first.Cast {
+		s.ballots[replica] = decision.Ballot{Cast: true, Form: first.Form, SecondCast: true, SecondForm: form}
+	} else {
+		s.ballots[replica] = decision.Ballot{Cast: true, Form: form}
+	}
+	policy, castBallots, expectedCount := checker.GetDefaultPolicy(), s.ballots, 0
+	for index := range castBallots {
+		if castBallots[index].Awaited && !castBallots[index].Cast {
+			expectedCount++
+		}
+		castBallots[index].Awaited = false
+	}
+	for revoter := range s.rule.SelectRevoters(decision.Input{Ballots: castBallots[:]}, expectedCount, policy).All() {
+		if !s.ballots[revoter].Awaited {
+			s.requestBallot(revoter, s.attempts[0].Subject, secondOrdinal)
 		}
 	}
-	s.progress = Progress{MissingCount: max(0, min(s.progress.MissingCount, missingCount)), OutstandingCount: s.progress.OutstandingCount - 1}
-	result, isCertain := s.rule.Evaluate(decision.Input{Ballots: s.ballots}, checker.GetDefaultPolicy(), &s.facts)
-	if s.isDecided = isCertain; isCertain {
-		close(s.decided)
+	if result, isCertain := s.rule.Evaluate(decision.Input{Ballots: s.ballots[:]}, policy, &s.facts); isCertain {
+		s.outcome, s.wait = result.Outcome, time.Since(s.admissionTime)-s.voteDelay
+		for _, attempt := range s.attempts {
+			attempt.markDecided()
+		}
+		s.attempts = nil
 	}
-	return result.Outcome, isCertain
 }
 
 func TestDefaultHedgingCutsTheTailWithinItsCost(t *testing.T) {
 	for _, burstCount := range []int{0, 1200} {
-		result := simulateCommittee(t, "", nil, 1500, burstCount)
-		require.Less(t, result.p99Seconds, 5.2)
+		result := committeeLoad{claimCount: 1500, burstCount: burstCount}.simulateCommittee(t)
+		require.Less(t, result.p99Seconds, 4.9)
 		require.Less(t, result.callCount, 18.0)
 		require.Less(t, result.modelSeconds, 34.0)
 	}
 }
 
+func TestSlowOrderingAddsNoHedges(t *testing.T) {
+	require.Less(t, committeeLoad{claimCount: 500, extraVoteDelay: 700 * time.Millisecond}.simulateCommittee(t).callCount, 19.0)
+}
+
 func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
-	require.Less(t, simulateCommittee(t, "defaults: {latency_persistence: 1}", nil, 1500, 0).callCount, 15.5)
+	require.Less(t, committeeLoad{models: "defaults: {latency_persistence: 1}", claimCount: 1500}.simulateCommittee(t).callCount, 15.5)
 }
 
 func TestEarlyLossesOfABurstDoNotStopHedging(t *testing.T) {
-	state := hedgingState{latency: latencyEstimator{median: 2 * time.Second}}
+	state := hedgingState{latency: latencyEstimator{median: 2 * time.Second, sampleCount: minLatencySampleCount}}
 	for range 10 * maxLostRaceCount {
 		state.recordRace(time.Minute, false)
 	}
@@ -182,7 +220,9 @@ func TestPrintHedgingFrontier(t *testing.T) {
 		t.Skip("a measurement; set -frontier-claims to run it")
 	}
 	printRow := func(series, settings, defaults string, deadReplicas []int) {
-		result := simulateCommittee(t, fmt.Sprintf("settings: {%s}, defaults: {%s}", settings, defaults), deadReplicas, *frontierClaimCount, 0)
+		result := committeeLoad{
+			models: fmt.Sprintf("settings: {%s}, defaults: {%s}", settings, defaults), deadReplicas: deadReplicas, claimCount: *frontierClaimCount,
+		}.simulateCommittee(t)
 		fmt.Printf("%s\t%s\t%d\t%.2f\t%.1f\t%.1f\t%.2f\n", series, cmp.Or(defaults, "default"), len(deadReplicas),
 			result.p99Seconds, result.callCount, result.modelSeconds, 100*result.payableShare)
 	}
@@ -195,13 +235,13 @@ func TestPrintHedgingFrontier(t *testing.T) {
 	}
 	balanced := hedgeSchedules[model.HedgingBalanced]
 	defer func() { hedgeSchedules[model.HedgingBalanced] = balanced }()
-	for series, steps := range map[string][]hedgeStep{"by tally": balanced.steps, "by time only": {{1.25, 0}, {1.75, 0}}} {
-		for _, scale := range []float64{0.4, 0.6, 0.8, 1, 1.2, 1.5} {
-			scaled := hedgeSchedule{steps: slices.Clone(steps), extraCallsPerBallot: float64(len(steps))}
-			for index := range scaled.steps {
-				scaled.steps[index].delayFactor *= scale
-			}
-			hedgeSchedules[model.HedgingBalanced] = scaled
+	byTime := hedgeSchedule{maxCount: 3, firstCheckAge: 1.4, startAge: 1.1, growthRate: 3}
+	for series, schedule := range map[string]hedgeSchedule{"by tally": *balanced, "by time only": byTime} {
+		for _, shift := range []float64{-0.6, -0.4, -0.2, 0, 0.3, 0.7} {
+			shifted := schedule
+			shifted.firstCheckAge, shifted.startAge = schedule.firstCheckAge+shift, schedule.startAge+shift
+			shifted.extraCallsPerBallot = float64(schedule.maxCount)
+			hedgeSchedules[model.HedgingBalanced] = &shifted
 			printRow(series, "", "", nil)
 		}
 	}

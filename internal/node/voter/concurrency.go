@@ -7,24 +7,27 @@ import (
 )
 
 const (
-	// A reply is late if its latency exceeds the base latency by lateTimeoutShare of the timeout.
+	// A call is late once it has used lateTimeoutShare of the time between the base latency and the timeout.
 	lateTimeoutShare = 0.4
-	// The endpoint has a standing queue once every reply has been late for minLateDuration.
+	// The endpoint has a standing queue once every call has been late for minLateDuration.
 	minLateDuration = 2 * time.Second
 	minLateCount    = 3
+	// A shorter queue shows when minQueuedCount calls in a row exceed the base latency by minQueueDelay.
+	// It counts for queueMemory, so that the last calls in it are served by then.
+	minQueueDelay  = 1500 * time.Millisecond
+	minQueuedCount = 32
+	queueMemory    = 10 * time.Second
 	// limitIncrease is the growth of a limit in use for each prompt reply: a quarter per round trip.
 	limitIncrease = 0.25
 	// A limit that has not been in use for limitLifetime is forgotten, because the endpoint may
 	// have grown, and nothing else would show that.
 	limitLifetime = 10 * time.Minute
-	// maxBacklogDuration bounds the time for which one backlog stops the timers.
-	maxBacklogDuration = 2 * time.Minute
 )
 
-// slotRequest is a first call that waits for the limit.
+// slotRequest is a primary call that waits for the limit. The earliest priorityTime is served first.
 type slotRequest struct {
-	ballotStartTime time.Duration
-	granted         chan struct{}
+	priorityTime time.Duration
+	granted      chan struct{}
 }
 
 // concurrencyLimiter adapts the number of calls in flight to the endpoint, as TCP adapts its window
@@ -32,8 +35,8 @@ type slotRequest struct {
 // serve it at once. An endpoint shows its capacity in one of two ways:
 //
 //   - It rejects a call. The limit becomes the number of calls that it has accepted.
-//   - It queues calls, so that all replies are late. By Little's law, the limit becomes the rate of
-//     these replies times the latency to aim for.
+//   - It queues calls, so that all of them are late or time out. By Little's law, the limit becomes
+//     the rate of replies times the latency to aim for.
 //
 // The limit grows again while it is in use and replies are prompt.
 type concurrencyLimiter struct {
@@ -44,9 +47,9 @@ type concurrencyLimiter struct {
 	lastUseTime  time.Duration
 
 	inFlightCount int
-	// ballotCount is the number of first ballots that are queued, in flight or in a back-off.
+	// ballotCount is the number of ballots that are queued, in flight or in a back-off.
 	ballotCount int
-	// requests is sorted by ballotStartTime.
+	// requests is sorted by priorityTime.
 	requests []*slotRequest
 
 	servedCount int
@@ -58,12 +61,13 @@ type concurrencyLimiter struct {
 	baseLatency    time.Duration
 	isBaseVerified bool
 	reductionTime  time.Duration
-	// The last lateCount replies were all late, the first of them at firstLateTime.
-	lateCount     int
-	firstLateTime time.Duration
-
-	hasBacklog       bool
-	backlogStartTime time.Duration
+	// The last lateCount calls were all late, the first of them at firstLateTime.
+	lateCount, firstLateServedCount int
+	firstLateTime                   time.Duration
+	// queuedCount calls that started after unqueuedStartTime have all had a delay.
+	queuedCount                     int
+	unqueuedStartTime, queueEndTime time.Duration
+	wasLastReplyLate                bool
 }
 
 func (l *concurrencyLimiter) getLimit() int {
@@ -73,7 +77,7 @@ func (l *concurrencyLimiter) getLimit() int {
 	return min(l.ceiling, int(l.learnedLimit))
 }
 
-// hasSpareSlot reports whether an extra call would take a slot that no first call needs.
+// hasSpareSlot reports whether an extra call would take a slot that no primary call needs.
 func (l *concurrencyLimiter) hasSpareSlot() bool {
 	return max(l.inFlightCount, l.ballotCount) < l.getLimit()
 }
@@ -89,9 +93,14 @@ func (l *concurrencyLimiter) releaseSlot(now time.Duration) {
 	l.grantRequests(now)
 }
 
-func (l *concurrencyLimiter) requestSlot(now, ballotStartTime time.Duration) *slotRequest {
-	request := &slotRequest{ballotStartTime: ballotStartTime, granted: make(chan struct{})}
-	index := sort.Search(len(l.requests), func(index int) bool { return l.requests[index].ballotStartTime > ballotStartTime })
+// requestSlot returns nil if it could take a slot at once.
+func (l *concurrencyLimiter) requestSlot(now, priorityTime time.Duration) *slotRequest {
+	if len(l.requests) == 0 && l.inFlightCount < l.getLimit() {
+		l.takeSlot(now)
+		return nil
+	}
+	request := &slotRequest{priorityTime: priorityTime, granted: make(chan struct{})}
+	index := sort.Search(len(l.requests), func(index int) bool { return l.requests[index].priorityTime > priorityTime })
 	l.requests = slices.Insert(l.requests, index, request)
 	l.grantRequests(now)
 	return request
@@ -119,41 +128,91 @@ func (l *concurrencyLimiter) recordRejection(now time.Duration) {
 	l.learnedLimit, l.lastUseTime = float64(min(l.getLimit(), l.inFlightCount-1)), now
 }
 
-// recordReply takes a served call that started at startTime and still holds its slot.
-func (l *concurrencyLimiter) recordReply(now, startTime time.Duration) {
+// getAllowance returns the time beyond the base latency after which a call is late.
+func (l *concurrencyLimiter) getAllowance() time.Duration {
+	return time.Duration(lateTimeoutShare * float64(max(l.timeout-l.baseLatency, l.timeout/8)))
+}
+
+func (l *concurrencyLimiter) isLate(latency time.Duration) bool {
+	return latency > l.baseLatency+l.getAllowance()
+}
+
+func (l *concurrencyLimiter) getTargetLatency() time.Duration {
+	return l.baseLatency + l.getAllowance()/2
+}
+
+// recordReply takes a served call that still holds its slot.
+func (l *concurrencyLimiter) recordReply(now time.Duration, start callStart) {
 	l.servedCount++
 	l.lastProgressTime = now
-	latency, allowance := now-startTime, time.Duration(lateTimeoutShare*float64(l.timeout))
-	if !l.isBaseVerified && startTime >= l.reductionTime {
+	latency := now - start.time
+	if !l.isBaseVerified && start.time >= l.reductionTime {
 		l.isBaseVerified = true
 		// A reply that is late even under the reduced limit shows a slower model, and not a queue.
 		if l.servedCount == 1 {
 			l.baseLatency = latency
-		} else if latency > l.baseLatency+allowance {
+		} else if l.isLate(latency) {
 			l.baseLatency, l.learnedLimit = latency, 0
 		}
 	}
 	l.baseLatency = min(l.baseLatency, latency)
-	targetLatency := l.baseLatency + allowance/2
-	if latency > l.baseLatency+allowance {
-		l.recordLateReply(now, targetLatency)
+	l.detectQueue(now, start.time)
+	if l.wasLastReplyLate = l.isLate(latency); l.wasLastReplyLate {
+		l.recordLateCall(now, start)
 		return
 	}
 	l.lateCount = 0
-	if latency < targetLatency && l.isLimitInUse() {
+	if latency < l.getTargetLatency() && l.isLimitInUse() {
 		l.learnedLimit += limitIncrease
 	}
 }
 
-// recordLateReply refines the limit with every reply for as long as all replies are late.
-func (l *concurrencyLimiter) recordLateReply(now, targetLatency time.Duration) {
+// detectQueue takes the replies in the order of their starts, because the last replies to a burst are
+// all slow even without a queue.
+func (l *concurrencyLimiter) detectQueue(now, startTime time.Duration) {
+	switch {
+	case startTime <= l.unqueuedStartTime:
+	case now-startTime < l.baseLatency+minQueueDelay:
+		l.unqueuedStartTime, l.queuedCount = startTime, 0
+	default:
+		l.queuedCount++
+	}
+	if l.queuedCount >= minQueuedCount || len(l.requests) > 0 {
+		l.queueEndTime = now + queueMemory
+	}
+}
+
+func (l *concurrencyLimiter) isQueuing(now time.Duration) bool { return now < l.queueEndTime }
+
+// recordCancellation takes a call that the node has ended. A queue can be so long that calls only
+// time out, and the limit must then fall too, once for each such queue. Without any reply in the
+// call's lifetime, the endpoint hangs.
+func (l *concurrencyLimiter) recordCancellation(now time.Duration, start callStart) {
+	if start.time >= l.reductionTime && l.servedCount > start.servedCount && l.isLate(now-start.time) {
+		l.recordLateCall(now, start)
+	}
+}
+
+// recordRecovery forgets the limit, because the rejections and timeouts of an outage do not describe
+// the endpoint's capacity.
+func (l *concurrencyLimiter) recordRecovery(now time.Duration) {
+	l.learnedLimit, l.lateCount, l.reductionTime = 0, 0, now
+}
+
+// recordLateCall refines the limit with every call for as long as all calls are late.
+func (l *concurrencyLimiter) recordLateCall(now time.Duration, start callStart) {
 	if l.lateCount++; l.lateCount == 1 {
-		l.firstLateTime = now
+		l.firstLateTime, l.firstLateServedCount = now, l.servedCount
 	}
 	if l.lateCount < minLateCount || now-l.firstLateTime < minLateDuration {
 		return
 	}
-	limit := max(1, float64(l.lateCount-1)*float64(targetLatency)/float64(now-l.firstLateTime))
+	// The first rate is too low while calls time out, and the second just after the model has slowed.
+	replyRate := max(
+		float64(l.servedCount-l.firstLateServedCount)/(now-l.firstLateTime).Seconds(),
+		float64(l.servedCount-start.servedCount)/(now-start.time).Seconds(),
+	)
+	limit := max(1, replyRate*l.getTargetLatency().Seconds())
 	// The last replies to a burst are also all late, but few calls remain behind them.
 	if l.learnedLimit != 0 || float64(l.ballotCount) > 2*limit {
 		if l.isBaseVerified {
@@ -175,17 +234,7 @@ func (l *concurrencyLimiter) updateLimit(now time.Duration, ceiling int) {
 	} else if now-l.lastUseTime > limitLifetime {
 		l.learnedLimit = 0
 	}
-	if limit := l.getLimit(); l.ballotCount <= limit {
-		l.hasBacklog = false
-	} else if !l.hasBacklog && l.learnedLimit != 0 && l.ballotCount > 2*limit {
-		l.hasBacklog, l.backlogStartTime = true, now
-	}
 	l.grantRequests(now)
-}
-
-// isBacklogged reports whether the endpoint is working off far more ballots than the limit admits.
-func (l *concurrencyLimiter) isBacklogged(now time.Duration) bool {
-	return l.hasBacklog && now-l.backlogStartTime < maxBacklogDuration && !l.isSilent(now)
 }
 
 // isSilent reports whether calls have been in flight for half the timeout without any reply.

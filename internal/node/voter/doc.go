@@ -8,9 +8,10 @@
 //   - A vote is released only after a quorum has stored its rationale.
 //   - When several calls race for one ballot, the first valid reply wins, whatever it says. The
 //     model never sees another replica's answer.
-//   - Hedges and calls for second ballots are extra calls. They share one budget, never wait for the
-//     concurrency limit, are not retried, end at the decision and never signal an outage.
+//   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
+//     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.
 //   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.
 //   - The admission limit exceeds its initial value only as far as replies have shown the throughput.
+//   - A slow or overloaded endpoint never stops a timer. Only an outage does, for at most maxHoldDuration.
 //   - Time in which the process is paused counts toward no timeout and no latency.
 package voter

@@ -17,14 +17,13 @@ const (
 	ReasonFailedCheck       = "failed_check"
 	ReasonDispersalFailed   = "dispersal_failed"
 	ReasonStoppedAtDecision = "stopped_at_decision"
-	ReasonNoCallBudget      = "no_call_budget"
 )
 
 // ListAbstentionReasons returns every reason that an abstention of this package can give.
 func ListAbstentionReasons() []string {
 	reasons := []string{
 		ReasonModelTimeout, ReasonModelFailed, ReasonModelUnavailable, ReasonPromptTruncated,
-		ReasonFailedCheck, ReasonDispersalFailed, ReasonStoppedAtDecision, ReasonNoCallBudget,
+		ReasonFailedCheck, ReasonDispersalFailed, ReasonStoppedAtDecision,
 	}
 	for _, reason := range claim.ListReplyErrors() {
 		reasons = append(reasons, string(reason))

@@ -33,7 +33,9 @@ type EvaluatorConfig struct {
 	Timeout time.Duration
 	// GetProgress returns the state of an attempt's tally. It is called from many goroutines.
 	GetProgress func(attempt *Attempt) Progress
-	Logger      *slog.Logger
+	// HasModelQuorum reports whether a quorum of the committee has an available model. It must not block.
+	HasModelQuorum func() bool
+	Logger         *slog.Logger
 	// Registerer receives the metrics; it may be nil.
 	Registerer prometheus.Registerer
 }
@@ -47,9 +49,9 @@ type ModelEvaluator struct {
 	workers     sync.WaitGroup
 
 	mutex    sync.Mutex
-	settings model.CallSettings
-	// now excludes the pauses of the process, and timeoutTime also those in which the limiter had
-	// a backlog. Both were last advanced at lastReadTime.
+	settings *model.CallSettings
+	// now excludes the pauses of the process, and timeoutTime also those in which an outage
+	// held the ballots. Both were last advanced at lastReadTime.
 	now, timeoutTime time.Duration
 	lastReadTime     time.Time
 	limiter          concurrencyLimiter
@@ -92,7 +94,7 @@ func (e *ModelEvaluator) lockState() {
 	e.lastReadTime = readTime
 	e.now += step
 	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
-	if !e.limiter.isBacklogged(e.now) {
+	if !e.outage.isHoldingBallots(e.now) {
 		e.timeoutTime += step
 	}
 }
@@ -105,12 +107,11 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	}
 	e.lockState()
 	defer e.mutex.Unlock()
-	e.settings = settings
+	e.settings = &settings
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
-	if e.isSilenceUnusual() {
-		e.raiseSuspicion()
-	}
+	e.throughput.checkEstimate(e.now, e.limiter.ballotCount, &e.hedging.latency)
+	e.updateOutage()
 	if e.outage.startProbe(e.now) {
 		e.workers.Go(func() { e.probeEndpoint(ctx) })
 	}
@@ -118,9 +119,6 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 
 // EvaluateAttempt implements Evaluator.
 func (e *ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
-	if !e.GetState().IsAvailable {
-		return Evaluation{AbstentionReason: ReasonModelUnavailable}
-	}
 	evaluation := e.raceCalls(ctx, attempt)
 	if evaluation.Cause != nil && ctx.Err() == nil {
 		e.logSamplers[evaluation.AbstentionReason].Do(func() {
@@ -134,9 +132,11 @@ func (e *ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) 
 type ModelState struct {
 	// IsAvailable is false during an outage of the endpoint.
 	IsAvailable bool
-	// IsBacklogged is true while the endpoint works off a burst that the node accepted before it
-	// knew the endpoint's capacity. The timers of the attempts do not run meanwhile.
-	IsBacklogged bool
+	// IsHoldingBallots is true while the ballots wait for the end of an outage, because their abstentions
+	// would abort the attempts. The timers of the attempts do not run meanwhile.
+	IsHoldingBallots bool
+	// IsQueuing is true while calls wait for a slot, in the node or at the endpoint.
+	IsQueuing bool
 	// Headroom is the number of further first ballots whose calls would start without queuing.
 	Headroom int
 	// AdmissionLimit is the number of first ballots that the endpoint has been shown to serve in time.
@@ -151,14 +151,7 @@ func (e *ModelEvaluator) GetState() ModelState {
 	defer e.mutex.Unlock()
 	limit := e.limiter.getLimit()
 	return ModelState{
-		IsAvailable: !e.outage.isConfirmed, IsBacklogged: e.limiter.isBacklogged(e.now), AdmissionLimit: e.getAdmissionLimit(),
-		Headroom: max(0, limit-e.limiter.ballotCount), ConcurrencyLimit: limit, MedianLatency: e.hedging.latency.median,
+		IsAvailable: !e.outage.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), AdmissionLimit: e.getAdmissionLimit(),
+		IsQueuing: e.limiter.isQueuing(e.now), Headroom: max(0, limit-e.limiter.ballotCount), ConcurrencyLimit: limit, MedianLatency: e.hedging.latency.median,
 	}
-}
-
-// getTimeUntil returns the time that remains until deadline, which is a value of e.timeoutTime.
-func (e *ModelEvaluator) getTimeUntil(deadline time.Duration) time.Duration {
-	e.lockState()
-	defer e.mutex.Unlock()
-	return deadline - e.timeoutTime
 }

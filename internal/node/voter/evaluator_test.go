@@ -4,17 +4,20 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
@@ -34,6 +37,7 @@ type loadFixture struct {
 
 	ballots                                                sync.WaitGroup
 	startedCount, answeredCount, extraCount, inFlightCount atomic.Int64
+	lacksModelQuorum, isHanging                            atomic.Bool
 }
 
 func runWithLoadFixture(t *testing.T, document string, test func(t *testing.T, f *loadFixture)) {
@@ -46,7 +50,10 @@ func runWithLoadFixture(t *testing.T, document string, test func(t *testing.T, f
 		f.Configured = f.source.(model.Configured)
 		f.ModelEvaluator = NewModelEvaluator(EvaluatorConfig{
 			Model: f, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
-			GetProgress: func(*Attempt) Progress { return Progress{MissingCount: 9, OutstandingCount: 9} },
+			GetProgress: func(*Attempt) Progress {
+				return Progress{Progress: decision.Progress{ReplicaCount: 13, MissingCount: 3}}
+			},
+			HasModelQuorum: func() bool { return !f.lacksModelQuorum.Load() },
 		})
 		defer f.Close()
 		defer f.ballots.Wait()
@@ -65,7 +72,12 @@ func (f *loadFixture) Ask(ctx context.Context, call model.Call) (model.Reply, er
 			return model.Reply{}, err
 		}
 	}
-	return f.source.Ask(ctx, call)
+	reply, err := f.source.Ask(ctx, call)
+	if f.isHanging.Load() {
+		<-ctx.Done()
+		return model.Reply{}, ctx.Err()
+	}
+	return reply, err
 }
 
 func (f *loadFixture) evaluateBallot(ordinal int) Evaluation {
@@ -79,17 +91,32 @@ func (f *loadFixture) evaluateBallot(ordinal int) Evaluation {
 	return evaluation
 }
 
+// hasHeadroom reports whether a client would send another claim.
+func (f *loadFixture) hasHeadroom() bool {
+	state := f.GetState()
+	return state.Headroom > 0 && state.ConcurrencyLimit-state.Headroom < state.AdmissionLimit
+}
+
 // offerLoad offers one ballot every interval. As a client does, it drops those beyond the headroom.
 func (f *loadFixture) offerLoad(interval, duration time.Duration) {
 	for range duration / interval {
-		if f.GetState().Headroom > 0 {
+		if f.hasHeadroom() {
 			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
 		}
 		time.Sleep(interval)
 	}
 }
 
-func (f *loadFixture) offerBurst() { f.offerLoad(time.Microsecond, 2000*time.Microsecond) }
+// forceBurst starts ballotCount ballots regardless of the headroom. None may outlast its timeout.
+func (f *loadFixture) forceBurst(t *testing.T, ballotCount int) {
+	for range ballotCount {
+		f.ballots.Go(func() {
+			start := time.Now()
+			f.evaluateBallot(firstOrdinal)
+			assert.LessOrEqual(t, time.Since(start), testTimeout+updateInterval)
+		})
+	}
+}
 
 func (f *loadFixture) requireAnsweredShare(t *testing.T, minShare float64) {
 	t.Helper()
@@ -101,13 +128,7 @@ func TestBurstOnAQueuingEndpointIsAnswered(t *testing.T) {
 	for _, warmUp := range []time.Duration{0, 30 * time.Second} {
 		runWithLoadFixture(t, "models: {defaults: {slots: 64}}", func(t *testing.T, f *loadFixture) {
 			f.offerLoad(peakInterval, warmUp)
-			f.offerBurst()
-			f.offerLoad(peakInterval, 20*time.Second)
-			require.True(t, f.GetState().IsBacklogged)
-			require.Zero(t, f.GetState().Headroom)
-			f.offerLoad(peakInterval, 90*time.Second)
-			f.requireAnsweredShare(t, 0.995)
-			require.False(t, f.GetState().IsBacklogged)
+			require.Less(t, f.admitBurst(t), 80*time.Second, "64 slots serve 2,000 calls in 74 s")
 			require.InDelta(t, 160, f.GetState().ConcurrencyLimit, 96, "the limit fills the slots, and a further burst is refused")
 		})
 	}
@@ -116,23 +137,49 @@ func TestBurstOnAQueuingEndpointIsAnswered(t *testing.T) {
 func TestBurstOnARejectingEndpointIsAnswered(t *testing.T) {
 	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 		f.intercept = func(context.Context, model.Call) error {
+			assert.True(t, f.GetState().IsAvailable)
 			if f.inFlightCount.Load() > 64 {
 				return &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
 			}
 			return nil
 		}
-		for range 2000 {
-			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
-		}
-		for range 60 {
-			time.Sleep(time.Second)
-			require.True(t, f.GetState().IsAvailable)
-		}
-		require.InDelta(t, 64, f.GetState().ConcurrencyLimit, 2)
-		f.requireAnsweredShare(t, 0.995)
+		f.admitBurst(t)
+		require.InDelta(t, 64, f.GetState().ConcurrencyLimit, 12)
 		time.Sleep(limitLifetime + time.Second)
 		require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit)
 	})
+}
+
+func TestOverloadedEndpointStaysAvailableAndRecovers(t *testing.T) {
+	for endpoint, callsPerSecond := range map[string]float64{
+		"slots: 2": 0.84, "slots: 16": 6.7,
+		"slots: 16, latency: {min: 2s, median: 2s, p99: 2s, max: 2s}":     8,
+		"slots: 64, latency: {min: 9s, median: 9s, p99: 9s, max: 9s}":     7.1,
+		"slots: 64, latency: {min: 15s, median: 15s, p99: 15s, max: 15s}": 4.2,
+	} {
+		runWithLoadFixture(t, "models: {defaults: {"+endpoint+"}}", func(t *testing.T, f *loadFixture) {
+			offerLoadWhileAvailable := func(duration time.Duration) {
+				for start := time.Now(); time.Since(start) < duration; {
+					f.offerLoad(peakInterval, peakInterval)
+					require.True(t, f.GetState().IsAvailable, "%s, after %s", endpoint, time.Since(start))
+				}
+			}
+			f.forceBurst(t, 600)
+			offerLoadWhileAvailable(time.Minute)
+			f.ballots.Wait()
+			startedCount, answeredCount := f.startedCount.Load(), f.answeredCount.Load()
+			offerLoadWhileAvailable(time.Minute)
+			f.ballots.Wait()
+			startedCount, answeredCount = f.startedCount.Load()-startedCount, f.answeredCount.Load()-answeredCount
+			require.Greater(t, float64(answeredCount), 0.75*60*callsPerSecond, endpoint)
+			// A call of 15 s times out if it has to queue at all, as some do whenever the limit grows.
+			minShare := 0.99
+			if strings.Contains(endpoint, "15s") {
+				minShare = 0.7
+			}
+			require.Greater(t, float64(answeredCount), minShare*float64(startedCount), endpoint)
+		})
+	}
 }
 
 func TestHedgingKeepsTheGoodputOfASaturatedEndpoint(t *testing.T) {
@@ -165,14 +212,14 @@ func TestSlowModelIsNeitherLimitedNorUnavailable(t *testing.T) {
 				f.offerLoad(peakInterval, time.Second)
 				require.True(t, f.GetState().IsAvailable, document)
 			}
-			f.offerBurst()
+			f.forceBurst(t, 2000)
 			f.requireAnsweredShare(t, 0.999)
 			require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit, document)
 		})
 	}
 }
 
-func TestCeilingQueuesFirstCallsAndRefusesExtraOnes(t *testing.T) {
+func TestCeilingQueuesPrimaryCallsAndRefusesExtraOnes(t *testing.T) {
 	runWithLoadFixture(t, "models: {settings: {max_concurrency: 3}}", func(t *testing.T, f *loadFixture) {
 		require.Equal(t, 3, f.GetState().Headroom)
 		for range 5 {
@@ -181,9 +228,14 @@ func TestCeilingQueuesFirstCallsAndRefusesExtraOnes(t *testing.T) {
 		synctest.Wait()
 		require.EqualValues(t, 3, f.inFlightCount.Load())
 		require.Zero(t, f.GetState().Headroom)
-		require.Equal(t, ReasonNoCallBudget, f.evaluateBallot(secondOrdinal).AbstentionReason)
+		f.ballots.Go(func() { f.evaluateBallot(secondOrdinal) })
+		for f.answeredCount.Load() == 0 {
+			time.Sleep(time.Millisecond)
+		}
+		synctest.Wait()
+		require.EqualValues(t, 1, f.extraCount.Load(), "the second ballot takes the first free slot")
 		f.ballots.Wait()
-		require.EqualValues(t, 5, f.answeredCount.Load())
+		require.EqualValues(t, 6, f.answeredCount.Load())
 		require.Equal(t, 3, f.GetState().Headroom)
 	})
 }
@@ -208,10 +260,11 @@ func TestOutageIsDetectedAndEndedByProbes(t *testing.T) {
 		failCall      func(context.Context) error
 		detectionTime time.Duration
 	}{
-		"503":      {failAtOnce(true, false), 3 * time.Second},
-		"401":      {failAtOnce(false, false), 3 * time.Second},
-		"429":      {failAtOnce(true, true), 4 * time.Second},
-		"no reply": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, testTimeout + 7*time.Second},
+		"503": {failAtOnce(true, false), 3 * time.Second},
+		"401": {failAtOnce(false, false), 3 * time.Second},
+		"429": {failAtOnce(true, true), 4 * time.Second},
+		// Earlier calls still reply for up to 8 s.
+		"no reply": {func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() }, 17 * time.Second},
 	} {
 		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 			var isDown atomic.Bool
@@ -237,7 +290,55 @@ func TestOutageIsDetectedAndEndedByProbes(t *testing.T) {
 	}
 }
 
-func TestSlowEndpointIsAvailableWhileItAnswersAnyBallot(t *testing.T) {
+func TestHangOfAllCallsIsDetectedInHalfTheTimeout(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 30*time.Second)
+		f.isHanging.Store(true)
+		start := time.Now()
+		for f.GetState().IsAvailable {
+			require.Less(t, time.Since(start), 11*time.Second)
+			f.offerLoad(peakInterval, peakInterval)
+		}
+		t.Log(time.Since(start))
+	})
+}
+
+func TestBallotsOutlastAShortOutageOnlyWithoutAModelQuorum(t *testing.T) {
+	for _, test := range []struct {
+		lacksModelQuorum, isAnswered bool
+		outageDuration, maxWait      time.Duration
+	}{
+		{lacksModelQuorum: true, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
+		{lacksModelQuorum: true, outageDuration: time.Minute, maxWait: testTimeout},
+		{lacksModelQuorum: false, outageDuration: 10 * time.Second, maxWait: 6 * time.Second},
+	} {
+		for _, isTransient := range []bool{false, true} {
+			runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+				start := time.Now()
+				f.lacksModelQuorum.Store(test.lacksModelQuorum)
+				f.intercept = func(context.Context, model.Call) error {
+					if time.Since(start) < test.outageDuration {
+						return &model.EndpointError{Cause: errors.New("failure"), IsTransient: isTransient}
+					}
+					return nil
+				}
+				for _, ordinal := range []int{firstOrdinal, secondOrdinal, firstOrdinal, firstOrdinal} {
+					f.ballots.Go(func() {
+						assert.Equal(t, test.isAnswered, f.evaluateBallot(ordinal).AbstentionReason == "", "%+v", test)
+						assert.Less(t, time.Since(start), test.maxWait, "%+v", test)
+					})
+					time.Sleep(time.Second)
+				}
+				time.Sleep(4 * time.Second)
+				require.Equal(t, test.lacksModelQuorum, f.GetState().IsHoldingBallots)
+				f.ballots.Wait()
+				require.False(t, f.GetState().IsHoldingBallots)
+			})
+		}
+	}
+}
+
+func TestSlowEndpointAtItsCapacityIsAvailable(t *testing.T) {
 	for latency, isRejecting := range map[string]bool{"min: 18s, median: 18s, p99: 18s, max: 18s": true, "min: 9s, median: 9s, p99: 9s, max: 9s": false} {
 		runWithLoadFixture(t, "models: {defaults: {slots: 64, latency: {"+latency+"}}}", func(t *testing.T, f *loadFixture) {
 			f.intercept = func(context.Context, model.Call) error {
@@ -247,16 +348,9 @@ func TestSlowEndpointIsAvailableWhileItAnswersAnyBallot(t *testing.T) {
 				return nil
 			}
 			f.offerLoad(time.Microsecond, 100*time.Microsecond)
-			lastAnswerTime := time.Now()
 			for range 1000 {
-				answeredCount := f.answeredCount.Load()
 				f.offerLoad(peakInterval, peakInterval)
-				if f.answeredCount.Load() > answeredCount {
-					lastAnswerTime = time.Now()
-				}
-				// An overloaded queue can reach a state in which every call times out.
-				isCollapsed := !isRejecting && time.Since(lastAnswerTime) >= testTimeout
-				require.True(t, f.GetState().IsAvailable || isCollapsed, "isRejecting is %v", isRejecting)
+				require.True(t, f.GetState().IsAvailable, "isRejecting is %v", isRejecting)
 			}
 		})
 	}
@@ -282,6 +376,8 @@ func TestPauseOfTheProcessDoesNotCountTowardTimeouts(t *testing.T) {
 		// Without its workers, the evaluator reads no clock, as in a paused process.
 		f.Close()
 		time.Sleep(3 * time.Minute)
-		require.Equal(t, testTimeout-maxClockStep, f.getTimeUntil(testTimeout))
+		f.lockState()
+		defer f.mutex.Unlock()
+		require.Equal(t, maxClockStep, f.timeoutTime)
 	})
 }

@@ -3,9 +3,11 @@ package voter
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -20,14 +22,25 @@ const (
 	// A working endpoint replies about once for each median latency that its calls spend in flight.
 	// maxSilentLatencyCount of those without a reply raise a suspicion.
 	maxSilentLatencyCount = 16
-	// One probe that times out confirms an outage if minHangingCallCount calls hung with it.
-	minHangingCallCount = 8
+	// The endpoint hangs if such a silence then outlasts a probe by hangLatencyCount median latencies,
+	// and by at least minHangTimeoutShare of the timeout.
+	hangLatencyCount    = 4
+	minHangTimeoutShare = 0.4
+	// Nodes detect an outage and recover from it at different times, and their reports take time too.
+	// A hold of the ballots therefore outlasts its cause by holdMargin.
+	holdMargin = 2 * time.Second
+	// maxHoldDuration lets a held attempt still be decided within the 30 s of promise 5.
+	maxHoldDuration = 15 * time.Second
 )
 
 // suspicion lasts from a sign of an outage until the endpoint serves a call that started after it.
 type suspicion struct {
 	startTime        time.Duration
 	failedProbeCount int
+	isConfirmed      bool
+	confirmationTime time.Duration
+	// Until holdEndTime, a ballot without an answer waits for the recovery instead of abstaining.
+	holdEndTime time.Duration
 	// medianLatency is the estimate at startTime, before calls that hang have raised it.
 	medianLatency time.Duration
 	// newCallCount is the number of calls in flight that started during the suspicion.
@@ -57,17 +70,61 @@ type outageDetector struct {
 	// policy is that of the latest ballot, so that a probe has the same prompt and schema.
 	policy *checker.Policy
 	// suspicion is nil while there is none.
-	suspicion              *suspicion
-	isConfirmed, isProbing bool
-	nextProbeTime          time.Duration
+	suspicion                     *suspicion
+	isProbing                     bool
+	probeStartTime, nextProbeTime time.Duration
 	// silentCallTime is the total time that calls have spent in flight since the last reply.
 	silentCallTime time.Duration
+}
+
+func (o *outageDetector) isConfirmed() bool { return o.suspicion != nil && o.suspicion.isConfirmed }
+
+func (o *outageDetector) isHoldingBallots(now time.Duration) bool {
+	return o.isConfirmed() && now < o.suspicion.holdEndTime
 }
 
 // raiseSuspicion requires e.mutex.
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
-		o.suspicion, o.nextProbeTime = &suspicion{startTime: e.now, medianLatency: e.hedging.latency.median}, e.now+probeInterval
+		o.suspicion = &suspicion{startTime: e.now, holdEndTime: e.now + minOutageDuration + holdMargin, medianLatency: e.hedging.latency.median}
+		o.nextProbeTime = e.now + probeInterval
+	}
+}
+
+// updateOutage does the work that depends on the passage of time. It requires e.mutex.
+func (e *ModelEvaluator) updateOutage() {
+	o, latency := &e.outage, &e.hedging.latency
+	isSilenceUnusual := latency.isReliable() && o.silentCallTime > maxSilentLatencyCount*latency.median
+	if isSilenceUnusual || e.limiter.isSilent(e.now) {
+		e.raiseSuspicion()
+	}
+	s := o.suspicion
+	if s == nil {
+		return
+	}
+	hangDuration := max(hangLatencyCount*max(s.medianLatency, e.limiter.baseLatency), time.Duration(minHangTimeoutShare*float64(e.config.Timeout)))
+	// A silence that follows late replies comes from a queue in which the calls time out.
+	if isSilenceUnusual && o.isProbing && !e.limiter.wasLastReplyLate && e.now-max(o.probeStartTime, e.limiter.lastProgressTime) >= hangDuration {
+		e.confirmOutage(fmt.Errorf("no call and no probe has had a reply for %s", hangDuration.Round(time.Second)))
+	}
+	if s.isConfirmed && !e.config.HasModelQuorum() {
+		s.holdEndTime = min(e.now+holdMargin, s.confirmationTime+maxHoldDuration)
+	}
+}
+
+// waitForRecovery holds a ballot during s. It reports whether s was an outage that has ended in time,
+// so that another call may succeed.
+func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion) bool {
+	for {
+		e.lockState()
+		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, e.now < s.holdEndTime
+		e.mutex.Unlock()
+		if hasEnded {
+			return wasOutage
+		}
+		if !isHeld || !delay.Sleep(ctx, updateInterval) {
+			return false
+		}
 	}
 }
 
@@ -76,29 +133,26 @@ func (o *outageDetector) startProbe(now time.Duration) bool {
 	if o.suspicion == nil || o.isProbing || now < o.nextProbeTime {
 		return false
 	}
-	o.isProbing = true
+	o.isProbing, o.probeStartTime = true, now
 	return true
-}
-
-// isSilenceUnusual requires e.mutex.
-func (e *ModelEvaluator) isSilenceUnusual() bool {
-	latency := &e.hedging.latency
-	return e.limiter.isSilent(e.now) || latency.isReliable() && e.outage.silentCallTime > maxSilentLatencyCount*latency.median
 }
 
 // recordEndpointSuccess takes a served call that started at startTime. It requires e.mutex.
 func (e *ModelEvaluator) recordEndpointSuccess(startTime time.Duration) {
 	o := &e.outage
 	o.silentCallTime = 0
-	if o.suspicion == nil || startTime < o.suspicion.startTime {
+	if o.suspicion == nil {
 		return
 	}
-	if o.isConfirmed {
-		e.config.Logger.Info("model endpoint has recovered")
-		// The rejections of an endpoint that served nothing do not describe its capacity.
-		e.limiter.learnedLimit = 0
+	// Older calls may still succeed while every new one fails, but any reply refutes a hang.
+	if isHang := o.isConfirmed() && o.suspicion.failedProbeCount == 0; startTime < o.suspicion.startTime && !isHang {
+		return
 	}
-	o.suspicion, o.isConfirmed = nil, false
+	if o.isConfirmed() {
+		e.config.Logger.Info("model endpoint has recovered")
+		e.limiter.recordRecovery(e.now)
+	}
+	o.suspicion = nil
 }
 
 // probeEndpoint makes one probe. It takes no slot, because calls that hang may hold all of them. Its
@@ -107,6 +161,7 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context) {
 	o := &e.outage
 	e.lockState()
 	startTime, servedCount, policy := e.now, e.limiter.servedCount, o.policy
+	isOverLimit := e.limiter.inFlightCount > e.limiter.getLimit()
 	e.mutex.Unlock()
 	probeContext, cancel := context.WithTimeout(ctx, e.config.Timeout)
 	defer cancel()
@@ -122,26 +177,31 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context) {
 		e.recordEndpointSuccess(startTime)
 	case ctx.Err() != nil || o.suspicion == nil:
 	case isTimeout:
-		// The probe proves nothing if it was queued behind served calls, or if the process was paused.
-		isQueued := e.limiter.servedCount > servedCount && e.now-e.limiter.lastProgressTime < max(e.config.Timeout/2, 4*o.suspicion.medianLatency)
+		// The probe proves nothing if it was queued behind other calls, or if the process was paused.
+		isQueued := e.limiter.servedCount > servedCount || isOverLimit
 		if !isQueued && e.now-startTime >= e.config.Timeout-maxClockStep {
-			e.recordFailedProbe(err, o.silentCallTime >= minHangingCallCount*e.config.Timeout)
+			e.recordFailedProbe(err)
 		}
 	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
-		e.recordFailedProbe(err, false)
-		if o.isConfirmed {
+		e.recordFailedProbe(err)
+		if o.isConfirmed() {
 			o.nextProbeTime = e.now + min(max(failure.RetryAfter, probeInterval), maxProbeInterval)
 		}
 	}
 }
 
 // recordFailedProbe requires e.mutex.
-func (e *ModelEvaluator) recordFailedProbe(cause error, isConclusive bool) {
-	o := &e.outage
-	o.suspicion.failedProbeCount++
-	isConclusive = isConclusive || o.suspicion.failedProbeCount >= minFailedProbeCount
-	if !o.isConfirmed && isConclusive && e.now-o.suspicion.startTime >= minOutageDuration {
-		o.isConfirmed = true
+func (e *ModelEvaluator) recordFailedProbe(cause error) {
+	s := e.outage.suspicion
+	if s.failedProbeCount++; s.failedProbeCount >= minFailedProbeCount && e.now-s.startTime >= minOutageDuration {
+		e.confirmOutage(cause)
+	}
+}
+
+// confirmOutage requires e.mutex.
+func (e *ModelEvaluator) confirmOutage(cause error) {
+	if s := e.outage.suspicion; !s.isConfirmed {
+		s.isConfirmed, s.confirmationTime, s.holdEndTime = true, e.now, e.now+holdMargin
 		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe succeeds", "error", cause)
 	}
 }

@@ -3,7 +3,7 @@ package voter
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/lorvane/quorate/internal/node/model"
@@ -11,196 +11,216 @@ import (
 
 const (
 	// A second ballot starts late in the answer window, so it races revoteCallCount calls at once.
-	revoteCallCount = 3
+	revoteCallCount = 6
 	// firstRevoteCallIndex keeps model.Call.Index distinct between the two ballots of an attempt.
 	firstRevoteCallIndex = 100
 )
 
 var errTimeout = errors.New("model call timed out; raise expiry in node.json if the model needs more time")
 
-// race runs the calls for one ballot.
+// race runs the calls for one ballot. The primary call runs on the ballot's goroutine, and a timer
+// starts the hedges, so a ballot that needs none costs no further goroutine.
 type race struct {
 	evaluator *ModelEvaluator
 	attempt   *Attempt
-	settings  model.CallSettings
+	settings  *model.CallSettings
 	// startTime is a value of the evaluator's now, and deadline a value of its timeoutTime.
 	startTime, deadline time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
 	minServedCount int
-	// hasFailedCall is set when the first call fails. A hedge would then ignore its back-off.
-	hasFailedCall atomic.Bool
+	// ctx ends with the race.
+	ctx        context.Context
+	cancel     context.CancelFunc
+	extraCalls sync.WaitGroup
 
-	results      chan callResult
-	runningCount int
-	hedgeCount   int
+	// mutex is locked before the evaluator's.
+	mutex          sync.Mutex
+	timer          *time.Timer
+	extraCallCount int
+	// hasFailedCall is set when the primary call fails. A hedge would then ignore its back-off.
+	hasFailedCall bool
+	// extraContext also ends at the decision. It is nil before the first extra call.
+	extraContext     context.Context
+	cancelExtraCalls context.CancelFunc
+	// result is set if something other than the primary call has ended the race.
+	result *Evaluation
 }
 
-type callResult struct {
-	Evaluation
-	callIndex int
-}
-
-// raceCalls returns the first valid answer among the calls for the ballot, or an abstention.
+// raceCalls returns the first valid answer among the calls for the ballot. If every call fails, it
+// returns the abstention of the primary call.
 func (e *ModelEvaluator) raceCalls(ctx context.Context, attempt *Attempt) Evaluation {
-	ctx, cancelCalls := context.WithCancel(ctx)
-	defer cancelCalls()
-	r := e.startRace(attempt)
-	if attempt.isSecondBallot() {
-		for index := range revoteCallCount {
-			r.startExtraCall(ctx, revoteCall, firstRevoteCallIndex+index)
-		}
-		if r.runningCount == 0 {
-			return Evaluation{AbstentionReason: ReasonNoCallBudget}
-		}
-		e.metrics.revotes.Inc()
-		return r.waitForAnswer(ctx, nil)
+	r := e.startRace(ctx, attempt)
+	evaluation := r.callWithRetries()
+	if evaluation.AbstentionReason != "" {
+		r.stopHedging()
+		r.extraCalls.Wait()
 	}
-	defer e.finishFirstBallot()
-	r.runningCount++
-	e.workers.Go(func() { r.results <- callResult{r.callWithRetries(ctx), 0} })
-	return r.waitForAnswer(ctx, hedgeSchedules[r.settings.Hedging].steps)
+	return r.finishRace(evaluation)
 }
 
-func (e *ModelEvaluator) startRace(attempt *Attempt) *race {
+func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race {
+	r := &race{evaluator: e, attempt: attempt}
+	r.ctx, r.cancel = context.WithCancel(ctx)
+
 	e.lockState()
-	defer e.mutex.Unlock()
-	schedule := hedgeSchedules[e.settings.Hedging]
-	if !attempt.isSecondBallot() {
-		e.limiter.ballotCount++
-		e.hedging.addBudget(schedule.extraCallsPerBallot, e.limiter.ballotCount)
-		e.outage.policy = attempt.Policy
+	e.limiter.ballotCount++
+	e.outage.policy = attempt.Policy
+	if attempt.isSecondBallot() {
+		// The primary call is charged but never refused. The first ballot has added more than that.
+		e.hedging.spentCount++
+	} else {
+		e.hedging.addBudget(hedgeSchedules[e.settings.Hedging].extraCallsPerBallot, e.limiter.ballotCount)
 	}
-	return &race{
-		evaluator: e, attempt: attempt, settings: e.settings, startTime: e.now, deadline: e.timeoutTime + e.config.Timeout,
-		minServedCount: e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor,
-		results:        make(chan callResult, max(revoteCallCount, 1+len(schedule.steps))),
+	r.settings, r.startTime, r.deadline = e.settings, e.now, e.timeoutTime+e.config.Timeout
+	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
+	firstDelay := r.getNextDelay()
+	// Before any reply is due, only what is known of the endpoint indicates that a hedge would queue.
+	mayHedge := e.limiter.learnedLimit == 0 && !e.throughput.isOverestimated && e.hedging.shouldHedge(e.now, attempt.Subject)
+	e.mutex.Unlock()
+
+	r.mutex.Lock()
+	r.timer = time.AfterFunc(firstDelay, r.handleTimer)
+	if attempt.isSecondBallot() {
+		e.metrics.revotes.Inc()
+		r.startExtraCalls(revoteCall, revoteCallCount-1)
+	} else if mayHedge {
+		r.startExtraCalls(hedgeCall, hedgeSchedules[r.settings.Hedging].immediateCount)
 	}
+	r.mutex.Unlock()
+	attempt.setRace(r)
+	return r
 }
 
-func (e *ModelEvaluator) finishFirstBallot() {
+// finishRace takes the result of the primary call, and returns that of the race.
+func (r *race) finishRace(evaluation Evaluation) Evaluation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cancel()
+	r.timer.Stop()
+	isWonByExtraCall := r.result != nil && r.result.AbstentionReason == ""
+	if isWonByExtraCall || r.result != nil && evaluation.AbstentionReason != "" {
+		evaluation = *r.result
+	}
+	e := r.evaluator
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.limiter.ballotCount--
+	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
+		e.hedging.recordRace(e.now, isWonByExtraCall)
+		if isWonByExtraCall {
+			e.metrics.hedgeWins.Inc()
+		}
+	}
+	return evaluation
 }
 
+// endRace cancels all calls, and makes result that of the race unless it has ended before.
+func (r *race) endRace(result Evaluation) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.result = &result
+		r.cancel()
+	}
+}
+
+// stopHedging returns once no further extra call can start.
+func (r *race) stopHedging() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasFailedCall = true
+}
+
+// newCall takes 0 for the primary call, and the number of an extra call otherwise.
 func (r *race) newCall(index int) model.Call {
+	if r.attempt.isSecondBallot() {
+		index += firstRevoteCallIndex
+	}
 	return model.Call{Claim: r.attempt.Claim, Policy: r.attempt.Policy, Index: index}
 }
 
-// waitForAnswer starts hedges at steps while it waits. If every call fails, it returns the
-// abstention of the call with the lowest index.
-func (r *race) waitForAnswer(ctx context.Context, steps []hedgeStep) Evaluation {
-	hedgeContext, cancelHedges := context.WithCancel(ctx)
-	defer cancelHedges()
-	timer := time.NewTimer(r.getNextDelay(steps))
-	defer timer.Stop()
-	var abstention *callResult
-	for decided := r.attempt.Decided; r.runningCount > 0; {
-		select {
-		case result := <-r.results:
-			r.runningCount--
-			if result.AbstentionReason == "" {
-				if r.hedgeCount > 0 && hedgeContext.Err() == nil {
-					r.evaluator.recordHedgedRace(result.callIndex > 0)
-				}
-				return result.Evaluation
-			}
-			if abstention == nil || result.callIndex < abstention.callIndex {
-				abstention = &result
-			}
-		case <-timer.C:
-			if r.evaluator.getTimeUntil(r.deadline) <= 0 {
-				return Evaluation{AbstentionReason: ReasonModelTimeout, Cause: errTimeout}
-			}
-			steps = r.startDueHedges(hedgeContext, steps)
-			timer.Reset(r.getNextDelay(steps))
-		case <-decided:
-			if r.shouldStopAtDecision() {
-				return Evaluation{AbstentionReason: ReasonStoppedAtDecision}
-			}
-			cancelHedges()
-			decided, steps = nil, nil
-		case <-ctx.Done():
-			return Evaluation{AbstentionReason: ReasonModelTimeout}
-		}
-	}
-	return abstention.Evaluation
-}
-
-// getNextDelay returns the time until the first of steps or the deadline.
-func (r *race) getNextDelay(steps []hedgeStep) time.Duration {
+// getNextDelay returns the time until the next reading of the tally or the deadline. It requires the
+// evaluator's mutex.
+func (r *race) getNextDelay() time.Duration {
 	e := r.evaluator
-	e.lockState()
-	defer e.mutex.Unlock()
 	// The lower bound prevents a busy loop while timeoutTime stands still just before the deadline.
 	nextDelay := max(r.deadline-e.timeoutTime, updateInterval)
-	if len(steps) > 0 {
-		nextDelay = min(nextDelay, e.hedging.getTimeUntil(steps[0], e.now-r.startTime))
+	if r.attempt.isSecondBallot() || r.attempt.isDecided.Load() {
+		return nextDelay
 	}
-	return nextDelay
+	return min(nextDelay, e.hedging.getTimeUntilCheck(hedgeSchedules[r.settings.Hedging], e.now-r.startTime))
 }
 
-// startDueHedges considers the steps whose time has come, and returns the remaining ones.
-func (r *race) startDueHedges(ctx context.Context, steps []hedgeStep) []hedgeStep {
-	e := r.evaluator
+// handleTimer ends the race at its deadline, and otherwise starts the hedges that are due.
+func (r *race) handleTimer() {
+	e, schedule := r.evaluator, hedgeSchedules[r.settings.Hedging]
 	e.lockState()
-	dueCount := 0
-	for dueCount < len(steps) && e.hedging.getTimeUntil(steps[dueCount], e.now-r.startTime) <= 0 {
-		dueCount++
-	}
-	// A hedge would only lengthen a queue at the endpoint. Without a queue, most of the calls that
-	// were in flight at the start end within a median latency. Before that time, only a learned
-	// limit indicates a queue.
-	isQueuing := e.limiter.servedCount < r.minServedCount
-	if e.now-r.startTime < e.hedging.latency.median/2 {
-		isQueuing = e.limiter.learnedLimit != 0
-	}
-	mayHedge := !isQueuing && !r.hasFailedCall.Load() && e.hedging.shouldHedge(e.now, r.attempt.Subject)
+	isOverdue, age, median, nextDelay := e.timeoutTime >= r.deadline, e.now-r.startTime, e.hedging.latency.median, r.getNextDelay()
+	// A hedge would only lengthen a queue at the endpoint. Without a queue, about half of the calls
+	// that were in flight at the start have ended by now.
+	mayHedge := e.limiter.servedCount >= r.minServedCount && e.hedging.shouldHedge(e.now, r.attempt.Subject)
 	e.mutex.Unlock()
-	if dueCount > 0 && mayHedge {
-		progress := e.config.GetProgress(r.attempt)
-		for _, step := range steps[:dueCount] {
-			if step.appliesTo(progress) && r.startExtraCall(ctx, hedgeCall, r.hedgeCount+1) {
-				r.hedgeCount++
-			}
-		}
+	if isOverdue {
+		r.endRace(Evaluation{AbstentionReason: ReasonModelTimeout, Cause: errTimeout})
+		return
 	}
-	return steps[dueCount:]
+	hedgeCount := 0
+	if mayHedge && schedule.maxCount > 0 && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
+		hedgeCount = schedule.countDueHedges(age, median, e.config.GetProgress(r.attempt))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.ctx.Err() == nil {
+		r.startExtraCalls(hedgeCall, hedgeCount)
+		r.timer.Reset(nextDelay)
+	}
 }
 
-// startExtraCall reports whether the budget and the concurrency limit allowed the call.
-func (r *race) startExtraCall(ctx context.Context, kind callKind, index int) bool {
+// startExtraCalls raises the number of extra calls to totalCount, as far as the budget and the
+// concurrency limit allow. It requires r.mutex.
+func (r *race) startExtraCalls(kind callKind, totalCount int) {
 	e := r.evaluator
+	for r.extraCallCount < totalCount && !r.hasFailedCall && !r.attempt.isDecided.Load() && e.takeSpareSlot(kind) {
+		if r.extraCallCount++; r.extraCallCount == 1 {
+			r.extraContext, r.cancelExtraCalls = context.WithCancel(r.ctx)
+		}
+		call := r.newCall(r.extraCallCount)
+		r.extraCalls.Add(1)
+		e.workers.Go(func() {
+			defer r.extraCalls.Done()
+			reply, err := e.callInSlot(r.extraContext, kind, call)
+			if evaluation := EvaluateReply(call, reply, err); evaluation.AbstentionReason == "" {
+				r.endRace(evaluation)
+			}
+		})
+	}
+}
+
+// takeSpareSlot reports whether the budget and the concurrency limit allow an extra call.
+func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.limiter.hasSpareSlot() || !e.hedging.spendBudget(kind) {
+	if e.outage.isConfirmed() || !e.limiter.hasSpareSlot() || !e.hedging.spendBudget(kind) {
 		return false
 	}
 	e.limiter.takeSlot(e.now)
-	r.runningCount++
-	e.workers.Go(func() {
-		call := r.newCall(index)
-		reply, err := e.callInSlot(ctx, kind, call)
-		r.results <- callResult{EvaluateReply(call, reply, err), index}
-	})
 	return true
 }
 
-// shouldStopAtDecision reports whether the first call ends with the extra ones. That is always so
-// while other ballots wait for the endpoint, because they can still affect their outcomes.
-func (r *race) shouldStopAtDecision() bool {
+// handleDecision ends the extra calls. The primary call ends too if the settings say so, or if other
+// ballots wait for the endpoint, because those can still affect their outcomes.
+func (r *race) handleDecision() {
 	e := r.evaluator
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	return r.attempt.isSecondBallot() || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast ||
-		e.limiter.ballotCount > e.limiter.getLimit()
-}
-
-func (e *ModelEvaluator) recordHedgedRace(isWonByHedge bool) {
-	e.lockState()
-	defer e.mutex.Unlock()
-	e.hedging.recordRace(e.now, isWonByHedge)
-	if isWonByHedge {
-		e.metrics.hedgeWins.Inc()
+	isEndpointScarce := e.limiter.ballotCount > e.limiter.getLimit() || e.throughput.isOverestimated
+	e.mutex.Unlock()
+	if isEndpointScarce || r.attempt.isSecondBallot() || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast {
+		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision})
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.extraCallCount > 0 {
+		r.cancelExtraCalls()
 	}
 }

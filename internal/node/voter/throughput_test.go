@@ -18,8 +18,7 @@ import (
 func (f *loadFixture) admitBurst(t *testing.T) time.Duration {
 	start := time.Now()
 	for remainingCount := 2000; remainingCount > 0; {
-		state := f.GetState()
-		if state.Headroom == 0 || state.ConcurrencyLimit-state.Headroom >= state.AdmissionLimit {
+		if !f.hasHeadroom() {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
@@ -45,7 +44,9 @@ func TestAdmissionLimitBoundsTheWaitOnASmallEndpoint(t *testing.T) {
 					return nil
 				}
 				f.offerLoad(peakInterval, warmUp)
+				require.False(t, f.GetState().IsQueuing)
 				f.admitBurst(t)
+				require.True(t, f.GetState().IsQueuing)
 			})
 		}
 	}
@@ -59,6 +60,7 @@ func TestUnlimitedEndpointDelaysOnlyItsFirstBurst(t *testing.T) {
 			t.Log(holdDuration)
 			require.Less(t, holdDuration, 700*time.Millisecond)
 			require.Less(t, f.admitBurst(t), 10*time.Millisecond)
+			require.False(t, f.GetState().IsQueuing)
 		})
 	}
 	runWithLoadFixture(t, "models: {settings: {initial_admission_limit: 2000}}", func(t *testing.T, f *loadFixture) {

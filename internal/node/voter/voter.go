@@ -27,8 +27,24 @@ type Attempt struct {
 	Ordinal int
 	Claim   *claim.Claim
 	Policy  *checker.Policy
-	// Decided is closed when the ledger has decided the attempt. Voter.Start sets it.
-	Decided <-chan struct{}
+
+	isDecided atomic.Bool
+	race      atomic.Pointer[race]
+}
+
+// markDecided and setRace may run concurrently. At least one of them then passes the decision to the race.
+func (a *Attempt) markDecided() {
+	a.isDecided.Store(true)
+	if running := a.race.Load(); running != nil {
+		running.handleDecision()
+	}
+}
+
+func (a *Attempt) setRace(running *race) {
+	a.race.Store(running)
+	if a.isDecided.Load() {
+		running.handleDecision()
+	}
 }
 
 func (a *Attempt) isSecondBallot() bool { return a.Ordinal == secondOrdinal }
@@ -66,9 +82,8 @@ type taskKey struct {
 }
 
 type task struct {
-	cancel context.CancelFunc
-	// markDecided closes Attempt.Decided.
-	markDecided context.CancelFunc
+	cancel  context.CancelFunc
+	attempt *Attempt
 }
 
 // New returns a Voter, which the caller must Close.
@@ -86,9 +101,8 @@ func (v *Voter) Start(attempt *Attempt) {
 	}
 	// The contexts share no parent, because every task would contend for the parent's mutex.
 	ctx, cancel := context.WithCancel(context.Background())
-	undecided, markDecided := context.WithCancel(context.Background())
-	started := &task{cancel: cancel, markDecided: markDecided}
-	v.tasks[key], attempt.Decided = started, undecided.Done()
+	started := &task{cancel: cancel, attempt: attempt}
+	v.tasks[key] = started
 	if !attempt.isSecondBallot() {
 		v.firstBallotCount.Add(1)
 	}
@@ -119,7 +133,7 @@ func (v *Voter) MarkDecided(subject claim.Digest) {
 	defer v.mutex.Unlock()
 	v.removeTask(taskKey{subject, secondOrdinal})
 	if running := v.tasks[taskKey{subject, firstOrdinal}]; running != nil {
-		running.markDecided()
+		running.attempt.markDecided()
 	}
 }
 

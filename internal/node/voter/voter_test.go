@@ -124,15 +124,16 @@ func TestFailedCheckNamesTheRuleAndTheError(t *testing.T) {
 func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, validReply, time.Minute)
-		second := *f.attempt
-		second.Ordinal = secondOrdinal
-		f.voter.Start(new(second))
+		newSecondAttempt := func() *Attempt {
+			return &Attempt{Ordinal: secondOrdinal, Claim: f.attempt.Claim, Policy: f.attempt.Policy}
+		}
+		f.voter.Start(newSecondAttempt())
 		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
 		require.EqualValues(t, revoteCallCount, f.callCount.Load())
 		synctest.Wait()
 
 		f.voter.Start(f.attempt)
-		f.voter.Start(new(second))
+		f.voter.Start(newSecondAttempt())
 		f.voter.MarkDecided(f.attempt.Subject)
 		time.Sleep(time.Minute)
 		require.Len(t, f.votes, 1)

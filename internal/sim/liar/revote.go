@@ -10,7 +10,7 @@ import (
 )
 
 // A node makes these parallel calls for a second ballot.
-const firstRevoteCallIndex, revoteCallCount = 100, 3
+const firstRevoteCallIndex, revoteCallCount = 100, 6
 
 // DrawSecondBallot returns the second ballot that an honest replica would cast, which is the fastest
 // valid answer of its parallel calls, and the time that it takes.
