@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -21,10 +22,12 @@ type dispersal struct {
 	number    uint64
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
-	// hasRepeatedText is set if a text has been in a segment that failed.
-	hasRepeatedText bool
-	isHighRate      bool
-	sealTime        time.Time
+	// needsBaseCode is set for the texts that may not wait for the stragglers.
+	needsBaseCode bool
+	isHighRate    bool
+	sealTime      time.Time
+	// sealed is closed once the fields above are final.
+	sealed chan struct{}
 
 	waiterCount, storedCount, conflictCount atomic.Int32
 	// done is closed once err is final.
@@ -37,6 +40,29 @@ type dispersal struct {
 
 func (d *dispersal) isFull() bool {
 	return d.byteCount >= targetSegmentBytes || len(d.texts) >= maxSegmentTexts
+}
+
+// waitForResult returns the result of the segment, or the error of ctx. It returns errTooFewHolders if
+// the segment is in the high-rate code and still has no result when due is ready.
+func (s *Service) waitForResult(ctx context.Context, segment *dispersal, due <-chan time.Time) error {
+	defer segment.waiterCount.Add(-1)
+	var sealed <-chan struct{}
+	for {
+		select {
+		case <-segment.done:
+			return segment.err
+		case <-due:
+			sealed = segment.sealed
+		case <-sealed:
+			if sealed = nil; segment.isHighRate {
+				return errTooFewHolders
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-s.ctx.Done():
+			return ErrClosed
+		}
+	}
 }
 
 // setResult has no effect after the first call.

@@ -3,7 +3,9 @@ package rationale
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +22,8 @@ const (
 	sealBurst    = 8
 )
 
-// batcher holds the segments that are not sealed yet. All but the last are full.
+// batcher holds the segments that are not sealed yet. For each value of needsBaseCode, all but
+// the last are full.
 type batcher struct {
 	mutex    sync.Mutex
 	unsealed []*dispersal
@@ -32,18 +35,19 @@ func newBatcher() batcher {
 	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
 }
 
-func (b *batcher) addText(text []byte, isVocabulary, isRepeated bool) *dispersal {
+func (b *batcher) addText(text []byte, isVocabulary, needsBaseCode bool) *dispersal {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if len(b.unsealed) == 0 || b.unsealed[len(b.unsealed)-1].isFull() {
-		b.unsealed = append(b.unsealed, &dispersal{done: make(chan struct{})})
+	index := slices.IndexFunc(b.unsealed, func(segment *dispersal) bool { return segment.needsBaseCode == needsBaseCode && !segment.isFull() })
+	if index < 0 {
+		index = len(b.unsealed)
+		b.unsealed = append(b.unsealed, &dispersal{needsBaseCode: needsBaseCode, sealed: make(chan struct{}), done: make(chan struct{})})
 		wakeup.Send(b.started)
 	}
-	open := b.unsealed[len(b.unsealed)-1]
+	open := b.unsealed[index]
 	open.texts = append(open.texts, text)
 	open.byteCount += len(text)
 	open.hasVocabulary = open.hasVocabulary || isVocabulary
-	open.hasRepeatedText = open.hasRepeatedText || isRepeated
 	open.waiterCount.Add(1)
 	if open.isFull() {
 		wakeup.Send(b.filled)
@@ -51,15 +55,31 @@ func (b *batcher) addText(text []byte, isVocabulary, isRepeated bool) *dispersal
 	return open
 }
 
-func (b *batcher) takeSegments(onlyFull bool) []*dispersal {
+func (b *batcher) takeSegments(onlyFull bool) (taken []*dispersal) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	taken := b.unsealed
-	b.unsealed = nil
-	if last := len(taken) - 1; onlyFull && last >= 0 && !taken[last].isFull() {
-		taken, b.unsealed = taken[:last], append(b.unsealed, taken[last])
-	}
+	b.unsealed = slices.DeleteFunc(b.unsealed, func(segment *dispersal) bool {
+		isTaken := !onlyFull || segment.isFull()
+		if isTaken {
+			taken = append(taken, segment)
+		}
+		return isTaken
+	})
 	return taken
+}
+
+type dueTimeKey struct{}
+
+// WithDueTime returns a context with which Disperse depends only on a quorum from dueTime on. Faulty
+// holders can then delay a vote no further than one dispersal beyond the end of its answer window.
+func WithDueTime(ctx context.Context, dueTime time.Time) context.Context {
+	return context.WithValue(ctx, dueTimeKey{}, dueTime)
+}
+
+// GetDueTime returns the time that WithDueTime has set.
+func GetDueTime(ctx context.Context) (dueTime time.Time, isSet bool) {
+	dueTime, isSet = ctx.Value(dueTimeKey{}).(time.Time)
+	return dueTime, isSet
 }
 
 // Disperse returns once a quorum of replicas has fsynced the shards that hold text. It retries
@@ -73,20 +93,23 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 		return Locator{}, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
 	}
 	digest := sha256.Sum256(text)
-	for isRepeated := false; s.ctx.Err() == nil; isRepeated = true {
-		segment := s.batcher.addText(text, isVocabulary, isRepeated)
-		select {
-		case <-segment.done:
-			if segment.err == nil {
-				return Locator{segment.number, digest}, nil
-			}
-		case <-ctx.Done():
-			segment.waiterCount.Add(-1)
-			return Locator{}, ctx.Err()
-		case <-s.ctx.Done():
+	// A vocabulary must be readable wherever a segment in the base code is.
+	needsBaseCode := isVocabulary
+	var due <-chan time.Time
+	if dueTime, hasDueTime := GetDueTime(ctx); time.Now().Before(dueTime) {
+		due = time.After(time.Until(dueTime))
+	} else if hasDueTime {
+		needsBaseCode = true
+	}
+	// No reply waits for the stragglers twice.
+	for ; ; needsBaseCode = true {
+		segment := s.batcher.addText(text, isVocabulary, needsBaseCode)
+		if err := s.waitForResult(ctx, segment, due); err == nil {
+			return Locator{segment.number, digest}, nil
+		} else if !errors.Is(err, errTooFewHolders) && !errors.Is(err, errSegmentConflict) {
+			return Locator{}, err
 		}
 	}
-	return Locator{}, ErrClosed
 }
 
 func (s *Service) runBatcher() {
@@ -134,12 +157,11 @@ func convertToSegmentNumber(instant time.Time) uint64 {
 }
 
 func (s *Service) sealSegment(segment *dispersal) {
-	// A vocabulary must be readable wherever a segment in the base code is, and no reply may
-	// wait for the stragglers twice.
-	segment.isHighRate = s.codeSelector.selectHighRate() && !segment.hasVocabulary && !segment.hasRepeatedText
+	segment.isHighRate = !segment.needsBaseCode && s.codeSelector.selectHighRate()
 	packSegment(segment.texts, s.selectVocabulary(segment), func(packed []byte) {
 		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
 		segment.texts, segment.sealTime = nil, time.Now()
+		close(segment.sealed)
 		s.queueShards(segment, shards)
 	})
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -283,4 +284,31 @@ func TestCongestionWindowFollowsBandwidth(t *testing.T) {
 	transferRepeatedly(100 << 20)
 	require.Equal(t, deliveryBatchBytes, window.byteLimit)
 	require.Less(t, transferRepeatedly(100<<10), 2*transferTimeTarget)
+}
+
+// One slow quorum has raised the stragglers' timeout to its maximum, and then two holders stop.
+func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 7)
+		committee.disperseHighRateTexts(0)
+		author := committee.replicas[0]
+		author.codeSelector.recordQuorum(time.Minute)
+		committee.stopReplicas(5, 6)
+		var group sync.WaitGroup
+		start := time.Now()
+		saved := make([]savedText, 3)
+		for index, dueDelay := range []time.Duration{0, time.Second, time.Hour} {
+			group.Go(func() {
+				text := generateText(100+index, 1000)
+				locator, err := author.Disperse(WithDueTime(t.Context(), start.Add(dueDelay)), text)
+				assert.NoError(t, err)
+				assert.WithinDuration(t, start.Add(min(dueDelay, maxOverloadTimeout)), time.Now(), 2*sealInterval)
+				saved[index] = savedText{0, locator, text}
+			})
+		}
+		group.Wait()
+		committee.stopReplicas(3, 4)
+		committee.requireRetrievable(1, saved)
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -48,6 +49,15 @@ func (a *Attempt) setRace(running *race) {
 }
 
 func (a *Attempt) isSecondBallot() bool { return a.Ordinal == secondOrdinal }
+
+// computeDueTime returns the time from which the dispersal of a ballot that began at start may wait only
+// for a quorum. A second ballot can begin at any point of the answer window, so it is due at once.
+func (a *Attempt) computeDueTime(start time.Time) time.Time {
+	if a.isSecondBallot() {
+		return start
+	}
+	return start.Add(a.Policy.GetAnswerWindow())
+}
 
 // Disperser stores a rationale durably at a quorum of the committee.
 type Disperser interface {
@@ -114,12 +124,13 @@ func (v *Voter) Start(attempt *Attempt) {
 				v.removeTask(key)
 			}
 		}()
+		dueTime := attempt.computeDueTime(time.Now())
 		evaluation := v.requestEvaluation(ctx, attempt)
 		if !attempt.isSecondBallot() {
 			v.firstBallotCount.Add(-1)
 		}
 		if ctx.Err() == nil {
-			if vote := v.buildVote(ctx, attempt, evaluation); ctx.Err() == nil {
+			if vote := v.buildVote(rationale.WithDueTime(ctx, dueTime), attempt, evaluation); ctx.Err() == nil {
 				v.config.Deliver(vote)
 			}
 		}

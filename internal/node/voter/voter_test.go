@@ -30,6 +30,7 @@ type fixture struct {
 	modelError    error
 	callCount     atomic.Int32
 	dispersedText atomic.Value
+	dueTime       atomic.Value
 	log           strings.Builder
 	votes         chan *wire.Vote
 }
@@ -44,7 +45,9 @@ func (f *fixture) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
 	}
 }
 
-func (f *fixture) Disperse(_ context.Context, text []byte) (rationale.Locator, error) {
+func (f *fixture) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+	dueTime, _ := rationale.GetDueTime(ctx)
+	f.dueTime.Store(dueTime)
 	time.Sleep(time.Second)
 	f.dispersedText.Store(string(text))
 	return rationale.Locator{Segment: 7}, nil
@@ -78,6 +81,18 @@ func TestVoteFollowsDispersal(t *testing.T) {
 		require.Equal(t, "m", vote.ModelName)
 		require.Equal(t, []byte{9}, vote.PromptDigest)
 	})
+}
+
+func TestDispersalIsDueWithinTheAnswerWindow(t *testing.T) {
+	for ordinal, expectedDelay := range map[int]time.Duration{firstOrdinal: checker.GetDefaultPolicy().GetAnswerWindow(), secondOrdinal: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			f, start := newFixture(t, validReply, time.Minute), time.Now()
+			f.attempt.Ordinal = ordinal
+			f.voter.Start(f.attempt)
+			<-f.votes
+			require.Equal(t, start.Add(expectedDelay), f.dueTime.Load())
+		})
+	}
 }
 
 func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
