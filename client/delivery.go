@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -26,6 +28,9 @@ const (
 	// The resend timeout is three times the usual admission latency, within these bounds.
 	minResendTimeout = 400 * time.Millisecond
 	maxResendTimeout = 2 * time.Second
+	// resendTimePerByte adds the time in which half of a link of 10 Mbit/s carries a delivery to 12 peers.
+	// A resend before that would only add to the load of the slow links.
+	resendTimePerByte = 20 * time.Microsecond
 	// After maxQueuedTimeouts without a stall a delivery is resent in any case, so that an entry node
 	// cannot delay it by admitting older ones slowly.
 	maxQueuedTimeouts = 4
@@ -104,19 +109,17 @@ func (b *submitter) deliverBatch(d *delivery) {
 		if len(unresolved) == 0 {
 			return
 		}
-		// The best f+1 nodes share the load of proposing. A resend goes to the best remaining one.
-		choiceCount := 1
-		if tried == 0 {
-			choiceCount = c.witnessCount
-		}
-		entry := c.entryRanking.chooseNode(tried, choiceCount)
-		if entry == nil || !entry.isResponsive() || !c.hasResponsiveQuorum() {
+		entry := b.chooseEntryNode(d, tried)
+		if entry == nil {
 			tried = 0
 			_ = c.client.sleepUnlessClosed(c.client.lifetime, 4*pollInterval)
 			continue
 		}
 		tried.Add(entry.index)
-		if sendTime := time.Now(); b.sendAndWait(d, unresolved, entry) {
+		sendTime := time.Now()
+		isResolved := b.sendAndWait(d, unresolved, entry)
+		entry.entryBytes.Add(-int64(d.byteCount))
+		if isResolved {
 			b.recordAdmission(start, sendTime)
 			b.resizeWindow(d, time.Since(start))
 			return
@@ -124,12 +127,36 @@ func (b *submitter) deliverBatch(d *delivery) {
 	}
 }
 
+// chooseEntryNode returns a node and adds d to its entryBytes, or returns nil if too few nodes respond.
+// The best f+1 nodes share the load of proposing, and a resend goes to the best remaining one. An entry
+// node uploads each byte to all its peers, so a burst is spread evenly over the best quorum.
+func (b *submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *node {
+	c := b.committee
+	choiceCount := 1
+	if tried == 0 {
+		choiceCount = c.witnessCount
+	}
+	entry := c.entryRanking.chooseNode(tried, choiceCount)
+	if entry == nil || !entry.isResponsive() || !c.hasResponsiveQuorum() {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if entry.entryBytes.Load() >= deliveryBytes {
+		entry = slices.MinFunc(c.entryRanking.listBestNodes(tried, c.quorum), func(first, second *node) int {
+			return cmp.Compare(first.entryBytes.Load(), second.entryBytes.Load())
+		})
+	}
+	entry.entryBytes.Add(int64(d.byteCount))
+	return entry
+}
+
 // sendAndWait gives batches to entry, updates its rank, and reports whether d was resolved within
 // the resend timeout.
 func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool {
 	c := b.committee
 	b.mutex.Lock()
-	timeout := min(max(3*b.admissionLatency, minResendTimeout), maxResendTimeout)
+	timeout := min(max(3*b.admissionLatency, minResendTimeout), maxResendTimeout) + time.Duration(min(d.byteCount, deliveryBytes))*resendTimePerByte
 	for _, sent := range batches {
 		sent.executors = 0
 	}

@@ -49,6 +49,8 @@ type node struct {
 	isHalted        atomic.Bool
 
 	isFetchingEpochs atomic.Bool
+	// entryBytes is the size of the unresolved deliveries that were last sent to this node.
+	entryBytes       atomic.Int64
 	outstandingCalls atomic.Int32
 	recordRequests   *batcher[recordRequest]
 }

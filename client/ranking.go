@@ -62,6 +62,14 @@ func (r *ranking) demoteNode(n *node) {
 // chooseNode returns a random one of the best choiceCount nodes outside excluded, or nil if
 // there is none. It chooses an unresponsive node only if no responsive one is left.
 func (r *ranking) chooseNode(excluded replicaset.Set, choiceCount int) *node {
+	best := r.listBestNodes(excluded, choiceCount)
+	if len(best) == 0 {
+		return nil
+	}
+	return best[rand.IntN(len(best))]
+}
+
+func (r *ranking) listBestNodes(excluded replicaset.Set, maxCount int) []*node {
 	var responsive, unresponsive []*node
 	for _, n := range r.nodes {
 		switch {
@@ -76,11 +84,8 @@ func (r *ranking) chooseNode(excluded replicaset.Set, choiceCount int) *node {
 	if len(candidates) == 0 {
 		candidates = unresponsive
 	}
-	if len(candidates) == 0 {
-		return nil
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	slices.SortStableFunc(candidates, func(a, b *node) int { return cmp.Compare(r.scores[a.index], r.scores[b.index]) })
-	return candidates[rand.IntN(min(choiceCount, len(candidates)))]
+	return candidates[:min(maxCount, len(candidates))]
 }

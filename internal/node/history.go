@@ -36,10 +36,11 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	if size := report.SizeVT(); size > replica.MaxHistoryReportBytes {
 		return nil, status.Errorf(codes.InvalidArgument, "the report has %d bytes; the limit is %d", size, replica.MaxHistoryReportBytes)
 	}
-	if err := s.queries.Acquire(ctx, 1); err != nil {
+	release, err := s.queries.Acquire(ctx)
+	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}
-	defer s.queries.Release(1)
+	defer release()
 	defer n.wakeLoop()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"net/http"
@@ -117,8 +118,8 @@ func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	defer cancel()
 	service := dialAsGateway(t, cluster)
 	submitBatch := func() codes.Code {
-		item := &wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{BatchNumber: 1}}}
-		_, err := service.Submit(ctx, item)
+		batch := &wire.SubmissionBatch{ClientKey: cluster.Gateway.Key.Public().(ed25519.PublicKey), BatchNumber: 1}
+		_, err := service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})
 		return status.Code(err)
 	}
 	require.Equal(t, codes.OK, submitBatch())

@@ -36,6 +36,7 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		for _, subject := range output.Closed {
 			n.voter.Cancel(subject)
 		}
+		n.recordAdmissions(output.Receipts)
 		n.sessions.deliverReceipts(output.Receipts)
 		if err := output.SyncAndSend(n.store, n.sendMessage); err != nil {
 			return err

@@ -91,6 +91,7 @@ type node struct {
 	voter      *modelVoter
 	sessions   sessions
 	limiter    backpressure.Limiter
+	shares     backpressure.Shares
 }
 
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -9,7 +10,6 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -44,8 +44,8 @@ var (
 type clientService struct {
 	rpc.UnimplementedClientServiceServer
 	node       *node
-	queries    *semaphore.Weighted
-	storeReads *semaphore.Weighted
+	queries    *transport.FairSemaphore
+	storeReads *transport.FairSemaphore
 	// fail stops the node.
 	fail              func(error)
 	outdatedClientLog rate.Sometimes
@@ -55,7 +55,7 @@ type clientService struct {
 
 func newClientService(n *node, fail func(error)) *clientService {
 	return &clientService{
-		node: n, fail: fail, queries: semaphore.NewWeighted(maxConcurrentQueries), storeReads: semaphore.NewWeighted(maxConcurrentStoreReads),
+		node: n, fail: fail, queries: transport.NewFairSemaphore(maxConcurrentQueries), storeReads: transport.NewFairSemaphore(maxConcurrentStoreReads),
 		outdatedClientLog: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -77,10 +77,11 @@ func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledge
 	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
-	if err := s.queries.Acquire(ctx, 1); err != nil {
+	release, err := s.queries.Acquire(ctx)
+	if err != nil {
 		return status.FromContextError(err).Err()
 	}
-	defer s.queries.Release(1)
+	defer release()
 	n := s.node
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -96,10 +97,11 @@ func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger)
 	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
-	if err := s.storeReads.Acquire(ctx, 1); err != nil {
+	release, err := s.storeReads.Acquire(ctx)
+	if err != nil {
 		return status.FromContextError(err).Err()
 	}
-	defer s.storeReads.Release(1)
+	defer release()
 	return s.readLedger(read)
 }
 
@@ -123,7 +125,11 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 	if item.GetAdmin() != nil && !s.node.view.Load().membership.Admins.ContainsKey(transport.GetCallerKey(ctx)) {
 		return nil, status.Error(codes.PermissionDenied, "an admin command needs an admin key as the TLS key")
 	}
-	if item.GetSubmissions() != nil && s.node.getLoad() >= refusalLoad {
+	// A batch is queued under its client_key, so another key could otherwise fill that key's share.
+	if batch := item.GetSubmissions(); batch != nil && !bytes.Equal(batch.ClientKey, transport.GetCallerKey(ctx)) {
+		return nil, status.Error(codes.InvalidArgument, "client_key of the batch is not the TLS key of the caller")
+	}
+	if batch := item.GetSubmissions(); batch != nil && !s.node.acceptsSubmissions(string(batch.ClientKey)) {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
 	}
 	defer s.node.wakeLoop()

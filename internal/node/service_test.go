@@ -38,7 +38,9 @@ func TestClientServiceRefusesInvalidCalls(t *testing.T) {
 	// The node would sign this vote as its own, which could be evidence against it.
 	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Verdict: 1}}}))
 	requireCode(codes.PermissionDenied)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{}}}))
-	oversized := &wire.SubmissionBatch{Signature: make([]byte, block.MaxPayloadBytes)}
+	foreign := &wire.SubmissionBatch{ClientKey: c.Nodes[1].Key.Public().(ed25519.PublicKey)}
+	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: foreign}}))
+	oversized := &wire.SubmissionBatch{ClientKey: c.Gateway.Key.Public().(ed25519.PublicKey), Signature: make([]byte, block.MaxPayloadBytes)}
 	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: oversized}}))
 	requireCode(codes.InvalidArgument)(service.Lookup(ctx, &wire.LookupRequest{ClaimIds: make([]string, 5000)}))
 	requireCode(codes.InvalidArgument)(service.GetRecords(ctx, &wire.RecordsRequest{}))

@@ -93,6 +93,12 @@ func (s *sessions) countSessions() (count int) {
 	return count
 }
 
+func (s *sessions) countKeySessions(clientKey string) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.queues[clientKey])
+}
+
 func (s *sessions) deliverReceipts(receipts []ledger.ClientReceipt) {
 	if len(receipts) == 0 {
 		return
@@ -117,7 +123,8 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		s.outdatedClientLog.Do(func() { s.node.logger.Warn("refusing a client", "error", errOutdatedClient) })
 		return errOutdatedClient
 	}
-	queue, unregister, err := s.node.sessions.registerSession(string(transport.GetCallerKey(ctx)), request.Session)
+	clientKey := string(transport.GetCallerKey(ctx))
+	queue, unregister, err := s.node.sessions.registerSession(clientKey, request.Session)
 	if err != nil {
 		return err
 	}
@@ -128,10 +135,11 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	for {
 		current := s.node.view.Load()
 		provenHeadroom, isScarce := s.node.getProvenHeadroom()
+		reservedHeadroom := s.node.getReservedHeadroom(clientKey)
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
-			Headroom: new(s.node.getHeadroom()), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
-			ExcludedReplicas: uint64(current.rationaleState.Excluded), ProvenHeadroom: &provenHeadroom,
+			Headroom: new(max(s.node.getHeadroom(), reservedHeadroom)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
+			ExcludedReplicas: uint64(current.rationaleState.Excluded), ProvenHeadroom: new(max(provenHeadroom, reservedHeadroom)),
 		}
 		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
 			notification.ShardRebuildProgress = &progress

@@ -55,10 +55,11 @@ func (q *quota) acquireUnit(key ed25519.PublicKey) (usage *keyUsage, release fun
 	}), nil
 }
 
-// limitedCredentials bounds the open connections of each key.
+// limitedCredentials bounds the open connections of each key, and applies the budgets of client keys.
 type limitedCredentials struct {
 	credentials.TransportCredentials
 	connections *quota
+	budgets     *callerBudgets
 }
 
 func (c limitedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
@@ -66,9 +67,13 @@ func (c limitedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, err
 	}
-	_, release, err := c.connections.acquireUnit(getCertificateKey(information.(credentials.TLSInfo).State))
+	key := getCertificateKey(information.(credentials.TLSInfo).State)
+	_, release, err := c.connections.acquireUnit(key)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("too many connections: %w", err), connection.Close())
+	}
+	if !c.connections.isReplica(key) {
+		connection = c.budgets.getBudget(key).wrapConnection(connection)
 	}
 	return countedConnection{connection, release}, information, nil
 }

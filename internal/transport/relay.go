@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -66,8 +65,6 @@ type Relay struct {
 	tickCount int
 	// rotation selects among equivalent paths, and advances when a packet needs to be resent.
 	rotation int
-	// forwardingBudgets holds a token bucket for each origin and target.
-	forwardingBudgets map[[2]int]*rate.Limiter
 }
 
 // relayPeer is what the relay knows of one peer.
@@ -78,6 +75,8 @@ type relayPeer struct {
 	// nonce belongs to the current session, or to the next one while session is nil.
 	nonce   uint64
 	session *session
+	// forwarding bounds the frames of which the peer is the origin.
+	forwarding forwardingBudget
 	// route is replaced under the mutex, and may be read without it.
 	route atomic.Pointer[Route]
 }
@@ -98,7 +97,7 @@ func (r Route) IsRelayed() bool { return r.session != nil }
 
 // NewRelay returns a relay, which starts to work once it is passed to NewMesh.
 func NewRelay(self int, key ed25519.PrivateKey) *Relay {
-	relay := &Relay{self: self, key: key, listener: newTunnelListener(), forwardingBudgets: map[[2]int]*rate.Limiter{}}
+	relay := &Relay{self: self, key: key, listener: newTunnelListener()}
 	relay.ctx, relay.cancel = context.WithCancel(context.Background())
 	for peer := range relay.peers {
 		relay.peers[peer].nonce = drawNonce()

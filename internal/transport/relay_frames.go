@@ -4,9 +4,6 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"slices"
-	"time"
-
-	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -18,12 +15,6 @@ const (
 	maxChunkBytes = 64 << 10
 	// maxPacketBytes leaves room for a header for each replica.
 	maxPacketBytes = maxChunkBytes + 64*cluster.MaxReplicaCount
-	// forwardingCostPerSecond bounds the frames of one origin for one target. Each pair has its own
-	// budget, because a Byzantine target could use up one that it shared with honest targets.
-	forwardingCostPerSecond = 4 << 20
-	// frameCost is added to the bytes of each forwarded frame. It keeps the signature checks that
-	// Byzantine origins cause within the inboundBudget of an honest intermediate node.
-	frameCost = 8 << 10
 )
 
 // receiveFrame forwards or processes a frame that peer sender has sent directly. It never waits for
@@ -90,14 +81,7 @@ func selectMembers(set replicaset.Set, offset, count int) []int {
 // The remaining methods of this file require r.mutex.
 
 func (r *Relay) forwardFrame(frame *wire.RelayFrame, target uint32, copyTargets replicaset.Set) {
-	if !r.isUsablePeer(target) {
-		return
-	}
-	pair := [2]int{int(frame.GetOrigin()), int(target)}
-	if r.forwardingBudgets[pair] == nil {
-		r.forwardingBudgets[pair] = rate.NewLimiter(forwardingCostPerSecond, forwardingCostPerSecond)
-	}
-	if r.forwardingBudgets[pair].AllowN(time.Now(), len(frame.GetPacket())+frameCost) {
+	if r.isUsablePeer(target) && r.peers[frame.GetOrigin()].forwarding.allowFrame(int(target), len(frame.GetPacket())) {
 		r.queueFrame(int(target), addressFrame(frame, int(target), copyTargets))
 	}
 }

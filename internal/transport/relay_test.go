@@ -227,21 +227,22 @@ func TestForwardingIsBoundedForEachOriginAndTarget(t *testing.T) {
 		packet := make([]byte, maxPacketBytes+1)
 		countForwarded := func(origin int, target uint32, packetBytes int) (forwardedCount int) {
 			relay.queueFrame = func(_ int, frame *wire.RelayFrame) { forwardedCount++; queue.pushFrame(frame) }
-			for range 1000 {
+			for range 2000 {
 				relay.receiveFrame(origin, &wire.RelayFrame{Origin: uint32(origin), Target: target, Packet: packet[:packetBytes], Signature: packet[:64]})
 			}
 			return forwardedCount
 		}
-		const countPerSecond = forwardingCostPerSecond / (4 * frameCost)
-		require.Equal(t, countPerSecond, countForwarded(1, 2, 3*frameCost))
-		require.Zero(t, countForwarded(1, 2, 3*frameCost))
-		require.Equal(t, countPerSecond, countForwarded(1, 3, 3*frameCost))
-		require.Equal(t, countPerSecond, countForwarded(3, 2, 3*frameCost))
-		require.InDelta(t, originFrameBytes, queue.frameBytes[1], 4*frameCost)
+		const frameBytes = 32 << 10
+		const packetBytes, targetBurstCount = frameBytes - frameOverheadBytes, originFrameBytes / frameBytes
+		require.Equal(t, targetBurstCount+2*surplusBytesPerSecond/frameBytes, countForwarded(1, 2, packetBytes))
+		require.Equal(t, targetBurstCount, countForwarded(1, 3, packetBytes), "a target keeps its own share")
+		require.Equal(t, targetBurstCount+2*surplusBytesPerSecond/frameBytes, countForwarded(3, 2, packetBytes))
+		require.InDelta(t, originFrameBytes, queue.frameBytes[1], frameBytes)
 		require.Equal(t, queue.frameBytes[1], queue.frameBytes[3], "a full share must not displace another origin")
+		require.Equal(t, 2*targetFramesPerSecond, countForwarded(2, 1, 1))
 		time.Sleep(time.Second)
 		require.Zero(t, countForwarded(1, 2, len(packet))+countForwarded(1, 0, 1)+countForwarded(1, 200, 1))
-		require.Equal(t, countPerSecond, countForwarded(1, 2, 3*frameCost))
+		require.Equal(t, (targetBytesPerSecond+surplusBytesPerSecond)/frameBytes, countForwarded(1, 2, packetBytes))
 	})
 }
 

@@ -69,9 +69,10 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 			genesis = typed
 		}
 	}
-	streams := newQuota(isReplica, MaxReplicaStreams, maxClientStreams)
+	streams, budgets := newQuota(isReplica, MaxReplicaStreams, maxClientStreams), &callerBudgets{}
 	admitStream := func(ctx context.Context, call *tap.Info) (context.Context, error) {
 		callerKey := GetCallerKey(ctx)
+		budgets.getBudget(callerKey).chargeCost(callCost)
 		if !isAuthorized(callerKey) {
 			return nil, status.Error(codes.PermissionDenied, "the caller's key is not authorized")
 		}
@@ -89,7 +90,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		return context.WithValue(ctx, requestTicketKey{}, &requestTicket{tokens: usage.requestTokens}), nil
 	}
 	return grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(limitedCredentials{credentials.NewTLS(config), newQuota(isReplica, maxReplicaConnections, maxClientConnections)}),
+		grpc.Creds(limitedCredentials{credentials.NewTLS(config), newQuota(isReplica, maxReplicaConnections, maxClientConnections), budgets}),
 		grpc.InTapHandle(admitStream),
 		grpc.StatsHandler(requestGate{}),
 		grpc.ChainUnaryInterceptor((&responseBudget{}).interceptCall),

@@ -11,13 +11,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// These bound the batches that wait for a block.
-	maxClientQueueBytes, maxClientQueueLength = 16 << 20, 16384
-	// voteReserveCost is the part of the budget that only votes may use. Other items can be without
-	// effect, and would then leave no budget for the votes of the next blocks.
-	voteReserveCost = 32 << 10
-)
+// voteReserveCost is the part of the budget that only votes may use. Other items can be without
+// effect, and would then leave no budget for the votes of the next blocks.
+const voteReserveCost = 32 << 10
 
 // Errors of Submit. The item was not queued.
 var (
@@ -27,19 +23,30 @@ var (
 
 // mempool holds the items that wait for this replica's next blocks.
 type mempool struct {
-	// urgent holds votes, and client holds batches of submissions.
-	urgent, admin, client, accusations itemQueue
+	// urgent holds votes.
+	urgent, admin, accusations itemQueue
+	client                     batchQueue
+}
+
+// itemSource is a queue of encoded items.
+type itemSource interface {
+	peekItem() (encoded []byte, exists bool)
+	// popItem removes the item of peekItem, which has used cost of the budget.
+	popItem(cost int)
 }
 
 // listQueues returns the queues by priority. Admitted work goes before new work. Accusations are last,
 // because Byzantine replicas choose their number and only the first against each has an effect.
-func (m *mempool) listQueues() [4]*itemQueue {
-	return [...]*itemQueue{&m.urgent, &m.admin, &m.client, &m.accusations}
+func (m *mempool) listQueues() [4]itemSource {
+	return [...]itemSource{&m.urgent, &m.admin, &m.client, &m.accusations}
 }
 
 func (m *mempool) isEmpty() bool {
 	queues := m.listQueues()
-	return !slices.ContainsFunc(queues[:], func(queue *itemQueue) bool { return len(queue.items) > 0 })
+	return !slices.ContainsFunc(queues[:], func(queue itemSource) bool {
+		_, exists := queue.peekItem()
+		return exists
+	})
 }
 
 // takePayload removes and returns the items of one block, which cost at most budget.
@@ -47,14 +54,19 @@ func (m *mempool) takePayload(config consensus.Config, budget int) [][]byte {
 	var payload [][]byte
 	byteCount := 0
 	for _, queue := range m.listQueues() {
-		for len(queue.items) > 0 && len(payload) < block.MaxItemCount-1 && byteCount+len(queue.items[0].encoded) <= block.MaxPayloadBytes {
-			cost := config.ComputeItemCost(queue.items[0].encoded)
+		for len(payload) < block.MaxItemCount-1 {
+			encoded, exists := queue.peekItem()
+			if !exists || byteCount+len(encoded) > block.MaxPayloadBytes {
+				break
+			}
+			cost := config.ComputeItemCost(encoded)
 			if cost > budget {
 				// Smaller items of a later queue would keep the budget from ever covering this one.
 				return payload
 			}
-			budget, byteCount = budget-cost, byteCount+len(queue.items[0].encoded)
-			payload = append(payload, queue.popItem())
+			budget, byteCount = budget-cost, byteCount+len(encoded)
+			payload = append(payload, encoded)
+			queue.popItem(cost)
 		}
 		if queue == &m.urgent {
 			budget -= voteReserveCost
@@ -63,56 +75,43 @@ func (m *mempool) takePayload(config consensus.Config, budget int) [][]byte {
 	return payload
 }
 
-// batchID is what a receipt names of its batch.
-type batchID struct {
-	clientKey            string
-	session, batchNumber uint64
-}
-
-type queuedItem struct {
-	encoded []byte
-	// batch is nil unless the item is a batch of submissions.
-	batch *batchID
-}
-
 type itemQueue struct {
-	items     []queuedItem
+	items     [][]byte
 	byteCount int
 }
 
 func (q *itemQueue) pushItem(encoded []byte) {
-	q.items = append(q.items, queuedItem{encoded: encoded})
+	q.items = append(q.items, encoded)
 	q.byteCount += len(encoded)
 }
 
-func (q *itemQueue) popItem() []byte {
-	encoded := q.items[0].encoded
-	q.items[0], q.items = queuedItem{}, q.items[1:]
-	q.byteCount -= len(encoded)
-	return encoded
+func (q *itemQueue) peekItem() (encoded []byte, exists bool) {
+	if len(q.items) == 0 {
+		return nil, false
+	}
+	return q.items[0], true
+}
+
+func (q *itemQueue) popItem(int) {
+	q.byteCount -= len(q.items[0])
+	q.items[0], q.items = nil, q.items[1:]
 }
 
 func (m *mempool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {
-	m.client.pushItem(encoded)
-	m.client.items[len(m.client.items)-1].batch = &batchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}
+	m.client.pushBatch(batchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}, encoded)
 }
 
 // removeAnsweredBatches drops the queued copies of the batches of receipts. A client resends a batch
 // to several replicas during an outage, and the copies would be ordered at the rate of the token bucket.
 func (m *mempool) removeAnsweredBatches(receipts []ledger.ClientReceipt) {
-	if len(receipts) == 0 || len(m.client.items) == 0 {
+	if len(receipts) == 0 || len(m.client.keys) == 0 {
 		return
 	}
 	isAnswered := make(map[batchID]bool, len(receipts))
 	for _, receipt := range receipts {
 		isAnswered[batchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}] = true
 	}
-	m.client.items = slices.DeleteFunc(m.client.items, func(item queuedItem) bool {
-		if isAnswered[*item.batch] {
-			m.client.byteCount -= len(item.encoded)
-		}
-		return isAnswered[*item.batch]
-	})
+	m.client.removeBatches(isAnswered)
 }
 
 func (m *mempool) queueAccusations(accusations [][]byte) {
@@ -140,7 +139,7 @@ func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
 	case item.GetAdmin() != nil:
 		m.admin.pushItem(wire.Encode(&checked))
 		return nil
-	case m.client.byteCount+size > maxClientQueueBytes || len(m.client.items) >= maxClientQueueLength:
+	case !m.client.hasRoom(string(item.GetSubmissions().GetClientKey()), size):
 		return ErrQueueFull
 	}
 	m.queueBatch(item.GetSubmissions(), wire.Encode(&checked))

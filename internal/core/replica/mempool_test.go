@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -41,6 +42,20 @@ func TestReceiptRemovesTheQueuedCopiesOfItsBatch(t *testing.T) {
 		require.NoError(t, m.queueClientItem(item, true))
 	}
 	m.removeAnsweredBatches([]ledger.ClientReceipt{{ClientKey: []byte("key"), BatchReceipt: &wire.BatchReceipt{BatchNumber: 1}}})
-	require.Equal(t, later.SizeVT()+foreign.SizeVT(), m.client.byteCount)
+	require.Equal(t, later.SizeVT(), m.client.findKey("key").byteCount)
 	require.Equal(t, [][]byte{wire.Encode(later), wire.Encode(foreign)}, m.takePayload(config, config.BurstCost))
+}
+
+func TestFullQueueOfOneKeyLeavesHalfOfTheBudgetToAnother(t *testing.T) {
+	m, config := &mempool{}, consensus.NewConfig(4, 0)
+	flood, regular := buildBatchItem("key 1", 1), buildBatchItem("key 2", 1)
+	for range maxClientQueueLength {
+		require.NoError(t, m.queueClientItem(flood, true))
+	}
+	for range 3 {
+		require.ErrorIs(t, m.queueClientItem(flood, true), ErrQueueFull)
+		require.NoError(t, m.queueClientItem(regular, true))
+	}
+	payload := m.takePayload(config, config.BurstCost)
+	require.ElementsMatch(t, slices.Repeat([][]byte{wire.Encode(flood), wire.Encode(regular)}, 3), payload[:6])
 }

@@ -125,7 +125,7 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 			err = r.Submit(batch)
 		}
 	}
-	require.Greater(t, r.GetQueuedBytes(), maxClientQueueBytes-100)
+	require.Greater(t, r.mempool.client.keys[0].byteCount, maxClientQueueBytes-100)
 	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
 	require.NoError(t, r.Submit(command))
 	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.config.Consensus, r.config.Consensus.MaxBlockCost)[0])

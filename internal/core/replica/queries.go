@@ -63,7 +63,14 @@ func (r *Replica) GetRound() uint64 { return r.dag.getRound() }
 // lacks certified records that no peer has supplied.
 func (r *Replica) GetLogProblem() error { return r.history.getProblem() }
 
-// GetQueuedBytes returns the size of all items that wait for a block.
+// GetQueuedBytes returns the size of the votes that wait for a block. It omits the batches, because
+// the backlog of one client key must not count as load for the others.
 func (r *Replica) GetQueuedBytes() int {
-	return r.mempool.urgent.byteCount + r.mempool.client.byteCount
+	return r.mempool.urgent.byteCount
+}
+
+// GetQueuedBatchBytes returns the size of the batches that wait for a block.
+func (r *Replica) GetQueuedBatchBytes() int {
+	byteCount, _ := r.mempool.client.measureBacklog()
+	return byteCount
 }

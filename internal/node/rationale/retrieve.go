@@ -37,11 +37,11 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	if s.isExcluded(s.config.Self) {
 		return nil, fmt.Errorf("%w: %w, because this replica is excluded", ErrUnavailable, ErrNoQuorum)
 	}
-	retrievals := s.peers[author].retrievals
-	if err := retrievals.Acquire(ctx, 1); err != nil {
+	release, err := s.peers[author].retrievals.Acquire(ctx)
+	if err != nil {
 		return nil, err
 	}
-	defer retrievals.Release(1)
+	defer release()
 	deadline := time.Now().Add(retrievalTimeout)
 	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
 		return s.loadVocabulary(ctx, deadline, author, vocabulary)

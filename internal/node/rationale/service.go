@@ -151,7 +151,7 @@ type peer struct {
 	// servedBytes is charged for the calls from the peer.
 	servedBytes *rate.Limiter
 	// retrievals bounds the calls of Retrieve for the peer's replies.
-	retrievals   *semaphore.Weighted
+	retrievals   *transport.FairSemaphore
 	vocabularies *lru.Cache[Locator, []byte]
 	lastFetch    atomic.Pointer[fetchRecord]
 
@@ -204,7 +204,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 			fetches:       semaphore.NewWeighted(maxConcurrentFetches),
 			servedReads:   semaphore.NewWeighted(maxConcurrentFetches + 1),
 			servedBytes:   rate.NewLimiter(rate.Limit(settings.readBytesPerSecond), settings.readBytesPerSecond),
-			retrievals:    semaphore.NewWeighted(maxAuthorRetrievals),
+			retrievals:    transport.NewFairSemaphore(maxAuthorRetrievals),
 		})
 		s.peers[index].vocabularies, _ = lru.New[Locator, []byte](maxCachedVocabularies) // Only a size below 1 fails.
 		s.peers[index].lastFetch.Store(&fetchRecord{})

@@ -95,7 +95,7 @@ func (a *attack) getTargetRound(rule *attackRule) uint64 {
 }
 
 func (a *attack) submitLoad(rule *attackRule, p *process) {
-	if p.GetQueuedBytes() > block.MaxPayloadBytes {
+	if p.GetQueuedBytes()+p.GetQueuedBatchBytes() > block.MaxPayloadBytes {
 		return
 	}
 	var padding []byte

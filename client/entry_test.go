@@ -1,0 +1,50 @@
+package client
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const quorum, deliveriesPerNode = replicaCount - faultLimit, 2
+		f := newFixture(t)
+		var callCounts [replicaCount]atomic.Int32
+		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+			callCounts[call.node.index].Add(1)
+			// The upload on a slow link takes longer than minResendTimeout, and must cause no resend.
+			time.Sleep(time.Second)
+			return call.serve()
+		}))
+		c := f.newClient(clientKey, Options{})
+		var pendings []*Pending
+		for index := range 2 * quorum * deliveriesPerNode {
+			subject := newClaim(fmt.Sprint("A", index))
+			subject.Narrative = strings.Repeat("a", deliveryBytes/2)
+			pending, err := c.Enqueue(f.ctx, subject)
+			require.NoError(t, err)
+			pendings = append(pendings, pending)
+		}
+		for _, pending := range pendings {
+			_, err := pending.Wait(f.ctx)
+			require.NoError(t, err)
+		}
+		var usedCounts []int32
+		for index := range callCounts {
+			if count := callCounts[index].Load(); count > 0 {
+				usedCounts = append(usedCounts, count)
+			}
+		}
+		// The first claim can leave in a delivery of its own, which gives one node a further call.
+		slices.Sort(usedCounts)
+		require.Len(t, usedCounts, quorum)
+		require.Equal(t, slices.Repeat([]int32{deliveriesPerNode}, quorum-1), usedCounts[:quorum-1])
+		require.LessOrEqual(t, usedCounts[quorum-1], int32(deliveriesPerNode+1))
+	})
+}
