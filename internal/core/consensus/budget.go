@@ -14,8 +14,12 @@ import (
 // effect are thus bounded by the bucket, whether the author sends them steadily or withholds them
 // and releases them at once, while the budget of an author with real work doubles with each commit.
 const (
-	// The held blocks of one author that are not accepted may cost as much as maxUnacceptedBlocks full blocks.
+	// Whatever its refunds, an author's blocks may cost as much as maxUnacceptedBlocks full blocks while
+	// they are held without a certificate, and as much while they are acknowledged and not accepted.
 	maxUnacceptedBlocks = 2
+	// maxBufferedBlocks also counts certified blocks that lack a parent. A replica that fetches missed
+	// rounds keeps the blocks that arrive meanwhile, and so need not fetch those too.
+	maxBufferedBlocks = 8 * maxUnacceptedBlocks
 	// ownRefundRounds is for how many rounds this replica uses its own refunds. Its peers keep them for
 	// GarbageDepth rounds, so that they cover a block that is slow to arrive.
 	ownRefundRounds = 16
@@ -65,12 +69,12 @@ func (c *Core) computeBudget(now time.Duration, author int) int {
 	for _, state := range c.listRefundRounds(author) {
 		budget += state.slots[author].refund
 	}
-	for _, state := range c.dag.rounds {
-		if (state.held &^ state.accepted).Contains(author) && (author == c.config.Self || state.acknowledged[c.config.Self].Contains(author)) {
-			budget -= state.slots[author].cost
-		}
+	unaccepted := c.sumUnacceptedCosts(author)
+	if author == c.config.Self {
+		// One block is left unused, for receivers that are slightly behind.
+		return min(budget, (maxUnacceptedBlocks-1)*c.config.MaxBlockCost) - unaccepted.total
 	}
-	return budget
+	return min(budget, maxUnacceptedBlocks*c.config.MaxBlockCost) - unaccepted.acknowledged
 }
 
 // chargeBudget leaves no debt, because a replica that catches up accepts the blocks of many seconds at once.
@@ -110,23 +114,29 @@ func (c *Core) mayHoldUncertified(b *block.Block) bool {
 	if c.excluded.Contains(b.Author) && b.Round > c.exclusionRounds[b.Author] || len(b.Items) == 0 {
 		return len(b.Items) == 0
 	}
-	cost := c.config.computePayloadCost(b.Items)
-	return cost <= c.config.MaxBlockCost && c.computeUnacceptedCost(b.Author)+cost <= maxUnacceptedBlocks*c.config.MaxBlockCost
+	cost, limit, unaccepted := c.config.computePayloadCost(b.Items), c.config.MaxBlockCost, c.sumUnacceptedCosts(b.Author)
+	return cost <= limit && unaccepted.uncertified+cost <= maxUnacceptedBlocks*limit && unaccepted.total+cost <= maxBufferedBlocks*limit
 }
 
-func (c *Core) computeUnacceptedCost(author int) (cost int) {
+// unacceptedCosts sums the held blocks of one author that are not accepted: all of them, those without
+// a certificate, and those that this replica has acknowledged.
+type unacceptedCosts struct{ total, uncertified, acknowledged int }
+
+func (c *Core) sumUnacceptedCosts(author int) (costs unacceptedCosts) {
 	for _, state := range c.dag.rounds {
-		if (state.held &^ state.accepted).Contains(author) {
-			cost += state.slots[author].cost
+		if !(state.held &^ state.accepted).Contains(author) {
+			continue
+		}
+		cost := state.slots[author].cost
+		costs.total += cost
+		if !state.certified.Contains(author) {
+			costs.uncertified += cost
+		}
+		if state.acknowledged[c.config.Self].Contains(author) {
+			costs.acknowledged += cost
 		}
 	}
-	return cost
-}
-
-// computeOwnBudget leaves one of maxUnacceptedBlocks unused, for receivers that are slightly behind.
-func (c *Core) computeOwnBudget(now time.Duration) int {
-	remainingCost := (maxUnacceptedBlocks-1)*c.config.MaxBlockCost - c.computeUnacceptedCost(c.config.Self)
-	return min(remainingCost, c.computeBudget(now, c.config.Self))
+	return costs
 }
 
 // SetExcluded records whether the ledger excludes replica. An excluded replica has no budget, is

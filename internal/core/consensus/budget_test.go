@@ -28,6 +28,16 @@ func TestUnacceptedBlocksAreBoundedForEachAuthor(t *testing.T) {
 	require.True(t, f.offerPayload(round, 2, large))
 }
 
+// Replica 0 lacks round 1, and its peers certify a full block of replica 1 in every later round.
+func TestCertifiedBlocksAreBufferedDuringAFetch(t *testing.T) {
+	f, large := newFixture(4, nil), make([]byte, block.MaxPayloadBytes)
+	round := uint64(2)
+	for ; f.offerPayload(round, 1, large); round++ {
+		f.AddCertificate(0, f.signCertificate(f.dag.getRound(round).slots[1].block))
+	}
+	require.EqualValues(t, maxBufferedBlocks*f.config.MaxBlockCost/f.config.ComputeItemCost(large), round-2)
+}
+
 // certifyAcknowledged certifies the blocks that replica 0 acknowledges by f.now+acknowledgementDelay,
 // and returns their total cost by author.
 func (f *fixture) certifyAcknowledged() (costs [7]int) {

@@ -29,7 +29,7 @@ func NewConfig(replicaCount, self int) Config {
 		Self:              self,
 		MinRoundInterval:  40 * time.Millisecond,
 		HeartbeatInterval: time.Second,
-		MinLeaderTimeout:  60 * time.Millisecond,
+		MinLeaderTimeout:  30 * time.Millisecond,
 		MaxLeaderTimeout:  4 * time.Second,
 	}
 }

@@ -40,7 +40,7 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now
 	return Proposal{
 		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound,
-		Budget: c.computeOwnBudget(now),
+		Budget: c.computeBudget(now, c.config.Self),
 	}, true
 }
 

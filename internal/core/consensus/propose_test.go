@@ -143,7 +143,7 @@ func TestOnlyTheAuthorOfABlockedBlockIsAsked(t *testing.T) {
 	f.offerPayload(2, 2)
 	round, deadline := f.FindBlockedRound(0, 2)
 	require.Zero(t, round)
-	require.Equal(t, SyncDelay, deadline)
+	require.Equal(t, minSyncDelay, deadline)
 	for author, expectedRound := range []uint64{0, 0, 2, 0} {
 		round, _ := f.FindBlockedRound(SyncDelay, author)
 		require.Equal(t, expectedRound, round)

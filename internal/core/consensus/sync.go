@@ -10,13 +10,18 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// SyncDelay is how long a block may lack a parent before its author is asked for it. The parent or
-// its acknowledgements are usually in flight.
-const SyncDelay = 20 * time.Millisecond
+// A block may lack a parent for minSyncDelay plus the transfer time of a recent commit, and at most for
+// SyncDelay, before its author is asked. The parent or its acknowledgements are usually in flight.
+const (
+	minSyncDelay = 5 * time.Millisecond
+	SyncDelay    = 20 * time.Millisecond
+)
 
 const (
 	// maxUncertifiedDigests exceeds the slots that f Byzantine authors have in the DAG of 13 replicas.
 	maxUncertifiedDigests = 1024
+	// slotBytes covers an empty block and an acknowledgement.
+	slotBytes = 2 << 10
 
 	spacingRounds  = 32
 	maxSyncSpacing = 50 * time.Millisecond
@@ -36,8 +41,18 @@ func (c *Core) ComputeSyncSpacing() time.Duration {
 	return min(time.Duration(maxRefund/c.config.RefundFactor)*syncTimePerByte, maxSyncSpacing)
 }
 
+// ComputeBacklogBytes estimates the memory of the rounds above the last commit.
+func (c *Core) ComputeBacklogBytes() (byteCount int) {
+	for round := c.committedRound + 1; round <= c.quorumRound; round++ {
+		for _, held := range c.dag.getRound(round).slots {
+			byteCount += held.cost + slotBytes
+		}
+	}
+	return byteCount
+}
+
 // FindBlockedRound returns the highest round in which a block of author has lacked a parent for
-// SyncDelay, or 0, and the next time at which the result can rise without an input. An honest
+// too long, or 0, and the next time at which the result can rise without an input. An honest
 // author holds the whole history of its blocks, so the caller asks that author and no one else.
 func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, deadline time.Duration) {
 	deadline = NoDeadline
@@ -48,7 +63,7 @@ func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, de
 		if !(state.held &^ state.accepted).Contains(author) || c.dag.hasParents(state.slots[author].block) {
 			continue
 		}
-		if dueTime := state.slots[author].arrivalTime + SyncDelay; dueTime <= now {
+		if dueTime := state.slots[author].arrivalTime + min(minSyncDelay+c.ComputeSyncSpacing(), SyncDelay); dueTime <= now {
 			round = state.round
 		} else {
 			deadline = min(deadline, dueTime)

@@ -19,6 +19,8 @@ const (
 	syncTimeout = 500 * time.Millisecond
 	// The size limit of each peer's responses adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes = 16 << 10, 128 << 10
+	// maxBacklogBytes lets a replica under load fetch the rounds that it has missed during its replay.
+	maxBacklogBytes = 192 << 20
 	// Responses that are delayed by less than toleratedJitter indicate no congestion.
 	toleratedJitter, maxCongestionSpacing = 80 * time.Millisecond, 200 * time.Millisecond
 
@@ -33,8 +35,8 @@ const (
 type catchUpState int
 
 const (
-	// catchUpPaused fetches nothing while the DAG is stopped or commits await execution, which bounds
-	// the memory of a replay.
+	// catchUpPaused fetches nothing while the DAG is stopped or maxBacklogBytes await execution, which
+	// bounds the memory of a replay.
 	catchUpPaused catchUpState = iota
 	// catchUpFollowing asks a peer only for the missing ancestors of that peer's own blocks.
 	catchUpFollowing
@@ -71,6 +73,8 @@ type syncChannel struct {
 	// requestRound is the quorum round at requestTime.
 	requestRound uint64
 	maxBytes     uint64
+	// receivedBytes counts the blocks and certificates from the peer since requestTime.
+	receivedBytes uint64
 	// hasMore is set by a truncated response that has extended the DAG.
 	hasMore bool
 	// usedTime is by how much the peer's turns have taken longer than those of the last selected peer.
@@ -98,20 +102,23 @@ func (c *catchUp) isDue(now, dueTime time.Duration) bool {
 	return now >= dueTime
 }
 
-func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) {
+// recordResponse returns the bytes that would arrive in half of syncTimeout at the speed of response, if
+// that was limited by its size, and otherwise 0.
+func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) (provenBytes uint64) {
 	if !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
-		return
+		return 0
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
 	elapsed := now - c.requestTime
 	c.minRoundTrip = min(c.minRoundTrip, elapsed)
 	c.queueingDelay, c.responseTime = elapsed-c.minRoundTrip, now
-	switch {
-	case elapsed > syncTimeout:
-		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
-	case c.queueingDelay < syncTimeout/2 && response.GetIsTruncated():
-		c.maxBytes = min(c.maxBytes*uint64(syncTimeout/2)/uint64(max(c.queueingDelay, time.Millisecond)), maxSyncResponseBytes)
+	if c.receivedBytes >= c.maxBytes {
+		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(c.queueingDelay, time.Millisecond))
 	}
+	if elapsed > syncTimeout {
+		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
+	}
+	return provenBytes
 }
 
 // computeCongestionSpacing returns the least time between requests on a congested link. What seems
@@ -151,7 +158,7 @@ func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
 func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
 	c.deadline = consensus.NoDeadline
 	switch {
-	case !c.dag.isRunning() || c.dag.core.HasCommit():
+	case !c.dag.isRunning() || c.dag.core.HasCommit() && c.dag.core.ComputeBacklogBytes() > maxBacklogBytes:
 		c.state = catchUpPaused
 		return nil
 	case !hasRecovered || c.isFarBehind(now):
@@ -168,7 +175,7 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 // needsTransfer reports whether peers have pruned the missing rounds or, with allowsOptionalTransfer,
 // whether a snapshot would be faster than those rounds. It must follow advanceState.
 func (c *catchUp) needsTransfer(now time.Duration, allowsOptionalTransfer bool) bool {
-	if c.state != catchUpStalled && c.state != catchUpLagging {
+	if c.state != catchUpStalled && c.state != catchUpLagging || c.dag.core.HasCommit() {
 		return false
 	}
 	hasPruned := func(status *wire.PeerStatus) bool { return c.hasPruned(now, status) }
@@ -278,7 +285,7 @@ func (c *catchUp) selectPeer(now time.Duration, isCandidate func(peer int) bool)
 func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {
 	channel := &c.channels[peer]
 	c.lastPeer = peer
-	channel.requestNumber++
+	channel.requestNumber, channel.receivedBytes = channel.requestNumber+1, 0
 	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
 	request := c.dag.core.BuildSyncRequest(lastRound)
 	request.MaxBytes, request.RequestNumber = channel.maxBytes, channel.requestNumber
@@ -317,8 +324,17 @@ func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.Pee
 	return c.peers.countStatuses(now, predicate) > c.epochs.getActiveMembership().GetFaultLimit()
 }
 
+func (c *catchUp) countReceivedBytes(peer, byteCount int) {
+	c.channels[peer].receivedBytes += uint64(byteCount)
+}
+
+// addResponse raises the size limit of every channel after a fast response, because that shows the
+// speed of this replica's own link.
 func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncResponse) {
-	c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound())
+	provenBytes := min(c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound()), maxSyncResponseBytes)
+	for other := range c.channels {
+		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)
+	}
 }
 
 // cancelRequest follows a change of the connection to peer, which loses any outstanding response.

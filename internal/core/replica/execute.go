@@ -7,9 +7,9 @@ import (
 )
 
 // maxItemsPerAdvance and maxCommitsPerAdvance bound one Advance during a replay, so that the
-// replica keeps answering its peers.
+// replica keeps answering its peers, and fetches the next rounds meanwhile.
 const (
-	maxItemsPerAdvance   = 20_000
+	maxItemsPerAdvance   = 4000
 	maxCommitsPerAdvance = 256
 )
 
@@ -99,7 +99,7 @@ func (r *Replica) executeCommits() (hasMoreCommits bool) {
 			break
 		}
 	}
-	return true
+	return r.dag.isRunning() && r.dag.core.HasCommit()
 }
 
 func (r *Replica) executeCommit(commit consensus.Commit, isFirstOfDAG bool) {

@@ -51,6 +51,7 @@ func (r *Replica) receiveOrderingMessage(peer int, message Inbound) {
 	if !r.dag.isRunning() {
 		return
 	}
+	r.catchUp.countReceivedBytes(peer, message.Content.SizeVT())
 	switch content := message.Content.GetKind().(type) {
 	case *wire.PeerMessage_Block:
 		r.dag.core.AddBlock(r.now, peer, message.Block)

@@ -174,6 +174,46 @@ func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 	require.Equal(t, peerSet, f.dag.core.GetAcceptedAuthors(1))
 }
 
+func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
+	f := newOrderingFixture(t)
+	countServedBlocks := func(firstRound uint64) int {
+		w := &responseWriter{peers: f.peers, peer: faultyPeer, now: f.now}
+		f.server.serveSync(w, &wire.SyncRequest{FirstRound: firstRound, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64})
+		return len(slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }))
+	}
+	f.completeRounds(10)
+	require.True(t, f.peers[faultyPeer].served.repeatBudget.AllowN(toLimiterTime(f.now), repeatedBurstBytes))
+	require.Equal(t, 30, countServedBlocks(1))
+	require.Zero(t, countServedBlocks(1))
+	f.completeRounds(12)
+	require.Equal(t, 6, countServedBlocks(11))
+	f.now += time.Second
+	require.Equal(t, 36, countServedBlocks(1))
+}
+
+// The stored rounds of a restarted replica await execution, and its peers are further ahead.
+func TestMissedRoundsAreFetchedDuringAReplay(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.receiveRounds(10)
+	f.peers[faultyPeer].status = &wire.PeerStatus{HighestRound: 50}
+	require.True(t, f.dag.core.HasCommit())
+	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes())
+}
+
+func TestOnlyAFullAndFastResponseRaisesTheLimitOfEveryPeer(t *testing.T) {
+	for _, test := range []struct {
+		byteCount     int
+		elapsed       time.Duration
+		expectedLimit uint64
+	}{{initialSyncBytes, toleratedJitter, maxSyncResponseBytes}, {100, 0, initialSyncBytes}, {initialSyncBytes, syncTimeout, initialSyncBytes}} {
+		c := newOrderingFixture(t).catchUp
+		request := c.requestSync(0, 1, 1).Content.GetSyncRequest()
+		c.countReceivedBytes(1, test.byteCount)
+		c.addResponse(test.elapsed, 1, &wire.SyncResponse{RequestNumber: request.RequestNumber, IsTruncated: true})
+		require.Equal(t, test.expectedLimit, c.requestSync(test.elapsed, 2, 1).Content.GetSyncRequest().MaxBytes)
+	}
+}
+
 func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.completeRounds(30)

@@ -19,6 +19,7 @@ type peerState struct {
 	// budget limits the bytes that the peer's requests make this replica read and send.
 	budget      *rate.Limiter
 	requestRate *rate.Limiter
+	served      *servedSlots
 }
 
 // statusLifetime is how long a status describes a peer that has sent no newer one.
@@ -43,6 +44,7 @@ func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
 	for index := range peers {
 		peers[index].isSelf, peers[index].lastHeardTime = index == self, now
 		peers[index].budget = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
+		peers[index].served = newServedSlots()
 		peers[index].requestRate = rate.NewLimiter(requestsPerSecond, requestsPerSecond)
 	}
 	return peers

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -31,10 +32,14 @@ func (s *server) serveSync(w *responseWriter, request *wire.SyncRequest) {
 }
 
 func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
-	remainingBytes := int(min(request.MaxBytes, maxSyncResponseBytes))
-	send := func(message *wire.PeerMessage) {
+	remainingBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), s.peers[w.peer].served
+	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage) bool {
+		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
+			return false
+		}
 		remainingBytes -= message.SizeVT()
 		w.addResponse(message)
+		return true
 	}
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
 	if s.dag.isRunningEpoch(request.Epoch) {
@@ -57,20 +62,22 @@ func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncReques
 		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
-		isCertificateSent := false
-		for _, reference := range certificate.ListCertified(s.epochs.getActiveMembership().GetQuorum()) {
-			if remainingBytes <= 0 {
-				return true
-			}
-			if !certified.Contains(reference.Author) && !isCertificateSent {
-				isCertificateSent = true
-				send(&wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: certificate.ToWire()}})
-			}
+		references, record := certificate.ListCertified(s.epochs.getActiveMembership().GetQuorum()), served.getRound(epochRound{request.Epoch, round})
+		var authors replicaset.Set
+		for _, reference := range references {
+			authors.Add(reference.Author)
+		}
+		if authors&^certified != 0 &&
+			!trySend(&record.certificates, authors, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: certificate.ToWire()}}) {
+			return true
+		}
+		for _, reference := range references {
 			if consensus.RequesterHasBlock(request, reference) {
 				continue
 			}
-			if encoded, err := s.blocks.getBlock(request.Epoch, reference); s.store.checkError(err) && encoded != nil {
-				send(wrapBlock(encoded))
+			encoded, err := s.blocks.getBlock(request.Epoch, reference)
+			if s.store.checkError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, wrapBlock(encoded)) {
+				return true
 			}
 		}
 	}
@@ -85,7 +92,7 @@ func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRe
 	}
 	for _, own := range s.dag.core.ListOwnBlocks() {
 		_, held := consensus.GetRequesterSlots(request, own.Round)
-		if own.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.hasBudget() {
+		if own.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.admitUncertified(own) {
 			w.addResponse(wrapBlock(own.Encoded))
 		}
 	}
@@ -104,10 +111,15 @@ func (s *server) returnLostBlocks(w *responseWriter, request *wire.SyncRequest) 
 	}
 	for _, lost := range s.dag.core.ListHeldBlocks(w.peer) {
 		_, held := consensus.GetRequesterSlots(request, lost.Round)
-		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.peer) && w.hasBudget() {
+		if lost.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(lost.Round)).Contains(w.peer) && w.admitUncertified(lost) {
 			w.addResponse(wrapBlock(lost.Encoded))
 		}
 	}
+}
+
+// admitUncertified counts b as a repetition, because its author has broadcast it.
+func (w *responseWriter) admitUncertified(b *block.Block) bool {
+	return w.hasBudget() && w.peers[w.peer].served.repeatBudget.AllowN(toLimiterTime(w.now), len(b.Encoded))
 }
 
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+const (
+	// An honest peer asks for a certificate or block again only if it has lost the first copy.
+	repeatedBytesPerSecond, repeatedBurstBytes = 256 << 10, 4 << 20
+	// servedRoundCount exceeds the rounds of a DAG.
+	servedRoundCount = 256
+)
+
+// servedSlots records which certificates and blocks one peer has been sent, and limits repetitions.
+// What the peer's sync requests cost is thus bounded by the growth of the DAG.
+type servedSlots struct {
+	// rounds is indexed by the round modulo servedRoundCount.
+	rounds       [servedRoundCount]servedRound
+	repeatBudget *rate.Limiter
+}
+
+type servedRound struct {
+	round                epochRound
+	certificates, blocks replicaset.Set
+}
+
+func newServedSlots() *servedSlots {
+	return &servedSlots{repeatBudget: rate.NewLimiter(repeatedBytesPerSecond, repeatedBurstBytes)}
+}
+
+// getRound returns the record of round. All slots of a round that a later one has displaced count as sent.
+func (s *servedSlots) getRound(round epochRound) *servedRound {
+	record := &s.rounds[round.round%servedRoundCount]
+	if round.isBefore(record.round) {
+		return &servedRound{certificates: ^replicaset.Set(0), blocks: ^replicaset.Set(0)}
+	}
+	if record.round != round {
+		*record = servedRound{round: round}
+	}
+	return record
+}
+
+// admitMessage adds authors to sent, and reports whether a message of byteCount bytes for their slots
+// is new or within the budget for repetitions.
+func (s *servedSlots) admitMessage(now time.Duration, sent *replicaset.Set, authors replicaset.Set, byteCount int) bool {
+	isNew := authors&^*sent != 0
+	*sent |= authors
+	return isNew || s.repeatBudget.AllowN(toLimiterTime(now), byteCount)
+}
