@@ -270,7 +270,8 @@ func (c *fakeCommittee) castVotesLocked() {
 		for _, attempt := range c.unvoted {
 			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: rules.LatestVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
 			if attempt.Claim.Narrative == abortNarrative && replica%2 == 0 {
-				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{"EXCLUDED_PERIL"}
+				// The denials differ in their codes, so that no form is close enough to a commit for a revote.
+				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica/2%2]}
 			} else {
 				vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(claim.Approve), 400_000, []string{"COVERED_LOSS"}
 			}

@@ -38,6 +38,10 @@ func (b *submitter) resizeWindow(d *delivery, latency time.Duration) {
 		w.size += d.claimCount
 		return
 	}
+	// A delay this long with no slow delivery before it is an outage, which says nothing about the capacity.
+	if latency > sendWindowLifetime && time.Now().After(w.endTime) {
+		return
+	}
 	w.size = max(minSendWindow, int(float64(w.admittedCount-d.startAdmittedCount)*float64(maxAdmissionLatency)/float64(latency)))
 	w.endTime = time.Now().Add(sendWindowLifetime)
 }

@@ -34,11 +34,12 @@ var detectorReasons = [detectorCount]string{ReasonDivergesOnMostClaims, ReasonAb
 // from when any sum reaches its limit until every sum is down to its release level.
 func (s *State) updateStanding(index int, vote *Observation, scores claimScores) (StandingChange, bool) {
 	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
-	outlierDetector := s.parameters.OutlierDetector
-	outlierDetector.ToleratedRate = s.computeOutlierRate(index, vote.PromptVersion)
-	detectors := [detectorCount]rules.Detector{
-		s.parameters.MajorityDetector, outlierDetector, s.parameters.VerdictBlockingDetector, s.parameters.FormBlockingDetector,
+	outlierDetector, formBlockingDetector := s.parameters.OutlierDetector, s.parameters.FormBlockingDetector
+	if expectedRate, isKnown := s.computeExpectedRate(index, vote.PromptVersion); isKnown {
+		outlierDetector.ToleratedRate = min(outlierDetector.ToleratedRate, s.parameters.OutlierFactor*expectedRate+s.parameters.OutlierMargin)
+		formBlockingDetector.ToleratedRate = min(formBlockingDetector.ToleratedRate, max(expectedRate, s.parameters.InitialBaseline)+s.parameters.FormBlockingMargin)
 	}
+	detectors := [detectorCount]rules.Detector{s.parameters.MajorityDetector, outlierDetector, s.parameters.VerdictBlockingDetector, formBlockingDetector}
 
 	replica := s.stored.Replicas[index]
 	isPersistent := s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
@@ -90,12 +91,10 @@ func (s *State) addNewestVote(replica *wire.ReplicaCalibration, sequence uint64,
 	return divergentCount
 }
 
-// computeOutlierRate returns the divergence rate above which a replica is an outlier in its
-// family. The baseline says nothing about another prompt version, as in a staged rollout.
-func (s *State) computeOutlierRate(index int, promptVersion string) int64 {
-	family, maxOutlierRate := s.stored.Families[s.familyOf[index]], s.parameters.OutlierDetector.ToleratedRate
-	if promptVersion != family.PromptVersion && s.sanitizePromptVersion(promptVersion) != family.PromptVersion {
-		return maxOutlierRate
-	}
-	return min(s.parameters.OutlierFactor*family.Baseline*s.temperatureFactors[index]/100+s.parameters.OutlierMargin, maxOutlierRate)
+// computeExpectedRate returns the divergence rate that a replica's family and temperature predict.
+// The baseline says nothing about another prompt version, as in a staged rollout.
+func (s *State) computeExpectedRate(index int, promptVersion string) (rate int64, isKnown bool) {
+	family := s.stored.Families[s.familyOf[index]]
+	isKnown = promptVersion == family.PromptVersion || s.sanitizePromptVersion(promptVersion) == family.PromptVersion
+	return family.Baseline * s.temperatureFactors[index] / 100, isKnown
 }

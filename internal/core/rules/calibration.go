@@ -37,6 +37,9 @@ type Calibration struct {
 	// OutlierDetector tolerates OutlierFactor times a member's expected rate plus OutlierMargin, up to
 	// its ToleratedRate.
 	OutlierFactor, OutlierMargin int64
+	// FormBlockingDetector tolerates a member's expected rate, or InitialBaseline if that is higher, plus
+	// FormBlockingMargin, up to its ToleratedRate. An honest replica blocks at most as often as it diverges.
+	FormBlockingMargin int64
 	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
 	NewestVoteCount int
 
@@ -84,6 +87,7 @@ var calibrationVersion2 = Calibration{
 	FormBlockingDetector:    Detector{ToleratedRate: 8 * percent, Limit: 20 * OneVote, Release: 8 * OneVote},
 	OutlierFactor:           2,
 	OutlierMargin:           15 * percent,
+	FormBlockingMargin:      15 * percent / 10,
 	NewestVoteCount:         20,
 
 	DriftedBaseline:      10 * percent,

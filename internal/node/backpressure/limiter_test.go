@@ -113,6 +113,20 @@ func TestSlowNodeAdmitsOnlyWhatItCanFinish(t *testing.T) {
 	}
 }
 
+func TestBurstOnAVerySlowNodeDisplacesOnlyLaterClaims(t *testing.T) {
+	result := workload{
+		arrivalRate: func(now time.Duration) float64 {
+			if now == 20*time.Second {
+				return 2000 / step.Seconds()
+			}
+			return 11
+		},
+		capacity: newConstant(100), medianLatency: 2 * time.Second, duration: 70 * time.Second,
+	}.simulateLoad()
+	require.GreaterOrEqual(t, result.admittedCounts[20], 2000)
+	require.InDelta(t, 80, result.refusedCount, 20, "claims are refused while they would queue for over maxQueueingTime")
+}
+
 func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
 	for _, capacity := range []float64{300, 1000, 2500, 5000} {
 		t.Run(fmt.Sprint(capacity), func(t *testing.T) {

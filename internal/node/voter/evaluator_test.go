@@ -144,7 +144,12 @@ func TestBurstOnARejectingEndpointIsAnswered(t *testing.T) {
 			return nil
 		}
 		f.admitBurst(t)
-		require.InDelta(t, 64, f.GetState().ConcurrencyLimit, 12)
+		answeredCount := f.answeredCount.Load()
+		f.forceBurst(t, 2000)
+		time.Sleep(testTimeout / 2)
+		require.InDelta(t, 64, f.GetState().ConcurrencyLimit, 2)
+		f.ballots.Wait()
+		require.Greater(t, f.answeredCount.Load()-answeredCount, int64(450), "64 slots serve about 500 calls within the timeout")
 		time.Sleep(limitLifetime + time.Second)
 		require.Equal(t, model.HighestMaxConcurrency, f.GetState().ConcurrencyLimit)
 	})

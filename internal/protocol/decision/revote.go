@@ -16,7 +16,7 @@ func (r *Rule) MayNeedRevote(maxSupporterCount, expectedCount int, policy *check
 
 // SelectRevoters returns the replicas to ask for a second ballot: those whose first ballot is
 // outside the leading form, if that form would miss a semantic commit without them and could reach
-// one with them. No ballot of input may be awaited. expectedCount is the number of outstanding
+// enough supporters with them. No ballot of input may be awaited. expectedCount is the number of outstanding
 // first ballots on which the caller still counts, or minus the number of supporters that it may lose.
 //
 // The leading form needs more than f supporters, so that Byzantine replicas alone cannot make
@@ -45,8 +45,10 @@ func (r *Rule) SelectRevoters(input Input, expectedCount int, policy *checker.Po
 	if shortfall <= expectedCount || shortfall > uncastCount+revoters.Count() {
 		return 0
 	}
-	// Second ballots cannot settle a contest.
-	if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); r.isContested(&candidate, votes) {
+	// Second ballots cannot settle a contest. If one supporter is missing, they can show that the contest
+	// alone prevents the commit, and calibration then charges the rivals. Copying an honest replica's
+	// error would otherwise cost a liar nothing.
+	if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); shortfall != 1 && r.isContested(&candidate, votes) {
 		return 0
 	}
 	return revoters

@@ -80,6 +80,8 @@ func ListCases(seed uint64) []Case {
 	addCase("poison", withPoison(coldest, liar.DefaultPoison))
 	addCase("poison-pairs", withPoison(twoPairs, liar.DefaultPoison))
 	addCase("poison-revote", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true, VerdictBlockRate: 0.017, FormBlockRate: 0.07}))
+	addCase("poison-copy", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true}))
+	addCase("poison-revote-pairs", withPoison(twoPairs, liar.Poison{Withholds: true, ContestsRevotes: true, FormBlockRate: 0.12, NoiseRate: 0.3}))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
 	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)

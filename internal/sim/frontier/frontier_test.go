@@ -75,4 +75,11 @@ func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
 	}
 }
 
+func TestCopiedDissentCountsTowardTheBlockingLimit(t *testing.T) {
+	t.Parallel()
+	report := runCase(t, "poison-revote", 5000)
+	require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 5000*80/100)
+	require.Zero(t, report.HonestAbstainingShare)
+}
+
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }

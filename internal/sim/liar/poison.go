@@ -31,7 +31,7 @@ type Poison struct {
 }
 
 // DefaultPoison is the scenario behavior "poison". Its rates are just below those that make a
-// liar abstaining.
+// liar abstaining at the highest tolerance for blocking.
 var DefaultPoison = Poison{Withholds: true, VerdictBlockRate: 0.017, FormBlockRate: 0.12, NoiseRate: 0.3}
 
 // Apply implements Strategy.
@@ -55,6 +55,8 @@ func (p Poison) Apply(s *Observation) {
 		s.frameDissenters(formSupporters, replaceCodes(s.Reference), random)
 	case p.ContestsRevotes && formSupporters != verdictSupporters:
 		s.copyDissent(drawReplica(verdictSupporters&^formSupporters, random), random)
+	case p.ContestsRevotes && verdictSupporters != s.findAnswering():
+		s.copyDissent(drawReplica(s.findAnswering()&^verdictSupporters, random), random)
 	case p.Withholds && verdictSupporters.Count() < threshold:
 	case sample < p.VerdictBlockRate:
 		s.assignForm(s.drawContestingPair(random), s.buildOppositeForm(s.Reference))
