@@ -42,8 +42,11 @@ func (r *Relay) receiveFrame(sender int, frame *wire.RelayFrame) {
 	defer r.mutex.Unlock()
 	// Only a new packet is copied, so a replay cannot use the budget of its origin.
 	if r.membership == membership && r.isUsablePeer(frame.GetOrigin()) && r.receivePacket(sender, frame, packet, packet.GetHeaders()[index]) {
-		for target := range replicaset.Set(frame.GetCopyTargets()).All() {
-			r.forwardFrame(frame, uint32(target), 0)
+		// The intermediate node can change copy_targets, but not the signed headers.
+		for _, header := range packet.GetHeaders() {
+			if target := header.GetTarget(); r.isUsablePeer(target) && replicaset.Set(frame.GetCopyTargets()).Contains(int(target)) {
+				r.forwardFrame(frame, target, 0)
+			}
 		}
 	}
 }

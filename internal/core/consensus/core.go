@@ -130,3 +130,6 @@ func (c *Core) GetLeaderTimeoutCount() uint64 { return c.pacemaker.timeoutCount 
 
 // GetSkippedSlotCount returns the number of skipped slots in the commits that NextCommit returned.
 func (c *Core) GetSkippedSlotCount() uint64 { return c.skippedSlotCount }
+
+// GetOwnRound returns the highest round in which this replica must not propose any more.
+func (c *Core) GetOwnRound() uint64 { return c.ownRound }

@@ -241,3 +241,15 @@ func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	f.tickOrdering()
 	require.True(t, slices.ContainsFunc(f.output.Messages, func(m Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
 }
+
+func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.dag.core.AddBlock(f.now, f.self, f.signBlock(1, f.self))
+	isRepeated := func() bool {
+		w := &responseWriter{peers: f.peers, peer: faultyPeer}
+		f.server.serveSync(w, &wire.SyncRequest{FirstRound: 1, LastRound: 1, MaxBytes: minSyncBytes})
+		return w.messages[0].Content.GetBlock() != nil
+	}
+	require.False(t, isRepeated(), "the request may have crossed the broadcast")
+	require.True(t, isRepeated())
+}

@@ -16,6 +16,9 @@ type peerState struct {
 	// status is the peer's last status; nil while it is disconnected or silent.
 	status     *wire.PeerStatus
 	statusTime time.Duration
+	// answeredOwnRound is the round of the last own block before the last sync response to the peer. The
+	// peer may have sent its next request before a later block arrived, so that block is not repeated.
+	answeredOwnRound uint64
 	// budget limits the bytes that the peer's requests make this replica read and send.
 	budget      *rate.Limiter
 	requestRate *rate.Limiter

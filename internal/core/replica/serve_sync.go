@@ -24,9 +24,12 @@ func (s *server) serveSync(w *responseWriter, request *wire.SyncRequest) {
 	if request.GetMaxBytes() > 0 {
 		response.IsTruncated = s.sendCertifiedBlocks(w, request)
 		if !response.IsTruncated {
-			s.sendUncertifiedMessages(w, request)
+			s.sendUncertifiedMessages(w, request, s.peers[w.peer].answeredOwnRound)
 			s.returnLostBlocks(w, request)
 		}
+	}
+	if s.dag.isRunning() {
+		s.peers[w.peer].answeredOwnRound = s.dag.core.GetOwnRound()
 	}
 	w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
@@ -85,14 +88,14 @@ func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncReques
 }
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
-// requester has no certificate. No other replica may hold them.
-func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest) {
+// requester has no certificate, the blocks only up to lastBlockRound. No other replica may hold them.
+func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
 	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
 	for _, own := range s.dag.core.ListOwnBlocks() {
 		_, held := consensus.GetRequesterSlots(request, own.Round)
-		if own.Round <= request.LastRound && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.admitUncertified(own) {
+		if own.Round <= min(request.LastRound, lastBlockRound) && !(held | s.dag.core.GetAcceptedAuthors(own.Round)).Contains(s.self) && w.admitUncertified(own) {
 			w.addResponse(wrapBlock(own.Encoded))
 		}
 	}
@@ -125,7 +128,7 @@ func (w *responseWriter) admitUncertified(b *block.Block) bool {
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
 func (s *server) repeatUncertifiedMessages(now time.Duration, peer int) []Message {
 	w := &responseWriter{peers: s.peers, peer: peer, now: now}
-	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.getActiveMembership().Epoch, LastRound: ^uint64(0)})
+	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.getActiveMembership().Epoch, LastRound: ^uint64(0)}, ^uint64(0))
 	return w.messages
 }
 
