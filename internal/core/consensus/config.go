@@ -12,7 +12,7 @@ type Config struct {
 	rules.Ordering
 	ReplicaCount int
 	Self         int
-	// MinRoundInterval separates own proposals while work is pending.
+	// MinRoundInterval is the least mean time between own proposals while work is pending.
 	MinRoundInterval time.Duration
 	// HeartbeatInterval separates rounds while no work is pending.
 	HeartbeatInterval time.Duration

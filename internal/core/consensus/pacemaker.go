@@ -18,6 +18,8 @@ type pacemaker struct {
 	// proposedRound and proposalTime describe the last proposal; proposedRound is 0 before it.
 	proposedRound uint64
 	proposalTime  time.Duration
+	// previousProposalTime is that of the proposal before the last.
+	previousProposalTime time.Duration
 
 	// roundDelays is a ring of the times from an own proposal to the quorum of its round. Their
 	// median ignores an outage, and the minority of rounds that follow a Byzantine leader.
@@ -43,8 +45,8 @@ func (p *pacemaker) recordQuorum(now time.Duration, round uint64) {
 // every two rounds. It depends on rounds and not on time, so an outage does not raise it.
 func (c *Core) computeLeaderTimeout() time.Duration {
 	timeout := max(c.config.MinLeaderTimeout, c.pacemaker.medianRoundDelay+SyncDelay)
-	if backoffRound := c.committedRound + 2*uint64(c.membership.GetFaultLimit()) + 4; c.quorumRound > backoffRound {
-		timeout <<= min((c.quorumRound-backoffRound+1)/2, 10)
+	if roundCount, limit := c.countUndecidedRounds(), 2*uint64(c.membership.GetFaultLimit())+4; roundCount > limit {
+		timeout <<= min((roundCount-limit+1)/2, 10)
 	}
 	return min(timeout, c.config.MaxLeaderTimeout)
 }
@@ -95,7 +97,8 @@ func (c *Core) computePacingEnd(hasWork bool) time.Duration {
 	case hasWork || proposers&^c.excluded != 0 || c.quorumRound > c.committedRound+1 || c.hasUndeliveredWork():
 		// A peer that has proposed cannot propose new work until the round completes, and an undecided
 		// slot holds back the reports of all later blocks.
-		return c.pacemaker.proposalTime + c.config.MinRoundInterval
+		// An item needs two rounds, so they run in pairs, and the second follows the first at once.
+		return c.pacemaker.previousProposalTime + 2*c.config.MinRoundInterval
 	default:
 		return c.quorumTime + c.config.HeartbeatInterval
 	}

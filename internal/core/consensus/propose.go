@@ -37,6 +37,7 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 			c.pacemaker.timeoutCount++
 		}
 	}
+	c.pacemaker.previousProposalTime = c.pacemaker.proposalTime
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now
 	return Proposal{
 		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound,

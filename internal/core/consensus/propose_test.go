@@ -29,6 +29,7 @@ func TestProposalTime(t *testing.T) {
 	} {
 		f := newFixture(4, nil)
 		f.NextProposal(0, false)
+		f.pacemaker.previousProposalTime = -config.MinRoundInterval
 		f.now = quorumTime
 		f.addRound(1, test.accepted)
 		test.prepare(f)
@@ -69,6 +70,7 @@ func TestOnlyAnAnchorIsAwaited(t *testing.T) {
 	} {
 		f := newFixture(4, nil)
 		f.NextProposal(0, false)
+		f.pacemaker.previousProposalTime = -config.MinRoundInterval
 		f.RestrictSigning(3, 0)
 		f.now = quorumTime
 		f.addRound(1, f.all)
@@ -81,6 +83,24 @@ func TestOnlyAnAnchorIsAwaited(t *testing.T) {
 		_, found = f.NextProposal(test.expected, false)
 		require.True(t, found, name)
 	}
+}
+
+func TestRoundsRunInPairs(t *testing.T) {
+	const roundDelay = 5 * time.Millisecond
+	f := newFixture(4, nil)
+	f.now = time.Second
+	var milliseconds []int64
+	for len(milliseconds) < 5 {
+		proposal, found := f.NextProposal(f.now, true)
+		if !found {
+			f.now = f.GetDeadline(f.now)
+			continue
+		}
+		milliseconds = append(milliseconds, f.now.Milliseconds())
+		f.now += roundDelay
+		f.addRound(proposal.Round, f.all, proposal.Parents...)
+	}
+	require.Equal(t, []int64{1000, 1005, 1080, 1085, 1160}, milliseconds)
 }
 
 func TestLeaderTimeoutDoublesOnlyBeyondTheDelayOfFaultyLeaders(t *testing.T) {

@@ -35,12 +35,12 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 	// The decoded key aliases the block, which an open tally must not keep in memory.
 	batch.ClientKey = bytes.Clone(batch.ClientKey)
 	location := &wire.ItemLocation{ArchiveIndex: e.state.ArchiveSize, ItemIndex: uint32(position.index)}
-	hasAdmission := false
+	hasAdmission, contentBytes, cost := false, 0, 0
 	receipts := make([]*wire.Receipt, len(batch.Submissions))
 	unauthorized := &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED}
 	isAuthorized := e.GetClients().ContainsKey(batch.ClientKey)
 	for index, submission := range batch.Submissions {
-		receipts[index] = unauthorized
+		receipts[index], contentBytes = unauthorized, contentBytes+len(submission.Claim)+len(submission.Resolution)
 		if isAuthorized {
 			var err error
 			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index), &verified.claims[index]}); err != nil {
@@ -49,8 +49,11 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 			hasAdmission = hasAdmission || receipts[index].Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED
 		}
 	}
+	if isAuthorized {
+		cost = e.GetRules().Ordering.ComputeRefundableCost(position.block.Items[position.index], len(receipts), contentBytes)
+	}
 	e.effects.Receipts = append(e.effects.Receipts, ClientReceipt{
-		ClientKey: batch.ClientKey,
+		ClientKey: batch.ClientKey, Author: position.block.Author, Cost: cost, SignedLogSize: batch.LogSize,
 		BatchReceipt: &wire.BatchReceipt{
 			Session: batch.Session, BatchNumber: batch.BatchNumber, CommitIndex: e.state.CommitIndex, Receipts: receipts,
 		},

@@ -3,6 +3,8 @@ package ledger
 import (
 	"errors"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
@@ -20,8 +22,8 @@ type Effects struct {
 	// Closed lists the subjects whose tallies take no more votes.
 	Closed   []claim.Digest
 	Receipts []ClientReceipt
-	// Refunds is indexed by author, and holds what the items with an effect add to its ordering budget.
-	Refunds []int
+	// VoteCosts is indexed by author, and holds the refundable cost of the votes that were counted.
+	VoteCosts []int
 	// Accusations holds the JSON evidence of vote equivocation that this node could assemble. It
 	// and ConflictCount depend on the node's archive, so they may differ between nodes.
 	Accusations [][]byte
@@ -51,6 +53,10 @@ type Attempt struct {
 type ClientReceipt struct {
 	ClientKey []byte
 	*wire.BatchReceipt
+	// Author has ordered the batch. Cost is its refundable cost, or 0 if the client is not authorized.
+	Author, Cost int
+	// SignedLogSize is the size of the log that the client knew when it signed the batch.
+	SignedLogSize uint64
 }
 
 // execution is the scratch state of one Execute.
@@ -76,7 +82,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
 	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks)}
-	e.effects.Refunds = make([]int, len(l.state.Replicas))
+	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
 		for _, wasted := range [...]*uint64{&replica.WastedMicroseconds, &replica.WastedDocumentMicroseconds} {
@@ -126,15 +132,15 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 			break
 		}
 		e.state.ReplayMicroseconds += limits.ItemMicroseconds + uint64(len(encoded))/limits.PayloadBytesPerMicrosecond
-		admissionCount, claimBytes := e.state.AdmissionCount, e.state.OpenClaimBytes
 		retained, err := e.executeItem(itemPosition{delivered, index}, &checkedVotes[index])
 		if err != nil {
 			return err
 		}
 		if retained {
 			retainedIndexes = append(retainedIndexes, uint32(index))
-			e.effects.Refunds[delivered.Author] += e.GetRules().Ordering.ComputeRefund(
-				encoded, int(e.state.AdmissionCount-admissionCount), int(e.state.OpenClaimBytes-claimBytes))
+			if number, _, _ := protowire.ConsumeTag(encoded); number == voteFieldNumber {
+				e.effects.VoteCosts[delivered.Author] += e.GetRules().Ordering.ComputeRefundableCost(encoded, 0, 0)
+			}
 		}
 	}
 	if retainedIndexes != nil {

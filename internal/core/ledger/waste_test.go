@@ -47,19 +47,20 @@ func TestAdmissionsAreNotWaste(t *testing.T) {
 	require.Zero(t, f.state.Replicas[0].WastedMicroseconds)
 }
 
-func TestOnlyBytesWithAnEffectAreRefunded(t *testing.T) {
+func TestPaddingAndUncountedItemsAreNotRefundable(t *testing.T) {
 	f := newFixture(t, Options{})
 	ordering := &f.GetRules().Ordering
 	batch, padded := encodeBatch(f.signBatch(clientKey, f.newSubmission(newClaim("A", 1)))), f.signBatch(clientKey, f.newSubmission(newClaim("B", 1)))
 	padded.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 100_000)))
-	effects := f.executeCommit(f.signBlock(0, batch), f.signBlock(1, batch), f.signBlock(2, encodeBatch(padded)))
+	effects := f.executeCommit(f.signBlock(0, batch), f.signBlock(1, encodeBatch(f.signBatch(adminKey, padded.Submissions...))), f.signBlock(2, encodeBatch(padded)))
 	require.Len(t, effects.Admitted, 2)
-	require.Equal(t, []int{2 * ordering.ComputeItemCost(batch), 0}, effects.Refunds[:2])
-	require.InDelta(t, effects.Refunds[0], effects.Refunds[2], 2048)
+	require.Equal(t, ordering.ComputeItemCost(batch), effects.Receipts[0].Cost)
+	require.Zero(t, effects.Receipts[1].Cost)
+	require.InDelta(t, effects.Receipts[0].Cost, effects.Receipts[2].Cost, 1024)
 
 	f.round++
 	vote := encodeVote(effects.Admitted[0].Subject, approval)
-	require.Equal(t, 2*ordering.ComputeItemCost(vote), f.executeCommit(f.signBlock(0, vote, vote)).Refunds[0])
+	require.Equal(t, ordering.ComputeItemCost(vote), f.executeCommit(f.signBlock(0, vote, vote)).VoteCosts[0])
 }
 
 func TestClientCannotBlockItsOwnRevocation(t *testing.T) {

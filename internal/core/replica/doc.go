@@ -27,6 +27,7 @@
 //   - dag holds the consensus core of the current epoch (dagState).
 //   - catchUp fetches missing rounds (catchUpState), and transfer a certified snapshot (transferState).
 //   - proposer builds blocks from the mempool, and accuser builds evidence from conflicting blocks.
+//   - refundPolicy computes what each commit adds to the ordering budgets of its authors.
 //   - certifier gathers the signatures on checkpoints (signatureState).
 //   - server answers the requests of peers, within the budgets of peerTable.
 //   - snapshotRetention prunes old snapshots and blocks, and archiveBackfill fetches skipped commits.

@@ -23,6 +23,7 @@ type proposer struct {
 	dag     *dag
 	mempool *mempool
 	voting  *voting.Participant
+	refunds *refundPolicy
 
 	lastBlockTime time.Duration
 	// undelivered holds the blocks with payload that no executed commit has delivered.
@@ -63,7 +64,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 // recordCommit applies the refunds and receipts of commit, and removes the own blocks that it has
 // delivered or made undeliverable.
 func (p *proposer) recordCommit(commit consensus.Commit, effects ledger.Effects) {
-	p.dag.core.AddRefunds(effects.Refunds)
+	p.dag.core.AddRefunds(p.refunds.computeRefunds(effects, p.ledger.GetLogSize()))
 	p.mempool.removeAnsweredBatches(effects.Receipts)
 	for _, delivered := range commit.Blocks {
 		if delivered.Author == p.self && delivered.Incarnation == p.config.Incarnation {

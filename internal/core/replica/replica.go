@@ -172,7 +172,10 @@ func (r *Replica) openComponents() (err error) {
 		Self: r.self, Incarnation: config.Incarnation, Expiry: config.Expiry, QueueItem: r.mempool.urgent.pushItem,
 		GetSilenceDuration: func(peer int) time.Duration { return r.peers.getSilenceDuration(r.now, peer) },
 	}, r.ledger)
-	r.proposer = &proposer{config: config, self: r.self, ledger: r.ledger, epochs: r.epochs, dag: r.dag, mempool: r.mempool, voting: r.voting}
+	r.proposer = &proposer{
+		config: config, self: r.self, ledger: r.ledger, epochs: r.epochs, dag: r.dag, mempool: r.mempool, voting: r.voting,
+		refunds: newRefundPolicy(config.Consensus.RefundFactor, r.ledger.GetLogSize()),
+	}
 	r.accuser = &accuser{ledger: r.ledger, accusationTimes: map[int]time.Duration{}}
 	r.recovery = &recovery{
 		config: config, self: r.self, epochs: r.epochs, peers: r.peers, reports: make([]peerReport, replicaCount),

@@ -13,10 +13,10 @@ type Ordering struct {
 	// MaxBlockCost bounds the cost of one block.
 	MaxBlockCost int
 	// CostPerSecond and BurstCost are the rate and the size of an author's token bucket, which pays for
-	// the items that have no effect.
+	// the items that are not refunded.
 	CostPerSecond, BurstCost int
-	// An item that has an effect is refunded RefundFactor times its cost. At most RefundedItemBytes of
-	// it count, plus the bytes of each admitted claim and RefundedSubmissionBytes, so padding does not.
+	// A counted vote or a new batch is refunded RefundFactor times its cost. At most RefundedItemBytes of
+	// it count, plus the content and RefundedSubmissionBytes of each submission, so padding does not.
 	RefundFactor, RefundedItemBytes, RefundedSubmissionBytes int
 }
 
@@ -56,9 +56,8 @@ func (o *Ordering) ComputeItemCost(item []byte) int {
 	return cost
 }
 
-// ComputeRefund returns what an item with an effect adds to its author's budget. The item has admitted
-// claimCount claims with a total size of claimBytes.
-func (o *Ordering) ComputeRefund(item []byte, claimCount, claimBytes int) int {
-	byteCount := min(len(item), o.RefundedItemBytes+claimCount*o.RefundedSubmissionBytes+claimBytes)
-	return o.RefundFactor * o.ComputeItemCost(item[:byteCount])
+// ComputeRefundableCost returns the cost of a vote or a batch without its padding. The batch has
+// submissionCount submissions, whose claims and resolutions have a total size of contentBytes.
+func (o *Ordering) ComputeRefundableCost(item []byte, submissionCount, contentBytes int) int {
+	return o.ComputeItemCost(item[:min(len(item), o.RefundedItemBytes+submissionCount*o.RefundedSubmissionBytes+contentBytes)])
 }

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -95,6 +96,70 @@ func TestLeaderTimeoutFollowsTheNetworkDelay(t *testing.T) {
 		timeoutCount := r.countLeaderTimeouts()
 		r.runLoad(lightClaimInterval, 20*time.Second, approveQuickly)
 		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+	})
+}
+
+// One replica after another pauses for 100 to 300 ms, as in a garbage collection or a slow fsync.
+func TestBriefPausesOfLeadersDoNotPauseOrdering(t *testing.T) {
+	t.Parallel()
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.impaired = allReplicas &^ (1 << 12)
+		timeoutCount := r.countLeaderTimeouts()
+		for index := range 36 {
+			r.machines[index*5%12].process.resumeTime = r.now + r.drawDuration(100*time.Millisecond, 300*time.Millisecond)
+			r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
+		}
+		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+		require.Less(t, r.maxPause, briefPauseLimit)
+	})
+}
+
+// Three Byzantine replicas each show their blocks to a third of the honest ones, which cannot certify
+// them. Those wait for the grace period in different rounds, which adds to the round delay of the others.
+func TestGracePeriodsDoNotAccumulate(t *testing.T) {
+	t.Parallel()
+	const maxDelay = 50 * time.Millisecond
+	rules := []attackRule{sendOnlyStatuses}
+	for index := range 3 {
+		rules = append(rules, attackRule{Action: actionForge, Senders: 1 << index, Receivers: 0b111_0000 << (3 * index), RoundPeriod: uint64(index + 1)})
+	}
+	_, err := runTimed(buildTestOptions(t), maxDelay, firstFour, func(r *timedRun) {
+		startAttack(newCoalition(r), completeRules(rules...))
+		initialTime := r.measureRoundTime(3 * time.Second)
+		require.Less(t, r.measureRoundTime(3*time.Second), min(initialTime*11/10, 3*maxDelay))
+	})
+	require.NoError(t, err)
+}
+
+// The Byzantine leaders split their slots, and omit the four honest leaders that follow them. Those must
+// still commit, or the leader timeout would start to double.
+func TestOmittedLeadersCauseNoBackoff(t *testing.T) {
+	t.Parallel()
+	const fiveReceivers, nextLeaders = 0b1_1111_0000_0000, 0b0_0111_1000_0000
+	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, chainedLeaders, func(r *timedRun) {
+		startAttack(newCoalition(r), completeRules(
+			attackRule{Action: actionDrop, Receivers: allReplicas &^ chainedLeaders, Kinds: ^getKind("status")},
+			attackRule{Action: actionForge, Receivers: fiveReceivers, Endorsees: fiveReceivers, blockEdit: blockEdit{OmittedParents: nextLeaders}},
+		))
+		r.runLoad(peakClaimInterval, time.Second, approveQuickly)
+	})
+	require.NoError(t, err)
+	require.Positive(t, result.RelayedForgeryCount)
+	require.Less(t, result.MaxPause, 4*briefPauseLimit)
+}
+
+// A client repeats 2 MB of admitted claims, which would take 7 s at the rate of the token bucket.
+func TestDuplicateSubmissionsAreOrderedAtFullSpeed(t *testing.T) {
+	t.Parallel()
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.client.narrative = strings.Repeat("Water damage. ", 3500)
+		r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
+		entry := r.machines[12].process
+		for range 40 {
+			require.NoError(t, entry.Submit(r.signBatch(r.claims[0].submission, nil).item))
+		}
+		r.notifyInput(entry)
+		waitUntil(t, r.simulation, time.Second, func() bool { return entry.GetQueuedBytes() == 0 })
 	})
 }
 

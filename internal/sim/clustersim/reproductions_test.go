@@ -194,6 +194,7 @@ func TestOneCommitHasBoundedCost(t *testing.T) {
 			}
 			result := requireOutcome(t, buildPlan(5*time.Second, buildProfile(0, claim.Approve, 0), rules...), claim.SemanticCommit)
 			require.Positive(t, result.RelayedForgeryCount)
+			require.Greater(t, result.MaxStepTime, time.Duration(test.edit.ForgedBatchCount)*verificationCost)
 			require.Less(t, result.MaxStepTime, test.stepLimit)
 		})
 	}
