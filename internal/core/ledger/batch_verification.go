@@ -32,7 +32,7 @@ func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 		return parsedClaim{}
 	}
 	// Execution repeats a read that fails, and reports the error.
-	row, err := l.readStoredRow(claim.GetOriginalID(submitted.ID))
+	row, err := l.store.Get(buildNameKey(prefixClaim, claim.GetOriginalID(submitted.ID)))
 	return parsedClaim{submitted, submitted.GetFacts(), row == nil && err == nil}
 }
 

@@ -15,12 +15,17 @@ type evaluation struct {
 	ballots ballotBuffer
 	decided []*tally
 	revotes []claim.Digest
+	// due lists the tallies that may be emitted or closed.
+	due []*tally
 }
 
 func (e *evaluation) evaluateTallies(candidates []*tally) {
 	for _, open := range candidates {
 		if open.Input == nil {
 			e.evaluateTally(open)
+		}
+		if open.Pending != nil || open.RecordIndex != nil && e.isComplete(open) {
+			e.due = append(e.due, open)
 		}
 	}
 }

@@ -45,7 +45,7 @@ func (e *execution) settleTallies() error {
 			return nil
 		}
 		// A tally without votes waits for a vote or its expiry.
-		if err := e.settleCandidates(slices.DeleteFunc(candidates, func(open *tally) bool { return open.element == nil || open.votedMask == 0 })...); err != nil {
+		if err := e.settleCandidates(slices.DeleteFunc(candidates, func(open *tally) bool { return open.element == nil || open.votedMask == 0 })); err != nil {
 			return err
 		}
 		if err := e.expireTallies(); err != nil {
@@ -54,18 +54,21 @@ func (e *execution) settleTallies() error {
 	}
 }
 
+// expireTallies closes every expired tally. They are the oldest ones, so none waits for an earlier
+// attempt of its history that stays open.
 func (e *execution) expireTallies() error {
-	for oldest := e.openTallies.Front(); oldest != nil && e.isExpired(oldest.Value.(*tally)); oldest = e.openTallies.Front() {
-		// The oldest open tally is the first of its history, so it is emitted and closes.
-		if err := e.settleCandidates(oldest.Value.(*tally)); err != nil {
-			return err
+	var expired []*tally
+	for open := range e.iterateTallies {
+		if !e.isExpired(open) {
+			break
 		}
+		expired = append(expired, open)
 	}
-	return nil
+	return e.settleCandidates(expired)
 }
 
 // settleCandidates evaluates the tallies concurrently, and then emits and closes them in order.
-func (e *execution) settleCandidates(candidates ...*tally) error {
+func (e *execution) settleCandidates(candidates []*tally) error {
 	var evaluations []*evaluation
 	var tasks []func()
 	for part := range slices.Chunk(candidates, elementsPerTask) {
@@ -73,14 +76,16 @@ func (e *execution) settleCandidates(candidates ...*tally) error {
 		evaluations, tasks = append(evaluations, next), append(tasks, func() { next.evaluateTallies(part) })
 	}
 	e.runTasks(tasks, len(candidates))
+	var due []*tally
 	for _, finished := range evaluations {
+		due = append(due, finished.due...)
 		e.effects.Revotes = append(e.effects.Revotes, finished.revotes...)
 		for _, open := range finished.decided {
 			delete(e.undecidedByIndex, open.AdmissionIndex)
 			e.effects.Decided = append(e.effects.Decided, open.subject)
 		}
 	}
-	for _, open := range candidates {
+	for _, open := range due {
 		if open.Pending != nil {
 			if err := e.emitDecisions(open.getOriginalID()); err != nil {
 				return err
