@@ -155,5 +155,6 @@ func (s *Service) fetchBatch(ctx context.Context, holder int, segments []*wire.S
 	if err != nil {
 		return nil, err
 	}
-	return stream.Recv()
+	var received reusableBatch
+	return &received.ShardBatch, stream.RecvMsg(&received)
 }

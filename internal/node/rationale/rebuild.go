@@ -16,8 +16,8 @@ import (
 const (
 	// maxRebuildWindowBytes bounds the shards that one turn rebuilds. Each takes a download of as many
 	// shards as its code has data shards.
-	maxRebuildWindowBytes = 32 << 20
-	maxConcurrentRebuilds = 12
+	maxRebuildWindowBytes = 64 << 20
+	maxConcurrentRebuilds = 20
 	repairHedgeDelay      = 2 * time.Second
 )
 

@@ -30,8 +30,8 @@ func (s shardServer) findCaller(ctx context.Context) (*transport.Link, error) {
 	return link, err
 }
 
-// reusableBatch decodes each batch of a stream into the memory of the previous one, which spares the
-// garbage collector every received byte. The shards are valid until the next call of UnmarshalVT.
+// reusableBatch decodes all shards of a batch into one buffer, which the next batch of a stream reuses.
+// The shards are valid until the next call of UnmarshalVT.
 type reusableBatch struct {
 	wire.ShardBatch
 	encoded []byte
