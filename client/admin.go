@@ -48,7 +48,8 @@ func (c *Client) ProposeCommand(ctx context.Context, committee int, command reco
 // ExecuteApproved submits a command that enough admins have signed, and returns the certified
 // record of its execution. After ErrUnavailable the command may still take effect, unless another
 // one takes its sequence number.
-func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) (*verify.Event, error) {
+func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) (_ *verify.Event, err error) {
+	defer c.guardGeneration()(&err)
 	if err := c.checkCommittee(approved.Committee); err != nil {
 		return nil, err
 	}

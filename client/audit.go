@@ -20,7 +20,8 @@ import (
 
 // GetAudit returns the verified audit bundle of the result that Get returns. A rationale is absent
 // only if a quorum of nodes report it as withheld or dropped; see verify.AuditBundle.ListMissingRationales.
-func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditBundle, err error) {
+	defer c.guardGeneration()(&err)
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	result, err := c.Get(ctx, claimID)
@@ -32,7 +33,8 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (*verify.AuditBun
 }
 
 // GetAttemptAudit is GetAudit for one attempt of claimID, whether or not a later one exists.
-func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (*verify.AuditBundle, error) {
+func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt int) (_ *verify.AuditBundle, err error) {
+	defer c.guardGeneration()(&err)
 	if attempt < 1 || attempt > claim.MaxAttempt {
 		return nil, &claim.FieldError{Field: "attempt", Problem: fmt.Sprintf("must be between 1 and %d, got %d", claim.MaxAttempt, attempt)}
 	}

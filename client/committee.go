@@ -51,6 +51,10 @@ type committee struct {
 
 	follower  *follower
 	submitter *submitter
+
+	// wasServed is set by the first notification or record. logVersion changes with each later generation.
+	wasServed  atomic.Bool
+	logVersion atomic.Uint64
 }
 
 func connectCommittee(client *Client, index int) (*committee, error) {

@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
@@ -11,8 +10,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
-
-var errGenerationChanged = errors.New("the log generation has changed during the call")
 
 func (c *committee) getMembership() *cluster.Membership { return c.epochs.Load().GetMembership() }
 
@@ -30,30 +27,6 @@ func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte)
 	next, err := c.epochs.Load().Extend(knownEpoch, encodedCertificates)
 	c.adoptChainLocked(next)
 	return err
-}
-
-// learnGeneration adopts the generation that a loss acceptance starts, if it is a new one, and
-// forgets everything that the client has read of the earlier log.
-func (c *committee) learnGeneration(encodedAcceptance []byte) error {
-	c.epochsMutex.Lock()
-	defer c.epochsMutex.Unlock()
-	next, err := c.epochs.Load().AcceptLoss(encodedAcceptance, 0)
-	if next == c.epochs.Load() {
-		return err
-	}
-	if err := c.saveWitnessLocked(next, &witnessedCheckpoint{}); err != nil {
-		return err
-	}
-	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
-		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size)
-	c.adoptChainLocked(next)
-	c.witnessed.Store(&witnessedCheckpoint{})
-	c.records.Purge()
-	for _, n := range c.nodes {
-		n.certifiedSize.Store(0)
-	}
-	c.follower.restartAt(next.Acceptance.Size)
-	return nil
 }
 
 // adoptChainLocked requires epochsMutex. It reconnects to each replica whose key has changed.

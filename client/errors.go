@@ -26,9 +26,6 @@ var (
 	// ErrCheckpointNotSaved means that the client cannot write to Options.EpochDirectory. It refuses
 	// all calls until it can. The error also matches ErrUnavailable.
 	ErrCheckpointNotSaved error = refusalError("the client cannot save its verified checkpoint")
-	// ErrAdmissionLost means that an accepted loss has voided the admission of a pending submission,
-	// which must be submitted again. The error also matches ErrUnavailable.
-	ErrAdmissionLost error = refusalError("the admin has accepted a loss that voids the admission of this claim; submit it again")
 	// ErrKeyRevoked means that the committee does not accept the client's key. A retry cannot succeed.
 	ErrKeyRevoked = errors.New("the nodes refuse the client key, which was revoked or never added; get a new one with quorate admin add-client-key")
 	// ErrGenesisMismatch means that a quorum of nodes runs with another cluster.json than the client.

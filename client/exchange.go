@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"google.golang.org/grpc"
@@ -16,7 +15,7 @@ import (
 // ErrLogConflict means that the nodes have halted, because their log lacks or contradicts certified
 // records. It lasts until the operator supplies those records or the admin accepts their loss.
 // An error that matches it also matches ErrUnavailable.
-var ErrLogConflict = errors.New("the nodes' log lacks or contradicts certified records")
+var ErrLogConflict error = refusalError("the nodes' log lacks or contradicts certified records")
 
 var errLogUnconfirmed = status.Error(codes.Unavailable, "the node's log does not include the checkpoint that this client has verified")
 
@@ -30,8 +29,8 @@ func (c *committee) getWitnessError() error {
 	if haltedCount < c.witnessCount {
 		return nil
 	}
-	return newUnavailableError(fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
-		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.nodes), c.index))
+	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+
+		"start the nodes that hold the newest data, or, if that data is lost, run `quorate admin accept-loss`", ErrLogConflict, haltedCount, len(c.nodes), c.index)
 }
 
 // confirmLog shows the witnessed checkpoint to the node, and returns nil if the node's log includes

@@ -42,6 +42,7 @@ type ExportPage struct {
 // ReadExport returns the page of an export that follows cursor, or the first page if cursor is empty.
 // The lines of all pages, as JSON Lines, are the input of verify.Verifier.VerifyExport.
 func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor string) (page ExportPage, err error) {
+	defer c.guardGeneration()(&err)
 	var (
 		index     int
 		next, end uint64

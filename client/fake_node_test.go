@@ -84,7 +84,9 @@ func (n *fakeNode) getScript() script {
 func (n *fakeNode) newServer(key ed25519.PrivateKey) *grpc.Server {
 	intercept := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
 		call := scriptedCall{ctx, n, path.Base(info.FullMethod), request, func() (any, error) { return handler(ctx, request) }}
-		if behavior := n.getScript(); behavior.intercept != nil {
+		// A faulty node answers a new client's empty report, so that the client goes on to rely on it.
+		report, isReport := request.(*wire.HistoryReport)
+		if behavior := n.getScript(); behavior.intercept != nil && (!isReport || report.SizeVT() > 0) {
 			return behavior.intercept(call)
 		}
 		return call.serve()

@@ -47,7 +47,8 @@ func (c *Client) ReadFeed(ctx context.Context, cursor string, limit int) (Page, 
 }
 
 // ReadPeriod is ReadFeed for the records of period.
-func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, limit int) (Page, error) {
+func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, limit int) (_ Page, err error) {
+	defer c.guardGeneration()(&err)
 	read, err := c.readLogPage(ctx, period, cursor, limit)
 	if err != nil {
 		return Page{}, err

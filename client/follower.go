@@ -25,24 +25,19 @@ type follower struct {
 	targetTime time.Time
 	// cancelRead ends the running read.
 	cancelRead context.CancelFunc
-	// generationChanged is closed and replaced by restartAt.
-	generationChanged chan struct{}
 }
 
 // waiter is shared by the submissions of one claim digest.
 type waiter struct {
 	digest         claim.Digest
 	referenceCount int
-	// decision is set before decided is closed.
+	// decision is set before decided is closed, unless the log generation has changed.
 	decided  chan struct{}
 	decision *provenRecord
 }
 
 func newFollower(committee *committee) *follower {
-	return &follower{
-		committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}, cancelRead: func() {},
-		generationChanged: make(chan struct{}),
-	}
+	return &follower{committee: committee, wake: make(chan struct{}, 1), waiters: map[claim.Digest]*waiter{}, cancelRead: func() {}}
 }
 
 // addWaiter returns a waiter that receives the decision on digest, provided that the decision is
@@ -83,7 +78,7 @@ func (f *follower) deliverRecords(records ...*provenRecord) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, proven := range records {
-		if proven.entry.Decision == nil {
+		if proven.entry.Decision == nil || proven.generation != f.committee.getGeneration() {
 			continue
 		}
 		if w := f.waiters[proven.entry.Decision.ClaimDigest]; w != nil {
@@ -119,14 +114,16 @@ func (f *follower) restartAt(logSize uint64) {
 	defer f.mutex.Unlock()
 	f.position, f.targetSize = min(f.position, logSize), 0
 	f.cancelRead()
-	close(f.generationChanged)
-	f.generationChanged = make(chan struct{})
 }
 
-func (f *follower) getGenerationSignal() <-chan struct{} {
+// dropWaiters finishes every waiter without a decision.
+func (f *follower) dropWaiters() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.generationChanged
+	for _, w := range f.waiters {
+		close(w.decided)
+	}
+	clear(f.waiters)
 }
 
 // readNextRecords delivers at least the record at position, unless ctx ends.

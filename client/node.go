@@ -85,8 +85,8 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 	}
 	client.workers.Go(func() {
 		defer channel.Close()
-		for isRetry := false; ctx.Err() == nil; isRetry = true {
-			err := n.receiveNotifications(ctx, service, isRetry)
+		for ctx.Err() == nil {
+			err := n.receiveNotifications(ctx, service)
 			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
 			n.storeFailure(err)
 			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
@@ -96,14 +96,11 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 }
 
 // receiveNotifications consumes one Watch stream and returns the error that ended it.
-func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient, isRetry bool) error {
+func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServiceClient) error {
 	c := n.committee
 	defer n.hasConfirmedLog.Store(false)
-	// A client without a checkpoint asks only after a failure, to learn whether the node has halted.
-	if isRetry || c.witnessed.Load().Size > 0 {
-		if err := n.confirmLog(ctx); err != nil {
-			return err
-		}
+	if err := n.confirmLog(ctx); err != nil {
+		return err
 	}
 	stream, err := service.Watch(ctx, &wire.WatchRequest{Session: c.session})
 	if err != nil {
@@ -114,6 +111,7 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if err != nil {
 			return err
 		}
+		c.wasServed.Store(true)
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}

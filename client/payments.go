@@ -33,7 +33,8 @@ type PaymentPage struct {
 // ReadPayments returns the payments among the records that ReadFeed returns for the same arguments.
 // They are derived from consecutive certified records, so no node can omit one. The end of the log
 // is reached when the cursor no longer changes, and WaitFeed waits for more.
-func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (PaymentPage, error) {
+func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (_ PaymentPage, err error) {
+	defer c.guardGeneration()(&err)
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
 	if err != nil {
 		return PaymentPage{}, err

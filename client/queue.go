@@ -41,7 +41,8 @@ type queuePart struct {
 
 // ReadQueue returns at most limit of the histories after cursor that need a person, oldest first.
 // If causes are given, it returns only the items that have one of them.
-func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (QueuePage, error) {
+func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes ...string) (_ QueuePage, err error) {
+	defer c.guardGeneration()(&err)
 	if err := checkLimit(limit); err != nil {
 		return QueuePage{}, err
 	}

@@ -17,7 +17,8 @@ import (
 // the history's newest commit or resolution if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
-func (c *Client) Get(ctx context.Context, claimID string) (*verify.Result, error) {
+func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
+	defer c.guardGeneration()(&err)
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
@@ -74,7 +75,8 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 
 // GetLatestState is GetLatest with the history's sequence and the amount that is owed. All of it is
 // derived from the newest record and the records before it, so it describes a single moment.
-func (c *Client) GetLatestState(ctx context.Context, claimID string) (*LatestState, error) {
+func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestState, err error) {
+	defer c.guardGeneration()(&err)
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
@@ -125,7 +127,8 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 }
 
 // GetFullHistory is GetHistory with the history's resolutions and the amount that is owed.
-func (c *Client) GetFullHistory(ctx context.Context, claimID string) (*History, error) {
+func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
+	defer c.guardGeneration()(&err)
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
 		return nil, err

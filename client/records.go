@@ -26,6 +26,7 @@ const (
 type provenRecord struct {
 	entry       record.Entry
 	certificate verify.Certificate
+	generation  uint32
 }
 
 // buildResult requires a decision record.
@@ -117,7 +118,7 @@ func (n *node) verifyRecords(ctx context.Context, knownEpoch uint32, response *w
 			if err != nil {
 				return nil, fmt.Errorf("record %d: %w", index, err)
 			}
-			proven := &provenRecord{entry: entry, certificate: verify.Certificate{
+			proven := &provenRecord{entry: entry, generation: certified.Generation, certificate: verify.Certificate{
 				Version:        verify.CertificateVersion,
 				Record:         encoded,
 				Index:          index,
@@ -129,6 +130,7 @@ func (n *node) verifyRecords(ctx context.Context, knownEpoch uint32, response *w
 			records = append(records, proven)
 		}
 	}
+	c.wasServed.Store(true)
 	if certified.Generation != c.getGeneration() {
 		c.records.Purge()
 		return nil, errGenerationChanged

@@ -25,7 +25,8 @@ func (e claimRequiredError) Error() string {
 //
 // A repeated call returns the same record. The errors are *claim.FieldError, *ConflictError,
 // ErrFailedCheck, ErrNotFound and, if ctx ends first, ErrUnavailable.
-func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, subject *claim.Claim) (*verify.Event, error) {
+func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, subject *claim.Claim) (_ *verify.Event, err error) {
+	defer c.guardGeneration()(&err)
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}

@@ -30,7 +30,8 @@ func (c *Client) GetCommitteeStatus(ctx context.Context, committee int) (record.
 }
 
 // ListEvidence returns every exclusion record, with its evidence and certificate.
-func (c *Client) ListEvidence(ctx context.Context) ([]verify.Event, error) {
+func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error) {
+	defer c.guardGeneration()(&err)
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	statuses, err := c.GetStatus(ctx)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -15,18 +14,16 @@ import (
 
 // Pending is a submission whose decision may not exist yet. It needs no cleanup.
 type Pending struct {
-	client *Client
-	key    attemptKey
-	// generationChanged is closed when the client adopts a later log generation than that of the submission.
-	generationChanged <-chan struct{}
+	client    *Client
+	committee *committee
+	// logVersion is that of committee at the submission.
+	logVersion uint64
 	// abandon ends the context of the submission.
 	abandon context.CancelCauseFunc
 	// resolved is closed once err, or else waiter, is final.
 	resolved chan struct{}
 	err      error
 	waiter   *waiter
-	// isLost is set once Wait has found the admission void, and has released waiter.
-	isLost atomic.Bool
 }
 
 type tokenNameKey struct{}
@@ -100,7 +97,7 @@ func (c *Client) startSubmission(ctx context.Context, s, dependency *submission)
 	}
 	ctx, abandon := context.WithCancelCause(ctx)
 	s.ctx, s.pending = ctx, &Pending{
-		client: c, key: s.key, generationChanged: committee.follower.getGenerationSignal(), abandon: abandon, resolved: make(chan struct{}),
+		client: c, committee: committee, logVersion: committee.logVersion.Load(), abandon: abandon, resolved: make(chan struct{}),
 	}
 	// During an outage of the models, the preparation tells a repeated submission from a new one.
 	needsPreparation := !s.key.isFirstOfHistory() || committee.checkModels() != nil
@@ -119,12 +116,15 @@ func (c *Client) startSubmission(ctx context.Context, s, dependency *submission)
 // the error of Submit.
 func (p *Pending) WaitAdmitted() error {
 	<-p.resolved
+	if _, isConflict := errors.AsType[*ConflictError](p.err); isConflict && p.hasLeftGeneration() {
+		return ErrLossAccepted
+	}
 	return p.err
 }
 
 // Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
 // the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
-// as it would with the context of Enqueue. An accepted loss can cause ErrAdmissionLost.
+// as it would with the context of Enqueue. An accepted loss causes ErrLossAccepted.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:
@@ -134,35 +134,23 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	if err := p.WaitAdmitted(); err != nil {
 		return nil, err
 	}
-	for generationChanged := p.generationChanged; !isClosed(p.waiter.decided) && ctx.Err() == nil; {
-		select {
-		case <-p.waiter.decided:
-		case <-ctx.Done():
-		case <-p.client.lifetime.Done():
-			return nil, newUnavailableError(context.Cause(p.client.lifetime))
-		case <-generationChanged:
-			follower := p.client.findCommittee(p.key.claimID).follower
-			generationChanged = follower.getGenerationSignal()
-			if p.isAdmissionLost(ctx) && !p.isLost.Swap(true) {
-				follower.releaseWaiter(p.waiter)
-			}
-			if p.isLost.Load() {
-				return nil, ErrAdmissionLost
-			}
-		}
+	select {
+	case <-p.waiter.decided:
+	case <-ctx.Done():
+	case <-p.client.lifetime.Done():
+		return nil, newUnavailableError(context.Cause(p.client.lifetime))
 	}
-	if !isClosed(p.waiter.decided) {
+	isFinished := isClosed(p.waiter.decided)
+	switch {
+	case p.hasLeftGeneration() || isFinished && p.waiter.decision == nil:
+		return nil, ErrLossAccepted
+	case !isFinished:
 		return nil, fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
 	}
 	return p.waiter.decision.buildResult(), nil
 }
 
-// isAdmissionLost reports whether the log lacks the attempt, or has decided other content in its place.
-// It reports false if ctx ends first.
-func (p *Pending) isAdmissionLost(ctx context.Context) bool {
-	newest, err := p.client.findCommittee(p.key.claimID).readNewest(ctx, p.key.claimID, selectAttempt(p.key.claimID, p.key.attempt))
-	return errors.Is(err, ErrNotFound) || err == nil && newest[0].entry.Decision.ClaimDigest != p.waiter.digest
-}
+func (p *Pending) hasLeftGeneration() bool { return p.committee.logVersion.Load() != p.logVersion }
 
 func isClosed(channel <-chan struct{}) bool {
 	select {

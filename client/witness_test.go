@@ -80,7 +80,7 @@ func TestFaultyNodesNeitherHaltTheClientNorStartAGeneration(t *testing.T) {
 		forged.AddSignature(clientKey)
 		for _, haltedCount := range []int{faultLimit, faultLimit + 1} {
 			f.setScript(0, haltedCount, editReplies(func(state *wire.HistoryState) { state.Problem, state.LossAcceptance = "halted", forged.Encode() }))
-			c.committees[0].collectStates(f.ctx, &wire.HistoryReport{})
+			c.committees[0].collectStates(f.ctx, &wire.HistoryReport{IsStarting: true})
 			require.Zero(t, c.committees[0].getGeneration())
 			if err := c.CheckReady(); haltedCount == faultLimit {
 				require.NoError(t, err)

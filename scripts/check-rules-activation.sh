@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -ri base_port=${1:-27400}
+declare -ri base_port=${1:-7700}
 work_directory=$(mktemp -d)
 declare -A process_ids=()
 

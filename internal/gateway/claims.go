@@ -38,7 +38,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	waitContext, cancelWait := h.limitWait(r.Context(), start.Add(wait))
 	defer cancelWait()
 	result, err := pending.Wait(waitContext)
-	if errors.Is(err, client.ErrAdmissionLost) {
+	if errors.Is(err, client.ErrLossAccepted) {
 		return nil, err
 	} else if err != nil {
 		return newPendingResponse(subject.ID), nil //nolint:nilerr // The admission is proven, whatever ended the wait.

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -40,7 +41,7 @@ type agreement struct {
 func newAgreement(old *source) (*agreement, error) {
 	own := &wire.MigrationStatus{Cut: old.cut, MinLogSize: old.cut.LogSize, Candidates: make([]string, old.getMembership().GetSize())}
 	a := &agreement{source: old, statuses: map[int]*wire.MigrationStatus{}, own: own, changeCounts: map[int]int{}}
-	a.convertedCuts = make([]*wire.MigrationCut, len(own.Candidates))
+	a.convertedCuts, own.CandidateSnapshots = make([]*wire.MigrationCut, len(own.Candidates)), make([]uint64, len(own.Candidates))
 	if old.manifest.ImportedLogSize != nil {
 		// An interrupted state transfer leaves records without their archive entries.
 		own.Cut = nil
@@ -73,7 +74,7 @@ func (a *agreement) recordStatus(replica int, status *wire.MigrationStatus) erro
 	}
 	// Nodes often stop at the same cut, and each conversion reads everything since the snapshot.
 	equalIndex := slices.IndexFunc(a.convertedCuts, status.Cut.EqualVT)
-	a.convertedCuts[replica] = status.Cut
+	a.convertedCuts[replica], a.own.CandidateSnapshots[replica] = status.Cut, status.Cut.SnapshotCommitIndex
 	if equalIndex >= 0 {
 		a.own.Candidates[replica] = a.own.Candidates[equalIndex]
 		return nil
@@ -119,21 +120,35 @@ func (a *agreement) signCandidate() {
 	}
 }
 
+// candidate is the checkpoint text of a converted cut, and the snapshot from which it was converted.
+type candidate struct {
+	text                string
+	snapshotCommitIndex uint64
+}
+
+func compareNewestSnapshotFirst(a, b candidate) int {
+	return cmp.Or(cmp.Compare(b.snapshotCommitIndex, a.snapshotCommitIndex), cmp.Compare(a.text, b.text))
+}
+
 // chooseCandidate returns the furthest cut that f+1 nodes have converted, so that it is genuine,
-// provided that a quorum may sign it. It returns "" otherwise.
+// provided that a quorum may sign it. It returns "" otherwise. Of equally long cuts it takes the one with
+// the newest snapshot, because a Byzantine peer can name an older snapshot but not a newer one.
 func chooseCandidate(statuses map[int]*wire.MigrationStatus, minLogSize uint64, membership *cluster.Membership) (chosen string) {
-	converterCounts := map[string]int{}
-	for _, status := range statuses {
-		for _, text := range slices.Compact(slices.Sorted(slices.Values(status.Candidates))) {
-			converterCounts[text]++
+	converters := map[candidate]replicaset.Set{}
+	for replica, status := range statuses {
+		for index := range min(len(status.Candidates), len(status.CandidateSnapshots)) {
+			converted := candidate{status.Candidates[index], status.CandidateSnapshots[index]}
+			replicas := converters[converted]
+			replicas.Add(replica)
+			converters[converted] = replicas
 		}
 	}
 	var furthest checkpoint.Checkpoint
-	for _, text := range slices.Sorted(maps.Keys(converterCounts)) {
-		candidate, err := checkpoint.ParseText([]byte(text))
-		if err == nil && converterCounts[text] > membership.GetSize()-membership.GetQuorum() &&
-			cmp.Or(cmp.Compare(candidate.Size, furthest.Size), cmp.Compare(candidate.CommitIndex, furthest.CommitIndex)) > 0 {
-			chosen, furthest = text, candidate
+	for _, converted := range slices.SortedFunc(maps.Keys(converters), compareNewestSnapshotFirst) {
+		parsed, err := checkpoint.ParseText([]byte(converted.text))
+		if err == nil && converters[converted].Count() > membership.GetFaultLimit() &&
+			cmp.Or(cmp.Compare(parsed.Size, furthest.Size), cmp.Compare(parsed.CommitIndex, furthest.CommitIndex)) > 0 {
+			chosen, furthest = converted.text, parsed
 		}
 	}
 	signerCount := 0

@@ -184,6 +184,8 @@ func runExchanges(t *testing.T, sources []*source, faulty fakePeer, timeout time
 		peers[1] = faulty
 	}
 	for _, replica := range []int{0, 2, 3} {
+		// Pebble must open its tables outside the bubble, because it closes them there.
+		require.NoError(t, sources[replica].store.Scan([]byte{0}, []byte{0xff}, func(_, _ []byte) bool { return true }))
 		state, err := newAgreement(sources[replica])
 		require.NoError(t, err)
 		e := &exchange{agreement: state}
@@ -231,4 +233,32 @@ func TestAbsentPeerIsAwaitedOnlyOnce(t *testing.T) {
 	require.GreaterOrEqual(t, runExchanges(t, sources, nil, wait+time.Second).elapsedWait, wait)
 	migrated := func(uint32) *wire.MigrationStatus { return &wire.MigrationStatus{} }
 	require.Zero(t, runExchanges(t, sources, migrated, wait).elapsedWait, "a peer of format 2 may hold newer data")
+}
+
+func TestByzantinePeerCannotSubstituteAnOlderSnapshot(t *testing.T) {
+	sources := openSources(t)
+	expected, err := sources[0].convertCut(sources[0].cut)
+	require.NoError(t, err)
+	substitutedCount := 0
+	for commitIndex := range sources[0].cut.SnapshotCommitIndex {
+		cut := proto.CloneOf(sources[0].cut)
+		cut.SnapshotCommitIndex = commitIndex
+		older, err := sources[0].convertCut(cut)
+		if err != nil {
+			continue
+		}
+		substitutedCount++
+		for _, lastDeceived := range []uint32{0, 3} {
+			first := runExchanges(t, sources, func(requester uint32) *wire.MigrationStatus {
+				if requester > lastDeceived {
+					return &wire.MigrationStatus{Cut: sources[0].cut, Candidates: []string{""}}
+				}
+				return &wire.MigrationStatus{Cut: cut, Candidates: []string{string(older.checkpoint.FormatText())}, CandidateSnapshots: []uint64{commitIndex}}
+			}, 10*time.Second)
+			agreed, err := checkpoint.ParseUnverified(first.own.Certificate)
+			require.NoError(t, err)
+			require.Equal(t, expected.checkpoint, agreed)
+		}
+	}
+	require.Positive(t, substitutedCount)
 }

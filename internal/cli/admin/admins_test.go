@@ -68,7 +68,9 @@ func TestRetiredAdminKeyStaysRetiredUntilItsSuccessorsAcceptALoss(t *testing.T) 
 		}, testTimeout, testTimeout/1000)
 	})
 
-	restartWithEmptyDisks(c)
+	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(2))
+	require.NoError(t, err)
+	restartWithEmptyDisks(t, c, lost)
 	require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 	// The third admin has never connected, so it learns both epochs from the halted nodes.
 	for _, index := range []int{2, 1} {

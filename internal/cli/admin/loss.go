@@ -79,7 +79,10 @@ func readLosses(path string) (losses []AcceptedLoss, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &losses, json.RejectUnknownMembers(true)); err != nil {
+	if content = textdecoding.DecodeBytes(content); jsontext.Value(content).Kind() != '[' {
+		return nil, fmt.Errorf("%s exists and is not a proposal of accept-loss; name a new file", path)
+	}
+	if err := json.Unmarshal(content, &losses, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s is not a proposal of accept-loss: %w", path, err)
 	}
 	return losses, nil

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
@@ -26,6 +27,7 @@ import (
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
+	"github.com/lorvane/quorate/verify"
 )
 
 func runInSession(t *testing.T, directory string, run func(context.Context, *admin.Session)) {
@@ -37,12 +39,34 @@ func runInSession(t *testing.T, directory string, run func(context.Context, *adm
 	run(ctx, session)
 }
 
-func restartWithEmptyDisks(c *testcluster.Cluster) {
+func exchangeHistory(t *testing.T, c *testcluster.Cluster, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	membership, err := c.Config.NewMembership(0)
+	require.NoError(t, err)
+	connection, err := transport.Dial(membership.Replicas[0].Address, c.Gateway.Key, membership.Keys[0], transport.WithGenesis(membership.GenesisDigest))
+	require.NoError(t, err)
+	defer connection.Close()
+	return rpc.NewClientServiceClient(connection).ExchangeHistory(t.Context(), report, grpc.WaitForReady(true))
+}
+
+// restartWithEmptyDisks shows the checkpoint of lost to the first node before the others start, so that
+// all nodes halt at commit 0.
+func restartWithEmptyDisks(t *testing.T, c *testcluster.Cluster, lost *verify.Result) {
 	for index := range c.Nodes {
 		c.StopNode(index)
 		c.WipeNode(index)
 	}
-	for index := range c.Nodes {
+	c.StartNode(0)
+	report := &wire.HistoryReport{Checkpoints: [][]byte{[]byte(lost.Certificate.Checkpoint)}}
+	for _, certificate := range lost.Certificate.Epochs {
+		encoded, err := json.Marshal(certificate)
+		require.NoError(t, err)
+		report.EpochCertificates = append(report.EpochCertificates, encoded)
+	}
+	require.Eventually(t, func() bool {
+		_, err := exchangeHistory(t, c, report)
+		return err == nil
+	}, testTimeout, testTimeout/1000)
+	for index := 1; index < len(c.Nodes); index++ {
 		c.StartNode(index)
 	}
 }
@@ -63,11 +87,11 @@ func TestAcceptedLossUndoesALostReplacement(t *testing.T) {
 	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
 		_, err := session.ReplaceReplica(ctx, admin.Replacement{Replica: 3, OutputDirectory: filepath.Join(t.TempDir(), "node")})
 		require.NoError(t, err)
-		result, err := witness.Decide(ctx, testcluster.NewClaim(0))
-		require.NoError(t, err)
-		require.Len(t, result.Certificate.Epochs, 1)
 	})
-	restartWithEmptyDisks(c)
+	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	require.Len(t, lost.Certificate.Epochs, 1)
+	restartWithEmptyDisks(t, c, lost)
 	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
 		_, isDelivered, err := session.AcceptLoss(ctx, "")
 		require.NoError(t, err)
@@ -91,7 +115,7 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 	}})
 	require.NoError(t, os.Symlink(c.ClusterPath, deployment.GetClusterPath(secondDirectory)))
 	witness := c.NewClient()
-	_, err = witness.Decide(t.Context(), testcluster.NewClaim(0))
+	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 
 	forged := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1}
@@ -100,9 +124,11 @@ func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
 		_, _, err := session.AcceptLoss(ctx, proposalPath)
 		require.ErrorContains(t, err, "it was not signed")
 	})
+	_, err = admin.ApproveProposal(secondDirectory, proposalPath)
+	require.ErrorContains(t, err, "quorate admin accept-loss")
 	require.NoError(t, os.Remove(proposalPath))
 
-	restartWithEmptyDisks(c)
+	restartWithEmptyDisks(t, c, lost)
 	require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
 		_, _, err := session.AcceptLoss(ctx, "")
@@ -126,22 +152,14 @@ func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	witness := c.NewClient()
-	_, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
 	require.NoError(t, err)
-	membership, err := c.Config.NewMembership(0)
-	require.NoError(t, err)
-	connection, err := transport.Dial(membership.Replicas[0].Address, config.Key, membership.Keys[0], transport.WithGenesis(membership.GenesisDigest))
-	require.NoError(t, err)
-	defer connection.Close()
-	exchangeHistory := func(report *wire.HistoryReport) (*wire.HistoryState, error) {
-		return rpc.NewClientServiceClient(connection).ExchangeHistory(t.Context(), report, grpc.WaitForReady(true))
-	}
 
-	restartWithEmptyDisks(c)
+	restartWithEmptyDisks(t, c, lost)
 	require.Eventually(t, func() bool {
-		state, _ := exchangeHistory(&wire.HistoryReport{})
+		state, _ := exchangeHistory(t, c, &wire.HistoryReport{})
 		return state.GetProblem() != ""
 	}, testTimeout, testTimeout/1000)
 	for name, edit := range map[string]func(*checkpoint.LossAcceptance){
@@ -151,39 +169,43 @@ func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
 		"other log":    func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
 		"other signer": func(a *checkpoint.LossAcceptance) { a.AddSignature(simkeys.DeriveKey("other")) },
 	} {
-		acceptance := &checkpoint.LossAcceptance{Origin: membership.Origin, Generation: 1, Root: sha256.Sum256(nil), Expiry: time.Now().Add(time.Hour)}
+		acceptance := &checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1, Root: sha256.Sum256(nil), Expiry: time.Now().Add(time.Hour)}
 		edit(acceptance)
 		acceptance.AddSignature(config.Key)
-		state, err := exchangeHistory(&wire.HistoryReport{ProposedLossAcceptance: acceptance.Encode()})
+		state, err := exchangeHistory(t, c, &wire.HistoryReport{ProposedLossAcceptance: acceptance.Encode()})
 		require.NoError(t, err)
 		require.Equal(t, name == "current", state.Endorsement != nil, name)
-		_, err = exchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()})
+		_, err = exchangeHistory(t, c, &wire.HistoryReport{LossAcceptance: acceptance.Encode()})
 		require.Error(t, err, "admin signatures alone start no generation")
 	}
 }
 
-func TestAcceptedLossEndsTheWaitForAVoidAdmission(t *testing.T) {
+func TestAcceptedLossEndsEveryWaitWithoutAVoidCertificate(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
 		options.Config.Expiry = time.Hour
 		options.Hooks.WrapEvaluator = func(inner voter.Evaluator) voter.Evaluator { return blockingEvaluator{inner} }
 	}})
 	witness := c.NewClient()
-	_, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	decided, err := witness.Submit(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	subject := testcluster.NewClaim(2)
 	subject.ID = blockedClaimID
 	pending, err := witness.Submit(t.Context(), subject)
 	require.NoError(t, err)
-	restartWithEmptyDisks(c)
+	restartWithEmptyDisks(t, c, lost)
 	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
 		require.Eventually(t, func() bool { return errors.Is(witness.CheckReady(), client.ErrLogConflict) }, testTimeout, testTimeout/1000)
 		_, _, err := session.AcceptLoss(ctx, "")
 		require.NoError(t, err)
-		for range 2 {
-			_, err = pending.Wait(ctx)
-			require.ErrorIs(t, err, client.ErrAdmissionLost)
+		for _, submitted := range []*client.Pending{pending, decided} {
+			_, err = submitted.Wait(ctx)
+			require.ErrorIs(t, err, client.ErrLossAccepted)
 		}
+		_, err = c.NewClient().Decide(ctx, testcluster.NewClaim(0))
+		require.NoError(t, err, "a client that starts in the new generation has lost nothing")
 	})
 }
 

@@ -92,8 +92,11 @@ func readProposal(path string, config *cluster.Config) (*proposal, error) {
 	if err != nil {
 		return nil, err
 	}
+	if content = textdecoding.DecodeBytes(content); jsontext.Value(content).Kind() == '[' {
+		return nil, fmt.Errorf("%s is not the proposal of a command; sign a loss acceptance with quorate admin accept-loss --proposal", path)
+	}
 	var proposed proposal
-	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &proposed, json.RejectUnknownMembers(true)); err != nil {
+	if err := json.Unmarshal(content, &proposed, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("%s is not a proposal: %w", path, err)
 	}
 	if proposed.Version != proposalVersion {

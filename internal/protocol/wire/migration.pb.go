@@ -146,9 +146,11 @@ type MigrationStatus struct {
 	// The node signs no checkpoint of a shorter log.
 	MinLogSize uint64 `protobuf:"varint,2,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
 	// The text of the checkpoint of each peer's cut that the node could convert from its own data.
-	Candidates      []string `protobuf:"bytes,3,rep,name=candidates,proto3" json:"candidates,omitempty"`
-	SignedCandidate string   `protobuf:"bytes,4,opt,name=signed_candidate,json=signedCandidate,proto3" json:"signed_candidate,omitempty"`
-	Signature       []byte   `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
+	Candidates []string `protobuf:"bytes,3,rep,name=candidates,proto3" json:"candidates,omitempty"`
+	// The snapshot_commit_index from which the node has converted each of candidates.
+	CandidateSnapshots []uint64 `protobuf:"varint,8,rep,packed,name=candidate_snapshots,json=candidateSnapshots,proto3" json:"candidate_snapshots,omitempty"`
+	SignedCandidate    string   `protobuf:"bytes,4,opt,name=signed_candidate,json=signedCandidate,proto3" json:"signed_candidate,omitempty"`
+	Signature          []byte   `protobuf:"bytes,5,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The quorum-signed note, once there is one.
 	Certificate []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The requester's highest format 1 block that the node holds.
@@ -208,6 +210,13 @@ func (x *MigrationStatus) GetCandidates() []string {
 	return nil
 }
 
+func (x *MigrationStatus) GetCandidateSnapshots() []uint64 {
+	if x != nil {
+		return x.CandidateSnapshots
+	}
+	return nil
+}
+
 func (x *MigrationStatus) GetSignedCandidate() string {
 	if x != nil {
 		return x.SignedCandidate
@@ -248,14 +257,15 @@ const file_quorate_v1_migration_proto_rawDesc = "" +
 	"\fMigrationCut\x122\n" +
 	"\x15snapshot_commit_index\x18\x01 \x01(\x04R\x13snapshotCommitIndex\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12!\n" +
-	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\xae\x02\n" +
+	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\xdf\x02\n" +
 	"\x0fMigrationStatus\x12*\n" +
 	"\x03cut\x18\x01 \x01(\v2\x18.quorate.v1.MigrationCutR\x03cut\x12 \n" +
 	"\fmin_log_size\x18\x02 \x01(\x04R\n" +
 	"minLogSize\x12\x1e\n" +
 	"\n" +
 	"candidates\x18\x03 \x03(\tR\n" +
-	"candidates\x12)\n" +
+	"candidates\x12/\n" +
+	"\x13candidate_snapshots\x18\b \x03(\x04R\x12candidateSnapshots\x12)\n" +
 	"\x10signed_candidate\x18\x04 \x01(\tR\x0fsignedCandidate\x12\x1c\n" +
 	"\tsignature\x18\x05 \x01(\fR\tsignature\x12 \n" +
 	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12B\n" +

@@ -1,0 +1,58 @@
+package client
+
+import "errors"
+
+// ErrLossAccepted means that the admin accepted a loss while the call was in progress, so its records or
+// its admission may be void. Repeat the call, or submit the claim again. It also matches ErrUnavailable.
+var ErrLossAccepted error = refusalError("the admin has accepted a loss during this request, which may have voided its effect; send it again")
+
+var errGenerationChanged = errors.New("the log generation has changed during the call")
+
+// guardGeneration returns a function that sets its argument to ErrLossAccepted if a committee has left its
+// log generation since. Every call that returns a certificate defers it, because a record that was
+// verified before a wait can be void after it.
+func (c *Client) guardGeneration() func(*error) {
+	sumVersions := func() (sum uint64) {
+		for _, committee := range c.committees {
+			sum += committee.logVersion.Load()
+		}
+		return sum
+	}
+	startSum := sumVersions()
+	return func(err *error) {
+		if sumVersions() != startSum {
+			*err = ErrLossAccepted
+		}
+	}
+}
+
+// learnGeneration adopts the generation that a loss acceptance starts, if it is a new one. It forgets
+// everything that the client has read of the earlier log, and fails the calls that are in progress.
+func (c *committee) learnGeneration(encodedAcceptance []byte) error {
+	c.epochsMutex.Lock()
+	defer c.epochsMutex.Unlock()
+	next, err := c.epochs.Load().AcceptLoss(encodedAcceptance, 0)
+	if next == c.epochs.Load() {
+		return err
+	}
+	if err := c.saveWitnessLocked(next, &witnessedCheckpoint{}); err != nil {
+		return err
+	}
+	c.client.options.Logger.Warn("the admin has accepted a loss; certificates beyond the kept records are void",
+		"committee", c.index, "generation", next.GetGeneration(), "kept_record_count", next.Acceptance.Size)
+	// A new client learns the generation before any node serves it, so its first calls need not fail.
+	if c.wasServed.Load() {
+		// The second increment fails the calls that start while the caches still hold void records.
+		c.logVersion.Add(1)
+		defer c.logVersion.Add(1)
+		defer c.follower.dropWaiters()
+	}
+	c.adoptChainLocked(next)
+	c.witnessed.Store(&witnessedCheckpoint{})
+	c.records.Purge()
+	for _, n := range c.nodes {
+		n.certifiedSize.Store(0)
+	}
+	c.follower.restartAt(next.Acceptance.Size)
+	return nil
+}
