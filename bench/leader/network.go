@@ -100,7 +100,12 @@ func (o *orderer) receiveFrame(peer int, kind byte, content []byte) {
 	switch kind {
 	case frameRequest:
 		if _, err := o.verifier.parseBlock(content); err == nil && !o.stall.isOmitted(o.settings, content) {
-			o.submitRequest(content)
+			// SmartBFT would drop a request that arrives before its start.
+			select {
+			case <-o.started:
+				o.submitRequest(content)
+			case <-o.stopped:
+			}
 		}
 	case frameConsensus, frameCompressedConsensus:
 		if message, err := decodeConsensusFrame(kind, content); err == nil {

@@ -49,8 +49,8 @@ type orderer struct {
 	logger logger
 
 	// connected receives each peer that has connected. stopped is closed at the end of run.
-	connected chan int
-	stopped   chan struct{}
+	connected        chan int
+	started, stopped chan struct{}
 	// inboxes holds each peer's consensus messages, and gate releases them in sequence order.
 	inboxes        []chan *smartbftprotos.Message
 	gate           *gate
@@ -68,7 +68,7 @@ type orderer struct {
 func newOrderer(membership *cluster.Membership, self int, key ed25519.PrivateKey, settings Settings, stall *Stall) *orderer {
 	o := &orderer{
 		self: self, membership: membership, settings: settings, stall: stall, verifier: newVerifier(membership, self, key),
-		connected: make(chan int, membership.GetSize()), stopped: make(chan struct{}), gate: newGate(),
+		connected: make(chan int, membership.GetSize()), started: make(chan struct{}), stopped: make(chan struct{}), gate: newGate(),
 		fetchResponses: make(chan fetchResponse, 1), commits: make(chan []*block.Block, maxQueuedCommits),
 	}
 	for range membership.GetSize() {
@@ -110,6 +110,7 @@ func (o *orderer) runConsensus(ctx context.Context) error {
 	if err := o.engine.Start(); err != nil {
 		return err
 	}
+	close(o.started)
 	for peer := range o.inboxes {
 		go o.drainInbox(peer)
 	}

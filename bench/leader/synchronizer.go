@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// keyDecision prefixes the stored decisions. The ledger's prefixes are lower case.
-	keyDecision = 'D'
+	// keyDecision prefixes the stored decisions. It is the prefix of Quorate's blocks, so that both systems
+	// write their large values once.
+	keyDecision = 'B'
 	// Every retainedDecisionCount decisions, those older than that count are deleted.
 	retainedDecisionCount = 1024
 	// fetchResponseBytes is the size beyond which a response takes no further decision.
