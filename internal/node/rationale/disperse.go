@@ -157,7 +157,7 @@ func convertToSegmentNumber(instant time.Time) uint64 {
 }
 
 func (s *Service) sealSegment(segment *dispersal) {
-	segment.isHighRate = !segment.needsBaseCode && s.codeSelector.selectHighRate()
+	segment.isHighRate = !segment.needsBaseCode && s.reachesHighRateHolders() && s.codeSelector.selectHighRate()
 	packSegment(segment.texts, s.selectVocabulary(segment), func(packed []byte) {
 		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
 		segment.texts, segment.sealTime = nil, time.Now()
