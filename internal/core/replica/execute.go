@@ -13,9 +13,13 @@ const (
 	maxCommitsPerAdvance = 256
 )
 
-// maxUnexecutedRounds separates the normal distance between the quorum round and the last commit
-// from that of a replay.
-const maxUnexecutedRounds = 6
+// A replica that is more than maxUnexecutedRounds behind executes first, which spares it the blocks of
+// the committed rounds. If one Advance does not suffice, it signs between further ones, up to a lag of
+// maxBackloggedRounds. A slow replica under load never finishes, and every tally would wait for its votes.
+const (
+	maxUnexecutedRounds = 6
+	maxBackloggedRounds = 32
+)
 
 // advanceConsensus stores accepted blocks, executes commits, proposes and acknowledges, until none of
 // them enables another. It reports whether it stopped early, with commits left to execute.
@@ -28,7 +32,7 @@ func (r *Replica) advanceConsensus() (hasMoreCommits bool) {
 		// Blocks are written before the ledger rows and signatures that follow from them, and
 		// the store makes writes durable in order.
 		r.applyConsensusEffects()
-		if r.executeCommits() {
+		if r.hasExecutionBacklog = r.executeCommits(); r.hasExecutionBacklog {
 			return true
 		}
 		r.advanceRecovery()
@@ -50,8 +54,12 @@ func (r *Replica) signNextMessage() bool {
 // and transmission instead of their sum. It requires queued items, because an unexecuted commit counts
 // as pending work and would keep an idle committee at the fast pace.
 func (r *Replica) signBeforeExecution() (hasSigned bool) {
+	maxLag := uint64(maxUnexecutedRounds)
+	if r.hasExecutionBacklog {
+		maxLag = maxBackloggedRounds
+	}
 	if !r.dag.isRunning() || !r.recovery.isReady() || r.mempool.isEmpty() || !r.dag.core.HasCommit() ||
-		r.dag.core.GetQuorumRound() > r.dag.core.GetCommittedRound()+maxUnexecutedRounds {
+		r.dag.core.GetQuorumRound() > r.dag.core.GetCommittedRound()+maxLag {
 		return false
 	}
 	r.applyConsensusEffects()

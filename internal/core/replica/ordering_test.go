@@ -21,6 +21,8 @@ const peerSet replicaset.Set = 0b1110
 type orderingFixture struct {
 	*Replica
 	committee *simkeys.Committee
+	// peerItems is the payload of the blocks that signBlock returns.
+	peerItems [][]byte
 }
 
 func newOrderingFixture(t *testing.T) orderingFixture {
@@ -30,11 +32,11 @@ func newOrderingFixture(t *testing.T) orderingFixture {
 		r.SetConnected(peer, true)
 	}
 	r.output.Messages = nil
-	return orderingFixture{r, committee}
+	return orderingFixture{Replica: r, committee: committee}
 }
 
 func (f orderingFixture) signBlock(round uint64, author int) *block.Block {
-	draft := block.Draft{Round: round, Author: author, Parents: []replicaset.Set{peerSet}[:min(round-1, 1)]}
+	draft := block.Draft{Round: round, Author: author, Parents: []replicaset.Set{peerSet}[:min(round-1, 1)], Items: f.peerItems}
 	return block.Sign(draft, f.GetMembership(), f.committee.Keys[author])
 }
 
@@ -114,6 +116,19 @@ func TestBlockIsSentBeforeExecutionButCannotStarveIt(t *testing.T) {
 	f.receiveRounds(4)
 	require.False(t, f.advanceConsensus())
 	require.EqualValues(t, 3, f.dag.core.GetCommittedRound())
+}
+
+func TestReplicaProposesWhileItsExecutionLags(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
+	f.mempool.urgent.pushItem([]byte{})
+	const lastRound = 20
+	f.peerItems = slices.Repeat([][]byte{{}}, maxItemsPerAdvance/6)
+	f.completeRounds(lastRound)
+	require.Less(t, f.dag.core.GetCommittedRound(), uint64(lastRound-maxUnexecutedRounds))
+	require.False(t, f.mempool.isEmpty(), "the first step must only execute")
+	require.True(t, f.advanceConsensus())
+	require.True(t, f.mempool.isEmpty())
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {

@@ -118,6 +118,8 @@ type Replica struct {
 	lastStatusTime time.Duration
 	// isExecutionDeferred is set if the last Advance returned before it executed a commit.
 	isExecutionDeferred bool
+	// hasExecutionBacklog is set if the last execution stopped at its limit, with commits left.
+	hasExecutionBacklog bool
 	counters            Counters
 	output              Output
 }
