@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
@@ -9,9 +10,17 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// maxUndispatchedOutputs bounds the admitted attempts that the node's headroom does not count yet.
+const maxUndispatchedOutputs = 2
+
 // runEventLoop advances the replica and carries out its output. It holds no lock during an
 // fsync, and input that arrives meanwhile shares the next one.
 func (n *node) runEventLoop(ctx context.Context) error {
+	outputs := make(chan replica.Output, maxUndispatchedOutputs)
+	var dispatcher sync.WaitGroup
+	dispatcher.Go(func() { n.dispatchOutputs(outputs) })
+	defer dispatcher.Wait()
+	defer close(outputs)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -27,6 +36,20 @@ func (n *node) runEventLoop(ctx context.Context) error {
 			return err
 		}
 		n.publishView(current)
+		if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
+			outputs <- output
+		}
+		if err := output.SyncAndSend(n.store, n.sendMessage); err != nil {
+			return err
+		}
+		timer.Reset(output.Deadline - n.getTime())
+	}
+}
+
+// dispatchOutputs starts and ends the ballots of each output, and then delivers its receipts. A commit can
+// start and wake thousands of goroutines, which would delay the event loop and its messages.
+func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
+	for output := range outputs {
 		for _, attempt := range output.Attempts {
 			n.voter.startBallot(attempt)
 		}
@@ -38,10 +61,6 @@ func (n *node) runEventLoop(ctx context.Context) error {
 		}
 		n.recordAdmissions(output.Receipts)
 		n.sessions.deliverReceipts(output.Receipts)
-		if err := output.SyncAndSend(n.store, n.sendMessage); err != nil {
-			return err
-		}
-		timer.Reset(output.Deadline - n.getTime())
 	}
 }
 

@@ -10,7 +10,7 @@ const (
 	gcPercent = 400
 	// memoryLimitBytes leaves room within 2 GiB for the block caches, which are outside the
 	// Go heap in a build with cgo, and for the program text.
-	memoryLimitBytes = 1500 << 20
+	memoryLimitBytes = 1750 << 20
 )
 
 // ConfigureRuntime sets the garbage collector's defaults for a node process. The environment
