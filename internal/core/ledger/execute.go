@@ -113,8 +113,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.state.ReplayCommitCount++
-	limits := &l.GetRules().Ledger
-	replayLimit := max(limits.MaxReplayMicroseconds, limits.OpenTallyMicroseconds*uint64(l.openTallies.Len()))
+	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len(), l.GetUndecidedCount())
 	if e.effects.EpochEnded || l.state.ReplayCommitCount >= l.options.SnapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0

@@ -17,6 +17,10 @@ type Ledger struct {
 	// snapshots at about two encoded tallies for each claim.
 	MaxReplayMicroseconds uint64
 	OpenTallyMicroseconds uint64
+	// From BusyAttemptCount undecided attempts, BusyReplayMicroseconds replaces MaxReplayMicroseconds. A snapshot
+	// then stops all replicas at once for several rounds, so a slower restart is the smaller cost.
+	BusyAttemptCount       int
+	BusyReplayMicroseconds uint64
 
 	// These estimates replace a clock, so that the schedule is a function of the commits alone.
 	BlockMicroseconds          uint64
@@ -27,14 +31,25 @@ type Ledger struct {
 	PayloadBytesPerMicrosecond uint64
 }
 
+// ComputeReplayLimit returns the estimated microseconds of execution after which a snapshot is due.
+func (l *Ledger) ComputeReplayLimit(openTallyCount, undecidedCount int) uint64 {
+	limit := l.MaxReplayMicroseconds
+	if undecidedCount >= l.BusyAttemptCount {
+		limit = l.BusyReplayMicroseconds
+	}
+	return max(limit, l.OpenTallyMicroseconds*uint64(openTallyCount))
+}
+
 var ledgerVersion2 = Ledger{
 	MaxOpenTallies:     200_000,
 	MaxOpenClaimBytes:  384 << 20,
 	MaxResolutionBytes: 32 << 10,
 
-	SnapshotInterval:      600,
-	MaxReplayMicroseconds: 2_000_000,
-	OpenTallyMicroseconds: 80,
+	SnapshotInterval:       600,
+	MaxReplayMicroseconds:  2_000_000,
+	OpenTallyMicroseconds:  80,
+	BusyAttemptCount:       18_000,
+	BusyReplayMicroseconds: 8_000_000,
 
 	BlockMicroseconds:          10,
 	ItemMicroseconds:           8,
