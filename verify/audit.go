@@ -37,10 +37,7 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if facts.ComputeDigest() != decided.ClaimDigest || facts.ID != decided.ClaimID || facts.Attempt != decided.Attempt {
 		return errors.New("claim does not match the certified claim_id, attempt and claim_digest")
 	}
-	if digest, err := evidence.HashPolicy(bundle.Policy); err != nil || digest != decided.PolicyDigest {
-		return errors.Join(errors.New("policy does not match the certified policy_digest"), err)
-	}
-	policy, err := checker.ParseAdoptedPolicy(bundle.Policy)
+	policy, err := v.openPolicy(bundle.Policy, decided.PolicyDigest)
 	if err != nil {
 		return err
 	}
@@ -66,6 +63,19 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
 	return nil
+}
+
+// openPolicy compiles document if it has the certified digest.
+func (v *Verifier) openPolicy(document []byte, certifiedDigest claim.Digest) (*checker.Policy, error) {
+	if last := v.lastPolicy.Load(); last != nil && last.GetDigest() == certifiedDigest && bytes.Equal(last.GetDocument(), document) {
+		return last, nil
+	}
+	if digest, err := evidence.HashPolicy(document); err != nil || digest != certifiedDigest {
+		return nil, errors.Join(errors.New("policy does not match the certified policy_digest"), err)
+	}
+	policy, err := checker.ParseAdoptedPolicy(document)
+	v.lastPolicy.Store(policy)
+	return policy, err
 }
 
 // rebuildInput returns the input of the decision rule that the certified votes_digest commits to.

@@ -8,9 +8,11 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -59,6 +61,8 @@ type Verifier struct {
 	genesis     map[string]*cluster.Membership // by origin
 	checkpoints *lru.Cache[cacheKey, checkpointCheck]
 	nextEpochs  *lru.Cache[cacheKey, *cluster.Membership]
+	// lastPolicy is the policy of the last audit bundle, because compiling it costs more than the other checks.
+	lastPolicy atomic.Pointer[checker.Policy]
 }
 
 // cacheKey ties a checkpoint or an epoch record to the keys that it was checked against.

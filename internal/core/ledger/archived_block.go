@@ -82,45 +82,85 @@ func (t payloadTree) computeHash(nodeID compact.NodeID) []byte {
 	if hash, found := t[nodeID]; found || nodeID.Level == 0 {
 		return hash
 	}
-	return rfc6962.DefaultHasher.HashChildren(
+	t[nodeID] = rfc6962.DefaultHasher.HashChildren(
 		t.computeHash(compact.NewNodeID(nodeID.Level-1, 2*nodeID.Index)),
 		t.computeHash(compact.NewNodeID(nodeID.Level-1, 2*nodeID.Index+1)))
+	return t[nodeID]
 }
 
-// readItem returns an archived block and its item at itemIndex.
-func (l *Ledger) readItem(archiveIndex uint64, itemIndex uint32) (*wire.ArchivedBlock, []byte, error) {
+// openedBlock is a decoded archive entry. Its tree is built by the first proof.
+type openedBlock struct {
+	archiveIndex uint64
+	archived     *wire.ArchivedBlock
+	tree         payloadTree
+}
+
+// openedBlockCache holds the blocks that the last audits have read. Neighboring decisions share their
+// blocks, so an export would otherwise decode and hash each block once for each of its items.
+type openedBlockCache struct {
+	blocks    [32]*openedBlock
+	nextIndex int
+}
+
+// openArchivedBlock reads through cache unless that is nil.
+func (l *Ledger) openArchivedBlock(archiveIndex uint64, cache *openedBlockCache) (*openedBlock, error) {
+	if cache != nil && archiveIndex >= l.manifest.FirstRetainedIndex {
+		for _, opened := range cache.blocks {
+			if opened != nil && opened.archiveIndex == archiveIndex {
+				return opened, nil
+			}
+		}
+	}
 	entry, err := l.readArchiveEntry(archiveIndex)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	archived := entry.GetBlock()
-	position, found := slices.BinarySearch(archived.GetItemIndexes(), itemIndex)
-	if !found {
-		return nil, nil, fmt.Errorf("archive entry %d has no item %d", archiveIndex, itemIndex)
+	opened := &openedBlock{archiveIndex: archiveIndex, archived: entry.GetBlock()}
+	if cache != nil {
+		cache.blocks[cache.nextIndex], cache.nextIndex = opened, (cache.nextIndex+1)%len(cache.blocks)
 	}
-	return archived, archived.Items[position], nil
+	return opened, nil
 }
 
-func (l *Ledger) proveArchivedVote(vote *wire.TallyVote) (record.VoteProof, error) {
-	archived, item, err := l.readItem(vote.ArchiveIndex, vote.ItemIndex)
+func (b *openedBlock) findItem(itemIndex uint32) ([]byte, error) {
+	position, found := slices.BinarySearch(b.archived.GetItemIndexes(), itemIndex)
+	if !found {
+		return nil, fmt.Errorf("archive entry %d has no item %d", b.archiveIndex, itemIndex)
+	}
+	return b.archived.Items[position], nil
+}
+
+func (l *Ledger) proveArchivedVote(vote *wire.TallyVote, cache *openedBlockCache) (record.VoteProof, error) {
+	opened, err := l.openArchivedBlock(vote.ArchiveIndex, cache)
 	if err != nil {
 		return record.VoteProof{}, err
 	}
-	tree := payloadTree{}
-	for position, index := range archived.ItemIndexes {
-		tree.addItem(uint64(index), archived.Items[position])
+	return opened.proveItem(vote.ItemIndex)
+}
+
+func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
+	item, err := b.findItem(itemIndex)
+	if err != nil {
+		return record.VoteProof{}, err
 	}
-	for position, nodeID := range listOmittedNodes(archived) {
-		tree[nodeID] = archived.OmittedHashes[position]
+	archived := b.archived
+	if b.tree == nil {
+		b.tree = payloadTree{}
+		for position, index := range archived.ItemIndexes {
+			b.tree.addItem(uint64(index), archived.Items[position])
+		}
+		for position, nodeID := range listOmittedNodes(archived) {
+			b.tree[nodeID] = archived.OmittedHashes[position]
+		}
 	}
-	index, itemCount := uint64(vote.ItemIndex), uint64(archived.Header.ItemCount)
+	index, itemCount := uint64(itemIndex), uint64(archived.Header.ItemCount)
 	nodes, err := proof.Inclusion(index, itemCount)
 	if err != nil {
 		return record.VoteProof{}, err
 	}
 	hashes := make([][]byte, len(nodes.IDs))
 	for position, nodeID := range nodes.IDs {
-		hashes[position] = tree.computeHash(nodeID)
+		hashes[position] = b.tree.computeHash(nodeID)
 	}
 	hasher := rfc6962.DefaultHasher
 	if hashes, err = nodes.Rehash(hashes, hasher.HashChildren); err != nil {
@@ -132,14 +172,20 @@ func (l *Ledger) proveArchivedVote(vote *wire.TallyVote) (record.VoteProof, erro
 
 // claimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.
 type claimReader struct {
-	ledger   *Ledger
+	ledger *Ledger
+	// cache is optional.
+	cache    *openedBlockCache
 	location *wire.ItemLocation
 	batch    *wire.SubmissionBatch
 }
 
 func (r *claimReader) readClaim(stored *wire.Tally) (*claim.Claim, error) {
 	if !stored.ClaimLocation.EqualVT(r.location) {
-		_, encoded, err := r.ledger.readItem(stored.ClaimLocation.ArchiveIndex, stored.ClaimLocation.ItemIndex)
+		opened, err := r.ledger.openArchivedBlock(stored.ClaimLocation.ArchiveIndex, r.cache)
+		if err != nil {
+			return nil, err
+		}
+		encoded, err := opened.findItem(stored.ClaimLocation.ItemIndex)
 		if err != nil {
 			return nil, err
 		}

@@ -28,7 +28,7 @@ func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 		return nil, err
 	}
 	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(l.buildRuleInput(stored.Input, nil, &l.ballots))}
-	if audit.Claim, err = (&claimReader{ledger: l}).readClaim(stored); err != nil {
+	if audit.Claim, err = (&claimReader{ledger: l, cache: &l.auditedBlocks}).readClaim(stored); err != nil {
 		return nil, err
 	}
 	if audit.Claim.History, err = decodeHistoryContext(stored); err != nil {
@@ -39,7 +39,7 @@ func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	}
 	votes := slices.SortedStableFunc(slices.Values(stored.Votes), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
 	for _, vote := range votes {
-		proof, err := l.proveArchivedVote(vote)
+		proof, err := l.proveArchivedVote(vote, &l.auditedBlocks)
 		if err != nil {
 			return nil, err
 		}

@@ -89,7 +89,7 @@ func (e *execution) addConflict(first *countedVote, second *block.Block, itemInd
 func (e *execution) assembleAccusations() error {
 	for _, conflict := range e.conflicts {
 		second := conflict.second
-		first, err := e.proveArchivedVote(conflict.first)
+		first, err := e.proveArchivedVote(conflict.first, nil)
 		switch {
 		case errors.Is(err, ErrNotArchived):
 		case err != nil:

@@ -85,11 +85,12 @@ type storageState struct {
 
 // scratchState only saves allocations. Each use overwrites the buffers.
 type scratchState struct {
-	interner     interner
-	ballots      ballotBuffer
-	observations []calibration.Observation
-	voteBuffer   voteBuffer
-	entryBuffer  []byte
+	auditedBlocks openedBlockCache
+	interner      interner
+	ballots       ballotBuffer
+	observations  []calibration.Observation
+	voteBuffer    voteBuffer
+	entryBuffer   []byte
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.
