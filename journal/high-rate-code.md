@@ -26,6 +26,31 @@ the choice of the code. The load average was above 100 on 32 cores, so only the 
 **The goal of 35% fewer written bytes is missed** by this change alone. About 140 KB of what remains are
 not shard data. With 9 of 13 the shards would shrink by another 18 KB.
 
+## Saturation
+
+On saturated processors the high-rate code was hardly used. I logged the ninth and the twelfth acknowledgement
+of 15,000 segments in each of two runs of `capacity.yaml --duration 50s`, with 13 nodes on 8 vCPUs.
+
+| | 600 offered a second | 1,500 |
+|---|---|---|
+| time of the quorum, p50 and p99 in ms | 142, 861 | 168, 1,198 |
+| from there to the twelfth holder | 109, 889 | 153, 2,001 |
+| late, with the quorum's time again and at least 150 ms | 24% | 31% |
+| late, with at least 1 s | 0.5% | 8% |
+| late, with 3 times the slowest quorum of 10 s | 0.1% | 0.1% |
+| bytes in the high-rate code, when each miss selected the base code for 2 s | 15% | 7% |
+
+A long fixed timeout would let faulty holders delay every vote. Additional parity for a late segment would have
+cost an estimated 17 KB a claim at these shares, and a second shard per holder in the index and in repair. The timeout
+now grows only with the time by which a recent *quorum* exceeded 250 ms, which faulty holders cannot cause on a timely network.
+The author returns to the high-rate code at the first timely segment, and a debt bounds the repeats.
+In the same run at 1,500 a second, 97% of the bytes then used the high-rate code, and the shards sent fell from 227 to
+148 KB a claim. That build also had direct I/O; by the log, the old timeout would still have missed 14% of its segments.
+Just below saturation, where quorums are timely and single holders are not, the share was 91%.
+
+**My first version was unsafe**, as a review found. After one pause, two faulty holders could hold one honest dissent
+for 3 s, beyond its answer window. Each reply now has a due time, from which it needs only a quorum.
+
 ## Rebuilding an empty disk
 
 The fixed limit of 8 MiB/s is gone. Twelve batches run at once from the holders that answered fastest, each
@@ -51,4 +76,13 @@ it, so one comparison decides for every segment.
 
 ## Direct I/O
 
-Commit `38631f8` removes direct I/O and nothing else, so that it can be measured against its parent.
+Commit `38631f8` removed direct I/O, and `647becf` restored it. On separate machines the first use of page-cache
+memory took 65 of a node's 790 µs per claim. These are two runs of 1,000 fsynced writes of 512 KiB on a busy virtual machine:
+
+| mode | CPU µs per 12 KB, which is one claim's shards |
+|---|---|
+| page cache | 317, 87 |
+| page cache, dropped after each fsync | 21, 24 |
+| **direct** | 8, 10 |
+
+The writer fell from 13% of a node's profile to 4%, while the shards shrank by a third.

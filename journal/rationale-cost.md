@@ -114,3 +114,16 @@ Shares of all node CPU at 3,200 claims/s and 7.8 ms per claim, where 1% is 6 µs
 
 That is about 310 µs. A holder could skip its hash (1.8%), but it is the only check of a shard that
 was corrupted in its author's memory, before the holder counts toward the quorum.
+
+## A second attempt, on the text that compresses 2.8 to 1
+
+Nothing here was kept. Each cell is the best of 15 or more passes for a 20 KB reply, on one thread.
+
+| variant | simulated replies | Python manual | *Tom Sawyer* |
+|---|---|---|---|
+| tokens without a branch on literals, against the plain loop, in µs | 41 against 38 | 34 against 26 | 46 against 31 |
+| splitting, lookup and output as three passes | 47 against 30 | 46 against 24 | 50 against 27 |
+| Huffman instead of zstd on the literals | 20 µs less, 2% more bytes | 9 µs less, 10% more | 12 µs less, 3% more |
+
+Splitting alone takes 25 µs, because each token's start depends on the previous token's length. The last variant
+pays only on the simulator's text. Reed-Solomon and the shards' hashes together take 11 to 23 µs.
