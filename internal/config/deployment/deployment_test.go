@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,8 +44,8 @@ func TestInitNumbersNodesAcrossCommittees(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, nodes, 8)
 	node := nodes[6]
-	require.Equal(t, []any{1, 2, "127.0.0.1:9006", "127.0.0.1:9014", DefaultExpiry},
-		[]any{node.Committee, node.Replica, node.ListenAddress, node.MetricsAddress, node.Expiry})
+	require.Equal(t, []any{1, 2, "127.0.0.1:9006", "127.0.0.1:9014", 20 * time.Second, 15 * time.Second},
+		[]any{node.Committee, node.Replica, node.ListenAddress, node.MetricsAddress, node.Expiry, node.ColdStartWait})
 	membership, err := node.Cluster.NewMembership(1)
 	require.NoError(t, err)
 	require.Equal(t, membership.Keys[2], node.Key.Public())
