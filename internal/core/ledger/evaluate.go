@@ -64,16 +64,6 @@ func (e *evaluation) evaluateTally(open *tally) {
 	}
 }
 
-// needsLateAnswers reports whether fewer than a quorum have answered, an honest replica still owes a
-// ballot, and the outstanding ballots could complete a commit. Up to f replicas that owe one may all be
-// Byzantine, so they alone do not prolong the wait.
-func (l *Ledger) needsLateAnswers(open *tally) bool {
-	approvingMask, denyingMask := open.approvingMask&^open.DiscardedMask, open.denyingMask&^open.DiscardedMask
-	finishedMask, awaitedMask := open.getCastMask()&^open.getOutstandingMask(), open.getOutstandingMask()&l.conditions.reachableMask
-	return max(bits.OnesCount64(approvingMask|denyingMask), bits.OnesCount64(finishedMask)) < l.membership.GetQuorum() &&
-		max(bits.OnesCount64(approvingMask|awaitedMask), bits.OnesCount64(denyingMask|awaitedMask)) >= l.rule.GetThreshold()
-}
-
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first
 // half of the answer window. Replicas that withhold their votes thus cannot delay a revote for longer.
 func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {

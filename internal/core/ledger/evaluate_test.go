@@ -61,6 +61,24 @@ func TestWaitAfterTheWindowNeedsMoreThanFaultLimitOutstandingBallots(t *testing.
 	require.Equal(t, claim.SemanticCommit, f.verifyAudit(2).Result.Decision.Outcome)
 }
 
+// One family's endpoint is down, eight replicas approve, and the last call outlasts the window.
+func TestModelOutageDoesNotEndTheWaitForASlowReplica(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject := f.admitClaim("A", 1)
+	unavailable := newVote(subject, abstention)
+	unavailable.AbstentionReason = decision.ReasonModelUnavailable
+	f.executeRound(fourReplicas, encodeVoteItem(unavailable))
+	f.executeRound(nineReplicas[:8], encodeVote(subject, approval))
+	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 1})
+	for _, replica := range fourReplicas {
+		f.executeRound([]int{replica}, f.encodeSecondBallot(subject, replica, abstention))
+	}
+	f.restartFromSnapshot()
+	require.Empty(t, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 1}).Decided)
+	f.executeRound(nineReplicas[8:], encodeVote(subject, approval))
+	require.Equal(t, claim.SemanticCommit, f.verifyAudit(0).Result.Decision.Outcome)
+}
+
 func TestUnreachableReplicasDelayOnlyWeakerOutcomes(t *testing.T) {
 	for name, finalReport := range map[string]*wire.Report{
 		"window": {UnreachableMask: fourReplicasMask, WindowWatermark: 2},

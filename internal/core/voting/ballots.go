@@ -154,6 +154,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
+		p.fetchBacklog.addBytes(p.clock.elapsed, len(attempt.Claim.Narrative)+len(attempt.Claim.DeclaredFacts))
 		p.requestBallot(attempt, &requests)
 	}
 	p.addAdmissions(p.ledger.GetAdmissionCount(), window)

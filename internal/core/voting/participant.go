@@ -65,6 +65,7 @@ type Participant struct {
 
 	clock                                 votingClock
 	revoteTimer, windowTimer, expiryTimer watermarkTimer
+	fetchBacklog                          fetchBacklog
 	// silences holds the time on the voting clock since the last message of each peer.
 	silences []time.Duration
 	// nextDeadline is the time on the voting clock at which the next timer runs out.

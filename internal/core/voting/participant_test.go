@@ -3,6 +3,7 @@ package voting_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,8 +100,11 @@ func (f *fixture) executeItem(author int, item []byte) voting.Requests {
 	return requests
 }
 
-func (f *fixture) admitClaim() *ledger.Attempt {
+func (f *fixture) admitClaim() *ledger.Attempt { return f.admitNarrative("Hail.") }
+
+func (f *fixture) admitNarrative(narrative string) *ledger.Attempt {
 	submitted := simmodel.GenerateClaim(1, f.ledger.GetAdmissionCount(), 16)
+	submitted.Narrative = narrative
 	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(clientKey), Submissions: []*wire.Submission{{Claim: submitted.Encode()}}}
 	batch.Signature = signing.Sign(clientKey, signing.DomainSubmission, f.ledger.GetMembership().Origin, signing.HashSubmissionBatch(batch))
 	return f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})).Attempts[0]
@@ -198,6 +202,25 @@ func TestQueueAtTheModelDefersTheWindowButNotTheExpiry(t *testing.T) {
 	require.EqualValues(t, 1, expiryWatermark)
 	f.state.IsModelQueuing = false
 	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
+}
+
+// Each burst has 6 MiB, which is half a second of fetching beyond what the margin covers.
+func TestBurstOfLargeClaimsDefersTheStartAndEndOfWindows(t *testing.T) {
+	const burstCount, fetchTime = 128, 500 * time.Millisecond
+	f := newFixture(t)
+	admitBurst := func() {
+		for range burstCount {
+			f.answerAfter(f.admitNarrative(strings.Repeat("x", 48<<10)), 0)
+		}
+	}
+	admitBurst()
+	require.Less(t, f.advanceTime(windowEnd+fetchTime-tick).WindowWatermark, uint64(burstCount))
+	require.EqualValues(t, burstCount, f.advanceTime(tick).WindowWatermark)
+
+	f.answerAfter(f.admitClaim(), window)
+	admitBurst()
+	require.EqualValues(t, burstCount, f.advanceTime(voting.WindowMargin+fetchTime-tick).WindowWatermark)
+	require.EqualValues(t, burstCount+1, f.advanceTime(tick).WindowWatermark)
 }
 
 func TestOutlierOfAFastModelDoesNotLengthenTheWindow(t *testing.T) {

@@ -13,7 +13,8 @@ const (
 	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
 	UnreachableTimeout = 2 * time.Second
 	// WindowMargin follows the answer window. It covers the dispersal of a vote that was made in time, and
-	// the lag of its author's blocks. The report that ends the window takes as long to order as the vote.
+	// the lag of its author at the admission and again at the vote, for one-way delays of up to 40 ms.
+	// docs/guarantees.md derives it. The report that ends the window takes as long to order as the vote.
 	WindowMargin = 700 * time.Millisecond
 	noDeadline   = time.Duration(math.MaxInt64)
 )
@@ -40,9 +41,11 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 }
 
 func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration) {
-	for _, timer := range []*watermarkTimer{&p.revoteTimer, &p.windowTimer, &p.expiryTimer} {
-		timer.addMark(admissionMark{admissionCount: admissionCount, admittedAt: p.clock.elapsed, window: window})
-	}
+	mark := admissionMark{admissionCount: admissionCount, admittedAt: p.clock.elapsed, window: window}
+	p.revoteTimer.addMark(mark)
+	p.expiryTimer.addMark(mark)
+	mark.admittedAt = max(mark.admittedAt, p.fetchBacklog.lagEndTime)
+	p.windowTimer.addMark(mark)
 }
 
 // advanceWatermarks starts every answer window again after an interruption. The replica detects an
@@ -58,7 +61,9 @@ func (p *Participant) advanceWatermarks() {
 			if mark.admissionCount > unansweredIndex || p.state.IsModelQueuing {
 				return noDeadline
 			}
-			return max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window) + WindowMargin
+			windowEnd := max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window)
+			// A replica cannot propose its votes while it fetches a backlog.
+			return max(windowEnd, p.fetchBacklog.lagEndTime) + WindowMargin
 		}),
 		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.admittedAt + p.config.Expiry }),
 	)

@@ -6,13 +6,14 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
 // The reasons that a signed abstention gives, besides the values of claim.ReplyError.
 const (
 	ReasonModelTimeout      = "model_timeout"
 	ReasonModelFailed       = "model_failed"
-	ReasonModelUnavailable  = "model_unavailable"
+	ReasonModelUnavailable  = decision.ReasonModelUnavailable
 	ReasonPromptTruncated   = "prompt_truncated"
 	ReasonFailedCheck       = "failed_check"
 	ReasonDispersalFailed   = "dispersal_failed"

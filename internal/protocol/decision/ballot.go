@@ -40,6 +40,10 @@ func (b *Ballot) GetLastForm() *claim.Form {
 // Abstention is the cause of an abstention, in its author's words.
 type Abstention struct{ Reason, FailedRule, FailedRuleError string }
 
+// ReasonModelUnavailable is the Reason of a replica whose model endpoint is down. Such a replica counts
+// against the fault budget.
+const ReasonModelUnavailable = "model_unavailable"
+
 // These limits bound the text that a replica can put into a decision's record.
 const (
 	maxNameBytes      = 64

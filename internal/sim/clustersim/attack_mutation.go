@@ -96,7 +96,7 @@ func (m *mutator) listWorkloadSetters() []func() {
 	return []func(){
 		func() {
 			plan.MaxNetworkDelay = m.drawMilliseconds(2, 2, 2, 10, 10, 40)
-			plan.Distant = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 1, 4}))
+			plan.Distant = m.drawSubset(allReplicas&^plan.Byzantine, drawElement(m.random, []int{0, 0, 0, 0, 1, 4, 4, 9}))
 			plan.DistantDelay = maxSiteDelay - plan.MaxNetworkDelay
 		},
 		func() {

@@ -82,6 +82,7 @@ func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 			result, err := runPlan(plan, Options{})
 			require.NoError(t, err)
 			require.Empty(t, result.Mismatches)
+			require.LessOrEqual(t, result.UsedMargin, usedMarginLimit)
 			require.Less(t, result.MaxPause, 1250*time.Millisecond)
 		})
 	}

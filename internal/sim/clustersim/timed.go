@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -22,6 +23,8 @@ const (
 	waitLimit           = 10 * time.Second
 	unansweredWaitLimit = 30 * time.Second
 	pauseLimit          = 2 * time.Second
+	// usedMarginLimit leaves time for one dispersal across sites, which the simulation omits.
+	usedMarginLimit = voting.WindowMargin - 150*time.Millisecond
 	// catchUpLimit is how long a replica may lag after a pause of a few seconds.
 	catchUpLimit = 4 * time.Second
 	// A network that is slower than maxLocalDelay spans sites, and may add multiSiteOverhead to a wait.
@@ -235,6 +238,9 @@ func (r *timedRun) measureRun() measurement {
 func (m measurement) listFailures() (failures []string) {
 	if len(m.Mismatches) > 0 {
 		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
+	}
+	if m.UsedMargin > usedMarginLimit {
+		failures = append(failures, fmt.Sprintf("an honest ballot needs a margin of %v", m.UsedMargin))
 	}
 	if m.MaxWait > waitLimit+m.NetworkAllowance {
 		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))
