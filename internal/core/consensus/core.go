@@ -62,6 +62,8 @@ type Core struct {
 	needsDecision    bool
 	skippedSlotCount uint64
 
+	extraSyncDelay time.Duration
+
 	disconnected, excluded replicaset.Set
 	// exclusionRounds holds, for each excluded author, the last round in which it has a budget.
 	exclusionRounds []uint64

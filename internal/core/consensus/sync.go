@@ -51,6 +51,17 @@ func (c *Core) ComputeBacklogBytes() (byteCount int) {
 	return byteCount
 }
 
+// relayedSyncDelay covers the further hop of a relayed acknowledgement, which direct blocks overtake.
+const relayedSyncDelay = 60 * time.Millisecond
+
+// SetRelayedPeerCount delays the requests for missing parents while more than f peers are relayed, which
+// Byzantine replicas cannot cause. The intermediate node would otherwise be asked for most certificates.
+func (c *Core) SetRelayedPeerCount(peerCount int) {
+	if c.extraSyncDelay = 0; peerCount > c.membership.GetFaultLimit() {
+		c.extraSyncDelay = relayedSyncDelay
+	}
+}
+
 // FindBlockedRound returns the highest round in which a block of author has lacked a parent for
 // too long, or 0, and the next time at which the result can rise without an input. An honest
 // author holds the whole history of its blocks, so the caller asks that author and no one else.
@@ -63,7 +74,7 @@ func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, de
 		if !(state.held &^ state.accepted).Contains(author) || c.dag.hasParents(state.slots[author].block) {
 			continue
 		}
-		if dueTime := state.slots[author].arrivalTime + min(minSyncDelay+c.ComputeSyncSpacing(), SyncDelay); dueTime <= now {
+		if dueTime := state.slots[author].arrivalTime + min(minSyncDelay+c.ComputeSyncSpacing(), SyncDelay) + c.extraSyncDelay; dueTime <= now {
 			round = state.round
 		} else {
 			deadline = min(deadline, dueTime)

@@ -103,6 +103,9 @@ func (r *Replica) buildStatus() *wire.PeerMessage {
 }
 
 func (r *Replica) advanceCatchUp() {
+	if r.dag.isRunning() {
+		r.dag.core.SetRelayedPeerCount(r.hostState.RelayedPeerCount)
+	}
 	r.sendMessages(r.catchUp.advanceState(r.now, r.recovery.hasRecovered(), r.history.isLogCurrent()))
 	if !r.transfer.isRunning() && r.catchUp.needsTransfer(r.now, !r.recovery.isReady() && r.counters.StateTransfers < maxOptionalTransfers) {
 		r.startTransfer()

@@ -30,6 +30,8 @@ type HostState struct {
 	// of the calls, and not for their wait for a slot.
 	IsModelQueuing     bool
 	IsModelUnavailable bool
+	// RelayedPeerCount is the number of peers whose messages pass through other nodes.
+	RelayedPeerCount int
 }
 
 // State adds what the replica knows to the state of its host.

@@ -21,15 +21,7 @@ func (s *Service) isRelayed(peer int) bool { return s.config.Relay.GetRoute(peer
 
 // reachesHighRateHolders reports whether the n-1 holders that the high-rate code needs have direct paths.
 // Otherwise its segments would wait for deferralTimeout, and then send all their shards through other nodes.
-func (s *Service) reachesHighRateHolders() bool {
-	relayedCount := 0
-	for holder := range s.peers {
-		if s.isRelayed(holder) {
-			relayedCount++
-		}
-	}
-	return relayedCount <= 1
-}
+func (s *Service) reachesHighRateHolders() bool { return s.config.Relay.CountRelayedPeers() <= 1 }
 
 // queueShards hands shard i of segment to the outbox of holder i.
 func (s *Service) queueShards(segment *dispersal, shards []*wire.Shard) {

@@ -1,0 +1,19 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/consensus"
+)
+
+func TestOnlyMoreThanFRelayedPeersDelayARequest(t *testing.T) {
+	for relayedPeerCount, expectsDelay := range []bool{false, false, true} {
+		f := newOrderingFixture(t)
+		f.recovery.state, f.hostState.RelayedPeerCount = recoveryReady, relayedPeerCount
+		f.dag.core.AddBlock(f.now, faultyPeer, f.signBlock(2, faultyPeer))
+		require.Equal(t, expectsDelay, len(f.takeSyncRequests(consensus.SyncDelay)) == 0)
+		require.Equal(t, expectsDelay, len(f.takeSyncRequests(3*consensus.SyncDelay)) == 1)
+	}
+}
