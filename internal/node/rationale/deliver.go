@@ -104,6 +104,10 @@ func (s *Service) runRemoteDelivery(link *transport.Link) {
 }
 
 func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
+	// The holder would refuse each batch, but only after it has been sent.
+	if s.isExcluded(s.config.Self) {
+		return errCallerExcluded
+	}
 	ctx, cancel := context.WithCancel(link.Context)
 	defer cancel()
 	stream, err := rpc.NewShardServiceClient(link.Connection).StoreShards(ctx, grpc.WaitForReady(true))

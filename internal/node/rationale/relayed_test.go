@@ -1,6 +1,7 @@
 package rationale
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,5 +77,9 @@ func TestRetrievalTakesOneRoundTrip(t *testing.T) {
 		require.Equal(t, 1, countRoundTrips(Locator{Segment: 1}, ErrUnavailable))
 		reader.SetLedgerState(LedgerState{Excluded: 1 << 1})
 		require.Zero(t, countRoundTrips(locator, ErrNoQuorum))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := reader.Disperse(ctx, []byte("text"))
+		require.ErrorIs(t, err, context.DeadlineExceeded, "an excluded replica must send no shards")
 	})
 }

@@ -34,13 +34,16 @@ type repairer struct {
 
 func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardServiceClient) {
 	r := &repairer{Service: s, source: source, client: client}
-	for {
+	// Each source has its own phase, because the lists of all at once would saturate a slow link.
+	peerCount := len(s.peers)
+	firstPause := s.settings.pollInterval * time.Duration(peerCount-(s.config.Self+source)%peerCount) / time.Duration(peerCount)
+	for pause := firstPause; ; pause = s.settings.pollInterval {
 		isListed := client == nil || r.followListing(ctx)
 		// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing.
 		if r.retryQueue(ctx).Count() <= s.membership.Load().GetFaultLimit() && isListed {
 			s.peers[source].hasMissingShards.Store(false)
 		}
-		if !delay.Sleep(ctx, s.settings.pollInterval) {
+		if !delay.Sleep(ctx, pause) {
 			return
 		}
 	}
