@@ -98,3 +98,24 @@ The remaining 2.7 cores of one profile are: signature checks 0.55, gRPC with TLS
 runtime's monitor thread and scheduler 0.35, storing and syncing blocks 0.25, the rest of the event
 loop 0.25, and rationale storage, models and clients 0.6. About two thirds of that grows with the
 number of rounds, so 1.5 cores would need rounds of about 60 ms and a p99 above 200 ms.
+
+## On the certified DAG
+
+The cluster used 3.7 cores against a target of 2. A node's profile is flat: block signatures 12%, acknowledgement signatures 7%,
+checkpoint signatures 3%, gRPC's writer and reader 22%, the event loop 16% and the scheduler 10%. These are three runs each of
+`overhead.yaml --duration 12s`, in rotation on an idle machine with 32 vCPUs.
+
+| Variant | Cores | Overhead p50, ms | Overhead p99, ms |
+|---|---|---|---|
+| A round every 40 ms | 3.94, 3.75, 3.67 | 160, 161, 159 | 195, 192, 190 |
+| **Two rounds back to back every 80 ms (kept)** | 3.76, 3.58, 3.61 | 142, 138, 137 | 196, 194, 192 |
+| No wakeup of the event loop for a message that enables nothing | 3.75, 3.57, 3.64 | 159, 158, 158 | 193, 190, 190 |
+| Both, with a pair every 120 ms | 3.09, 2.92, 2.92 | 200, 197, 196 | 273, 271, 273 |
+| `GOMAXPROCS=1` | 2.91, 2.67, 2.84 | 163, 157, 161 | 259, 236, 251 |
+
+**The target is missed.** A third fewer rounds saves about 0.6 cores, so rounds cost about 1.9 cores and everything else 1.7.
+Two cores would need about 4 rounds a second, and each claim needs four. Rounds that wait for an admission or a
+decisive vote gain nothing at this load, because 22 such events a second already ask for more than 25 rounds.
+
+Skipping wakeups would repeat the conditions of the pacemaker in a second place, for under 5%. If all 13
+acknowledgements arrive, nine are valid without a check. That would save 7% and wait for the slowest fsync, and was not built.

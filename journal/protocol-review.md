@@ -32,7 +32,7 @@ That is the result of reading, and no proof.
 | Tests | Verdict |
 |---|---|
 | The commit rule against its naive statement | It now requires equal commits and not a prefix, but had 60 seeds instead of 160, one garbage depth and only local reordering. Restored. |
-| The timing and bounds of consensus | Only unit tests of the pacemaker and the general limit of 2 s remained. Late leaders, equivocators, crashes, an idle committee, a slow network, an outage, backfill and bounded state have tests again, with the old pause limits of 100 and 400 ms. Waking an idle committee has a limit of 100 ms instead of 70, as rounds are twice as long. Nothing replaces the test that pauses of 100 to 300 ms cause no leader timeout, which is now 60 ms instead of 1 s. The scripts against the old back-off and grace periods were not ported. |
+| The timing and bounds of consensus | Only unit tests of the pacemaker and the general limit of 2 s remained. Late leaders, equivocators, crashes, an idle committee, a slow network, an outage, backfill and bounded state have tests again, with the old pause limits of 100 and 400 ms. Waking an idle committee has a limit of 100 ms instead of 70, as rounds are twice as long. The tests of brief pauses, of a forced back-off and of accumulating grace periods were ported later, with runs of seconds instead of a minute. |
 | Lagging, silent and mute replicas | As strict where the concept remains, except for the second finding. |
 | The expiry clock | Stricter on outages. That rounds without commits count had lost its direct test. Restored. |
 | The frontier | The comparison of early decisions with the rule on all votes was deleted. It is restored in the ledger, for each claim and with second ballots. The poison test keeps its upper limit. |
