@@ -89,6 +89,7 @@ func (b *submitter) holdSubmissionsLocked(held []*submission) {
 	first := held[0]
 	if first.holdTime.IsZero() {
 		first.holdTime = time.Now()
+		b.addAnnouncementLocked(first)
 	}
 	b.scheduleLocked(first.history)
 	if min(time.Since(first.holdTime), time.Since(b.lastStallTime)) < holdTimeout {

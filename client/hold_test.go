@@ -102,3 +102,23 @@ func TestBurstBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
 		require.Len(t, f.listAdmittedIDs(), 1+2*minSendWindow)
 	})
 }
+
+func TestOnlyHeldOriginalsAreAnnouncedAndWithoutASignature(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		_, err := c.Submit(f.ctx, newClaim("B"))
+		require.NoError(t, err)
+		announcements := make(chan *wire.SubmissionBatch, 2*replicaCount)
+		f.setProvenHeadroom(replicaCount, interceptMethod("Announce", func(call scriptedCall) (any, error) {
+			announcements <- call.request.(*wire.SubmissionBatch)
+			return &wire.SubmitResponse{}, nil
+		}), 0)
+		for _, pending := range f.enqueueAll(f.ctx, c, newClaim("A"), newClaim("B~1")) {
+			require.ErrorIs(t, pending.WaitAdmitted(), ErrOverloaded)
+		}
+		require.Len(t, announcements, replicaCount)
+		expected := &wire.SubmissionBatch{Submissions: []*wire.Submission{{Claim: newClaim("A").WithDefaultAttempt().Encode()}}}
+		require.True(t, expected.EqualVT(<-announcements))
+	})
+}

@@ -6,8 +6,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
@@ -28,8 +31,10 @@ type submitter struct {
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
 	// lastStallTime restarts the holdTimeout of every held submission.
-	lastStallTime time.Time
-	window        sendWindow
+	lastStallTime      time.Time
+	window             sendWindow
+	announcements      []*wire.Submission
+	announcementBudget *rate.Limiter
 }
 
 func newSubmitter(committee *committee) *submitter {
@@ -38,6 +43,8 @@ func newSubmitter(committee *committee) *submitter {
 		wake:      make(chan struct{}, 1),
 		histories: map[string]*history{},
 		batches:   map[uint64]*batch{},
+
+		announcementBudget: newAnnouncementBudget(),
 	}
 }
 
@@ -231,6 +238,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
 		}
 	}
+	b.sendAnnouncementsLocked()
 	return deliveries
 }
 

@@ -15,11 +15,12 @@ import (
 type callKind string
 
 const (
-	firstCall  callKind = "first"
-	retryCall  callKind = "retry"
-	hedgeCall  callKind = "hedge"
-	revoteCall callKind = "revote"
-	probeCall  callKind = "probe"
+	firstCall    callKind = "first"
+	prefetchCall callKind = "prefetch"
+	retryCall    callKind = "retry"
+	hedgeCall    callKind = "hedge"
+	revoteCall   callKind = "revote"
+	probeCall    callKind = "probe"
 )
 
 const (
@@ -39,10 +40,16 @@ func (r *race) callWithRetries() Evaluation {
 		kind = revoteCall
 	}
 	for ; ; kind = retryCall {
-		if reason := r.waitForSlot(); reason != "" {
-			return Evaluation{AbstentionReason: reason}
+		var reply model.Reply
+		var err error
+		if kind == firstCall && r.prefetch != nil {
+			reply, err = r.prefetch.waitForReply(r.ctx)
+		} else {
+			if reason := r.waitForSlot(); reason != "" {
+				return Evaluation{AbstentionReason: reason}
+			}
+			reply, err = e.callInSlot(r.ctx, kind, call)
 		}
-		reply, err := e.callInSlot(r.ctx, kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
 			return EvaluateReply(call, reply, err)

@@ -10,6 +10,7 @@
 //     model never sees another replica's answer.
 //   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
 //     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.
+//   - A call that starts before the admission serves only a ballot on the same claim and policy.
 //   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.
 //   - The admission limit exceeds its initial value only as far as replies have shown the throughput.
 //   - A slow or overloaded endpoint never stops a timer. Only an outage does, for at most maxHoldDuration.

@@ -58,6 +58,8 @@ type ModelEvaluator struct {
 	throughput       throughputEstimator
 	hedging          hedgingState
 	outage           outageDetector
+	// prefetches holds those that no ballot has adopted, by claim ID. It is nil after Close.
+	prefetches map[string]*prefetch
 }
 
 // NewModelEvaluator returns an evaluator, which the caller must Close.
@@ -65,7 +67,7 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &ModelEvaluator{
 		config: config, logSamplers: map[string]*rate.Sometimes{}, stopWorkers: cancel,
-		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
+		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout}, prefetches: map[string]*prefetch{},
 	}
 	for _, reason := range ListAbstentionReasons() {
 		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}
@@ -82,6 +84,10 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 
 // Close waits for the evaluator's goroutines. Every call of EvaluateAttempt must have returned.
 func (e *ModelEvaluator) Close() {
+	e.mutex.Lock()
+	e.cancelPrefetches(0)
+	e.prefetches = nil
+	e.mutex.Unlock()
 	e.stopWorkers()
 	e.workers.Wait()
 }
@@ -111,6 +117,7 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
 	e.throughput.checkEstimate(e.now, e.limiter.ballotCount, &e.hedging.latency)
+	e.cancelPrefetches(prefetchTimeout)
 	e.updateOutage()
 	if e.outage.startProbe(e.now) {
 		e.workers.Go(func() { e.probeEndpoint(ctx) })

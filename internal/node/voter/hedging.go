@@ -60,7 +60,7 @@ type hedgeSchedule struct {
 var hedgeSchedules = map[model.Hedging]*hedgeSchedule{
 	model.HedgingOff: {extraCallsPerBallot: 1.5},
 	model.HedgingBalanced: {
-		maxCount: 6, firstCheckAge: 1.2, startAge: 0.56, delayPerSpare: 0.32, advancePerMissing: 0.16,
+		maxCount: 6, firstCheckAge: 1.21, startAge: 0.58, delayPerSpare: 0.32, advancePerMissing: 0.16,
 		growthRate: 8, slowdownPerSupporter: 1.1, extraCallsPerBallot: 1.5,
 	},
 	model.HedgingFast: {

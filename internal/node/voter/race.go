@@ -28,6 +28,8 @@ type race struct {
 	startTime, deadline time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
 	minServedCount int
+	// prefetch is the primary call if that started before the admission, and nil otherwise.
+	prefetch *prefetch
 	// ctx ends with the race.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -70,8 +72,12 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 		e.hedging.spentCount++
 	} else {
 		e.hedging.addBudget(hedgeSchedules[e.settings.Hedging].extraCallsPerBallot, e.limiter.ballotCount)
+		r.prefetch = e.adoptPrefetch(attempt)
 	}
 	r.settings, r.startTime, r.deadline = e.settings, e.now, e.timeoutTime+e.config.Timeout
+	if r.prefetch != nil {
+		r.startTime = r.prefetch.startTime
+	}
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	firstDelay := r.getNextDelay()
 	// Before any reply is due, only what is known of the endpoint indicates that a hedge would queue.

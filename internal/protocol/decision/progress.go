@@ -12,14 +12,14 @@ type Progress struct {
 	DissentCount int
 }
 
-// MeasureProgress counts toward the support that no contest can block, because a smaller one commits
-// only after almost every awaited ballot.
+// MeasureProgress counts toward t+1 supporters, because t commit only after almost every awaited ballot.
+// It ignores the support margin, which would put every attempt behind and so multiply the hedges.
 func (r *Rule) MeasureProgress(input Input, policy *checker.Policy) Progress {
 	votes := newTally(input)
 	var grouping Grouping
 	grouping.Build(input.Ballots, votes.getAnswered(), policy)
 	supporterCount := grouping.FindLargestWindow().Count()
-	missingCount := min(max(r.threshold+1+int(input.SupportMargin)-supporterCount, 1), votes.awaited.Count())
+	missingCount := min(max(r.threshold+1-supporterCount, 1), votes.awaited.Count())
 	castCount := 0
 	for replica := range input.Ballots {
 		if input.Ballots[replica].Cast && input.Ballots[replica].Standing != Excluded {

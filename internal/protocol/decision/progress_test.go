@@ -30,7 +30,7 @@ func TestContestedFormGetsARevoteOnlyIfItLacksOneSupporter(t *testing.T) {
 	}
 }
 
-func TestProgressCountsTowardSupportThatNoContestBlocks(t *testing.T) {
+func TestProgressCountsTowardOneSupporterAboveTheThreshold(t *testing.T) {
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
 	for _, test := range []struct {
@@ -41,7 +41,8 @@ func TestProgressCountsTowardSupportThatNoContestBlocks(t *testing.T) {
 		{tally: "?????????????", missingCount: 10, spareCount: 3},
 		{tally: "aaaaaad-?????", missingCount: 4, spareCount: 1, dissentCount: 2},
 		{tally: "aaaaaa???....", missingCount: 3},
-		{tally: "aaaaaa???????", supportMargin: 2, missingCount: 6, spareCount: 1},
+		{tally: "aaaaaa???????", supportMargin: 2, missingCount: 4, spareCount: 3},
+		{tally: "aaaaaaaaaa???", supportMargin: 2, missingCount: 1, spareCount: 2},
 		{tally: "aaaaaaaaddddd", dissentCount: 5},
 	} {
 		input := buildPartialInput(test.tally)
