@@ -46,7 +46,7 @@ func runReplay(arguments []string) error {
 	w := &workload{client: &gatewayClient{urls: []string{*gateway}, token: strings.TrimSpace(string(token)),
 		httpClient: http.DefaultClient, startTime: time.Now(), operations: operations}}
 	// The limit keeps the replay itself from overloading the cluster or its models.
-	inFlight := make(chan struct{}, 400)
+	inFlight := make(chan struct{}, 1000)
 	for claimID, outcome := range outcomes {
 		if outcome != semanticCommit {
 			w.requests.Go(func() {
