@@ -1,53 +1,56 @@
-# Dispersal across partial partitions and slow links
+# Relaying across partial partitions
 
 ## Problem
 
 At `bec2ce3` blocks crossed a partial partition, because peers fetched them from each other, and shards did
-not. Repair then downloaded the same 4 shards of every segment that needed 5, at every pass over a growing queue.
+not, so every claim expired. The first remedy, at `357ad32`, was a TLS tunnel for each pair. It had three faults.
+
+- The only bridge between two groups of six carried 72 directed links, and sent 9.6 times its normal traffic.
+- A Byzantine intermediate node could delay a tunnel and keep it.
+- Detection and handshakes paused ordering for 5 s, and a starved machine opened tunnels although every link worked.
+
+## The floor
+
+At 11.1 claims/s a node normally sends 2.1 Mbit/s. An author on either side reaches 7 holders, and needs 9.
+
+| What the bridge must send | Mbit/s |
+|---|---|
+| 2 base-code shards of 1.6 KB for each of 12 authors | 3.4 |
+| Each block and acknowledgement once | 0.7 |
+| Its own shards, blocks and acknowledgements, at the slower pace of rounds | 1.8 |
+| Sum | 5.9, or 2.8 times normal |
+
+Shards dominate at higher rates, where the same sum approaches 4 times.
 
 ## Options
 
-| option | judgement |
+| Option | Judgement |
 |---|---|
-| Forward shards and acknowledgements as messages | Needs signatures on both, which once cost 8% of the path's CPU, and the certified DAG would need forwarding of its own. Not built. |
-| A tunnel in a gRPC stream | Each stream lets its caller fill a 16 MiB buffer, and a caller needs 24 of them. Not built. |
-| **A tunnel in its own TLS connection** | Serves blocks and shards with no change to either protocol, and buffers 32 KiB each way. |
+| Tunnels through f+1 nodes at once | It bounds the delay, but multiplies the pairwise traffic. Not built. |
+| Probing each candidate and keeping the best tunnel | A Byzantine node can tell a probe from data. Not built. |
+| A code of 3 data shards, so that no shard crosses | Repair needs f+1 matching shards, so 4 lost disks would leave a segment beyond repair. Not built. |
+| Two shards for each reachable holder | No shard would cross, but the store, the index and repair all assume one. Not built. |
+| **Signed packets on the existing streams, resent through f+1 nodes when late** | Chosen. A broadcast crosses once, and the third connection for probes is gone. Shards still use gRPC, in a byte stream inside the packets, so that their limits stay in one place. |
 
-A tunnel closes as soon as the direct path works, so on a working network no traffic depends on a third
-node. Each probe carries its sender's reachable peers; otherwise every node would keep asking every other for
-a tunnel to a dead one. A Byzantine intermediate node can still slow a tunnel while the direct path is down.
+## Steps
 
-Repair is bounded separately. It stops listing when segments of more than f authors fail, and retries one
-segment per author and poll until one succeeds.
+The bridge's payload in Mbit/s, one run each. "Virtual" is the 13 real nodes in one process under `testing/synctest`, with
+sites 80 ms apart and a mean jitter of 8 ms. It counts TLS framing too, and its normal traffic is 2.7.
 
-## Results
+| Change | Virtual | 13 machines |
+|---|---|---|
+| Pairwise tunnels (`357ad32`; normal 1.7) | | 16.4 |
+| Packets, and only a quorum's shards (`d98868a`, without jitter) | 8.8 | |
+| That, beside the longer timeout for stragglers (`4cda922`) | 14.2 | 11.2 |
+| The base code while several holders are relayed (`df573d5`) | 9.3 | |
+| Requests for parents wait 60 ms more (`1d46f20`) | 8.3 by subtraction | 7.2 |
+| Also sealing a segment only every 200 ms | 7.7 | |
 
-Thirteen processes behind the benchmark's proxy at 11 claims/s, one run each, on 32 cores with a load average
-of 60 to 120. The new column includes the certified DAG, the answer window and hedging.
+I had assumed that the high-rate code would fail by itself in a partition. Instead its segments waited until all deferred
+shards were released, then succeeded, and so kept the code. The last row was dropped, because it uses up to 200 ms of the
+margin within which a late vote counts.
 
-| scenario | `bec2ce3` | tunnel, on the old ordering | now |
-|---|---|---|---|
-| `bridged-partition.yaml`: expired of 670 | 299 | 0 | 0 |
-| its p99, and its longest pause | 21.3 s, 12.1 s | 8.8 s, 3.1 s | 8.5 s, 5.4 s |
-| `two-sites-cut.yaml`: Mbit/s sent by a node of the third site, before | 2.0 | 4.1 | 2.9 |
-| during the cut | 70 to 147, from 30 s into it | 8.0 to 9.2 | 5.1 to 6.6; 9.2 in the first 10 s |
+My first budget was 4 MiB/s for each origin and target. Copies turned that into 44 MiB/s for each Byzantine origin, on a
+healthy network. It is now 2.7 MiB/s over all targets.
 
-The last run of the second scenario was cut for 58 s instead of 110. In the first scenario the only bridge
-forwards 20 to 23 Mbit/s.
-
-## Links capped at 10 Mbit/s
-
-A batch of up to 4 MiB on each of 12 connections takes 40 s on such a link, and starts again after a timeout.
-Batches now follow a window that aims at 500 ms. Shards that a vote waits for go first, and repair leaves alone
-what an author still has queued, because a rebuild downloads 8 times as much as a delivery.
-
-| run | result |
-|---|---|
-| 3 nodes capped, a burst of 2,000 | The observed capped node had the whole log again 90 s after the burst. By my estimate its link needed 60 s for the bytes alone. |
-| all nodes capped, a burst of 1,000 | Back to normal in about 60 s, p99 46 s. `bec2ce3` took over 110 s, p99 55 s. Both miss 30 s for about half of the claims. |
-
-Blocks have no priority over shards on a saturated link, so rounds took about 3 s in the second run.
-
-My first window measured the whole exchange. A disk with fsyncs of 500 ms would have held it at its minimum,
-where larger batches are the remedy. The holder now reports its own time, and the author subtracts it. Both
-runs predate that change.
+[docs/network.md](../docs/network.md#measurements) has the final measurements.

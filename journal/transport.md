@@ -8,12 +8,13 @@ a paused process, whose kernel still answers.
 
 The client therefore closes a connection after 3 s without a byte, and the server, whose minimum
 is 1 s, pings after 1.25 s. A server pings only when it receives nothing, so a client that streams
-without replies would time out. Streams carry a heartbeat each second for that reason. An idle
-mesh of 13 replicas takes 0.054 core in total (`go test ./internal/transport -bench IdleMesh`, one
-run on a loaded machine). The rationale connections close after 8 s without use.
+without replies would time out. Streams carry heartbeats for that reason. The rationale connections
+close after 8 s without use.
 
-The cost is that a process which stalls for 3 s loses its connections and queued messages. That
-happened in tests under the race detector, with four runnable threads per core.
+At first a process that stalled for 3 s lost its connections, because a deadline expires even if data
+has arrived meanwhile. The new handshakes then timed out too, and the failed probes opened tunnels, all on
+a machine without spare CPU time. The client now waits in steps and counts each at its nominal length, the
+relay counts ticks of its own loop, and the server, which only frees resources, waits 10 s.
 
 `ClientConn.ResetConnectBackoff` would reconnect as soon as a peer's inbound stream arrives, but
 gRPC 1.86 iterates a map there without its lock, and the race detector caught it. The backoff is
@@ -30,5 +31,4 @@ gRPC's connection window does not bound memory, because it is replenished on rec
 | Cancel calls faster than their handlers finish | Shard reads take a semaphore of the caller. |
 | Never read responses | gRPC keeps a unary response after its call has ended. `FetchShards` is a stream whose last send waits for the first to leave. |
 
-Unread responses to a client key are bounded only by 256 for each of its 256 connections. Client
-keys are in the insurer's trust domain and can be revoked.
+[client-shares.md](client-shares.md) describes the limits of client keys.

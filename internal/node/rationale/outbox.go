@@ -111,15 +111,15 @@ func (o *outbox) isEmpty() bool {
 }
 
 // takeBatch removes deliveries until they reach byteLimit: the awaited ones first, and of each kind
-// the oldest. It takes no deferred ones if isRelayed. backlogStart is the lowest segment number that
-// stays queued, or 0.
+// the oldest. If isRelayed, it takes only awaited ones that are not deferred. backlogStart is the lowest
+// segment number that stays queued, or 0.
 func (o *outbox) takeBatch(byteLimit int, isRelayed bool) (batch []delivery, backlogStart uint64) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	byteCount, now := 0, time.Now()
 	for _, takesAll := range []bool{false, true} {
 		o.deliveries = slices.DeleteFunc(o.deliveries, func(queued delivery) bool {
-			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll || queued.isAwaited()) &&
+			isTaken := byteCount < byteLimit && len(batch) < maxBatchShards && (takesAll && !isRelayed || queued.isAwaited()) &&
 				(!queued.isDeferred || !isRelayed && o.deferredBytes.AllowN(now, min(queued.shard.SizeVT(), o.deferredBytes.Burst())))
 			if isTaken {
 				batch, byteCount = append(batch, queued), byteCount+queued.shard.SizeVT()

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const linkDelay = 40 * time.Millisecond
@@ -81,5 +82,23 @@ func TestRetrievalTakesOneRoundTrip(t *testing.T) {
 		defer cancel()
 		_, err := reader.Disperse(ctx, []byte("text"))
 		require.ErrorIs(t, err, context.DeadlineExceeded, "an excluded replica must send no shards")
+	})
+}
+
+func TestBacklogWaitsForTheDirectPathAndDeferredShardsArePaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		outbox, shard := newOutbox(batchBytes), &wire.Shard{Data: make([]byte, deferredBytesPerSecond-100)}
+		outbox.addDelivery(delivery{&dispersal{}, shard, false})
+		for range 10 {
+			outbox.addDelivery(delivery{&dispersal{}, shard, true})
+		}
+		countTaken := func(isRelayed bool) int {
+			batch, _ := outbox.takeBatch(batchBytes, isRelayed)
+			return len(batch)
+		}
+		require.Zero(t, countTaken(true))
+		require.Equal(t, 1+int(idleTimeout.Seconds()), countTaken(false))
+		time.Sleep(time.Second)
+		require.Equal(t, 1, countTaken(false))
 	})
 }
