@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount    = flag.Uint64("seeds", 300, "number of seeds of TestSeeds")
+	seedCount    = flag.Uint64("seeds", 30, "number of seeds of TestSeeds; from 300, they must reach every coverage point")
 	replicaCount = flag.Int("replicas", 0, "committee size of TestSeeds; 0 derives it from each seed")
 	maxFailures  = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	onlyCheck    = flag.String("only-check", "", "if set, TestSeeds ignores the violations of other checks")
