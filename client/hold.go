@@ -17,6 +17,8 @@ const (
 	maxAdmissionLatency = 2 * time.Second
 	sendWindowLifetime  = 10 * time.Second
 	minSendWindow       = 64
+	// Slow admission alone refuses no backlog of up to smallBacklogCount claims, which even 10 Mbit/s carry in time.
+	smallBacklogCount = 384
 )
 
 // sendWindow limits the claims that are sent but not admitted. No node counts them in its headroom, and
@@ -52,9 +54,10 @@ func (b *submitter) resizeWindow(d *delivery, latency time.Duration) {
 func (b *submitter) getSendBudgetLocked(canSend bool) int {
 	now, sentCount, isStalled := time.Now(), 0, !canSend
 	hasWindow := now.Before(b.window.endTime)
+	isOverloaded := hasWindow && b.unadmittedCount > smallBacklogCount
 	for _, sent := range b.batches {
 		sentCount += sent.unresolvedCount
-		isStalled = isStalled || !hasWindow && now.Sub(sent.creationTime) > admissionStallTimeout
+		isStalled = isStalled || !isOverloaded && now.Sub(sent.creationTime) > admissionStallTimeout
 	}
 	if isStalled {
 		b.lastStallTime = now

@@ -88,7 +88,7 @@ func TestBurstBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
 		_, err := c.Submit(f.ctx, newClaim("A"))
 		require.NoError(t, err)
 		var burst []*claim.Claim
-		for index := range 4 * minSendWindow {
+		for index := range smallBacklogCount + 3*minSendWindow {
 			burst = append(burst, newClaim(fmt.Sprint("B", index)))
 		}
 		for index, pending := range f.enqueueAll(f.ctx, c, burst...) {

@@ -109,10 +109,20 @@ admissions now counts as congested for 10 s, so its limit starts at 3,000 and fo
 simulation at a capacity of 600 votes/s, the longest vote delay fell from over 10 s to under 2.5 s, and a burst of 2,000 still
 passed.
 
+## Slow links and slow nodes
+
+With all nodes capped at 10 Mbit/s, 1,940 of 2,790 claims around a burst of 2,000 took over 30 s, and none was refused. I expected the floor of 3,000
+to be the cause, and first bounded a node with a standing queue at 8 s of its measured rate. Those figures already include that
+bound. The burst had been sent before any vote was late, and waited up to 45 s for its admission, where no node counts it.
+The client now limits its claims in transit after a slow admission. That refused 1,340 claims and decided the rest within 20.3 s.
+
+With f nodes down, a refusal needed five of the other nine, although every decision waits for the slowest of them. A client now holds
+claims unless a quorum has room. `chaos.yaml` at 500 claims a second on 8 saturated cores then refused a quarter of the
+arrivals, kept promise 5 and expired no claim. At 80 a second, the same machine refused 255 and 354 claims in two runs.
+
 ## Limits
 
-- A model endpoint that is itself saturated looks like a slow model, and causes no early refusal.
 - From a cold start, more than 13,400 claims in flight (40,000 with short replies) are refused until replies show the capacity.
-- Each gateway may use the whole headroom, so several overshoot it until the next report.
+- Each gateway may use the whole headroom, so several overshoot it until the next report. Only the proven headroom is divided among them.
 - A client key together with a Byzantine entry node bypasses the refusals. The bounds are then the
   ledger's 200,000 open tallies and their expiry, which with large narratives exceed 2 GiB.

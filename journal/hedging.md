@@ -3,7 +3,7 @@
 **Problem.** The p99 at peak was 7.2 s, of which the service added 0.1 s. The aim was 5.2 s for at
 most 18 calls and 34 model-seconds a claim, and 3.5 s for 42 model-seconds with one setting.
 
-## The schedule
+## The first schedule
 
 A throwaway Monte Carlo model (12,000 claims; a node learns of a vote after 0.3 s) ran 1,200 steps of
 random local search for each row. Each cell is the p99 of the models' wait, calls and model-seconds.
@@ -21,9 +21,8 @@ random local search for each row. Each cell is the p99 of the models' wait, call
 | the same, but first calls outlive the decision | 3.68 s, 29.9, 41.6 | 4.31 s, 26.5, 31.8 |
 
 Reading the tally gains 5% at equal calls, for one read-only query of the ledger. Byzantine replicas
-can use it only to change how much of the budget is spent. `balanced` is a rounding of the fourth and
+can use it only to change how much of the budget is spent. The first `balanced` was a rounding of the fourth and
 fifth rows to four steps, and the first `fast` of the eighth. The last row is why `fast` stops first calls.
-docs/hedging.md has the figures of the production code in virtual time.
 
 ## On real processes
 
@@ -50,8 +49,8 @@ search; docs/hedging.md has the current ones.
 
 ## The gap between virtual time and real processes
 
-The healthy p99 is 4.80 s in virtual time and 5.14 to 5.49 s on real processes, so it misses 5.2 s on five
-of six seeds. `fast` has 3.16 s and 3.40 to 3.78 s, and misses 3.5 s on two of three.
+With fixed steps, the healthy p99 was 4.80 s in virtual time and 5.14 to 5.49 s on real processes, so it missed 5.2 s on five
+of six seeds. `fast` had 3.16 s and 3.40 to 3.78 s, and missed 3.5 s on two of three.
 
 - The service adds 0.16 s, of which admission is 0.07 s. A prefetch would gain under 2%, so it stays deleted.
 - Second ballots make a further 0.2% to 0.4% of the claims payable. These probably join the slowest 1% and
@@ -60,6 +59,45 @@ of six seeds. `fast` has 3.16 s and 3.40 to 3.78 s, and misses 3.5 s on two of t
   `fast` from 3.27 s at 40.1 model-seconds to 3.16 s at 41.6.
 - For `balanced` it found the steps (1.2, 6), (1.25, 3), (1.53, 0), (1.57, 9) and (1.68, 0). On three seeds
   they gave 5.06, 5.23 and 5.50 s against 5.28, 5.48 and 5.49 s, but 17.9 to 18.1 calls, and were not adopted.
+
+## What the tail consists of
+
+One run of the fixed steps recorded the tally of each of 9,835 claims at its decision (8 cores, 50 claims a second).
+
+| tally | claims | in the slowest 2% | in the slowest 1% |
+|---|---|---|---|
+| no dissent | 7,893 | 12 | 1 |
+| one or two dissenters | 1,420 | 22 | 3 |
+| three or more | 419 | 69 | 11 |
+| committed after second ballots | 78 | 74 | 66 |
+| not payable | 25 | 19 | 17 |
+
+A commit usually needs ten supporters and not nine, because the last outstanding ballot could still complete a contest. A
+family's shared error therefore leaves no spare ballot. The fixed steps counted toward nine, and gave such a claim at most four
+hedges. A claim that is still undecided at half of the window also gets a revote, so that row is partly an effect of being slow.
+
+## A schedule that follows the spare ballots
+
+The Monte Carlo model now included contests and second ballots. An evolution strategy tuned a number of hedges that grows
+linearly with the age, from a start and at a rate that depend on the tally. It searched on 50,000 claims, and the rows are
+from 200,000 others. Differences of 0.05 s are within the noise of the search.
+
+| schedule | healthy | its p99.9 | four dead |
+|---|---|---|---|
+| the fixed steps | 4.85 s, 17.1, 33.0 | 6.24 s | 6.06 s, 18.4, 27.4 |
+| start and rate by spare ballots; a check every 0.1 medians; random rounding | 4.47 s, 17.6, 33.2 | 5.71 s | 5.70 s, 33.2, 35.3 |
+| a check every 0.2 medians | 4.50 s, 17.4, 33.3 | 5.75 s | 5.70 s, 33.3, 35.4 |
+| that, with plain rounding | 4.48 s, 17.7, 33.2 | 5.64 s | 5.61 s, 35.6, 36.5 |
+| that, with random rounding and six calls for a second ballot instead of three | 4.48 s, 17.5, 33.2 | 5.12 s | 4.87 s, 39.3, 38.7 |
+| start by spare ballots, rate by dissenters, plain rounding, three calls | 4.50 s, 17.1, 33.2 | 5.67 s | 5.92 s, 19.3, 28.1 |
+
+The last row was chosen, with six calls for a second ballot. With the rate by spare ballots, every claim gets the full rate while
+four replicas are dead. A maximum of 5 or 12 hedges made no difference. The same search gave `fast` 3.03 s for 41.3 model-seconds.
+
+- The tally lags by the vote delay, so a busy cluster made 23.7 calls a claim. The schedule now discounts the missing
+  ballots by that delay, and a saturated node makes no hedges. The same burst on 8 cores then took 18.6.
+- Counting toward the 12 supporters of a cautious committee raised a burst from about 17.4 to 19.4 calls a claim, although
+  only 301 of its claims were decided under caution. The schedule ignores the margin.
 
 ## What went wrong
 

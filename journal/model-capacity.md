@@ -17,16 +17,48 @@ or `peak.yaml`, on 32 shared cores.
 | Admit 512, and hold the rest in the client until replies show the capacity (chosen) | The first burst waits 0.5 to 0.6 s; p99 6.00 s. | Promise 5 holds; 98.9%, 99.2% and 99.2% payable after retries. |
 
 The second design was built first, and broke a promise under default settings. Its pause of the timers
-remains, because 512 claims take about as long as the expiry.
+remained at first, because 512 claims take about as long as the expiry.
 
 - The rate of replies needs 1.5 s to prove a burst of 2,000. A reply in a third of the median latency
   shows a free slot at once, so the hold is little more than the model's minimum latency.
 - Growing the limit by 40% for each such reply admitted over 30 s of work when the calls reached 64
   slots out of order. Five replies are now required.
-- Calling the model for held claims would hide the hold. It was not built, because it would put the whole
-  burst into the queue of a small endpoint, which may ignore cancellation.
 - Reserving a quarter of the limit for second ballots gave 99.18% payable on two seeds, against 99.06%
   and 99.18%, and was dropped.
+
+## A bound without the pause
+
+The pause still broke promise 5 on endpoints below 20 calls a second. It is deleted, so the expiry bounds every wait, and the
+initial limit is 384. Each row is one run of `slots.yaml` on 8 cores.
+
+| design | payable | lost at the end of the answer window | longest wait from the accepted submission |
+|---|---|---|---|
+| 512 and the pause | 99.34% | 17 | 27.0 s |
+| 384, no pause, and second ballots first in the node's queue | 98.61% | 44 | 20.6 s |
+| that, and no window ends while calls queue (chosen) | 99.73% | 0 | 20.4 s |
+
+I had expected the losses to be expiries, or second ballots without a slot. They were windows: a queue of 3 s does not lengthen
+the window, but it pushes the slowest calls and the second ballots past it. Lengthening the window by the shortest recent answer
+was rejected by reasoning, because the last answers to any burst are all slow, and four late replicas could then hold it for 20 s.
+
+With 16 slots, 314 claims of a first burst of 600 abort, and none waits over 22.4 s. An initial limit of 128 would avoid
+most of that, but a large endpoint would need two rounds of proof. Nodes divide their limit among the connected clients, so several
+gateways cannot exceed it together.
+
+## Calls during the hold
+
+The hold put a first burst 0.7 s behind, and no schedule within 18 calls a claim recovers that. The client now announces held claims, and
+a ballot adopts the call that began meanwhile. Each cell has three seeds of a burst of 2,000 among 200 other claims, on 13 machines with 3 cores.
+
+| | median | p99 |
+|---|---|---|
+| without announcements | 3.81, 3.80, 3.80 s | 5.54, 5.57, 5.57 s |
+| with them | 3.36, 3.31, 3.28 s | 4.87, 5.14, 5.08 s |
+
+The price is paid by a small endpoint. On 64 slots, 1,600 calls wait in its queue for 3 s and are canceled, which raises that run from
+17.8 to 23.3 calls a claim and leaves 99.85% payable. A server that ignores cancellation would work them off, which was not measured.
+The announcement overtakes the admitted claims, so a node waits for those first. A probe of 300 parallel calls at each start
+would also remove the hold, but would cost every user what announcements cost only on a small endpoint's first burst.
 
 ## The limit
 
@@ -58,6 +90,12 @@ payable. An idle node does not probe, since that costs model time, so the first 
 An endpoint that only returned 429 took 11 s to detect, because any call in flight excused a rejected
 probe. That excuse now ends once half of those calls have ended with none accepted in their stead: 2.1 s in
 virtual time. A hang took about 50 s. The probe now starts once the calls in flight have together spent 16 median
-latencies without a reply, and one timeout suffices if 8 calls hung with it: 24.6 s. Anything below the expiry of 20 s
-would mistake a slow model for an outage. One case remains open: 11 claims a second on 64 slots with a
-constant latency of 9 s reach a state in which every call times out, and the node then reports an outage.
+latencies without a reply. Waiting for that probe's timeout took 24.6 s. A silence of four median latencies, and at least 8 s, takes
+9.4 s. It still leaves a model available that slows from 2 s to 12 s at once, and any reply ends a false alarm.
+
+With 11 claims a second on 64 slots and a constant latency of 9 s, every call came to time out in the queue, and the node reported
+an outage. Only replies had lowered the limit. Timeouts now lower it too, once for each queue: lowering it with each of them
+left a limit of 1 on 64 slots of 15 s. A silence after late replies does not count as a hang.
+
+An outage of 7 s in two families used to abort the claims in flight. With ballots held while no quorum of models is
+available, it aborted none of 524 claims.

@@ -12,7 +12,7 @@ import matplotlib.pyplot as plt
 
 # Label, format and color of each series.
 SERIES_STYLES = {
-    "by time only": ("two hedges for every slow call, at varied delays", ".--", "#777777"),
+    "by time only": ("up to three hedges for every slow call, at varied delays", ".--", "#777777"),
     "by tally": ("hedges for claims that are behind, at varied delays", ".-", "#56b4e9"),
     "hedging: off": ("hedging: off", "s", "#d55e00"),
     "hedging: balanced": ("hedging: balanced (default)", "o", "#0072b2"),

@@ -71,18 +71,32 @@ func TestCongestedClusterRefusesEarlyAndDecidesWhatItAccepted(t *testing.T) {
 	defer cancel()
 	submitter := cluster.NewClient()
 
-	pendings, err := enqueueClaims(ctx, submitter, 0, 2000)
-	require.NoError(t, err, "a burst of 2,000 is never refused")
-	for err == nil {
-		require.Less(t, len(pendings), 10_000, "the limit did not follow the vote rate")
-		require.NoError(t, pendings[len(pendings)-1].WaitAdmitted())
-		time.Sleep(50 * time.Millisecond)
-		var more []*client.Pending
-		more, err = enqueueClaims(ctx, submitter, len(pendings), len(pendings)+50)
-		pendings = append(pendings, more...)
+	enqueued, err := enqueueClaims(ctx, submitter, 0, 2000)
+	require.NoError(t, err, "a burst of 2,000 is never refused at once")
+	// On a slow machine, the first refusal is that of a held claim.
+	var pendings []*client.Pending
+	refusedIndex := -1
+	for nextIndex := 0; refusedIndex < 0; {
+		require.Less(t, nextIndex, 10_000, "the limit did not follow the vote rate")
+		if nextIndex > 0 {
+			time.Sleep(50 * time.Millisecond)
+			if enqueued, err = enqueueClaims(ctx, submitter, nextIndex, nextIndex+50); err != nil {
+				require.ErrorIs(t, err, client.ErrOverloaded)
+				refusedIndex = nextIndex + len(enqueued)
+			}
+		}
+		for _, pending := range enqueued {
+			if err := pending.WaitAdmitted(); err != nil {
+				require.ErrorIs(t, err, client.ErrOverloaded)
+				refusedIndex = nextIndex
+			} else {
+				pendings = append(pendings, pending)
+			}
+			nextIndex++
+		}
 	}
-	require.ErrorIs(t, err, client.ErrOverloaded)
-	refused := testcluster.NewClaim(len(pendings))
+	require.NotEmpty(t, pendings)
+	refused := testcluster.NewClaim(refusedIndex)
 
 	close(unblocked)
 	for _, pending := range pendings {

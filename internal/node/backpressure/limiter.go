@@ -48,7 +48,7 @@ const (
 	// Clients then hold the claims that would wait for longer than maxQueueingTime, also within minLimit.
 	minStandingTime = 1500 * time.Millisecond
 	maxQueueingTime = 8 * time.Second
-	minProvenLimit  = 256
+	minProvenLimit  = 384
 	// A node near either minLimit or its proven limit is saturated from a vote delay of saturatedDelay.
 	saturatedDelay = 400 * time.Millisecond
 
