@@ -34,6 +34,7 @@ type EvaluatorConfig struct {
 	// GetProgress returns the state of an attempt's tally. It is called from many goroutines.
 	GetProgress func(attempt *Attempt) Progress
 	// HasModelQuorum reports whether a quorum of the committee has an available model. It must not block.
+	// It is nil outside a committee, where no ballot waits for the end of an outage.
 	HasModelQuorum func() bool
 	Logger         *slog.Logger
 	// Registerer receives the metrics; it may be nil.

@@ -86,8 +86,16 @@ func (o *outageDetector) isHoldingBallots(now time.Duration) bool {
 // raiseSuspicion requires e.mutex.
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
-		o.suspicion = &suspicion{startTime: e.now, holdEndTime: e.now + minOutageDuration + holdMargin, medianLatency: e.hedging.latency.median}
+		o.suspicion = &suspicion{startTime: e.now, medianLatency: e.hedging.latency.median}
 		o.nextProbeTime = e.now + probeInterval
+		e.holdBallotsUntil(e.now + minOutageDuration + holdMargin)
+	}
+}
+
+// holdBallotsUntil has no effect outside a committee. It requires e.mutex and a suspicion.
+func (e *ModelEvaluator) holdBallotsUntil(endTime time.Duration) {
+	if e.config.HasModelQuorum != nil {
+		e.outage.suspicion.holdEndTime = endTime
 	}
 }
 
@@ -107,7 +115,7 @@ func (e *ModelEvaluator) updateOutage() {
 	if isSilenceUnusual && o.isProbing && !e.limiter.wasLastReplyLate && e.now-max(o.probeStartTime, e.limiter.lastProgressTime) >= hangDuration {
 		e.confirmOutage(fmt.Errorf("no call and no probe has had a reply for %s", hangDuration.Round(time.Second)))
 	}
-	if s.isConfirmed && !e.config.HasModelQuorum() {
+	if s.isConfirmed && e.config.HasModelQuorum != nil && !e.config.HasModelQuorum() {
 		s.holdEndTime = min(e.now+holdMargin, s.confirmationTime+maxHoldDuration)
 	}
 }
@@ -201,7 +209,8 @@ func (e *ModelEvaluator) recordFailedProbe(cause error) {
 // confirmOutage requires e.mutex.
 func (e *ModelEvaluator) confirmOutage(cause error) {
 	if s := e.outage.suspicion; !s.isConfirmed {
-		s.isConfirmed, s.confirmationTime, s.holdEndTime = true, e.now, e.now+holdMargin
+		s.isConfirmed, s.confirmationTime = true, e.now
+		e.holdBallotsUntil(e.now + holdMargin)
 		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe succeeds", "error", cause)
 	}
 }
