@@ -16,6 +16,17 @@ has arrived meanwhile. The new handshakes then timed out too, and the failed pro
 a machine without spare CPU time. The client now waits in steps and counts each at its nominal length, the
 relay counts ticks of its own loop, and the server, which only frees resources, waits 10 s.
 
+That was not enough. Go ran the goroutines of expired timers seconds before those whose data had arrived, so
+steps and ticks did not stretch. Each now also yields to the global run queue. With 13 nodes in one process on
+one thread under the race detector, one run of 80 s each:
+
+| Version | Peers reported as relayed | Claims decided in sequence |
+|---|---|---|
+| Tunnels (`357ad32`) | 31 | 1 |
+| Steps and ticks | 35 | 0 |
+| Those, yielding | 0 | 1 |
+| Heartbeats yield too | 0 | 2 |
+
 `ClientConn.ResetConnectBackoff` would reconnect as soon as a peer's inbound stream arrives, but
 gRPC 1.86 iterates a map there without its lock, and the race detector caught it. The backoff is
 capped at 500 ms instead.

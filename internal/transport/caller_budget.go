@@ -16,6 +16,7 @@ import (
 // one node, which take about half a core.
 const (
 	callerCostPerSecond = 160 << 20
+	callerBurstCost     = 32 << 20
 	callCost            = 16 << 10
 	handshakeCost       = 256 << 10
 )
@@ -29,7 +30,7 @@ type callerBudgets struct {
 func (b *callerBudgets) getBudget(key ed25519.PublicKey) callerBudget {
 	limiter, exists := b.limiters.Load(string(key))
 	if !exists {
-		limiter, _ = b.limiters.LoadOrStore(string(key), rate.NewLimiter(callerCostPerSecond, callerCostPerSecond))
+		limiter, _ = b.limiters.LoadOrStore(string(key), rate.NewLimiter(callerCostPerSecond, callerBurstCost))
 	}
 	return callerBudget{limiter.(*rate.Limiter)}
 }

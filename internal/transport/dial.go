@@ -99,6 +99,7 @@ func (c silenceDetector) Read(buffer []byte) (byteCount int, err error) {
 		if byteCount, err = c.Conn.Read(buffer); byteCount > 0 || !os.IsTimeout(err) {
 			break
 		}
+		waitForRunQueue()
 	}
 	return byteCount, err
 }

@@ -52,13 +52,13 @@ func TestKeyBeyondItsBudgetSlowsOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startEchoServer(t, acceptAnyKey)
 		flooding := rpc.NewClientServiceClient(network.dialServer(simkeys.DeriveReplicaKey(1)))
-		const callCount = callerCostPerSecond / callCost * 11 / 10
+		const callCount = (callerBurstCost + callerCostPerSecond/50) / callCost
 		start := time.Now()
 		for range callCount {
 			_, err := flooding.Submit(t.Context(), &wire.Item{})
 			require.NoError(t, err)
 		}
-		require.InEpsilon(t, 0.1, time.Since(start).Seconds(), 0.2)
+		require.InEpsilon(t, 0.02, time.Since(start).Seconds(), 0.2)
 		require.Positive(t, measureStatusCall(t, network.dialServer(simkeys.DeriveReplicaKey(1))), "the connections of a key share its budget")
 		require.Zero(t, measureStatusCall(t, network.dialServer(simkeys.DeriveReplicaKey(2))))
 	})

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 
@@ -53,6 +54,8 @@ func (s *InboundSlot) Serve(ctx context.Context, link *Link, heartbeatInterval t
 		}
 		select {
 		case <-time.After(delay.GetTimeToMultiple(heartbeatInterval)):
+			// An overloaded process sends fewer heartbeats, which would otherwise use much of its time.
+			runtime.Gosched()
 		case err := <-result:
 			return err
 		case <-ctx.Done():

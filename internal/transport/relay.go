@@ -165,6 +165,7 @@ func (r *Relay) buildHeartbeat() *wire.Heartbeat {
 
 func (r *Relay) runTicks() {
 	for delay.Sleep(r.ctx, delay.GetTimeToMultiple(tickInterval)) {
+		waitForRunQueue()
 		r.mutex.Lock()
 		r.tickCount++
 		for peer := range r.peers {

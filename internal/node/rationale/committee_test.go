@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -159,12 +160,12 @@ func (c *testCommittee) wipeReplicas(indexes ...int) {
 }
 
 func generateText(seed, byteCount int) []byte {
-	random := rand.New(rand.NewPCG(uint64(seed), 1))
-	text := make([]byte, byteCount)
-	for index := range text {
-		text[index] = byte('a' + random.IntN(16))
+	random, text := rand.NewPCG(uint64(seed), 1), make([]byte, 0, byteCount+8)
+	for len(text) < byteCount {
+		// Each byte is one of the letters a to p.
+		text = binary.LittleEndian.AppendUint64(text, random.Uint64()&0x0f0f0f0f0f0f0f0f+0x6161616161616161)
 	}
-	return text
+	return text[:byteCount:byteCount]
 }
 
 func generateProse(seed, byteCount int) []byte {
