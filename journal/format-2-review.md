@@ -54,3 +54,5 @@ results before and after it verify in one file.
   different peers. The migration then fails and changes nothing. It can also stop the start of a
   cluster whose log is empty, and the error names it.
 - The signatures in an unused proposal of `accept-loss` do not expire.
+
+[documented-limits.md](documented-limits.md) and [admin-keys.md](admin-keys.md) have the later work on the last two.
