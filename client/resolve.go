@@ -21,7 +21,6 @@ func (e claimRequiredError) Error() string {
 // Resolve records a person's answer to a claim, and returns the certified resolution. To settle the
 // history's newest abort or verdict commit, subject is nil. To overturn a commit or a resolution,
 // request.ClaimID is an unused amendment ID, and subject is the claim with that ID.
-// Any other resolution that lowers the history's total must set request.ReductionCents.
 //
 // A repeated call returns the same record. The errors are *claim.FieldError, *ConflictError,
 // ErrFailedCheck, ErrNotFound and, if ctx ends first, ErrUnavailable.

@@ -12,7 +12,6 @@ import (
 type resolutionRequest struct {
 	answer
 	ExpectedSequence int    `json:"expected_sequence"`
-	ReductionCents   int64  `json:"reduction_cents"`
 	Note             string `json:"note"`
 	Claim            *claim `json:"claim,omitempty"`
 }
@@ -38,18 +37,12 @@ func (w *workload) startResolutionRace(ctx context.Context, decided claim, decis
 		amendment.ID, amendment.Attempt = fmt.Sprintf("%s~%s-%d", getOriginalID(decided.ID), label, decision.Sequence), 1
 		return amendment
 	}
-	// If this read shows a later record than decision, the resolutions are stale whatever they state.
-	var latest responseSummary
-	if response := w.client.sendUntilAnswered(ctx, createRead(kindLatest, decided.ID, 0)); json.Unmarshal(response.Body, &latest) != nil || latest.Sequence == 0 {
-		return
-	}
 	for adjuster := range 2 {
 		body := &resolutionRequest{answer: answer{"deny", 0, []string{"EXCLUDED_PERIL"}}, ExpectedSequence: decision.Sequence,
 			Note: fmt.Sprintf("<é> \"%s\" %d", decision.ClaimDigest, adjuster)}
 		if random.IntN(3) > 0 {
 			body.answer = answer{"approve", 1 + random.Int64N(decided.ClaimedCents), []string{"COVERED_LOSS"}}
 		}
-		body.ReductionCents = max(0, latest.OwedCents-body.PayoutCents)
 		claimID := decided.ID
 		if isOverturn {
 			body.Claim = new(createAmendment("overturn"))

@@ -7,7 +7,7 @@ Several limits and warnings in the documentation described a wrong result or a l
 
 | Fault | Choice | Rejected |
 |---|---|---|
-| Denying a supplement, or entering only its amount, cancelled the earlier payout. | The ledger requires the exact `reduction_cents`, so every interface has the check. | A boolean, which a tool would always send. A denial that keeps the total, which changes what payers compute. |
+| Denying a supplement, or entering only its amount, cancelled the earlier payout. | The console names the amount and asks for a confirmation. | A required `reduction_cents` in the ledger (09172f0), which refused valid requests with the specified members. A denial that keeps the total, which changes what payers compute. |
 | A read of a resolved claim ID showed only its abort. | The result carries the resolution. | Returning the resolution instead, which released readers cannot parse. |
 | A retention horizon dropped the narratives of queued claims. | The command refuses without `--drop-queued`. | A rule in the ledger, because a legal duty to delete can outrank the queue. |
 | A node that was still replaying refused a new client key, and the gateway answered 403. | It closes the connection without the TLS alert until it is ready. | Admitting unknown keys meanwhile. |

@@ -28,10 +28,6 @@ type ResolutionRequest struct {
 	PayoutCents      int64         `json:"payout_cents"`
 	ReasonCodes      []string      `json:"reason_codes"`
 	Note             string        `json:"note,omitzero"`
-	// ReductionCents is the history's owed total less PayoutCents, if that is positive, and otherwise 0.
-	// A resolution sets the total of the whole history, so one that settles an amendment must state
-	// what it takes from the earlier payout. An overturn may omit it.
-	ReductionCents int64 `json:"reduction_cents,omitzero"`
 }
 
 // Validate returns a *claim.FieldError for the first invalid field. It does not run the checker.

@@ -30,9 +30,13 @@ Repeating the command returns the same record.`,
 	var request record.ResolutionRequest
 	set.Uint64Var(&request.ExpectedSequence, "expected-sequence", 0, "sequence of the history's newest record; the command fails if the history has moved on")
 	verdict := set.String("verdict", "", "approve or deny")
-	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", newCentsParser(&request.PayoutCents))
-	set.Func("reduction-cents", "the `cents` that this takes from the history's earlier total; required if there are any, except for an overturn",
-		newCentsParser(&request.ReductionCents))
+	// An Int64 flag would read an amount with a leading zero as octal.
+	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {
+		if request.PayoutCents, err = strconv.ParseInt(text, 10, 64); err != nil {
+			return errors.New("must be a whole number of cents")
+		}
+		return nil
+	})
 	set.StringSliceVar(&request.ReasonCodes, "reason-codes", nil, "comma-separated reason `codes` of the policy")
 	set.StringVar(&request.Note, "note", "", "text for the record")
 	claimPath := set.String("claim", "", "JSON `file` with the claim of a new amendment ID")
@@ -63,16 +67,6 @@ Repeating the command returns the same record.`,
 		return printBody(command, event, display.WriteResolution, *isJSON)
 	}
 	return command
-}
-
-// newCentsParser replaces an Int64 flag, which would read an amount with a leading zero as octal.
-func newCentsParser(cents *int64) func(string) error {
-	return func(text string) (err error) {
-		if *cents, err = strconv.ParseInt(text, 10, 64); err != nil {
-			return errors.New("must be a whole number of cents")
-		}
-		return nil
-	}
 }
 
 // readOptionalClaim returns nil if path is empty.

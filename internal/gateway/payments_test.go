@@ -82,9 +82,7 @@ func writeRandomHistory(ctx context.Context, c *client.Client, originalID string
 		}
 		owedCents = step.owedCents
 		if decision.Outcome != claim.SemanticCommit && decision.Verdict != claim.Deny && random.IntN(2) == 0 {
-			request := newApproval(claimID, decision.Sequence, cents)
-			request.ReductionCents = max(0, owedCents-cents)
-			if _, err := c.Resolve(ctx, request, nil); err != nil {
+			if _, err := c.Resolve(ctx, newApproval(claimID, decision.Sequence, cents), nil); err != nil {
 				return 0, err
 			}
 			owedCents = cents

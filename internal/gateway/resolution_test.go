@@ -121,22 +121,10 @@ func TestResolutionsEmptyTheQueue(t *testing.T) {
 	}
 }
 
-func TestResolutionOfAnAmendmentMustStateItsReduction(t *testing.T) {
+func TestResolutionOfAnAmendmentSetsTheTotalOfItsHistory(t *testing.T) {
 	f := newFixture(t, testcluster.Options{IsReal: true})
 	f.decideClaim(newClaim("A", 1, payNarrativePrefix+"5000"))
 	f.decideClaim(newClaim("A~1", 1, abortNarrative))
-	const denial, approval = `"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]`, `"verdict":"approve","reason_codes":["COVERED_LOSS"]`
-	for members, expectedDetail := range map[string]string{
-		denial:                             "must be 5000",
-		denial + `,"reduction_cents":4999`: "must be 5000",
-		approval + `,"payout_cents":300`:   "must be 4700",
-		approval + `,"payout_cents":5000,"reduction_cents":-1`: "must be 0",
-	} {
-		received := f.sendRequest(http.MethodPost, "/v1/claims/A~1/resolution", `{"expected_sequence":2,`+members+`}`)
-		problem := f.requireProblem(received, http.StatusBadRequest, api.CodeInvalidResolution)
-		require.Equal(t, "reduction_cents", problem.Field)
-		require.Contains(t, problem.Detail, expectedDetail)
-	}
 	requireOwedAfter := func(request record.ResolutionRequest, expectedCents int64) {
 		_, err := f.api.Resolve(t.Context(), request, nil)
 		require.NoError(t, err)
@@ -147,6 +135,6 @@ func TestResolutionOfAnAmendmentMustStateItsReduction(t *testing.T) {
 	requireOwedAfter(newApproval("A~1", 2, 5000), 5000)
 	f.decideClaim(newClaim("A~2", 1, abortNarrative))
 	requireOwedAfter(record.ResolutionRequest{
-		ClaimID: "A~2", ExpectedSequence: 4, Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}, ReductionCents: 5000,
+		ClaimID: "A~2", ExpectedSequence: 4, Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"},
 	}, 0)
 }

@@ -62,9 +62,6 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 	if refusal := candidate.checkForm(&facts); refusal != nil {
 		return refusal, nil
 	}
-	if refusal := candidate.checkReduction(e.config.Simulated); refusal != nil {
-		return refusal, nil
-	}
 	// The client must also have seen the newest record. Otherwise a request that was refused because
 	// an attempt was pending could be replayed once that attempt is decided.
 	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
@@ -197,25 +194,4 @@ func (c *resolutionCandidate) checkForm(facts *claim.Facts) *wire.Receipt {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK, Detail: err.Error()}
 	}
 	return nil
-}
-
-// checkReduction returns nil if the request states the amount by which it lowers the history's total.
-// A person who denies a supplement, or enters only its amount, would otherwise cancel the earlier payout.
-func (c *resolutionCandidate) checkReduction(isSimulated bool) *wire.Receipt {
-	owedCents := c.state.history.GetAwardedCents()
-	if isSimulated {
-		owedCents = 0
-	}
-	reductionCents := max(0, owedCents-c.PayoutCents)
-	if c.Verdict == claim.Deny {
-		reductionCents = owedCents
-	}
-	if isOverturn := c.decided == nil; c.ReductionCents == reductionCents || isOverturn && c.ReductionCents == 0 {
-		return nil
-	}
-	problem := fmt.Sprintf("must be %d, because this resolution changes the total that the whole history is owed from %d to %d cents", reductionCents, owedCents, c.PayoutCents)
-	if reductionCents > 0 {
-		problem += fmt.Sprintf("; to refuse only the amendment, approve it with payout_cents %d", owedCents)
-	}
-	return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, &claim.FieldError{Field: "reduction_cents", Problem: problem})
 }

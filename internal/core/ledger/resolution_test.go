@@ -33,11 +33,8 @@ func (f *fixture) commitVerdict(claimID string) {
 }
 
 func (f *fixture) newResolution(claimID string, expectedSequence uint64, form claim.Form, carried *claim.Claim) *wire.Submission {
-	state, err := f.readClaimState(claimID)
-	require.NoError(f.t, err)
 	request := record.ResolutionRequest{
 		ClaimID: claimID, ExpectedSequence: expectedSequence, Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: "Invoice checked.",
-		ReductionCents: max(0, state.history.GetAwardedCents()-form.PayoutCents),
 	}
 	submission := &wire.Submission{Resolution: request.Encode(), Predecessor: f.getState(claimID).HeadDigest, TokenName: "adjuster"}
 	if carried != nil {

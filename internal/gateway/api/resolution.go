@@ -23,13 +23,12 @@ type resolutionBody struct {
 	PayoutCents      *int64         `json:"payout_cents"`
 	ReasonCodes      []string       `json:"reason_codes"`
 	Note             string         `json:"note,omitzero"`
-	ReductionCents   int64          `json:"reduction_cents,omitzero"`
 	Claim            jsontext.Value `json:"claim,omitzero"`
 }
 
 var resolutionMemberTypes = map[string]string{
 	"expected_sequence": "a positive integer", "verdict": `"approve" or "deny"`, "payout_cents": "an integer number of cents",
-	"reason_codes": "an array of strings", "note": "a string", "reduction_cents": "an integer number of cents",
+	"reason_codes": "an array of strings", "note": "a string",
 }
 
 // ParseResolution decodes the body of a resolution of claimID into the arguments of client.Client.Resolve.
@@ -38,10 +37,7 @@ func ParseResolution(claimID string, content []byte) (request record.ResolutionR
 	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &body, json.RejectUnknownMembers(true)); err != nil {
 		return request, nil, convertDecodeError(err)
 	}
-	request = record.ResolutionRequest{
-		ClaimID: claimID, ExpectedSequence: body.ExpectedSequence, Verdict: body.Verdict, ReasonCodes: body.ReasonCodes, Note: body.Note,
-		ReductionCents: body.ReductionCents,
-	}
+	request = record.ResolutionRequest{ClaimID: claimID, ExpectedSequence: body.ExpectedSequence, Verdict: body.Verdict, ReasonCodes: body.ReasonCodes, Note: body.Note}
 	if body.PayoutCents != nil {
 		request.PayoutCents = *body.PayoutCents
 	} else if body.Verdict == claim.Approve {
@@ -77,7 +73,6 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	}
 	body := resolutionBody{
 		ExpectedSequence: request.ExpectedSequence, Verdict: request.Verdict, PayoutCents: &request.PayoutCents, ReasonCodes: request.ReasonCodes, Note: request.Note,
-		ReductionCents: request.ReductionCents,
 	}
 	if subject != nil {
 		subject = subject.WithDefaultAttempt()
