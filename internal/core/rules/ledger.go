@@ -46,7 +46,7 @@ var ledgerVersion2 = Ledger{
 	MaxResolutionBytes: 32 << 10,
 
 	SnapshotInterval:       600,
-	MaxReplayMicroseconds:  2_000_000,
+	MaxReplayMicroseconds:  1_200_000,
 	OpenTallyMicroseconds:  80,
 	BusyAttemptCount:       18_000,
 	BusyReplayMicroseconds: 8_000_000,
