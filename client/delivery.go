@@ -42,8 +42,9 @@ type delivery struct {
 	byteCount  int
 	claimCount int
 	sendCount  int
-	// startAdmittedCount is the admittedCount of the send window at the creation.
+	// These are the submitter's admittedCount and admissionLatency at the creation.
 	startAdmittedCount int
+	usualLatency       time.Duration
 	// wake is signalled when a batch is resolved.
 	wake chan struct{}
 }

@@ -17,6 +17,10 @@ const (
 	maxAdmissionLatency = 2 * time.Second
 	sendWindowLifetime  = 10 * time.Second
 	minSendWindow       = 64
+	// So does the first part of a burst if it queues for over maxBurstDelay at less than minBurstRate claims
+	// a second. Its votes need several times the bandwidth of its admission.
+	maxBurstDelay = 400 * time.Millisecond
+	minBurstRate  = 1000
 	// Slow admission alone refuses no backlog of up to smallBacklogCount claims, which even 10 Mbit/s carry in time.
 	smallBacklogCount = 384
 )
@@ -36,16 +40,20 @@ func (b *submitter) resizeWindow(d *delivery, latency time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	w := &b.window
-	if latency <= maxAdmissionLatency {
+	admittedCount, delay := float64(w.admittedCount-d.startAdmittedCount), latency-d.usualLatency
+	limitSize := func(size float64) {
+		w.size, w.endTime = max(minSendWindow, int(size)), time.Now().Add(sendWindowLifetime)
+	}
+	switch {
+	case latency > sendWindowLifetime && time.Now().After(w.endTime):
+		// A delay this long with no slow delivery before it is an outage, which says nothing about the capacity.
+	case latency > maxAdmissionLatency:
+		limitSize(admittedCount * maxAdmissionLatency.Seconds() / latency.Seconds())
+	case b.unadmittedCount > smallBacklogCount && d.usualLatency > 0 && delay > maxBurstDelay && admittedCount < minBurstRate*delay.Seconds():
+		limitSize(admittedCount * maxBurstDelay.Seconds() / delay.Seconds())
+	default:
 		w.size += d.claimCount
-		return
 	}
-	// A delay this long with no slow delivery before it is an outage, which says nothing about the capacity.
-	if latency > sendWindowLifetime && time.Now().After(w.endTime) {
-		return
-	}
-	w.size = max(minSendWindow, int(float64(w.admittedCount-d.startAdmittedCount)*float64(maxAdmissionLatency)/float64(latency)))
-	w.endTime = time.Now().Add(sendWindowLifetime)
 }
 
 // getSendBudgetLocked returns the number of further claims that fit the send window, and that a quorum

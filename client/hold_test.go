@@ -122,3 +122,23 @@ func TestOnlyHeldOriginalsAreAnnouncedAndWithoutASignature(t *testing.T) {
 		require.True(t, expected.EqualVT(<-announcements))
 	})
 }
+
+func TestSendWindowFollowsOnlyASlowAdmissionOfMuchWork(t *testing.T) {
+	const usualLatency = 200 * time.Millisecond
+	for name, test := range map[string]struct {
+		admittedCount, unadmittedCount, expectedSize int
+		latency                                      time.Duration
+	}{
+		"burst on a fast link": {384, 1600, 0, 500 * time.Millisecond},
+		"burst on a slow link": {384, 1600, 192, time.Second},
+		"high rate":            {10_000, 10_000, 0, time.Second},
+		"one delayed claim":    {10, 1, 0, time.Second},
+		"overload":             {1000, 1000, 500, 4 * time.Second},
+		"outage":               {384, 1600, 0, time.Minute},
+	} {
+		b := &submitter{unadmittedCount: test.unadmittedCount, window: sendWindow{admittedCount: test.admittedCount}}
+		b.resizeWindow(&delivery{usualLatency: usualLatency}, test.latency)
+		require.Equal(t, test.expectedSize, b.window.size, name)
+		require.Equal(t, test.expectedSize == 0, b.window.endTime.IsZero(), name)
+	}
+}

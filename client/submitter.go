@@ -229,7 +229,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 		}
 		// A run stays in one delivery, so that one node orders all of it.
 		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
-			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1), startAdmittedCount: b.window.admittedCount})
+			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1), startAdmittedCount: b.window.admittedCount, usualLatency: b.admissionLatency})
 		}
 		for _, l := range h.run {
 			if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {

@@ -114,7 +114,10 @@ passed.
 With all nodes capped at 10 Mbit/s, 1,940 of 2,790 claims around a burst of 2,000 took over 30 s, and none was refused. I expected the floor of 3,000
 to be the cause, and first bounded a node with a standing queue at 8 s of its measured rate. Those figures already include that
 bound. The burst had been sent before any vote was late, and waited up to 45 s for its admission, where no node counts it.
-The client now limits its claims in transit after a slow admission. That refused 1,340 claims and decided the rest within 20.3 s.
+The client now limits its claims in transit after an admission of over 2 s. That refused 1,340 claims and decided the rest within 20.3 s,
+but by luck: in the next run the first 384 claims took only 1 s, the rest followed, and 1,667 were late. The limit therefore also applies
+when the first part of a burst queues for 0.4 s at under 1,000 claims a second. Two seeds then refused about 1,450 claims
+and had a p99 of 12.9 and 12.7 s. With round trips of 80 ms and no cap, none was refused.
 
 With f nodes down, a refusal needed five of the other nine, although every decision waits for the slowest of them. A client now holds
 claims unless a quorum has room. `chaos.yaml` at 500 claims a second on 8 saturated cores then refused a quarter of the

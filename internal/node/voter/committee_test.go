@@ -179,7 +179,8 @@ func (s *simulatedTally) addBallot(replica int, form claim.Form) {
 			s.requestBallot(revoter, s.attempts[0].Subject, secondOrdinal)
 		}
 	}
-	if result, isCertain := s.rule.Evaluate(decision.Input{Ballots: s.ballots[:]}, policy, &s.facts); isCertain {
+	result, _ := s.rule.Evaluate(decision.Input{Ballots: s.ballots[:]}, policy, &s.facts)
+	if result.Outcome == claim.SemanticCommit || !slices.ContainsFunc(s.ballots[:], func(ballot decision.Ballot) bool { return ballot.Awaited }) {
 		s.outcome, s.wait = result.Outcome, time.Since(s.admissionTime)-s.voteDelay
 		for _, attempt := range s.attempts {
 			attempt.markDecided()
@@ -203,6 +204,15 @@ func TestSlowOrderingAddsNoHedges(t *testing.T) {
 
 func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
 	require.Less(t, committeeLoad{models: "defaults: {latency_persistence: 1}", claimCount: 1500}.simulateCommittee(t).callCount, 15.5)
+}
+
+func TestFastHedgingStopsWhenLatencyRepeats(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {latency_persistence: 1}, settings: {hedging: fast}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 40*time.Second)
+		extraCount := f.extraCount.Load()
+		f.offerLoad(peakInterval, 400*peakInterval)
+		require.Less(t, f.extraCount.Load()-extraCount, int64(200))
+	})
 }
 
 func TestEarlyLossesOfABurstDoNotStopHedging(t *testing.T) {

@@ -46,6 +46,8 @@ type race struct {
 	cancelExtraCalls context.CancelFunc
 	// result is set if something other than the primary call has ended the race.
 	result *Evaluation
+	// winnerNumber is the number of the extra call whose answer is the result, or 0.
+	winnerNumber int
 }
 
 // raceCalls returns the first valid answer among the calls for the ballot. If every call fails, it
@@ -103,7 +105,7 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 	defer r.mutex.Unlock()
 	r.cancel()
 	r.timer.Stop()
-	isWonByExtraCall := r.result != nil && r.result.AbstentionReason == ""
+	isWonByExtraCall := r.winnerNumber > 0
 	if isWonByExtraCall || r.result != nil && evaluation.AbstentionReason != "" {
 		evaluation = *r.result
 	}
@@ -112,7 +114,10 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 	defer e.mutex.Unlock()
 	e.limiter.ballotCount--
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
-		e.hedging.recordRace(e.now, isWonByExtraCall)
+		// A hedge that starts with the call wins half of the races even at equal latencies, so it shows no gain.
+		if immediateCount := hedgeSchedules[r.settings.Hedging].immediateCount; r.extraCallCount > immediateCount {
+			e.hedging.recordRace(e.now, r.winnerNumber > immediateCount)
+		}
 		if isWonByExtraCall {
 			e.metrics.hedgeWins.Inc()
 		}
@@ -121,11 +126,11 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 }
 
 // endRace cancels all calls, and makes result that of the race unless it has ended before.
-func (r *race) endRace(result Evaluation) {
+func (r *race) endRace(result Evaluation, winnerNumber int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() == nil {
-		r.result = &result
+		r.result, r.winnerNumber = &result, winnerNumber
 		r.cancel()
 	}
 }
@@ -167,7 +172,7 @@ func (r *race) handleTimer() {
 	mayHedge := e.limiter.servedCount >= r.minServedCount && e.hedging.shouldHedge(e.now, r.attempt.Subject)
 	e.mutex.Unlock()
 	if isOverdue {
-		r.endRace(Evaluation{AbstentionReason: ReasonModelTimeout, Cause: errTimeout})
+		r.endRace(Evaluation{AbstentionReason: ReasonModelTimeout, Cause: errTimeout}, 0)
 		return
 	}
 	hedgeCount := 0
@@ -190,13 +195,13 @@ func (r *race) startExtraCalls(kind callKind, totalCount int) {
 		if r.extraCallCount++; r.extraCallCount == 1 {
 			r.extraContext, r.cancelExtraCalls = context.WithCancel(r.ctx)
 		}
-		call := r.newCall(r.extraCallCount)
+		call, number := r.newCall(r.extraCallCount), r.extraCallCount
 		r.extraCalls.Add(1)
 		e.workers.Go(func() {
 			defer r.extraCalls.Done()
 			reply, err := e.callInSlot(r.extraContext, kind, call)
 			if evaluation := EvaluateReply(call, reply, err); evaluation.AbstentionReason == "" {
-				r.endRace(evaluation)
+				r.endRace(evaluation, number)
 			}
 		})
 	}
@@ -221,7 +226,7 @@ func (r *race) handleDecision() {
 	isEndpointScarce := e.limiter.ballotCount > e.limiter.getLimit() || e.throughput.isOverestimated
 	e.mutex.Unlock()
 	if isEndpointScarce || r.attempt.isSecondBallot() || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast {
-		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision})
+		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision}, 0)
 		return
 	}
 	r.mutex.Lock()
