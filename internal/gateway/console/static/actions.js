@@ -54,7 +54,7 @@ const createResolutionFields = (decision, owedCents, policy) => {
       throw new InputError(`This answer takes ${formatCents(reductionCents)} from the earlier payout. To confirm that, select "Reduce the ${owedText} that is already owed".`);
     }
     return {
-      expected_sequence: decision.sequence, verdict, payout_cents: payoutCents, reduction_cents: reductionCents, reason_codes: reasonCodes, note: values.get("note"),
+      expected_sequence: decision.sequence, verdict, payout_cents: payoutCents, reason_codes: reasonCodes, note: values.get("note"),
     };
   };
   return { fields: form, readResolution };
