@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"math"
 	"sync"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -47,8 +46,7 @@ type Database struct {
 	commitMutex sync.Mutex
 	batchCount  uint64
 
-	// readerCount is the number of calls of Get and Scan in progress.
-	readerCount atomic.Int64
+	reads readTracker
 	// rangeDeleted wakes the file collector.
 	rangeDeleted      chan struct{}
 	fileCollector     sync.WaitGroup
@@ -123,8 +121,7 @@ func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 // Get implements Store. It uses an iterator because Pebble's own Get ignores the Bloom filters of
 // the last level, and so decompresses a block for every absent key, such as each new claim ID.
 func (d *Database) Get(key []byte) (value []byte, err error) {
-	d.readerCount.Add(1)
-	defer d.readerCount.Add(-1)
+	defer d.reads.beginRead().Done()
 	iterator, err := d.engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, d.describeError("read", err)
@@ -147,8 +144,7 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	if lower = excludeReservedKeys(lower); upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	d.readerCount.Add(1)
-	defer d.readerCount.Add(-1)
+	defer d.reads.beginRead().Done()
 	return d.describeError("scan", d.scanRows(lower, upper, func(key, row []byte) (bool, error) {
 		value, err := d.resolveRow(key, row)
 		return err == nil && visit(key, value), err

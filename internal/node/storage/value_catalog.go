@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
-	"time"
 )
 
 // The catalog has one reserved row for each value file, which holds the highest key in that file.
@@ -15,8 +14,6 @@ const (
 	catalogPrefix = "\x00v"
 	catalogEnd    = "\x00w"
 )
-
-const readerPollInterval = 10 * time.Millisecond
 
 type catalogEntry struct {
 	file   valueFileID
@@ -79,9 +76,7 @@ func (d *Database) removeObsoleteFiles(ctx context.Context, prefix byte) error {
 			return err
 		}
 		// A read that began before the deletion still sees those rows.
-		for d.readerCount.Load() > 0 {
-			time.Sleep(readerPollInterval)
-		}
+		d.reads.waitForEarlierReads()
 		if err := d.options.FileSystem.RemoveAll(d.values.getPath(obsolete.file)); err != nil {
 			return err
 		}

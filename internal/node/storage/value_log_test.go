@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
@@ -159,6 +161,30 @@ func TestScanKeepsTheValueFilesThatItSees(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Empty(t, listStoreFiles(t, disk, valueFileSuffix))
 		require.NoError(t, directory.Close())
+	})
+}
+
+func TestLaterReadsDoNotKeepAValueFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		directory := openTestDirectory(t, disk)
+		commitBatches(t, directory.Store, 0, 1)
+		// The scans overlap, so one is in progress at all times.
+		var readers errgroup.Group
+		for number := range 4 {
+			readers.Go(func() error {
+				return directory.Store.Scan(nil, nil, func(_, _ []byte) bool {
+					time.Sleep(2 * time.Second)
+					return false
+				})
+			})
+			if time.Sleep(time.Second); number == 0 {
+				deleteRange(t, directory.Store, "b", "c")
+			}
+		}
+		remainingFiles := listStoreFiles(t, disk, valueFileSuffix)
+		require.NoError(t, errors.Join(readers.Wait(), directory.Close()))
+		require.Empty(t, remainingFiles)
 	})
 }
 
