@@ -109,7 +109,7 @@ func (e *endpoint) measureContext(wordCount int) (tokenCount int, isIgnored bool
 // checkContextHolds returns nil unless a probe shows that the server may have cut promptText to
 // reportedCount tokens.
 func (e *endpoint) checkContextHolds(ctx context.Context, promptText string, reportedCount int) error {
-	const remedy = "raise the server's context size, and set context_tokens in model.json to it"
+	const repairInstruction = "raise the server's context size, and set context_tokens in model.json to it"
 	requiredCount := computeRequiredContext(promptText, reportedCount)
 	if requiredCount == 0 {
 		return nil
@@ -125,9 +125,9 @@ func (e *endpoint) checkContextHolds(ctx context.Context, promptText string, rep
 		// The limit on concurrent calls does not shrink for a probe that exceeds a quota of tokens.
 		return &EndpointError{Cause: fmt.Errorf("the context probe failed; set context_tokens in model.json to omit it: %w", probe.err), IsTransient: true}
 	case probe.isIgnored && isDefaultContextSize(reportedCount):
-		return fmt.Errorf("%w: it read %d tokens, which is a usual context size; %s", ErrPromptTruncated, reportedCount, remedy)
+		return fmt.Errorf("%w: it read %d tokens, which is a usual context size; %s", ErrPromptTruncated, reportedCount, repairInstruction)
 	case !probe.isIgnored && probe.tokenCount < requiredCount:
-		return fmt.Errorf("%w: it has not read %d tokens of a context probe; %s", ErrPromptTruncated, requiredCount, remedy)
+		return fmt.Errorf("%w: it has not read %d tokens of a context probe; %s", ErrPromptTruncated, requiredCount, repairInstruction)
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"math"
 	"net/http"
 	"regexp"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/voter"
@@ -86,5 +88,15 @@ func TestContextIsProbedOnlyForLongPromptsAndAFailedProbeIsRepeated(t *testing.T
 		})
 		require.Empty(t, result.AbstentionReason)
 		require.Equal(t, test.expectedProbeCount, probeCount.Load())
+	}
+}
+
+func TestInflatedTokenCountDoesNotLengthenTheProbe(t *testing.T) {
+	for _, reportedCount := range []int{1_000_000, math.MaxInt / 3, math.MaxInt / 3 * 2} {
+		result := evaluateClaim(t, defaultSettings, "Dent.", func(_ *http.Request, body string) response {
+			assert.Less(t, len(body), 256<<10)
+			return buildCompletion(denial, "stop", reportedCount)
+		})
+		require.Empty(t, result.AbstentionReason)
 	}
 }

@@ -20,6 +20,8 @@ const (
 	// cut to it differs from it by at most the maxTemplateTokens that a chat template adds.
 	minDefaultContextTokens = 2048
 	maxTemplateTokens       = 4
+	// maxServerPromptTokens covers what a server adds to the messages, such as the reply's schema.
+	maxServerPromptTokens = 8192
 	// maxCharactersPerToken is about twice what tokenizers achieve on English prose.
 	maxCharactersPerToken = 8
 	// A Chinese, Japanese or Korean character needs as many tokens as at least denseCharacterWeight letters.
@@ -49,7 +51,8 @@ func checkPromptFits(promptText string, reply Reply, contextTokens int) error {
 // if the prompt fits every default context. A server that cuts a prompt keeps at least half of its
 // context, so it has not cut one that fills less. reportedCount is 0 if the server has reported none.
 func computeRequiredContext(promptText string, reportedCount int) int {
-	tokenCount := cmp.Or(reportedCount, len(promptText)/estimatedBytesPerToken)
+	// The result is the length of a probe, so a count that the text cannot have must not determine it.
+	tokenCount := min(cmp.Or(reportedCount, len(promptText)/estimatedBytesPerToken), len(promptText)+maxServerPromptTokens)
 	if tokenCount < minDefaultContextTokens-maxTemplateTokens {
 		return 0
 	}
