@@ -27,13 +27,13 @@ type prefetch struct {
 }
 
 // Prefetch starts call before the admission of its claim. It returns false if no further call can start,
-// because the endpoint has shown a limit, or because earlier calls that no ballot adopted have used up the
-// budget of extra calls.
+// because the endpoint has shown a limit, or because the budget of extra calls has not yet repaid earlier
+// prefetches that no ballot adopted.
 func (e *ModelEvaluator) Prefetch(call model.Call) bool {
 	e.lockState()
 	defer e.mutex.Unlock()
 	isEndpointLimited := e.limiter.learnedLimit != 0 || e.limiter.isQueuing(e.now) || e.throughput.isOverestimated || !e.limiter.hasSpareSlot()
-	if e.prefetches == nil || len(e.prefetches) >= MaxPrefetchCount || isEndpointLimited || e.outage.isConfirmed() || e.hedging.spentCount >= baseBudget {
+	if e.prefetches == nil || len(e.prefetches) >= MaxPrefetchCount || isEndpointLimited || e.outage.isConfirmed() || e.hedging.prefetchDebt >= baseBudget {
 		return false
 	}
 	if e.prefetches[call.Claim.ID] != nil {
@@ -61,13 +61,13 @@ func (e *ModelEvaluator) adoptPrefetch(attempt *Attempt) *prefetch {
 	return found
 }
 
-// cancelPrefetches ends those of at least minAge, and charges them as extra calls. It requires e.mutex.
+// cancelPrefetches ends those of at least minAge, and adds them to the debt. It requires e.mutex.
 func (e *ModelEvaluator) cancelPrefetches(minAge time.Duration) {
 	for claimID, unadopted := range e.prefetches {
 		if e.now-unadopted.startTime >= minAge {
 			unadopted.cancel()
 			delete(e.prefetches, claimID)
-			e.hedging.spentCount++
+			e.hedging.prefetchDebt++
 		}
 	}
 }

@@ -41,7 +41,7 @@ func TestBallotAdoptsOnlyAPrefetchOfItsClaimAndPolicy(t *testing.T) {
 	}
 }
 
-func TestUnadoptedPrefetchesAreCanceledAndUseUpTheBudget(t *testing.T) {
+func TestUnadoptedPrefetchesAreCanceledAndPreventFurtherOnes(t *testing.T) {
 	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 		f.intercept = func(ctx context.Context, _ model.Call) error { <-ctx.Done(); return ctx.Err() }
 		prefetchClaim := func(index int) bool {
@@ -53,5 +53,35 @@ func TestUnadoptedPrefetchesAreCanceledAndUseUpTheBudget(t *testing.T) {
 		time.Sleep(prefetchTimeout + 2*updateInterval)
 		require.Zero(t, f.inFlightCount.Load())
 		require.False(t, prefetchClaim(0))
+	})
+}
+
+func TestUnadoptedPrefetchesTakeNoCallFromOtherClaims(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, validReply, time.Minute)
+		evaluator := f.voter.config.Evaluator.(*ModelEvaluator)
+		evaluator.config.GetProgress = func(*Attempt) Progress { return Progress{} }
+		prefetchClaim := func(index int) bool {
+			return evaluator.Prefetch(model.Call{Claim: simmodel.GenerateClaim(1, uint64(index), 0), Policy: f.attempt.Policy})
+		}
+		castBallot := func(ordinal int) {
+			f.voter.Start(&Attempt{Ordinal: ordinal, Claim: f.attempt.Claim, Policy: f.attempt.Policy})
+			<-f.votes
+			synctest.Wait()
+		}
+		for index := range 2 * baseBudget {
+			require.True(t, prefetchClaim(index))
+		}
+		time.Sleep(prefetchTimeout + 2*updateInterval)
+		castBallot(secondOrdinal)
+		require.EqualValues(t, 2*baseBudget+revoteCallCount, f.callCount.Load())
+
+		for ballotCount := range baseBudget {
+			if ballotCount < baseBudget/2 {
+				require.False(t, prefetchClaim(0), "the debt is not repaid after %d first ballots", ballotCount)
+			}
+			castBallot(firstOrdinal)
+		}
+		require.True(t, prefetchClaim(0))
 	})
 }
