@@ -27,7 +27,7 @@ func (n *node) getReservedHeadroom(clientKey string) uint32 {
 func (n *node) acceptsSubmissions(clientKey string) bool {
 	reservedCount, isDominant := n.shares.GetShare(n.getTime(), clientKey)
 	if isDominant {
-		provenHeadroom, _ := n.getProvenHeadroom()
+		provenHeadroom, _ := n.getProvenHeadroom(clientKey)
 		return min(provenHeadroom, n.getHeadroom()) > 0
 	}
 	return reservedCount > 0 || n.getLoad() < refusalLoad

@@ -45,10 +45,10 @@ func (n *node) getHeadroom() uint32 {
 // been shown to serve in time. All sessions together thus stay within that number, and a single busy
 // one reaches it in a few round trips. isScarce is true if a client may be holding claims until the
 // share rises.
-func (n *node) getProvenHeadroom() (headroom uint32, isScarce bool) {
+func (n *node) getProvenHeadroom(clientKey string) (headroom uint32, isScarce bool) {
 	state, ballotCount := n.voter.getModelState(), n.voter.GetFirstBallotCount()
-	totalCount, sessionCount := max(0, min(state.AdmissionLimit-ballotCount, n.limiter.GetProvenHeadroom())), max(1, n.sessions.countSessions())
-	return uint32((totalCount + sessionCount - 1) / sessionCount), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
+	totalCount := max(0, min(state.AdmissionLimit-ballotCount, n.limiter.GetProvenHeadroom()))
+	return uint32(n.sessions.divideHeadroom(totalCount, clientKey)), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
 }
 
 // updateLimiter requires n.mutex.

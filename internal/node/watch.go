@@ -84,13 +84,19 @@ func (s *sessions) registerSession(clientKey string, session uint64) (queue *rec
 	}, nil
 }
 
-func (s *sessions) countSessions() (count int) {
+// divideHeadroom returns the share of totalCount for one session of clientKey, rounded up. Each connected
+// key has an equal share, so a key cannot reduce that of another by opening more sessions.
+func (s *sessions) divideHeadroom(totalCount int, clientKey string) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, queues := range s.queues {
-		count += len(queues)
+	keyCount := 1
+	for otherKey, queues := range s.queues {
+		if otherKey != clientKey && len(queues) > 0 {
+			keyCount++
+		}
 	}
-	return count
+	divisor := keyCount * max(1, len(s.queues[clientKey]))
+	return (totalCount + divisor - 1) / divisor
 }
 
 func (s *sessions) countKeySessions(clientKey string) int {
@@ -134,7 +140,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	var receipts []*wire.BatchReceipt
 	for {
 		current := s.node.view.Load()
-		provenHeadroom, isScarce := s.node.getProvenHeadroom()
+		provenHeadroom, isScarce := s.node.getProvenHeadroom(clientKey)
 		reservedHeadroom := s.node.getReservedHeadroom(clientKey)
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
