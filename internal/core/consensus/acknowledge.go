@@ -41,7 +41,8 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		}
 		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+acknowledgementDelay)
 		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
-		if awaited != 0 && now < state.acknowledgementDeadline {
+		// An undecided slot holds back every commit, and its author can also cause this wait in each round.
+		if awaited != 0 && c.countUndecidedRounds() <= anchorDistance && now < state.acknowledgementDeadline {
 			c.acknowledgementDeadline = min(c.acknowledgementDeadline, state.acknowledgementDeadline)
 			continue
 		}

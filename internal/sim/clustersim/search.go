@@ -25,6 +25,7 @@ const maxPlansPerObjective = 24
 // CPU time have no bound of their own, but they rise before a bound is exceeded.
 var objectives = map[string]func(planResult) float64{
 	"wait":      func(r planResult) float64 { return (r.MaxWait - r.NetworkAllowance).Seconds() },
+	"localwait": planResult.getLocalWait,
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
 	"spread":    func(r planResult) float64 { return r.MaxAdmissionSpread.Seconds() },
@@ -48,6 +49,14 @@ func evaluatePlan(plan attackPlan, options Options) planResult {
 		return planResult{Plan: plan, Violation: err.Error()}
 	}
 	return planResult{Plan: plan, measurement: result}
+}
+
+// getLocalWait is 0 across sites, so that those plans do not displace the ones on a local network.
+func (r planResult) getLocalWait() float64 {
+	if r.NetworkAllowance != 0 {
+		return 0
+	}
+	return r.MaxWait.Seconds()
 }
 
 func (r planResult) listFailures() []string {
@@ -162,7 +171,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "wait", "wait", "pause", "pause", "admission", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "wait", "localwait", "localwait", "pause", "pause", "admission", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)
