@@ -38,12 +38,12 @@ func (d *Directory) CloneStore(path string, identity Identity) error {
 }
 
 func (d *Database) cloneFiles(path string) error {
+	// The lock keeps the file collector from removing a file that the checkpoint's catalog lists.
+	d.commitMutex.Lock()
+	defer d.commitMutex.Unlock()
 	if err := errors.Join(d.Sync(), d.engine.Checkpoint(path)); err != nil {
 		return err
 	}
-	// The lock keeps the file collector from removing a file that the scan has listed.
-	d.commitMutex.Lock()
-	defer d.commitMutex.Unlock()
 	var linkErr error
 	err := d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
 		linkErr = vfs.LinkOrCopy(d.options.FileSystem, d.values.getPath(entry.file), filepath.Join(path, entry.file.getName()))

@@ -100,7 +100,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	if err := database.checkContinuity(); err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
-	if err := database.removeOrphanedFiles(); err != nil {
+	if err := database.reconcileValueFiles(); err != nil {
 		return nil, errors.Join(database.describeError("open", err), engine.Close())
 	}
 	var ctx context.Context
@@ -121,7 +121,7 @@ func splitByFirstByte(startKey []byte) (policy pebble.SpanPolicy, endKey []byte,
 // Get implements Store. It uses an iterator because Pebble's own Get ignores the Bloom filters of
 // the last level, and so decompresses a block for every absent key, such as each new claim ID.
 func (d *Database) Get(key []byte) (value []byte, err error) {
-	defer d.reads.beginRead().Done()
+	defer d.reads.beginRead().endRead()
 	iterator, err := d.engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, d.describeError("read", err)
@@ -144,7 +144,7 @@ func (d *Database) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	if lower = excludeReservedKeys(lower); upper != nil && bytes.Compare(lower, upper) >= 0 {
 		return nil
 	}
-	defer d.reads.beginRead().Done()
+	defer d.reads.beginRead().endRead()
 	return d.describeError("scan", d.scanRows(lower, upper, func(key, row []byte) (bool, error) {
 		value, err := d.resolveRow(key, row)
 		return err == nil && visit(key, value), err

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 )
 
@@ -29,20 +30,31 @@ func (d *Database) scanCatalog(lower []byte, visit func(catalogEntry) bool) erro
 	})
 }
 
-// removeOrphanedFiles removes the value files that have no catalog row because a crash lost their
-// first batch or interrupted their removal. It must precede the first commit, which may reuse a name.
-func (d *Database) removeOrphanedFiles() error {
-	isCataloged := map[string]bool{}
-	scanErr := d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
-		isCataloged[entry.file.getName()] = true
-		return true
-	})
+// reconcileValueFiles fails if a cataloged value file is missing, as in an incomplete copy. Otherwise it
+// removes those that have no catalog row because a crash lost their first batch or interrupted their
+// removal. It must precede the first commit, which may reuse a name.
+func (d *Database) reconcileValueFiles() error {
 	names, err := d.options.FileSystem.List(d.path)
+	if err != nil {
+		return err
+	}
+	isOrphaned := map[string]bool{}
+	for _, name := range names {
+		isOrphaned[name] = filepath.Ext(name) == valueFileSuffix
+	}
+	scanErr := d.scanCatalog([]byte(catalogPrefix), func(entry catalogEntry) bool {
+		name := entry.file.getName()
+		if _, exists := isOrphaned[name]; !exists {
+			err = fmt.Errorf("%w: %s is missing", errCorruptValue, name)
+		}
+		isOrphaned[name] = false
+		return err == nil
+	})
 	if err := errors.Join(scanErr, err); err != nil {
 		return err
 	}
 	for _, name := range names {
-		if filepath.Ext(name) == valueFileSuffix && !isCataloged[name] {
+		if isOrphaned[name] {
 			err = errors.Join(err, d.options.FileSystem.Remove(filepath.Join(d.path, name)))
 		}
 	}

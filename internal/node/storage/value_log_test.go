@@ -210,3 +210,15 @@ func TestCloneHasTheLoggedValues(t *testing.T) {
 	require.NoError(t, disk.Rename("/clone", testPath))
 	requireBatches(t, disk, 1)
 }
+
+func TestIncompleteCopyWithoutAValueFileDoesNotOpen(t *testing.T) {
+	disk := vfs.NewMem()
+	directory := openTestDirectory(t, disk)
+	commitBatches(t, directory.Store, 0, 1)
+	require.NoError(t, directory.Close())
+	path := listStoreFiles(t, disk, valueFileSuffix)[0]
+	require.NoError(t, disk.Remove(path))
+	_, err := Environment{FileSystem: disk}.OpenDirectory(testPath, testIdentity)
+	require.ErrorIs(t, err, ErrCorrupt)
+	require.ErrorContains(t, err, filepath.Base(path))
+}
