@@ -75,10 +75,38 @@ ballot that turns to the right answer contests.
 ## Poison
 
 Liars that withhold their support no longer stop a claim, so `poison` rose from 68% to 83%. `poison-revote`
-adapts: one liar copies the honest dissent, and no second ballot settles that contest. It leaves 75.8%,
-and its rates were not tuned, so a better attack may leave less. A lower tolerance for blocking than 8% would
-narrow it. That was not tried, because the honest replica that is copied shares the charge, and an honest
-replica that is abstaining cannot contest a wrong answer.
+adapts: one liar copies the honest dissent, and no second ballot settles that contest. It left 75.8%, and 73.0% once it also
+copied wrong verdicts. The copy was free: it prevented the revote, so no form had nine supporters and calibration charged nobody.
+
+Each cell is the lowest payable share over three or four blocking rates of that stronger attack, on 40,000 claims with the coldest
+replicas as liars. The tolerance is that for a cold replica in a family at 3%.
+
+| option | payable | result |
+|---|---|---|
+| no change; tolerance 8% | 73.0% | |
+| tolerance 4% | 77.0% | Copies stay free. |
+| a revote for every contested form that lacks supporters; tolerance 5% | 78.8% | Every real split would cost a revote. |
+| the same with 4% | 85.4% | The margin is below the 1.5 points by which a baseline can lag. |
+| a revote only if one supporter is missing; tolerance 4.5% (chosen) | 80.0% for copying alone, on a million claims | |
+
+A liar that copies only as often as its tolerance allows was not built, and may leave about 78%. Letting a retracted dissent stop
+contesting would defeat copying entirely, but gives up the rule that a revote never erases dissent. Charging a copy twice would let
+liars frame an honest replica at half the divergence. Liars in two pairs raise their own baselines, keep the tolerance of 8% and leave 70.9%. Taking the
+tolerance from the other families would stop that, but would expose an honest family that is worse than the rest to framing.
+
+Liars that frame one hot honest replica make it abstaining on 56% of claims if all families diverge on 4.4%, and on none at 3%. That
+was the same with tolerances of 8%, 5% and 4% for cold replicas, so this change does not cause it. It is an open weakness.
+
+No row of seed 7 gained more than two wrong commits from this change and the six parallel calls. These are wrong commits per million
+on five million claims, seeds 7 to 11. Each rise over version 1 is within 1.5 standard errors.
+
+| case | version 1 | version 2 |
+|---|---|---|
+| `healthy`, `drift`, `two-drifts`, `shared` | 0.2, 3.4, 23, 55 | 0.6, 5.2, 25, 52 |
+| `collude` | 2.8 | 4.0 |
+| `collude-drift`, `-malformed`, `-pairs` | 18, 18, 71 | 20, 22, 58 |
+| `collude-shared`, `-pairs`, `-family` | 179, 347, 5,121 | 179, 273, 5,126 |
+| `poison-frame-collude` | 18 | 20 |
 
 ## On real processes
 
