@@ -15,7 +15,8 @@ type Status struct {
 	Simulated   bool   `json:"simulated"`
 	CommitIndex uint64 `json:"commit_index"`
 	LogSize     uint64 `json:"log_size"`
-	// AdminSequence is the sequence number of the last admin command; 0 if there was none.
+	// AdminSequence is the sequence number of the last admin command. Each log generation starts at a
+	// higher number, and the first at 0.
 	AdminSequence  uint64          `json:"admin_sequence"`
 	UndecidedCount int             `json:"undecided_count"`
 	PolicyDigest   claim.Digest    `json:"policy_digest"`

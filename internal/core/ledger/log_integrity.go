@@ -17,9 +17,15 @@ func (l *Ledger) HasUnreplayedRecords() (bool, error) {
 	return stored != nil, err
 }
 
-// SkipCommit advances the commit index and changes nothing else. The snapshot that starts a log
-// generation thereby gets a commit index that no earlier snapshot has.
-func (l *Ledger) SkipCommit() { l.state.CommitIndex++ }
+// EnterGeneration skips a commit index, so that the snapshot that starts the log generation has an index
+// that no earlier snapshot has. It also skips the admin sequence numbers of earlier generations, because
+// a Byzantine replica could otherwise replay some commands of the void log.
+func (l *Ledger) EnterGeneration(generation uint32) {
+	l.state.CommitIndex++
+	l.state.AdminSequence = uint64(generation) * adminSequencesPerGeneration
+}
+
+const adminSequencesPerGeneration = 1_000_000_000
 
 // RecordOverwriteError means that a replay derived another record than the stored one.
 type RecordOverwriteError struct {

@@ -99,6 +99,6 @@ func (r *Replica) enterGeneration() {
 		return
 	}
 	r.leaveConsensus()
-	r.ledger.SkipCommit()
+	r.ledger.EnterGeneration(r.epochs.getChain().Acceptance.Generation)
 	r.saveSnapshot(position)
 }
