@@ -79,9 +79,9 @@ func (l *Ledger) selectVerifications(blocks []*block.Block) batchVerifications {
 			if author.Excluded || author.WastedMicroseconds+*added > limit {
 				break
 			}
-			if number, _, _ := protowire.ConsumeTag(encoded); number == voteFieldNumber || number == reportFieldNumber || !l.isItemDecodable(encoded) {
+			if number, _, _ := protowire.ConsumeTag(encoded); number == wire.VoteFieldNumber || number == wire.ReportFieldNumber || !l.isItemDecodable(encoded) {
 				continue
-			} else if number != submissionsFieldNumber {
+			} else if number != wire.SubmissionsFieldNumber {
 				// The time that an accusation or an admin command wastes is not known in advance.
 				*added = limit + 1
 				break

@@ -137,7 +137,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		}
 		if retained {
 			retainedIndexes = append(retainedIndexes, uint32(index))
-			if number, _, _ := protowire.ConsumeTag(encoded); number == voteFieldNumber {
+			if number, _, _ := protowire.ConsumeTag(encoded); number == wire.VoteFieldNumber {
 				e.effects.VoteCosts[delivered.Author] += e.GetRules().Ordering.ComputeRefundableCost(encoded, 0, 0)
 			}
 		}

@@ -6,12 +6,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	voteFieldNumber        = 1
-	submissionsFieldNumber = 2
-	reportFieldNumber      = 5
-)
-
 // isItemDecodable reports whether the cost of decoding and executing a payload item is
 // proportional to its size. The ledger ignores any other item.
 func (l *Ledger) isItemDecodable(encoded []byte) bool {
@@ -23,9 +17,9 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 	switch limits := &l.GetRules().Voting; {
 	case tagLength+contentLength != len(encoded):
 		return false
-	case number == voteFieldNumber || number == reportFieldNumber:
+	case number == wire.VoteFieldNumber || number == wire.ReportFieldNumber:
 		return len(encoded) <= limits.MaxVoteBytes
-	case number == submissionsFieldNumber:
+	case number == wire.SubmissionsFieldNumber:
 		return wire.HasAtMostFields(content, limits.BatchFieldCount+len(content)/limits.MinSubmissionBytes)
 	}
 	return true

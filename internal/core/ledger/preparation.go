@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // preparation holds the results of the checks that can run concurrently before a commit executes,
@@ -48,7 +49,7 @@ func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []ch
 	decoder, authorBit := &itemDecoder{}, uint64(1)<<delivered.Author
 	for offset := range results {
 		encoded := delivered.Items[firstIndex+offset]
-		if number, _, _ := protowire.ConsumeTag(encoded); number != voteFieldNumber || !l.isItemDecodable(encoded) {
+		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber || !l.isItemDecodable(encoded) {
 			continue
 		}
 		vote := decoder.decodeItem(encoded).GetVote()

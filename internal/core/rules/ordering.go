@@ -1,6 +1,10 @@
 package rules
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
 
 // Ordering holds the constants that determine the commit sequence and which blocks are acknowledged.
 type Ordering struct {
@@ -36,21 +40,13 @@ var orderingVersion2 = Ordering{
 	RefundedSubmissionBytes: 128,
 }
 
-// These are the field numbers of the kinds of wire.Item whose execution checks signatures. The
-// ledger ignores an item with more than one field, so the first tag determines the kind.
-const (
-	submissionsFieldNumber = 2
-	accusationFieldNumber  = 3
-	adminFieldNumber       = 4
-)
-
 // ComputeItemCost returns what an encoded payload item uses of its author's budget.
 func (o *Ordering) ComputeItemCost(item []byte) int {
 	cost := len(item) + o.ItemCost
 	switch fieldNumber, _, _ := protowire.ConsumeTag(item); fieldNumber {
-	case submissionsFieldNumber:
+	case wire.SubmissionsFieldNumber:
 		cost += o.SignatureCost
-	case accusationFieldNumber, adminFieldNumber:
+	case wire.AccusationFieldNumber, wire.AdminFieldNumber:
 		cost += o.DocumentCost
 	}
 	return cost
