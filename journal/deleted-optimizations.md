@@ -34,3 +34,6 @@ The two loops, huge pages, direct I/O, announcements and the dollar parser are d
 stay: in three alternating pairs a claim wrote 299 to 311 KB with them and 360 to 371 KB without, and the
 disk limits the capacity of one machine. `throughput-certified-dag.md` has the decision on cache warming and
 `table_files.go`, which matter only where the ledger's thread or a long history is the limit.
+
+Two of these returned after later measurements: direct I/O (`high-rate-code.md`), and announcements, for the held
+claims of a first burst only (`model-capacity.md`).
