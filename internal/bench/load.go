@@ -173,7 +173,7 @@ func (r *run) sendSubmission(ctx context.Context, subject *claim.Claim, schedule
 		case errors.Is(err, client.ErrOverloaded) && !isRetry:
 			submission.Refusal = &history.Refusal{Code: overloadCode}
 		case ctx.Err() != nil:
-			return nil
+			return submission
 		case errors.Is(err, client.ErrUnavailable), errors.Is(err, client.ErrPending), errors.Is(err, client.ErrOverloaded):
 			// An earlier transmission may have been admitted, so not even a 429 ends the attempt.
 			r.sleepUntil(ctx, r.getOffset()+retryDelay)
