@@ -92,7 +92,7 @@ func (n *node) getFailureCode() codes.Code { return codes.Code(n.failureCode.Loa
 // describeFailure says why the node is unresponsive. It quotes nothing that the node has sent.
 func (n *node) describeFailure() string {
 	if n.isHalted.Load() {
-		return "has halted, because its log lacks or contradicts certified records; its /readyz names the remedy"
+		return "has halted, because its log lacks or contradicts certified records; its /readyz names the repair"
 	}
 	switch n.getFailureCode() {
 	case codes.PermissionDenied:
