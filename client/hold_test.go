@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -141,4 +142,39 @@ func TestSendWindowFollowsOnlyASlowAdmissionOfMuchWork(t *testing.T) {
 		require.Equal(t, test.expectedSize, b.window.size, name)
 		require.Equal(t, test.expectedSize == 0, b.window.endTime.IsZero(), name)
 	}
+}
+
+// The headroom follows that of healthy nodes with default settings, which the voter's tests pin.
+func TestFirstBurstAtPeakIsNeverRefused(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.holdVotes()
+		provenTime := time.Now().Add(2 * time.Second)
+		behavior := interceptMethod("Submit", func(call scriptedCall) (any, error) {
+			time.Sleep(300 * time.Millisecond)
+			return call.serve()
+		})
+		var admittedCount atomic.Int64
+		behavior.editNotification = func(notification *wire.Notification) {
+			for _, receipt := range notification.Receipts {
+				admittedCount.Add(int64(len(receipt.Receipts)))
+			}
+			limit := int64(384)
+			if time.Now().After(provenTime) {
+				limit = 2400
+			}
+			notification.ProvenHeadroom = new(uint32(max(0, limit-admittedCount.Load()/replicaCount)))
+		}
+		f.setScript(0, replicaCount, behavior)
+		time.Sleep(time.Second)
+		var burst []*claim.Claim
+		for index := range 2000 {
+			burst = append(burst, newClaim(fmt.Sprint("B", index)))
+		}
+		for _, pending := range f.enqueueAll(f.ctx, c, burst...) {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+		require.WithinRange(t, time.Now(), provenTime, provenTime.Add(time.Second))
+	})
 }

@@ -63,6 +63,9 @@ func TestUnlimitedEndpointDelaysOnlyItsFirstBurst(t *testing.T) {
 			require.False(t, f.GetState().IsQueuing)
 		})
 	}
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		require.Less(t, f.admitBurst(t), prefetchTimeout, "a node that has made no call also proves its capacity before a client refuses")
+	})
 	runWithLoadFixture(t, "models: {settings: {initial_admission_limit: 2000}}", func(t *testing.T, f *loadFixture) {
 		require.Less(t, f.admitBurst(t), 10*time.Millisecond)
 	})
