@@ -25,9 +25,15 @@ simulator's search exploited that in each of the first three.
 | A margin of 1 s, and 150 ms of wasted execution for each author. | Attacks on ordering reached waits of 10.06 and 10.42 s. | 0.7 s and 50 ms, changed together: 9.69 and 9.66 s. The report takes as long to order as the vote, so the margin need not cover ordering. |
 | A decided tally closes once only unreachable replicas owe a vote. | After `kill-four.yaml`, the tallies with dissent closed in one group, and calibration raised two healthy families to 18.8%. | It closes once only absent replicas owe one, as weaker outcomes do. The next run had no such record. |
 
-Counting abstentions toward the quorum that ends the wait was rejected. It would cap every wait at the
-window, but four instant abstentions would then abort the claims that five fast and four slow honest
-replicas could commit.
+Counting abstentions toward the quorum that ends the wait was rejected at first, because four instant abstentions
+would abort the claims that five fast replicas, and four that are slower than the window, could commit. That
+protected nothing, since four instant denials do the same, and it let four withheld votes hold eight approvals and one
+abstention for 20 s. The wait now continues only while more than f replicas owe a ballot. A second reading found
+that this lost a claim to one family's outage and one slow call, so a replica without a model counts as owing one.
+
+A replica that had lost data used to abstain on the claims in flight, which cost about 2,800 commits when six nodes were
+restored at 500 claims a second. Votes of two incarnations are no evidence, so it now asks its model again.
+[window-margin.md](window-margin.md) covers the margin.
 
 After an interruption the window restarts instead of continuing. A node detects a stall up to 2 s late,
 and its peers reconnect at different times, so a window that only paused could end before their votes arrive.

@@ -51,8 +51,8 @@ blocks explained only part of one pause.
 The oracle was wrong once. It expected a revote on a contested claim, because a dissenter had become
 abstaining by the time of the decision. It now expects none once two families have denied.
 
-Two cases are outside the bound of 10 s. A claim that fewer than 9 honest replicas answer within the
-window, and that withheld votes could still commit, waits for its expiry at 20 s. Across sites the bound is 11.5 s.
+Two cases are outside the bound of 10 s. A claim that lacks a quorum of answers waits while an honest model
+is still working on it, up to its expiry at 20 s. Across sites the bound is 11.5 s.
 
 After about 50 minutes of search on the new design, over several commits, these were the worst results.
 The waits exceed their bounds. A wait is the window and its margin, 9.2 s, plus the ordering of the
@@ -68,14 +68,9 @@ across sites, a starved replica can already admit a claim later than the margin 
 Another 35 minutes of search made all three figures across sites worse: a wait of 13.8 s, a pause of 2.2 s,
 and a spread of 1.3 s, with one admission taking 2.8 s. In all it ran for 67 minutes and tried 6,138 plans.
 
-**It also found a decision that differs from the oracle, and that is not fixed.** In
-`lost-dissent-plan.json`, a distant honest replica answers after 8 s of the 8.5 s window, while the
-Byzantine replicas send large blocks to only some peers. Its denial does not count, and one contested claim commits. The
-probable cause is the lag described above. A larger margin would only move the limit; the lag needs a bound.
-
-```sh
-go test ./internal/sim/clustersim -run 'TestPlan$' -plan "$PWD/journal/lost-dissent-plan.json"
-```
+It also found a decision that differed from the oracle. A distant honest replica answers after 8 s of the 8.5 s window, while the
+Byzantine replicas send large blocks to only some peers. Its denial does not count, and one contested claim commits.
+[window-margin.md](window-margin.md) has the cause and the fix.
 
 ## Checks that changed
 

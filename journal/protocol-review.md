@@ -17,6 +17,8 @@ That is the result of reading, and no proof.
 
 ## Left as limits
 
+[window-margin.md](window-margin.md) and [answer-window.md](answer-window.md) have the later work on the first two.
+
 - **A wait of 10.3 s, and 12.5 s across sites.** Split slots and forged batches delay both the admission and the report that ends
   the window. A smaller margin would shorten it, but other attacks make honest replicas lag by 0.6 to 1.1 s, so it
   would trade a late decision for lost dissent.

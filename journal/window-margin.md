@@ -1,0 +1,62 @@
+# The margin after the answer window
+
+## Problem
+
+The search found a contested claim that committed. Four Byzantine replicas sent large blocks to only some
+peers, and the denial of a distant honest replica, given after 8 s, was ordered after the window had ended.
+The plan is `internal/sim/clustersim/testdata/starved-dissenter.json`.
+
+The oracle had needed 6,138 plans to find it, because it notices only a late vote that also changes an outcome.
+The simulator now computes, for every honest first ballot, the margin that the ballot would have needed
+if the window had ended at its latency. That plan needed 1.20 s, and the replica had admitted the claim 1.23 s
+after the first. The cause was therefore the lag, against a margin of 0.7 s.
+
+## Options
+
+Five fast honest replicas cannot tell four starved honest ones from four Byzantine ones that pretend to lag.
+Any time that an honest replica can obtain is thus part of the worst wait. The first five options were
+rejected by that argument or for their cost, and were not built.
+
+| Option | Verdict |
+|---|---|
+| Close a ballot on its own replica's report, with the quorum's timer as a cap | Byzantine replicas send no report, so the cap is the margin. |
+| A margin in measured round trips | The largest can be inflated. The fifth largest ignores four distant honest replicas, which is the failing plan. |
+| Call the model when the claim's block arrives | It would remove one ordering from the wait. A Byzantine entry node can still withhold the block, and the subject depends on state that a lagging replica lacks. |
+| Let other replicas carry a late vote | It removes the wait for the voter's next proposal, about half of the margin. It needs a second signed form of a vote, and a budget for it. |
+| A margin of 2 s | Every claim with four withheld votes would wait for over 10 s. |
+| Bound the lag | Chosen. |
+
+## Three sources of lag
+
+| Source | Before | Change | After |
+|---|---|---|---|
+| Blocks without effect | The plan needed 1.20 s. | An author's budget follows its items with an effect, and one response brings all that is missing. | 0.26 s; the search has reached 0.47 s. |
+| Real claims that enter through Byzantine replicas | Bursts of 1,600 and 2,000 claims of 60 KiB, half through those replicas, needed 1.3 and 1.7 s. 40 and 51 contested claims committed. | A window waits for the time that fetching the admitted claims takes at 8 MiB/s, beyond 2 MiB. | None committed. The longest waits rose from 10.8 and 11.3 s to 12.5 and 15.5 s. |
+| Dispersal | By reading: two holders could delay a high-rate segment by 0.33 s across sites, and by 3 s after an overload. | A reply that is due goes into a base-code segment. | One round trip, and at most 50 ms for the seal. |
+
+The search could not find the second source, because its claims were small and entered through honest replicas.
+It now draws both. A burst of that size takes 20 s to simulate, so a unit test covers the rule instead.
+
+The margin stays at 0.7 s. With 0.6 s, the worst searched plan and one dispersal would have left nothing.
+
+## The wait
+
+It is 9.2 s plus two orderings. With delays of 10 ms the search had reached 10.11 s. These are its eight
+worst plans with four new seeds each.
+
+| Change | Mean of the longest waits | Longest |
+|---|---|---|
+| None | 9.81 s | 10.10 s |
+| A leader timeout 15 ms shorter | 9.81 s | 9.97 s |
+| No delay of acknowledgements after an anchor has failed | 9.81 s | 9.98 s |
+| No delay of acknowledgements while a slot awaits its anchor (kept) | 9.76 s | 9.90 s |
+| That and the shorter timeout | 9.75 s | 9.85 s |
+| Those two, and short rounds before an anchor has failed | 9.69 s | 9.88 s |
+
+The last two also change how a loaded, honest committee paces its rounds, and were not kept. In three alternating runs on
+8 saturated cores, the kept change cost 1 to 3% of CPU time for each claim, at the same throughput. Its effect
+on `disrupt-late.yaml` was below the noise there.
+
+One wrong guess: a wait of 10.19 s seemed to come from executing forged batches, but a third of the allowance
+for them changed nothing. The simulator charged 1 µs for each item of each received copy of a block, where a profile
+showed about 12 ns, and the search drove that to 14 s. It now charges 25 ns, and 4 µs for each executed item.
