@@ -67,6 +67,27 @@ process on one disk, without claims. Its time includes the start. The load avera
 **The goal of 100 MiB/s was not reached** on that machine. It means downloading 800 MiB/s, and with one reply
 per segment verifying 750,000 shards a second. The runs used 3 to 7 cores, for the holders too.
 
+### After a profile
+
+SHA-256 was 30% of the rebuilding node, because it hashed 21 shards for each that it wrote. It now takes most of its
+proof from a downloaded shard, and hashes about 10. The other steps are one run each on an idle machine with 32 vCPUs,
+after 20 s at 2,500 claims a second. The rate is that of the steady part, at 11 claims a second.
+
+| build | MiB/s |
+|---|---|
+| less hashing (`4cda922`) | 74 |
+| also direct reads, which cover neighbouring records, and reused buffers | 105 |
+| also 20 batches at once instead of 12, a window of 64 MiB and fewer allocations | 120 |
+
+Three runs of `scale/shard-rebuild.yaml --duration 85s` at `6437ffd` rebuilt 647, 632 and 821 MiB at **118, 64 and
+147 MiB/s**, from the first shard to the last. During the slow run the virtual processors waited 975 s for their
+host, against 670 and 40 s in the others. The holders share one disk there, which reads 8 bytes for each that is rebuilt.
+
+**Shards of single replies still miss the goal**, and a cluster at 11 claims a second writes only those.
+`BenchmarkRebuild` with 300 iterations and `GOGC=400` gave 52 MiB/s on 32 vCPUs and 58 on 8, in one run each. It used
+6 to 8 cores, the holders included, and an earlier profile had no dominant item. I suspected the sources'
+repeated index lookups under the rebuild's lock, but they take about 1% of the time, and moving them gained nothing.
+
 ## Retention and vocabularies
 
 A holder cannot see which vocabulary a segment uses, because only shard 0 has the header. Decoding the oldest

@@ -127,3 +127,6 @@ Nothing here was kept. Each cell is the best of 15 or more passes for a 20 KB re
 
 Splitting alone takes 25 µs, because each token's start depends on the previous token's length. The last variant
 pays only on the simulator's text. Reed-Solomon and the shards' hashes together take 11 to 23 µs.
+
+A sample of 4 MiB instead of 1 saves 3% of the bytes on the Python manual, 2% on the King James Bible and 5% on
+simulated replies. It makes each vocabulary three to four times as slow to build, and the simulator would overstate its gain, so I left it.
