@@ -469,7 +469,7 @@ func TestRepeatedEpochReusesNoRoundOfTheLostEpoch(t *testing.T) {
 				}
 				return false
 			}
-			r.admin.sequence = 0
+			r.admin.sequence = r.machines[0].process.GetStatus().AdminSequence
 			r.replaceReplica(3)
 			waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetCertified().Epoch == 1 })
 			r.admin.isOutstanding, r.network.intercept = false, nil
