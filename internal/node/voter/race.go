@@ -114,9 +114,11 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 	defer e.mutex.Unlock()
 	e.limiter.ballotCount--
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
-		// A hedge that starts with the call wins half of the races even at equal latencies, so it shows no gain.
-		if immediateCount := hedgeSchedules[r.settings.Hedging].immediateCount; r.extraCallCount > immediateCount {
-			e.hedging.recordRace(e.now, r.winnerNumber > immediateCount)
+		// A hedge that starts with the call wins half of the races even at equal latencies, so its wins
+		// and losses say nothing about the gain.
+		immediateCount := hedgeSchedules[r.settings.Hedging].immediateCount
+		if r.extraCallCount > immediateCount && (!isWonByExtraCall || r.winnerNumber > immediateCount) {
+			e.hedging.recordRace(e.now, isWonByExtraCall)
 		}
 		if isWonByExtraCall {
 			e.metrics.hedgeWins.Inc()
