@@ -108,5 +108,8 @@ four replicas are dead. A maximum of 5 or 12 hedges made no difference. The same
 - The first version dropped the hedges of every ballot that started before 32 latency samples
   existed. It now needs 8, and such a ballot keeps its steps. I expected that to explain the p99 of
   `fast`; it moved it only from 4.18 to 4.11 s, and the rest was the machine's load.
+- Once the first hedge of `fast` started together with the call, it won half of all ties, so a node never saw that hedging
+  gained nothing: 34 calls a claim at a persistence of 1. Counting its wins as losses stopped hedging at a persistence
+  of 0.5 too (5.7 s against 4.5 s). They now count as neither.
 - Delays are multiples of the median, and not quantiles: a quantile would hedge a fixed share of
   the calls even at constant latency, and hedges censor the upper quantiles.
