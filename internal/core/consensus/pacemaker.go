@@ -118,3 +118,6 @@ func (c *Core) GetRoundStartTime() time.Duration {
 	}
 	return c.quorumTime + c.config.HeartbeatInterval
 }
+
+// GetMedianRoundDelay returns the recent median time from an own proposal to the quorum of its round.
+func (c *Core) GetMedianRoundDelay() time.Duration { return c.pacemaker.medianRoundDelay }

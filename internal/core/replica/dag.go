@@ -63,6 +63,14 @@ func (d *dag) getQuorumRound() uint64 {
 	return d.core.GetQuorumRound()
 }
 
+// getRoundDelay returns the core's median round delay, or 0 in dagStopped.
+func (d *dag) getRoundDelay() time.Duration {
+	if !d.isRunning() {
+		return 0
+	}
+	return d.core.GetMedianRoundDelay()
+}
+
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery
 // relies on it being at least the round before the last own block, also while there is no DAG.
 func (d *dag) getRound() (round uint64) {

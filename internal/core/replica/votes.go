@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -14,9 +16,13 @@ func (r *Replica) SetHostState(state HostState) { r.hostState = state }
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
 func (r *Replica) AddVote(vote *wire.Vote) { r.voting.AddVote(vote) }
 
+// GetWindowMargin returns the current margin after the answer window.
+func (r *Replica) GetWindowMargin() time.Duration { return r.voting.GetWindowMargin() }
+
 func (r *Replica) advanceTimers() {
 	r.voting.AdvanceTimers(r.now, voting.State{
 		HostState: r.hostState, CanOrder: r.recovery.isReady() && r.isOrderingLive(), IsCertificationStalled: r.history.certificationProgress.isStalled,
+		RoundDelay: r.dag.getRoundDelay(),
 	})
 }
 

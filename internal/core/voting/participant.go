@@ -40,6 +40,8 @@ type State struct {
 	// CanOrder is true if an item that the replica queues now would be ordered without delay.
 	CanOrder               bool
 	IsCertificationStalled bool
+	// RoundDelay is the usual time from an own proposal to the completion of its round.
+	RoundDelay time.Duration
 }
 
 // Requests is the work that a Participant hands to the host's voter.

@@ -186,6 +186,16 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 	require.Zero(t, f.advanceTime(0).UnreachableMask)
 }
 
+func TestSlowRoundsLengthenTheMargin(t *testing.T) {
+	for roundDelay, addedTime := range map[time.Duration]time.Duration{50 * time.Millisecond: 0, 90 * time.Millisecond: 3 * tick, time.Second: 4 * tick} {
+		f := newFixture(t)
+		f.state.RoundDelay = roundDelay
+		f.answerAfter(f.admitClaim(), 0)
+		require.Zero(t, f.advanceTime(windowEnd+addedTime-tick).WindowWatermark, roundDelay)
+		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, roundDelay)
+	}
+}
+
 func TestSlowModelLengthensTheWindow(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), window+3*time.Second)

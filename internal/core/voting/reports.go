@@ -12,11 +12,17 @@ import (
 const (
 	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
 	UnreachableTimeout = 2 * time.Second
-	// WindowMargin follows the answer window. It covers the dispersal of a vote that was made in time, and
-	// the lag of its author at the admission and again at the vote, for one-way delays of up to 40 ms.
-	// docs/guarantees.md derives it. The report that ends the window takes as long to order as the vote.
+	// WindowMargin is the least margin after the answer window. It covers the dispersal of a vote that was
+	// made in time, and the lag of its author at the admission and again at the vote. The report that ends
+	// the window takes as long to order as the vote. docs/guarantees.md derives the margin.
 	WindowMargin = 700 * time.Millisecond
-	noDeadline   = time.Duration(math.MaxInt64)
+	// The lag spans about marginRoundCount rounds, so the margin grows with their delay beyond
+	// localRoundDelay, up to maxWindowMargin. Byzantine replicas cannot raise that delay at will, because
+	// the honest replicas complete a round without them.
+	localRoundDelay  = 50 * time.Millisecond
+	marginRoundCount = 7
+	maxWindowMargin  = 1100 * time.Millisecond
+	noDeadline       = time.Duration(math.MaxInt64)
 )
 
 // observations is the part of a report whose change can affect a decision or the status.
@@ -63,12 +69,17 @@ func (p *Participant) advanceWatermarks() {
 			}
 			windowEnd := max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window)
 			// A replica cannot propose its votes while it fetches a backlog.
-			return max(windowEnd, p.fetchBacklog.lagEndTime) + WindowMargin
+			return max(windowEnd, p.fetchBacklog.lagEndTime) + p.GetWindowMargin()
 		}),
 		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.admittedAt + p.config.Expiry }),
 	)
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
 		p.revoteTimer.watermark, p.windowTimer.watermark, p.expiryTimer.watermark
+}
+
+// GetWindowMargin returns the current margin after the answer window.
+func (p *Participant) GetWindowMargin() time.Duration {
+	return min(WindowMargin+marginRoundCount*max(0, p.state.RoundDelay-localRoundDelay), maxWindowMargin)
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile.

@@ -35,13 +35,14 @@ func (r *timedRun) measureUsedMargin() (usedMargin time.Duration) {
 }
 
 // listLastReportTimes returns, by commit round and honest author, when the author sent the last report
-// that the commits up to that round have delivered.
+// that the commits up to that round have delivered. The time that slow rounds had added to the margin is
+// deducted, so that measureUsedMargin is comparable with voting.WindowMargin.
 func (r *timedRun) listLastReportTimes() (times [][productionReplicaCount]time.Duration) {
 	for _, signed := range r.signed.blocks {
 		if signed.hasReport && signed.commitRound != 0 {
 			times = append(times, make([][productionReplicaCount]time.Duration, max(0, int(signed.commitRound)+1-len(times)))...)
 			last := &times[signed.commitRound][signed.header.Author]
-			*last = max(*last, signed.sendTime)
+			*last = max(*last, signed.sendTime-signed.addedMargin)
 		}
 	}
 	for round := 1; round < len(times); round++ {
