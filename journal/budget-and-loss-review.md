@@ -16,7 +16,7 @@ failures that only real processes showed.
 | A Byzantine author could copy the batches of an honest block and take their refunds. | reading | fbbb3e2 |
 | An honest node copied a Byzantine origin's packets to 11 peers, at up to 1.4 Gbit/s. | reading | b30670d, e1983b8 |
 
-Two attacks failed. Byzantine entry nodes that spent their refunds on padding, in bursts of up to 1,000 claims of 60 KiB,
+Two attacks failed. Byzantine entry nodes that spent their refunds on padding, in bursts of up to 1,000 claims of 48 KiB,
 used at most 72 ms of the window's margin. The four stored plans of the search changed no outcome at 500 claims a second.
 
 ## Changed tests
