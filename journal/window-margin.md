@@ -30,14 +30,18 @@ rejected by that argument or for their cost, and were not built.
 
 | Source | Before | Change | After |
 |---|---|---|---|
-| Blocks without effect | The plan needed 1.20 s. | An author's budget follows its items with an effect, and one response brings all that is missing. | 0.26 s; the search has reached 0.47 s. |
+| Blocks without effect | The plan needed 1.20 s. | An author's budget follows its items with an effect, and one response brings all that is missing. | 0.26 s |
 | Real claims that enter through Byzantine replicas | Bursts of 1,600 and 2,000 claims of 60 KiB, half through those replicas, needed 1.3 and 1.7 s. 40 and 51 contested claims committed. | A window waits for the time that fetching the admitted claims takes at 8 MiB/s, beyond 2 MiB. | None committed. The longest waits rose from 10.8 and 11.3 s to 12.5 and 15.5 s. |
 | Dispersal | By reading: two holders could delay a high-rate segment by 0.33 s across sites, and by 3 s after an overload. | A reply that is due goes into a base-code segment. | One round trip, and at most 50 ms for the seal. |
 
 The search could not find the second source, because its claims were small and entered through honest replicas.
 It now draws both. A burst of that size takes 20 s to simulate, so a unit test covers the rule instead.
 
-The margin stays at 0.7 s. With 0.6 s, the worst searched plan and one dispersal would have left nothing.
+A fixed 0.7 s then seemed enough: 50 minutes of search needed at most 0.47 s. That search placed at most four
+replicas at a distance. With all nine honest ones 40 ms apart it reached 0.63 s, before the dispersal. Four replicas
+lagged by about three rounds, and their blocks were delivered three or four rounds late. The margin now grows by seven
+times the median round delay beyond 50 ms, up to 1.1 s. That median can only add to the margin, so the objection to
+measured round trips does not apply. The same plans then needed at most 0.33 s of the first 0.7 s.
 
 ## The wait
 
