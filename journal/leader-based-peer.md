@@ -4,7 +4,34 @@
 
 A team that needs ordered votes would more likely embed a leader-based library than write a DAG.
 `bench/` runs the same node over SmartBFT 1.0.2 (`bench/README.md`). The aim for the DAG was twice
-the goodput or half the p99. **It reaches neither.**
+the goodput or half the p99. **The certified DAG halves the p99 only under each design's worst known
+adversary.** When all replicas are healthy, SmartBFT is about 110 ms faster.
+
+## The certified DAG
+
+Commit `76df4b5`, 32 AMD EPYC vCPUs with nothing else, 13 processes and the load. The systems alternate in three rounds
+with `--seed-offset` 31199, 31182 and 20498. Both run the same voter, with hedging and second ballots, and every model call
+takes 500 ms. No run had a violation or a refusal for overload, and none was repeated. Times are milliseconds.
+
+| Case | System | p50 | p99 | Overhead p99 | CPU per claim | Consensus KB per claim |
+|---|---|---|---|---|---|---|
+| Healthy, `overhead.yaml --duration 15s` | DAG | 637, 633, 641 | 1230, 696, 695 | 197, 195, 192 | 399, 395, 365 | 276, 275, 269 |
+| | SmartBFT | 552, 548, 547 | 1081, 583, 591 | 85, 80, 87 | 538, 524, 507 | 189, 187, 189 |
+| `four-disrupt.yaml`, the DAG's worst | DAG | 789, 773, 784 | 936, 900, 895 | 423, 400, 395 | 203, 205, 228 | 848, 862, 945 |
+| | SmartBFT, on which it has no effect | 599, 596, 597 | 643, 638, 641 | 139, 138, 141 | 242, 246, 268 | 113, 117, 122 |
+| `four-stall.yaml`, SmartBFT's worst | DAG | 709, 746, 706 | 802, 819, 1367 | 302, 318, 293 | 178, 161, 167 | 113, 103, 110 |
+| | SmartBFT | 1877, 1881, 1870 | 2111, 2110, 3090 | 1611, 1608, 1607 | 97, 91, 95 | 121, 118, 120 |
+| | SmartBFT, `decisions_per_leader: 1` | 1343, 1400, 1351 | 1863, 1855, 1931 | 1363, 1352, 1387 | 105, 96, 101 | 99, 96, 98 |
+
+Worst case against worst case, the DAG's median p99 is 0.48 times that of SmartBFT with rotation, and its overhead is 0.29 times.
+With models that take seconds, that is a difference of about 1 s and not a factor of two. A run has only 150 to 400 claims, so a
+few second ballots, which the overhead leaves out, can set its p99. That is the probable cause of the four outliers.
+SmartBFT's worst case is the worse of two attacks that I tried: in one run on 8 vCPUs, four omitting leaders added
+394 ms and four delaying ones 1,682. No search was made for it.
+
+## The uncertified DAG
+
+The rest of this entry describes the ordering of format 1, which reached neither aim.
 
 Each ratio is the DAG's median over SmartBFT's in the [final runs](#final-runs). The aim is 2 for
 goodput or 0.5 for the p99.
