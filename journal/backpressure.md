@@ -122,6 +122,7 @@ and had a p99 of 12.9 and 12.7 s. With round trips of 80 ms and no cap, none was
 With f nodes down, a refusal needed five of the other nine, although every decision waits for the slowest of them. A client now holds
 claims unless a quorum has room. `chaos.yaml` at 500 claims a second on 8 saturated cores then refused a quarter of the
 arrivals, kept promise 5 and expired no claim. At 80 a second, the same machine refused 255 and 354 claims in two runs.
+At `76df4b5`, fresh seeds of the run at 500 a second and of the capped burst also kept promise 5.
 
 ## Limits
 

@@ -45,7 +45,7 @@ load average of 55 to 160, so the latencies are upper bounds. The p99 of so few 
 
 Hedges alone leave the payable share with four dead at 85.4%, and second ballots alone lengthen the
 p99, so each mechanism has its own effect. These rows precede the admission limit and the second
-search; docs/hedging.md has the current ones.
+search; docs/performance.md has the current ones.
 
 ## The gap between virtual time and real processes
 
@@ -98,6 +98,10 @@ four replicas are dead. A maximum of 5 or 12 hedges made no difference. The same
   ballots by that delay, and a saturated node makes no hedges. The same burst on 8 cores then took 18.6.
 - Counting toward the 12 supporters of a cautious committee raised a burst from about 17.4 to 19.4 calls a claim, although
   only 301 of its claims were decided under caution. The schedule ignores the margin.
+
+At `76df4b5`, six seeds on real processes had a p99 of 4.63 to 4.84 s when healthy, and 4.92 to 5.11 s with a first burst. One of six
+runs of `fast` with 1,650 claims missed 3.5 s, at 3.56 s; three with 6,500 claims had 3.22 to 3.26 s. With four dead and a drifted
+family, the p99 was 8.1 to 8.9 s, against 7.5 to 7.9 s with the fixed steps. Those runs use nearly the whole budget of extra calls, which is the probable cause.
 
 ## What went wrong
 
