@@ -126,7 +126,7 @@ func (h *history) startRun(spendBudget func(*submission) bool) (held []*submissi
 		// A head proves only the admission of the submissions that it covers, so a dependent waits
 		// for the answer to one that was left out.
 		expectsAdmission := s.expectsAdmission(head)
-		if expectsAdmission && s.hasDependency && !isChainComplete {
+		if !s.isAttemptTaken && s.hasDependency && !isChainComplete {
 			break
 		}
 		if expectsAdmission && !spendBudget(s) {
@@ -154,7 +154,7 @@ func (h *history) startRun(spendBudget func(*submission) bool) (held []*submissi
 func (s *submission) expectsAdmission(head []byte) bool {
 	for earlier := s.earlier; earlier != nil; earlier = earlier.earlier {
 		if earlier.isAttemptTaken || earlier.link != nil {
-			s.earlier = earlier
+			s.earlier, s.isAttemptTaken = earlier, s.isAttemptTaken || earlier.isAttemptTaken
 			return false
 		}
 	}
