@@ -29,6 +29,16 @@ few second ballots, which the overhead leaves out, can set its p99. That is the 
 SmartBFT's worst case is the worse of two attacks that I tried: in one run on 8 vCPUs, four omitting leaders added
 394 ms and four delaying ones 1,682. No search was made for it.
 
+These cases have the default models. Each ran on a machine of only 8 vCPUs, with the same commit and `--seed-offset 7741`.
+No run had a violation. The goodputs do not differ, so that aim is missed. The killed leader was not repeated.
+
+| Case | System | Decided/s | p99 | CPU per claim |
+|---|---|---|---|---|
+| `models/healthy.yaml --duration 45s` | DAG | | 4777, 4808, 4533 | 463, 453, 448 |
+| | SmartBFT | | 4562, 4728, 4335 | 571, 589, 584 |
+| `capacity.yaml --rate 1500 --duration 35s` | DAG | 488, 589, 594 | 10358, 9566, 9391 | 16.3, 13.3, 13.0 |
+| | SmartBFT, `leader_timeout: 15s, block_interval: 50ms, batch_interval: 20ms` | 491, 594, 568 | 9963, 9404, 9639 | 15.0, 13.2, 13.7 |
+
 ## The uncertified DAG
 
 The rest of this entry describes the ordering of format 1, which reached neither aim.

@@ -19,6 +19,9 @@ offered claims a second. Each column is one run, in KB per claim over all nodes.
 The 66 KB of rows were 44 KB of blocks, 11 of records, 7 of archive entries, 2 of snapshots and 2 of indexes.
 Compactions wrote 2 KB. So the store's waste was that each block went uncompressed to the log and then again to a blob file.
 
+On 32 vCPUs, three runs of `capacity.yaml --rate 4500 --duration 40s` at `1d46f20` wrote **231, 219 and 222 KB**. The median is
+38% below the 351 to 362 KB that `bec2ce3` had written on the same text in [earlier runs](throughput-certified-dag.md).
+
 ## Options
 
 Only the last was built. The other figures are estimates of what the store would write instead of 102 KB.
