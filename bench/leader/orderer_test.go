@@ -54,7 +54,7 @@ func startTestCommittee(t *testing.T, settingsText string, leaderStall *Stall) *
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	for _, o := range c.orderers {
-		c.connectOrderer(o)
+		c.connectOrderer(o, &group)
 		group.Go(func() {
 			assert.NoError(t, o.runConsensus(t.Context()))
 			assert.NoError(t, o.log.Close())
@@ -64,16 +64,18 @@ func startTestCommittee(t *testing.T, settingsText string, leaderStall *Stall) *
 	return c
 }
 
-func (c *testCommittee) connectOrderer(o *orderer) {
+func (c *testCommittee) connectOrderer(o *orderer, group *sync.WaitGroup) {
 	sender := &testSender{committee: c, self: o.self}
 	o.sender = sender
 	for peer, receiver := range c.orderers {
 		sender.queues[peer] = make(chan []*wire.PeerMessage, maxQueuedMessages)
 		receive := receiver.wrapReceiver(nil)
-		go drainQueue(sender.queues[peer], receiver.stopped, func(messages []*wire.PeerMessage) {
-			// Each link has its own delay, so that SmartBFT has finished with one message before it gets the next.
-			time.Sleep(time.Millisecond + time.Duration(1<<(replicaCount*o.self+peer)))
-			receive(o.self, messages)
+		group.Go(func() {
+			drainQueue(sender.queues[peer], receiver.stopped, func(messages []*wire.PeerMessage) {
+				// Each link has its own delay, so that SmartBFT has finished with one message before it gets the next.
+				time.Sleep(time.Millisecond + time.Duration(1<<(replicaCount*o.self+peer)))
+				receive(o.self, messages)
+			})
 		})
 		o.connected <- peer
 	}
