@@ -23,3 +23,4 @@ every run without it. Other processes competed for the caches, which may oversta
 
 It was later deleted, because the capacity of a whole cluster on one machine showed no gain
 (`deleted-optimizations.md`). The capacity on separate machines was not compared.
+A second attempt, after votes were checked concurrently, gained nothing (`concurrent-execution.md`).

@@ -26,3 +26,5 @@ response's delay, so the size limit never grew. The earlier snapshots write 3 KB
 
 The margin is thin. The last row had no starred run, and would probably have missed the target in one. A restart is now
 bound by execution, so it lengthens quickly as a machine nears its capacity.
+
+On another machine, `76df4b5` took 4.7, 3.7 and 4.4 s; 2.2, 4.0 and **5.4 s**; and 2.1, 3.2 and 3.8 s.

@@ -1,5 +1,7 @@
 # Throughput on the certified DAG
 
+`concurrent-execution.md` has the later measurements.
+
 ## Problem and result
 
 The simulator's text now compresses 2.8 to 1, rounds need acknowledgements, and calls are hedged. Several
