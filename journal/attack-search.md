@@ -72,6 +72,21 @@ It also found a decision that differed from the oracle. A distant honest replica
 Byzantine replicas send large blocks to only some peers. Its denial does not count, and one contested claim commits.
 [window-margin.md](window-margin.md) has the cause and the fix.
 
+## The search after the lag was bounded
+
+No run found a violation, or a decision that differs from the oracle. Each pair is for delays of up to
+10 ms and across sites. Three of the last row's nine machines started from an empty corpus.
+
+| Code | Minutes | Core-hours | Plans | Wait in s | Pause in s | Needed margin in s |
+|---|---|---|---|---|---|---|
+| a46aec1 | 15 | 4.0 | 4,669 | 10.10, 12.19 | 0.44, 1.52 | 0.07, 0.47 |
+| e1983b8 | 22 | 2.9 | 3,530 | 10.11, 12.36 | 0.45, 1.61 | 0.04, 0.44 |
+| a7155d7 | 30 | 8.0 | 9,171 | 10.03, 12.44 | 0.40, 1.66 | 0.07, 0.63 |
+| Just before 3ec6130, with its change | 21, during the previous row | 2.8 | 2,828 | 10.15, 12.32 | 0.41, 1.64 | 0.07, 0.54 |
+| 529d31d | 20 | 24.0 | 25,406 | 10.21, 13.04 | 0.49, 1.69 | 0.21, 0.62 |
+
+`TestSearch` still fails, because the waits exceed their bounds of 10 and 11.5 s, and one margin exceeds 0.55 s.
+
 ## Checks that changed
 
 A replica that had detected a disk loss used to fail the simulation if it signed a round again of

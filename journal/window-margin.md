@@ -43,6 +43,15 @@ lagged by about three rounds, and their blocks were delivered three or four roun
 times the median round delay beyond 50 ms, up to 1.1 s. That median can only add to the margin, so the objection to
 measured round trips does not apply. The same plans then needed at most 0.33 s of the first 0.7 s.
 
+**A longer search then needed 0.62 s, against a bound of 0.55 s, and that is not fixed.** One replica is distant, so the
+rounds stay fast. It admits a claim 0.46 s late, 1.5 s after a burst of 2.6 MB, when the estimated backlog is zero again.
+Plans without such a burst needed at most 0.41 s. The probable cause is the spacing of fetches, which stays at up to
+50 ms for 32 rounds after a large commit, while requests to Byzantine peers use turns.
+
+```sh
+go test ./internal/sim/clustersim -run 'TestPlan$' -plan "$PWD/journal/thin-margin-plan.json"
+```
+
 ## The wait
 
 It is 9.2 s plus two orderings. With delays of 10 ms the search had reached 10.11 s. These are its eight
