@@ -63,6 +63,14 @@ func (d *dag) getQuorumRound() uint64 {
 	return d.core.GetQuorumRound()
 }
 
+// getFetchSpacing returns the core's spacing of sync requests, or 0 in dagStopped.
+func (d *dag) getFetchSpacing() time.Duration {
+	if !d.isRunning() {
+		return 0
+	}
+	return d.core.ComputeSyncSpacing()
+}
+
 // getRoundDelay returns the core's median round delay, or 0 in dagStopped.
 func (d *dag) getRoundDelay() time.Duration {
 	if !d.isRunning() {

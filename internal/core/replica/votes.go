@@ -22,7 +22,7 @@ func (r *Replica) GetWindowMargin() time.Duration { return r.voting.GetWindowMar
 func (r *Replica) advanceTimers() {
 	r.voting.AdvanceTimers(r.now, voting.State{
 		HostState: r.hostState, CanOrder: r.recovery.isReady() && r.isOrderingLive(), IsCertificationStalled: r.history.certificationProgress.isStalled,
-		RoundDelay: r.dag.getRoundDelay(),
+		RoundDelay: r.dag.getRoundDelay(), FetchSpacing: r.dag.getFetchSpacing(),
 	})
 }
 

@@ -42,6 +42,9 @@ type State struct {
 	IsCertificationStalled bool
 	// RoundDelay is the usual time from an own proposal to the completion of its round.
 	RoundDelay time.Duration
+	// FetchSpacing is the time between a replica's fetches from different peers. It follows the size of
+	// recent commits, so it is the same on all replicas.
+	FetchSpacing time.Duration
 }
 
 // Requests is the work that a Participant hands to the host's voter.

@@ -196,6 +196,19 @@ func TestSlowRoundsLengthenTheMargin(t *testing.T) {
 	}
 }
 
+func TestSpacedFetchesDeferTheStartAndEndOfWindows(t *testing.T) {
+	const spacing, addedTime = 40 * time.Millisecond, 200 * time.Millisecond
+	for _, spacings := range []struct{ atAdmission, atEnd time.Duration }{{spacing, 0}, {0, spacing}} {
+		f := newFixture(t)
+		f.state.FetchSpacing = spacings.atAdmission
+		f.AdvanceTimers(f.now, f.state)
+		f.answerAfter(f.admitClaim(), 0)
+		f.state.FetchSpacing = spacings.atEnd
+		require.Zero(t, f.advanceTime(windowEnd+addedTime-tick).WindowWatermark, spacings)
+		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, spacings)
+	}
+}
+
 func TestSlowModelLengthensTheWindow(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), window+3*time.Second)

@@ -22,6 +22,8 @@ const (
 	localRoundDelay  = 50 * time.Millisecond
 	marginRoundCount = 7
 	maxWindowMargin  = 1100 * time.Millisecond
+	// A lagging replica may ask four Byzantine peers before an honest one, at the admission and again at its vote.
+	spacedFetchCount = 5
 	noDeadline       = time.Duration(math.MaxInt64)
 )
 
@@ -50,7 +52,7 @@ func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration)
 	mark := admissionMark{admissionCount: admissionCount, admittedAt: p.clock.elapsed, window: window}
 	p.revoteTimer.addMark(mark)
 	p.expiryTimer.addMark(mark)
-	mark.admittedAt = max(mark.admittedAt, p.fetchBacklog.lagEndTime)
+	mark.admittedAt = max(mark.admittedAt+spacedFetchCount*p.state.FetchSpacing, p.fetchBacklog.lagEndTime)
 	p.windowTimer.addMark(mark)
 }
 
@@ -79,7 +81,8 @@ func (p *Participant) advanceWatermarks() {
 
 // GetWindowMargin returns the current margin after the answer window.
 func (p *Participant) GetWindowMargin() time.Duration {
-	return min(WindowMargin+marginRoundCount*max(0, p.state.RoundDelay-localRoundDelay), maxWindowMargin)
+	addedLag := marginRoundCount*max(0, p.state.RoundDelay-localRoundDelay) + spacedFetchCount*p.state.FetchSpacing
+	return min(WindowMargin+addedLag, maxWindowMargin)
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile.

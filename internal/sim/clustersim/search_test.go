@@ -74,7 +74,7 @@ func TestSearchResumesFromCorpus(t *testing.T) {
 // a dissent. journal/attack-search.md describes them.
 func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter"} {
+	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter", "spaced-fetches"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan, err := readPlan(filepath.Join("testdata", name+".json"))
