@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -88,6 +89,8 @@ func TestBurstBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
 		}))
 		_, err := c.Submit(f.ctx, newClaim("A"))
 		require.NoError(t, err)
+		// The delivery records its latency on another goroutine, which Submit does not wait for.
+		synctest.Wait()
 		var burst []*claim.Claim
 		for index := range smallBacklogCount + 3*minSendWindow {
 			burst = append(burst, newClaim(fmt.Sprint("B", index)))
