@@ -6,15 +6,18 @@ written from the documentation and the published schemas, and run on separate ma
 The certified log fixes the order of all writes, so linearizability reduces to finding a history prefix
 for each read, and needs no search.
 
-| Pass | Commits | Requests | Decisions | Resolutions | Transfers |
-|---|---|---|---|---|---|
-| 1 to 7, format 1 | a4a729a to fd924d5 | 2,813,513 | 1,010,045 | | |
-| 8 | c697014 (P, U, C), a73a9c5 (S, adversaries) | 2,265,622 | 114,342 | 2,384 | 86,309 |
-| 9 | 487b48e, and 7a94725 for C | 1,506,449 | 118,366 | 2,575 | 87,450 |
+| Pass | Commits | Runs | Requests | Decisions | Resolutions | Transfers |
+|---|---|---|---|---|---|---|
+| 1 to 7, format 1 | a4a729a to fd924d5 | | 2,813,513 | 1,010,045 | | |
+| 8 and 9 | c697014 to 7a94725 | | 3,772,071 | 232,708 | 4,959 | 173,759 |
+| 10 | 357ad32 | 33 | 3,621,917 | 539,254 | 14,159 | 321,135 |
+| 11 | e1983b8 | 4 | 487,482 | 150,581 | 3,119 | 117,885 |
+| 12 | 76df4b5 | 35 | 1,955,763 | 577,687 | 12,883 | 333,410 |
+| 13 | f01cd5a | 21 | 1,336,527 | 386,404 | 7,771 | 286,366 |
 
-Passes 8 and 9 found no second outcome, lost record, failed policy check, stale read, wrong payment or
-unjustified exclusion. **Pass 9 is not clean:** run C500 breaks promise 5, and several targets are missed.
-[Open failures](#open-failures) lists them.
+Pass 12 found one wrong answer, which f01cd5a fixed. The repeat found no second outcome, lost record, failed policy
+check, stale read, wrong payment or unjustified exclusion. **Two targets are missed**, for latency under attack and for
+a bridge's traffic. [Open failures](#open-failures) and [Not covered](#not-covered) qualify this result.
 
 ## Promises
 
@@ -31,118 +34,134 @@ unjustified exclusion. **Pass 9 is not clean:** run C500 breaks promise 5, and s
 | An audit holds the signed first and second ballots, and the honest rationales after 4 lost disks. | 7a, 7b |
 | Errors are documented, and a read ends within 10 s. | 8a, 8b |
 | Resolutions are checked, idempotent and ordered against retries and amendments. | 9a |
-| A payer that crashes or reads the log again pays exactly what is owed. | 9b |
+| A payer that crashes or reads the log again pays exactly what is owed. | 9b, and a payer process |
 | The queue holds exactly the histories that need a person. Record times never decrease. | 9c, 9d |
+| After an accepted loss, no void record is served. | 1b in run G |
 | Partitions and pauses abort under 1% of claims, and at most triple the traffic. | replay, metrics |
 | Under four adversaries, p99 is at most 10 s, ordering pauses at most 2 s, and a node needs 2 GiB. | recording, metrics |
-| The service adds at most 1.5 s at p99 across sites, and capped nodes catch up after a burst. | `quorate bench` |
-| No restore or operator's mistake changes an answer silently. | [runbooks](#runbooks) |
+| Nodes with capped links catch up after a burst. | run B |
+| No restore or operator's mistake changes an answer silently. | runs R and G, and the [runbook rehearsal](documented-limits.md#runbooks) |
 
 ## Method
 
-Thirteen virtual machines of 4 cores formed sites of 5, 4 and 4 nodes, with a round trip of 80 ms between
-sites and an MTU of 1500. A machine of 8 cores in the third site ran two gateways and the recorder. Traffic
-was tunnelled at the cost of the nodes' CPU, so latencies are only indicative. Models took 0.5 to 8 s and wrote
-20 KB. The adversaries' runs used the simulator. The others used `conformance model`, because a simulated
-cluster owes nothing. The payer's crashes were simulated inside the recorder.
+In passes 12 and 13, thirteen virtual machines of 8 cores formed sites of 5, 4 and 4 nodes, with a round trip of
+80 ms between sites and an MTU of 1500. Three more machines in the third site ran the recorder, two gateways with
+TLS, and the replays. Traffic was tunnelled at the cost of the nodes' CPU, so latencies are only indicative.
+Each schedule ran on two clusters at once on the same machines, at 11 and at 500 claims a second, so run P500 is
+schedule P at 500. CPU use stayed at or below 83%. Pass 10 had 4 cores, which it saturated, and pass 11 had 6.
+Both had an MTU of 60,000. The seeds of passes 10 to 13 start at 94100, 95200, 96300 and 97400.
 
-Seeds were 92101 to 92118 in pass 8, and 93401 to 93418 in pass 9. Several clusters often shared the machines.
-That saturated their CPUs in both runs C, and in pass 9 during `late`, `rush`, E and U11. In pass 9, P's
-partitions also applied to S while it was paused. The final reads had 90 s instead of the default 60 s.
+Models took 0.5 to 8 s and wrote 20 KB. The adversaries' runs used the simulator. The others used
+`conformance model`, because a simulated cluster owes nothing. Resolutions raced retries and amendments. Besides the
+recorder's payer, a separate process booked the payments in SQLite, received SIGKILL every 0.3 to 4 s, and was
+compared with the feed at the end. It was killed 2,981 times in passes 12 and 13. As in passes 8 and 9, the final
+reads had 90 s instead of the default 60 s; B had 120 s and S had 240 s.
 
-| Run | Claims a second | Schedule in pass 9, in seconds from the start of the load |
+| Run | Load (s) | Schedule, in seconds from the start of the load |
 |---|---|---|
-| P | 11 for 180 s | 18–58: nodes 0–5 cut from 7–12, while node 6 and the gateways reach all. 66–118: two sites cut from each other. 124–138: a site of 4 isolated. 150–170: the site of 5 isolated. |
-| S11, S55 | 11 for 205 s; 55 for 10 s | 10–190: five nodes paused. |
-| `disrupt`, `late`, `rush` | 11 for 60 s | Four replicas run that adversary. |
-| E | 11 for 60 s | One replica each runs `equivocate`, `invalid`, `withhold` and `flip`. The first two are excluded. |
-| U11, U500 | 11 or 500 for 60 s | 22: all processes of bec2ce3 killed, and the new binary started. 28, in U500: power loss of all nodes during the migration. |
-| C11, C500 | 11 or 500 for 150 s | 9–18: two nodes cannot send. 24–30: five cannot receive. 38–50: 2% loss and 160 ms between two sites. 44–56: a disk at 20 operations a second. 58: policy change. 62–69: five models down. 78: a gateway killed. 88 and 120: power loss of all nodes. After the second, one node has an empty disk, and 3 (C11) or 5 (C500) have backups from 6 or 75. |
-
-Pass 8 had other replicas, slightly longer partitions, no power loss in U500, and six restored disks in C11 too.
+| H | 50 | No fault. |
+| X | 50 | 15: four nodes killed. |
+| P | 140 | 10–45: nodes 0–5 cut from 7–12, while node 6 reaches all. 55–95: two sites cut from each other. 102–112: a site of 4 isolated. 120–135: the site of 5 isolated. |
+| C | 140 | 8–16: two nodes cannot send. 22–28: five cannot receive. 36–47: 2% loss and 20 ms more delay at all nodes. 48–59: a disk at 20 operations a second. 56: policy change. 60–67: five models down. 76: a gateway killed. 86 and 118: power loss of all nodes. After the second, one node has an empty disk, and three have backups from 6 or 73. |
+| S | 200; S500: 11 | 10–190: five nodes paused. |
+| U | 50 | 20: all processes of bec2ce3 killed, and the new binary started. 23: power loss of all nodes during the migration. 27: restart. |
+| B | 3, at 500 only | All nodes capped at 10 Mbit/s for 87 s. |
+| D | 60 | 8–18: five disks full. 30: four disks corrupted, two of them under a running node, then repaired as the error message says. |
+| K | 60 | Clocks wrong by +1 hour, ±1 day, −2.2 years and +9.5 years, with three restarts. 50: clocks corrected. |
+| M | 60 | Two committees. 4: change to two of three admins. 10: policy change. 15–25: three machines down. 33: a replica replaced. 48: all nodes of one committee killed. |
+| G | 90 | 28: all nodes restored to backups from 15. 38: `accept-loss` by two of three admins. |
+| R | 60 | 30: all nodes killed. Two return with empty disks, and ten with backups from 5, 14 or 22. 38: the only current disk returns. |
+| `late`, `rush`, `disrupt` | 50 | Four replicas run that adversary, or both `disrupt` and `late`. |
+| E | 50 | One replica each runs `equivocate`, `invalid`, `withhold` and `flip`. The first two are excluded. |
+| F | 50 | One replica each runs `forge`, `stall`, `mute` and `collude`. |
 
 ## Results
 
 A claim is *lost* if its first attempt missed a semantic commit, and got one in a replay without faults.
-That is an upper estimate, because a replay's hedges can draw other answers. Claims that the changed policy
-rejected are left out. Latency restarts at the end of an outage.
+That is an upper estimate, because a replay's hedges can draw other answers; H shows that error. Claims that the
+changed policy rejected are left out. Latency includes retries after `429`, and restarts at the end of an outage.
+U's outage lasted until a gateway was ready, about 16 s after the kill. Even H has a p99 near 10 s, because about 2% of
+the workload are amendments that the policy forbids, which wait for a whole window.
 
-| Run | Pass 8: lost | p99 (s) | Pass 9: lost | p99 (s) | Failed checks in pass 9 |
+Each cell holds the p99 in seconds, then the lost claims among the decided first attempts, then any failed checks.
+
+| Run | Pass 12, at 11 | Pass 12, at 500 | Last pass | At 11 | At 500 |
 |---|---|---|---|---|---|
-| P | 10 of 2,406 | 10.3 | 2 of 1,974, no abort | 10.3 | none |
-| S11 | 31 of 2,290 | 13.6 | 2 of 2,212, no abort | 10.2 | none |
-| S55 | 0 of 524 | 9.9 | 0 of 522 | 8.6 | none |
-| `disrupt` | 0 of 712 | 11.7 | 0 of 680 | 11.9 | none |
-| `late` | 31 of 710 | 10.8 | 36 of 690 | 12.0 | none |
-| `rush` | 17 of 706 | 9.7 | 23 of 664 | 10.1 | none |
-| E | not replayed | 9.9 | 40 of 730 | 10.9 | 7b, 8a, 9c |
-| U11 | not replayed | 11.4 | 1 of 619 | 17.7 | none |
-| U500 | 47 of 29,744 | 34.1 | 57 of 29,670 | 24.6 | 8a |
-| C11 | 18 of 1,657 | 11.1 | 17 of 1,698 | 10.3 | none |
-| C500 | 4,066 of 66,127 | 58% within 30 s | 670 of 72,970 | 69.2 | 5a, 7b, 8a |
+| H | 9.5; 0 of 581 | 10.6; 21 of 25,821 |  |  |  |
+| X | 10.3; 18 of 551 | 10.8; 1,050 of 25,905 |  |  |  |
+| P | 10.9; 0 of 1,595 | 12.4; 341 of 71,592 | 13 | 10.6; 6 of 1,612 | 11.9; 294 of 71,502 |
+| C | 10.4; 4 of 1,618 | 15.4; 276 of 71,145 | 13 | 10.5; 1 of 1,484 | 15.2; 258 of 71,025 |
+| S | 12.4; 1 of 2,021 | 8.5; 3 of 5,521 | 13 | 12.2; 2 of 2,067 | 9.4; 4 of 5,769 |
+| U | 6.5; 1 of 596 | 14.7; 21 of 24,777 | 13 | 6.2; 0 of 583 | 13.0; 20 of 24,506 |
+| B |  | 31.0; 3 of 1,420; **5a, 7b** | 13 |  | 28.7; 0 of 1,461 |
+| D | 10.9; 5 of 649 | 17.9; 416 of 30,453 | 13 | 10.4; 4 of 707 | 15.2; 375 of 30,071 |
+| K | 10.6; 0 of 674 | 10.9; 12 of 30,570; **1d** | 13 | 10.4; 0 of 696 | 10.7; 28 of 30,975 |
+| M | 10.4; 1 of 695 | 12.9; 404 of 31,086 | 13 | 10.7; 4 of 681 | 12.3; 425 of 30,895 |
+| G | 10.4; 1 of 1,036 | 11.5; 33 of 45,116 | 13 | 9.1; 0 of 1,008 | 11.4; 16 of 45,192 |
+| R | **halted** | 18.4; replay unfinished; **7b** | 13 | 10.9; 1 of 664; **7b** | 18.5; 383 of 30,446; **7b** |
+| `late` | 10.9; 46 of 557 | 11.5; 1,441 of 26,151 |  |  |  |
+| `rush` | 9.0; 17 of 581 | 10.2; 784 of 25,812 |  |  |  |
+| `disrupt` | 11.0; 1 of 561 | 11.1; 1 of 25,512 |  |  |  |
+| `disrupt` and `late` | 12.1; 30 of 620 | 13.6; 1,109 of 25,839 | 13 | 12.0; 25 of 586 | 13.4; 1,185 of 25,933 |
+| E | 8.0; 26 of 555 | 10.4; 1,401 of 25,756 |  |  |  |
+| F | 10.4; 7 of 588 | 11.0; 358 of 25,782 |  |  |  |
 
-- U500's outage is counted until the nodes were ready, 27 s after the kill. Counted from 13 s after
-  the kill, as first planned, only 84% of its attempts were decided within 30 s.
-- In U500 and C500, 8a fails because the recorder ran out of its 20,000 file descriptors. In C500 five
-  requests were also still open at the recorder's deadline.
-- C500 loses six disks, more than 7b allows, and 10 of its 524 assertions failed.
-- With models of exactly 500 ms, the service added 905 ms at p99. On the saturated machines it added 2.2 s.
-- The highest peak of a node's memory was 1.5 GiB. `disrupt` paused ordering for no more than 2 s.
+- No claim expired, and no honest replica was excluded. The highest peak of a node's memory was 1,749 MiB.
+- The median node's ordering paused for over 2 s only in outages, and never under an adversary or a partial partition.
+- Most lost claims became verdict commits. Lost aborts were at most 0.14% of the claims in P and S, and 1.1% in X.
+- A few replays failed, at most 4 in a run of pass 13. Their claims are not counted as lost.
+
+On 76df4b5, the four stored plans of the attack search also passed in the simulator at 500 claims a second,
+`scripts/check-rules-activation.sh` passed on one machine, and 20,000 simulation seeds from 700000 passed.
 
 ## Open failures
 
-1. **C500 decided only 70% of its attempts within 30 s.** The count includes the time that clients spent retrying
-   `429`. The saturated machines did not work off the backlog of one outage before the next began.
-2. **Across sites, four adversaries exceed a p99 of 10 s.** Under `disrupt`, five honest nodes also send 270 to
-   385 Mbit/s each.
-3. **The only bridge of a partition sends 9.6 times its normal traffic**, 16.4 instead of 1.7 Mbit/s, and ordering
-   pauses for 5 s at the onset. With two sites cut, the third sends 3.1 times as much for 20 s, then up to 2.7 times.
-4. **Five abstaining replicas abort the claims in flight.** A model outage of 7 s aborted 12 claims in C11.
-   In pass 8's C500, the `state_lost` abstentions of six restored nodes cost about 2,800 claims their semantic commit.
-5. **Audits are slow in run E.** Eight readers did not finish 400 audits in 90 s in either pass, so the
-   recorder's last reads timed out. That is what fails its three checks. The cause was not established.
-6. **With all nodes capped at 10 Mbit/s, a burst of 2,000 claims takes 115 s.** The nodes do catch up while capped,
-   but ordering pauses for up to 13 s. That run was stopped during its final reads, so its outcomes are unchecked.
+1. **Across sites, four adversaries exceed a p99 of 10 s.** `disrupt` with `late` reached 12.1 s at 11 claims a
+   second, and 13.6 s at 500. `late` cost up to 8.3% of the claims their semantic commit.
+2. **The only bridge of a partition sends about 4 times its normal traffic**, 6.5 to 7.5 instead of 1.7 Mbit/s.
+   The target is 3 times.
+3. **B is at the limit of promise 5.** Pass 13 decided 99.9% of its attempts within 30 s. Pass 12 decided 95.6%, or 99.2%
+   without the retries after `429`, and 15 of its final audits got `503` before a repeat succeeded. Nothing relevant
+   changed between them.
+4. **R loses rationales**, so nearly half of 7b's assertions fail. It resets 12 disks, and the promise covers 4.
+5. **One surviving disk does not always suffice.** In pass 12's R11, it held 295 of the 296 certified records. The
+   gateways answered `503 log_conflict` from then on, which is the documented behaviour until `accept-loss`. That
+   run has no checked history, and is missing from the counts. **Pass 13's R is easier:** the surviving node was killed 1 s
+   after the others, so that it held every record.
 
-## Fixed in or after pass 8
+## Fixed
 
-| Failure | Remedy |
-|---|---|
-| At 4cff7ea, reading the stored row of an overturn stopped all 13 nodes. | 8b2cdd9 |
-| A node that only lagged halted for 3 s and recommended `accept-loss`. | 864f8af; no node halted in pass 9's runs C |
-| After a restart at 500 claims a second, nodes admitted 14,000 claims and decided none for 16 s. | d37b65a |
-| The migration of 2,682 open claims took 22 s. | 8055c46; pass 9's took 14 s |
-| A gateway of format 1 hung silently against upgraded nodes, and a new one reported its key as revoked during a failed migration. | fixed by fdd1b46, and not run again |
-| The docs omitted the upgrade, restores of format 1, backups that predate a gateway's key, and the loss of rationales with six disks. | fdd1b46, 7aed22a |
-| `/latest` showed a resolution before a later abort, which failed 3b nine times. | The answer is the one in force. The documentation and the check now require it. |
+| Pass | Failure | Remedy |
+|---|---|---|
+| 12 | In K500, a batch that raced its original was refused with `unknown_original`, yet a later line of that history was committed (1d). The client of bec2ce3 has the same code. | f01cd5a |
+| 10 | In G, a gateway returned a void certificate 9 s after the accepted loss (1b), and submissions waited for ever across it. | eb41d34, 55678f9 |
+| 10 | In M, a valid client key got `403 client_key_revoked` after a restart of all nodes. | eb41d34 |
+| 10 | Audits were slow while nodes were dead or withheld shards, so the final reads timed out. | d98868a |
+| 10 | On saturated machines, C500, D500, K500 and U500 decided only 54% to 78% of their attempts within 30 s, and other runs at 500 also missed 5a. | d68b6a6 changed admission, but later passes also had more cores and a cheaper mock model. **They do not show that this is fixed.** |
 
-Pass 8's P was stopped by mistake during its last reads, and its C11 lacked rationales and ran out of time for them.
-
-## Runbooks
-
-These ran on one machine, with 13 nodes, before pass 9 and again at 487b48e. Each ended in a working cluster or in
-a refusal that names the cause.
-
-- Followed literally: restoring a node, restoring mixed ages with one newest disk, resolving a fork, accepting
-  a loss (the generation starts and a void cursor is refused), replacing a replica, restoring across that
-  replacement, restoring format 1, retention, exports, and revoking tokens and client keys.
-- With mistakes: a rolling upgrade from format 1, 42 rounds of random kills around a migration, another node's
-  backup, a copy of a running node, an edited `cluster.json`, one key on two nodes, void data that returns, old
-  backups behind a fresh gateway, and `accept-loss` on a serving cluster.
-
-One documented limit describes a wrong result under default settings: without `context_tokens`, a node can miss
-that its server truncated the prompt.
+Pass 10 also had faults of its own: the next schedule overlapped the final reads of some runs. M500 thereby lost its
+final feed, so its many failed checks prove nothing either way. [budget-and-loss-review.md](budget-and-loss-review.md)
+has the faults that a review of the code found.
 
 ## Not covered
 
-The adversaries and runs P and S at 500 claims a second; searched attacks on real processes; an accepted loss under
-load; wrong clocks, full or corrupt disks and the remaining adversaries on format 2; rules activation; several
-committees or administrators; gateway TLS; the console; trained models; and whether an abort follows from the
-decision rule. Only the runs C were repeated after 864f8af.
+- Pass 13 repeated only 21 of the 35 runs after the last fix, which changed when the client sends a dependent line of a batch.
+  Each run occurred once in a pass, and none had more than 200 s of load.
+- Saturated CPUs after pass 10, and a long pause while 500 claims a second continue.
+- Searched attacks and Byzantine relays on real processes.
+- Adversaries together with infrastructure faults, or with payments.
+- Rules activation and retention on separate machines, and more than one accepted loss.
+- Large claims, the console and trained models.
+- Whether an abort follows from the decision rule.
 
-## Format 1
+## Earlier passes
 
 Passes 1 to 7 ran without wide-area delay; this file at bec2ce3 has their schedules. Passes 1 and 2 found that an
 audit could exceed the read timeout, wait 4 s for a withheld rationale, or omit unreachable ones, which aa09564 and
 059e0fe fixed. One repeat used 50 final readers instead of 8. That would have passed the slow audits unfixed, so the
 recorder went back to 8. Passes 3 to 7 found no violation, but tried only the faults that the design had foreseen.
+
+This file at 357ad32 describes passes 8 and 9, and an earlier rehearsal of the runbooks with operators' mistakes.
+They found that reading an overturn stopped all nodes, and that a lagging node recommended `accept-loss`. They left
+open that `disrupt` made honest nodes send up to 385 Mbit/s, that a partition's bridge sent 9.6 times its normal
+traffic, and that five abstaining replicas aborted the claims in flight.
