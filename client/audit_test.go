@@ -58,10 +58,17 @@ func TestDroppedAuditNeedsAnHonestWitness(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A"))
+		// A verified bundle is a valid answer whenever it arrives first, so the later cases have none.
 		for _, test := range []struct {
-			nodeCount   int
-			expectedErr error
-		}{{faultLimit, nil}, {faultLimit + 1, ErrDropped}} {
+			nodeCount        int
+			areOthersFailing bool
+			expectedErr      error
+		}{{faultLimit, false, nil}, {faultLimit, true, ErrUnavailable}, {faultLimit + 1, true, ErrDropped}} {
+			if test.areOthersFailing {
+				f.setScript(test.nodeCount, replicaCount, interceptMethod("GetAudit", func(scriptedCall) (any, error) {
+					return nil, status.Error(codes.Unavailable, "unavailable")
+				}))
+			}
 			f.setScript(0, test.nodeCount, interceptMethod("GetAudit", func(scriptedCall) (any, error) {
 				return nil, status.Error(codes.OutOfRange, "dropped")
 			}))
