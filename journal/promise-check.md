@@ -14,10 +14,12 @@ for each read, and needs no search.
 | 11 | e1983b8 | 4 | 487,482 | 150,581 | 3,119 | 117,885 |
 | 12 | 76df4b5 | 35 | 1,955,763 | 577,687 | 12,883 | 333,410 |
 | 13 | f01cd5a | 21 | 1,336,527 | 386,404 | 7,771 | 286,366 |
+| 14 | 72ec80e | 16 | 674,444 | 219,087 | 6,089 | 43,939 |
 
-Pass 12 found one wrong answer, which f01cd5a fixed. The repeat found no second outcome, lost record, failed policy
-check, stale read, wrong payment or unjustified exclusion. **Two targets are missed**, for latency under attack and for
-a bridge's traffic. [Open failures](#open-failures) and [Not covered](#not-covered) qualify this result.
+Pass 12 found one wrong answer, which f01cd5a fixed. Passes 13 and 14 together repeated every run, and found no
+second outcome, lost record, failed policy check, stale read, wrong payment or unjustified exclusion.
+**Two targets are missed**, for latency under attack and for a bridge's traffic.
+[Open failures](#open-failures) and [Not covered](#not-covered) qualify this result.
 
 ## Promises
 
@@ -44,17 +46,17 @@ a bridge's traffic. [Open failures](#open-failures) and [Not covered](#not-cover
 
 ## Method
 
-In passes 12 and 13, thirteen virtual machines of 8 cores formed sites of 5, 4 and 4 nodes, with a round trip of
+In passes 12 to 14, thirteen virtual machines of 8 cores formed sites of 5, 4 and 4 nodes, with a round trip of
 80 ms between sites and an MTU of 1500. Three more machines in the third site ran the recorder, two gateways with
 TLS, and the replays. Traffic was tunnelled at the cost of the nodes' CPU, so latencies are only indicative.
 Each schedule ran on two clusters at once on the same machines, at 11 and at 500 claims a second, so run P500 is
 schedule P at 500. CPU use stayed at or below 83%. Pass 10 had 4 cores, which it saturated, and pass 11 had 6.
-Both had an MTU of 60,000. The seeds of passes 10 to 13 start at 94100, 95200, 96300 and 97400.
+Both had an MTU of 60,000. The seeds of passes 10 to 14 start at 94100, 95200, 96300, 97400 and 98500.
 
 Models took 0.5 to 8 s and wrote 20 KB. The adversaries' runs used the simulator. The others used
 `conformance model`, because a simulated cluster owes nothing. Resolutions raced retries and amendments. Besides the
 recorder's payer, a separate process booked the payments in SQLite, received SIGKILL every 0.3 to 4 s, and was
-compared with the feed at the end. It was killed 2,981 times in passes 12 and 13. As in passes 8 and 9, the final
+compared with the feed at the end. It was killed 3,182 times in passes 12 to 14. As in passes 8 and 9, the final
 reads had 90 s instead of the default 60 s; B had 120 s and S had 240 s.
 
 | Run | Load (s) | Schedule, in seconds from the start of the load |
@@ -87,8 +89,8 @@ Each cell holds the p99 in seconds, then the lost claims among the decided first
 
 | Run | Pass 12, at 11 | Pass 12, at 500 | Last pass | At 11 | At 500 |
 |---|---|---|---|---|---|
-| H | 9.5; 0 of 581 | 10.6; 21 of 25,821 |  |  |  |
-| X | 10.3; 18 of 551 | 10.8; 1,050 of 25,905 |  |  |  |
+| H | 9.5; 0 of 581 | 10.6; 21 of 25,821 | 14 | 10.6; 0 of 643 | 10.6; 20 of 25,671 |
+| X | 10.3; 18 of 551 | 10.8; 1,050 of 25,905 | 14 | 10.4; 22 of 609 | 11.0; 1,099 of 25,764 |
 | P | 10.9; 0 of 1,595 | 12.4; 341 of 71,592 | 13 | 10.6; 6 of 1,612 | 11.9; 294 of 71,502 |
 | C | 10.4; 4 of 1,618 | 15.4; 276 of 71,145 | 13 | 10.5; 1 of 1,484 | 15.2; 258 of 71,025 |
 | S | 12.4; 1 of 2,021 | 8.5; 3 of 5,521 | 13 | 12.2; 2 of 2,067 | 9.4; 4 of 5,769 |
@@ -99,17 +101,17 @@ Each cell holds the p99 in seconds, then the lost claims among the decided first
 | M | 10.4; 1 of 695 | 12.9; 404 of 31,086 | 13 | 10.7; 4 of 681 | 12.3; 425 of 30,895 |
 | G | 10.4; 1 of 1,036 | 11.5; 33 of 45,116 | 13 | 9.1; 0 of 1,008 | 11.4; 16 of 45,192 |
 | R | **halted** | 18.4; replay unfinished; **7b** | 13 | 10.9; 1 of 664; **7b** | 18.5; 383 of 30,446; **7b** |
-| `late` | 10.9; 46 of 557 | 11.5; 1,441 of 26,151 |  |  |  |
-| `rush` | 9.0; 17 of 581 | 10.2; 784 of 25,812 |  |  |  |
-| `disrupt` | 11.0; 1 of 561 | 11.1; 1 of 25,512 |  |  |  |
-| `disrupt` and `late` | 12.1; 30 of 620 | 13.6; 1,109 of 25,839 | 13 | 12.0; 25 of 586 | 13.4; 1,185 of 25,933 |
-| E | 8.0; 26 of 555 | 10.4; 1,401 of 25,756 |  |  |  |
-| F | 10.4; 7 of 588 | 11.0; 358 of 25,782 |  |  |  |
+| `late` | 10.9; 46 of 557 | 11.5; 1,441 of 26,151 | 14 | 10.9; 38 of 561 | 11.7; 1,465 of 25,948 |
+| `rush` | 9.0; 17 of 581 | 10.2; 784 of 25,812 | 14 | 7.1; 21 of 578 | 10.4; 772 of 25,916 |
+| `disrupt` | 11.0; 1 of 561 | 11.1; 1 of 25,512 | 14 | 10.9; 0 of 630 | 11.1; 3 of 25,187 |
+| `disrupt` and `late` | 12.1; 30 of 620 | 13.6; 1,109 of 25,839 | 14 | 12.1; 18 of 595 | 13.4; 1,143 of 25,772 |
+| E | 8.0; 26 of 555 | 10.4; 1,401 of 25,756 | 14 | 10.4; 46 of 621 | 10.5; 1,435 of 26,190 |
+| F | 10.4; 7 of 588 | 11.0; 358 of 25,782 | 14 | 10.6; 7 of 571 | 10.9; 368 of 25,696 |
 
 - No claim expired, and no honest replica was excluded. The highest peak of a node's memory was 1,749 MiB.
 - The median node's ordering paused for over 2 s only in outages, and never under an adversary or a partial partition.
-- Most lost claims became verdict commits. Lost aborts were at most 0.14% of the claims in P and S, and 1.1% in X.
-- A few replays failed, at most 4 in a run of pass 13. Their claims are not counted as lost.
+- Most lost claims became verdict commits. Lost aborts were at most 0.14% of the claims in P and S, and 1.3% in X.
+- A few replays failed, at most 5 in a run. Their claims are not counted as lost.
 
 On 76df4b5, the four stored plans of the attack search also passed in the simulator at 500 claims a second,
 `scripts/check-rules-activation.sh` passed on one machine, and 20,000 simulation seeds from 700000 passed.
@@ -121,8 +123,8 @@ On 76df4b5, the four stored plans of the attack search also passed in the simula
 2. **The only bridge of a partition sends about 4 times its normal traffic**, 6.5 to 7.5 instead of 1.7 Mbit/s.
    The target is 3 times.
 3. **B is at the limit of promise 5.** Pass 13 decided 99.9% of its attempts within 30 s. Pass 12 decided 95.6%, or 99.2%
-   without the retries after `429`, and 15 of its final audits got `503` before a repeat succeeded. Nothing relevant
-   changed between them.
+   without the retries after `429`, and 15 of its final audits got `503` before a repeat succeeded. No commit between
+   them addressed this.
 4. **R loses rationales**, so nearly half of 7b's assertions fail. It resets 12 disks, and the promise covers 4.
 5. **One surviving disk does not always suffice.** In pass 12's R11, it held 295 of the 296 certified records. The
    gateways answered `503 log_conflict` from then on, which is the documented behaviour until `accept-loss`. That
@@ -145,8 +147,9 @@ has the faults that a review of the code found.
 
 ## Not covered
 
-- Pass 13 repeated only 21 of the 35 runs after the last fix, which changed when the client sends a dependent line of a batch.
-  Each run occurred once in a pass, and none had more than 200 s of load.
+- 72ec80e lengthens the window after large commits. Only H, X and the adversaries ran on it, so the other
+  schedules last ran on f01cd5a.
+- Each run occurred once in a pass, and none had more than 200 s of load.
 - Saturated CPUs after pass 10, and a long pause while 500 claims a second continue.
 - Searched attacks and Byzantine relays on real processes.
 - Adversaries together with infrastructure faults, or with payments.
