@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -54,6 +55,23 @@ func (s *simulation) isCertifiable(b *acknowledgedBlock, epoch uint32) bool {
 		}
 	}
 	return signerCount >= s.getQuorum()
+}
+
+// recordCertifyingAcknowledgements counts m as a holder of each block that its own signature in message
+// helps to certify. After a crash between the fsync and the broadcast, that signature is sent only there.
+func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.RoundCertificate) {
+	certificate := requireValue(block.ParseRoundCertificate(message, s.parameters.replicaCount))
+	epoch := certificate[0].Epoch
+	if !s.log.memberships[epoch].Keys[m.index].Equal(m.key.Public()) {
+		return
+	}
+	for _, reference := range certificate.ListCertified(s.getQuorum()) {
+		certified := s.signed.findAcknowledged(slotKey{epochRound{epoch, reference.Round}, reference.Author}, reference.Digest)
+		isOwn := func(a *block.Acknowledgement) bool { return a.Signer == m.index && a.CoversBlock(reference) }
+		if certified.findHolder(m) == nil && slices.ContainsFunc(certificate, isOwn) {
+			certified.holders = append(certified.holders, holder{m, s.now})
+		}
+	}
 }
 
 // checkAcknowledgement checks the causes of a fork, which appear in far more runs than a fork does.

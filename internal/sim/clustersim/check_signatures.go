@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
@@ -100,6 +101,9 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 	}
 	if acknowledgement := content.GetAcknowledgement(); acknowledgement != nil {
 		s.checkAcknowledgement(p, acknowledgement)
+	}
+	if certificate := cmp.Or(content.GetRoundCertificate(), content.GetRecoveryReport().GetCertificate()); certificate != nil {
+		s.recordCertifyingAcknowledgements(p.machine, certificate)
 	}
 	if sent := s.decodeBlock(content); sent != nil {
 		if s.machines[sent.Author].adversary != nil {
