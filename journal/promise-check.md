@@ -116,6 +116,10 @@ Each cell holds the p99 in seconds, then the lost claims among the decided first
 On 76df4b5, the four stored plans of the attack search also passed in the simulator at 500 claims a second,
 `scripts/check-rules-activation.sh` passed on one machine, and 20,000 simulation seeds from 700000 passed.
 
+On 72ec80e, one of 20,000 seeds from 800000 failed: in 805521 a replica acknowledged a second block of a slot. That block was
+certified, but one signer had crashed between its fsync and its broadcast, so the check had not seen its signature. A first repair
+of the check (f429dbf) could have hidden double signing. The check now uses such signatures only to excuse other replicas.
+
 ## Open failures
 
 1. **Across sites, four adversaries exceed a p99 of 10 s.** `disrupt` with `late` reached 12.1 s at 11 claims a

@@ -43,14 +43,16 @@ lagged by about three rounds, and their blocks were delivered three or four roun
 times the median round delay beyond 50 ms, up to 1.1 s. That median can only add to the margin, so the objection to
 measured round trips does not apply. The same plans then needed at most 0.33 s of the first 0.7 s.
 
-**A longer search then needed 0.62 s, against a bound of 0.55 s, and that is not fixed.** One replica is distant, so the
+**A longer search then needed 0.62 s, against a bound of 0.55 s.** One replica is distant, so the
 rounds stay fast. It admits a claim 0.46 s late, 1.5 s after a burst of 2.6 MB, when the estimated backlog is zero again.
-Plans without such a burst needed at most 0.41 s. The probable cause is the spacing of fetches, which stays at up to
+Plans without such a burst needed at most 0.41 s. The cause is the spacing of fetches, which stays at up to
 50 ms for 32 rounds after a large commit, while requests to Byzantine peers use turns.
 
-```sh
-go test ./internal/sim/clustersim -run 'TestPlan$' -plan "$PWD/journal/thin-margin-plan.json"
-```
+Tolerating a tenth of the fetch backlog changed nothing, and the plan passed without any spacing. The spacing stays, because
+it keeps large blocks from arriving several times. Since 72ec80e, five spacings defer the start of a window and lengthen its
+margin. The plan (`spaced-fetches.json`) then needed 0.37 s. A search of 14 minutes on six threads, from the 216 best plans for
+the margin, ran 1,084 plans and reached 0.52 s. That is less search than found the fault. The cost is up to 0.5 s for claims
+that wait for a whole window after large commits; the figures for bursts and high rates predate it.
 
 ## The wait
 

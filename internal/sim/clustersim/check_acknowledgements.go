@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -18,6 +19,8 @@ type slotKey struct {
 type acknowledgedBlock struct {
 	digest  [32]byte
 	holders []holder
+	// certificateSigners holds the honest replicas that have sent their own acknowledgement in a certificate.
+	certificateSigners replicaset.Set
 }
 
 // holder is a machine that held a block durably at time.
@@ -46,9 +49,23 @@ func (h *signatureHistory) findAcknowledged(slot slotKey, digest [32]byte) *ackn
 	return added
 }
 
+// countOtherSigners counts the holders and the certificate signers of b, except for m.
+func (b *acknowledgedBlock) countOtherSigners(m *machine) int {
+	signers := b.certificateSigners
+	for _, earlier := range b.holders {
+		signers.Add(earlier.machine.index)
+	}
+	signers.Remove(m.index)
+	return signers.Count()
+}
+
 // isCertifiable reports whether the Byzantine replicas could complete a certificate of b.
 func (s *simulation) isCertifiable(b *acknowledgedBlock, epoch uint32) bool {
-	signerCount := len(b.holders)
+	return s.canCompleteQuorum(len(b.holders), epoch)
+}
+
+// canCompleteQuorum reports whether signerCount honest replicas and the Byzantine ones are a quorum.
+func (s *simulation) canCompleteQuorum(signerCount int, epoch uint32) bool {
 	for _, m := range s.machines[:s.parameters.replicaCount] {
 		if m.adversary != nil && s.log.memberships[epoch].Keys[m.index].Equal(m.key.Public()) {
 			signerCount++
@@ -57,7 +74,7 @@ func (s *simulation) isCertifiable(b *acknowledgedBlock, epoch uint32) bool {
 	return signerCount >= s.getQuorum()
 }
 
-// recordCertifyingAcknowledgements counts m as a holder of each block that its own signature in message
+// recordCertifyingAcknowledgements records m as a signer of each block that its own signature in message
 // helps to certify. After a crash between the fsync and the broadcast, that signature is sent only there.
 func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.RoundCertificate) {
 	certificate := requireValue(block.ParseRoundCertificate(message, s.parameters.replicaCount))
@@ -66,10 +83,10 @@ func (s *simulation) recordCertifyingAcknowledgements(m *machine, message *wire.
 		return
 	}
 	for _, reference := range certificate.ListCertified(s.getQuorum()) {
-		certified := s.signed.findAcknowledged(slotKey{epochRound{epoch, reference.Round}, reference.Author}, reference.Digest)
 		isOwn := func(a *block.Acknowledgement) bool { return a.Signer == m.index && a.CoversBlock(reference) }
-		if certified.findHolder(m) == nil && slices.ContainsFunc(certificate, isOwn) {
-			certified.holders = append(certified.holders, holder{m, s.now})
+		if slices.ContainsFunc(certificate, isOwn) {
+			certified := s.signed.findAcknowledged(slotKey{epochRound{epoch, reference.Round}, reference.Author}, reference.Digest)
+			certified.certificateSigners.Add(m.index)
 		}
 	}
 }
@@ -84,7 +101,7 @@ func (s *simulation) checkAcknowledgement(p *process, message *wire.Acknowledgem
 			continue
 		}
 		s.checkDurability(p, "acknowledgement")
-		wasCertifiable := len(s.signed.acknowledged[slot]) > 1 && s.isCertifiable(current, sent.Epoch)
+		wasCertifiable := len(s.signed.acknowledged[slot]) > 1 && s.canCompleteQuorum(current.countOtherSigners(m), sent.Epoch)
 		current.holders = append(current.holders, holder{m, s.now})
 		for _, other := range s.signed.acknowledged[slot] {
 			if other == current {
