@@ -119,6 +119,7 @@ On 76df4b5, the four stored plans of the attack search also passed in the simula
 On 72ec80e, one of 20,000 seeds from 800000 failed: in 805521 a replica acknowledged a second block of a slot. That block was
 certified, but one signer had crashed between its fsync and its broadcast, so the check had not seen its signature. A first repair
 of the check (f429dbf) could have hidden double signing. The check now uses such signatures only to excuse other replicas.
+On 4bf0f28, the same 20,000 seeds passed, and all 25 mutants were caught.
 
 ## Open failures
 
