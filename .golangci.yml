@@ -57,6 +57,7 @@ linters:
             - github.com/lorvane/quorate/cluster
             - github.com/lorvane/quorate/record
             - github.com/lorvane/quorate/internal/concurrency/
+            - github.com/lorvane/quorate/internal/core/rules
             - github.com/lorvane/quorate/internal/protocol/
             - github.com/lorvane/quorate/internal/rpc
           deny:

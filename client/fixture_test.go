@@ -130,7 +130,8 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, config: &cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
+		RulesVersion: rules.LatestVersion,
+		Version:      cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 	}}
 	for committee := range committeeCount {

@@ -19,14 +19,17 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
-// FormatVersion is the version of cluster.json that this package writes. It also reads version 1,
-// which has no further admin keys and marks a cluster whose data may still be of format 1.
-const FormatVersion = 2
+// FormatVersion is the version of cluster.json that this package writes. It also reads version 2, which has
+// no rules version, and version 1, which has no further admin keys either and marks a cluster whose data
+// may still be of format 1.
+const FormatVersion = 3
 
 // Config is the content of cluster.json.
 type Config struct {
 	Version int    `json:"version"`
 	ID      string `json:"cluster_id"`
+	// RulesVersion is the version of the replicated rules with which the log starts; 0 means 2.
+	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Simulated marks a cluster whose decisions come from simulated models.
 	Simulated bool              `json:"simulated"`
 	AdminKey  ed25519.PublicKey `json:"admin_key"`

@@ -1,6 +1,7 @@
 package record
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -35,6 +36,21 @@ type Status struct {
 	Time time.Time `json:"time,omitzero"`
 	// RetentionHorizon is the time before which narratives, votes and rationales are dropped.
 	RetentionHorizon time.Time `json:"retention_horizon,omitzero"`
+}
+
+// FindPendingRulesVersion returns the highest rules version that every replica that is not excluded supports,
+// or 0 if that version is active.
+func (s *Status) FindPendingRulesVersion() uint32 {
+	var versions []uint32
+	for _, replica := range s.Replicas {
+		if replica.Standing != Excluded {
+			versions = append(versions, replica.MaxRulesVersion)
+		}
+	}
+	if len(versions) == 0 || slices.Min(versions) <= s.RulesVersion {
+		return 0
+	}
+	return slices.Min(versions)
 }
 
 // Standing is "active", "abstaining" or "excluded" in JSON.

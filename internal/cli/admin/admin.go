@@ -75,7 +75,7 @@ func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueu
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon.UTC()})
 }
 
-// ActivateRules activates a rules version although some replicas do not support it. Those stop.
+// ActivateRules activates a rules version. The replicas that do not support it stop.
 func (s *Session) ActivateRules(ctx context.Context, version uint32) ([]Outcome, error) {
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: version})
 }

@@ -34,6 +34,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
 	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)
 	fmt.Fprintf(table, "rules\tversion %d\n", status.RulesVersion)
+	if pending := status.FindPendingRulesVersion(); pending != 0 {
+		fmt.Fprintf(table, "\trules %d await activation: upgrade every gateway and verifier, then run quorate admin activate-rules DIR/admin %[1]d\n", pending)
+	}
 	if !status.RetentionHorizon.IsZero() {
 		fmt.Fprintf(table, "retention\tclaims and votes before %s are dropped\n", formatTime(status.RetentionHorizon))
 	}

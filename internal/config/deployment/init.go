@@ -17,6 +17,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
@@ -80,13 +81,14 @@ func Init(directory string, options InitOptions) error {
 	}
 	adminKey, clientKey := newRoleKey(options.AdminKeys[0]), newRoleKey(options.GatewayKey)
 	config := &cluster.Config{
-		Version:    cluster.FormatVersion,
-		ID:         strings.ToLower(rand.Text()[:16]),
-		Simulated:  options.isSimulated(),
-		AdminKey:   adminKey.public,
-		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: clientKey.public}},
-		Committees: make([]cluster.Committee, options.CommitteeCount),
-		Policy:     options.Policy.GetDocument(),
+		Version:      cluster.FormatVersion,
+		ID:           strings.ToLower(rand.Text()[:16]),
+		RulesVersion: rules.LatestVersion,
+		Simulated:    options.isSimulated(),
+		AdminKey:     adminKey.public,
+		ClientKeys:   []cluster.ClientKey{{Name: "gateway", PublicKey: clientKey.public}},
+		Committees:   make([]cluster.Committee, options.CommitteeCount),
+		Policy:       options.Policy.GetDocument(),
 	}
 	if len(options.AdminKeys) > 1 || options.AdminThreshold != 0 {
 		config.AdditionalAdminKeys, config.AdminThreshold = options.AdminKeys[1:], cmp.Or(options.AdminThreshold, len(options.AdminKeys)/2+1)

@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
@@ -44,6 +45,18 @@ func newBuckets(config Config) []*rate.Limiter {
 	buckets[config.Self] = rate.NewLimiter(rate.Limit(config.CostPerSecond)*0.95, config.BurstCost)
 	return buckets
 }
+
+// SetOrdering adopts the costs and budgets of the active rules version. They determine only when a block is
+// acknowledged, so replicas may adopt them at different times. The garbage depth stays that of the Config.
+func (c *Core) SetOrdering(ordering rules.Ordering) {
+	if ordering.GarbageDepth = c.config.GarbageDepth; ordering != c.config.Ordering {
+		c.config.Ordering = ordering
+		c.buckets = newBuckets(c.config)
+	}
+}
+
+// GetConfig returns the configuration with the ordering rules that are in force.
+func (c *Core) GetConfig() Config { return c.config }
 
 func getLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 

@@ -21,10 +21,10 @@ type Config struct {
 	MinLeaderTimeout, MaxLeaderTimeout time.Duration
 }
 
-// NewConfig returns the production configuration of replica self.
+// NewConfig returns the production configuration of replica self. Core.SetOrdering selects the budgets of the active rules.
 func NewConfig(replicaCount, self int) Config {
 	return Config{
-		Ordering:          rules.GetDefinition(rules.InitialVersion).Ordering,
+		Ordering:          rules.GetDefinition(rules.LatestVersion).Ordering,
 		ReplicaCount:      replicaCount,
 		Self:              self,
 		MinRoundInterval:  40 * time.Millisecond,

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/record"
@@ -29,23 +28,14 @@ func checkRulesVersion(version uint32) error {
 	return nil
 }
 
-// applyReports derives the time and the rules version from the newest report of each replica. It
-// runs once for each commit, after its blocks. A node that lacks the resulting version gets an
-// error, and saves no snapshot of this commit, so a newer release replays it.
+// applyReports derives the time from the newest report of each replica. It runs once for each commit, after
+// its blocks. A node that lacks the rules version that the commit has activated gets an error, and saves no
+// snapshot of this commit, so a newer release replays it.
 func (l *Ledger) applyReports() error {
 	l.advanceTime()
 	if l.state.RulesVersion == 1 {
-		// A migrated log cannot continue under version 1, so it waits for no report.
+		// A migrated log cannot continue under version 1, so it waits for no admin command.
 		l.activateRules(rules.InitialVersion)
-	}
-	commonVersion := uint32(math.MaxUint32)
-	for _, replica := range l.state.Replicas {
-		if !replica.Excluded {
-			commonVersion = min(commonVersion, replica.Report.GetMaxRulesVersion())
-		}
-	}
-	if l.isNewRulesVersion(commonVersion) && l.countRulesSupporters(commonVersion) >= l.membership.GetQuorum() {
-		l.activateRules(commonVersion)
 	}
 	return checkRulesVersion(l.state.RulesVersion)
 }
@@ -53,17 +43,13 @@ func (l *Ledger) applyReports() error {
 // checkRulesOverride returns nil if the admin may activate version. That needs a quorum of supporters,
 // because the other replicas stop, and fewer could not certify any record.
 func (l *Ledger) checkRulesOverride(version uint32) error {
-	if !l.isNewRulesVersion(version) {
+	if version <= max(l.state.RulesVersion, rules.InitialVersion) {
 		return fmt.Errorf("rules_version %d is not above the active version %d", version, max(l.state.RulesVersion, rules.InitialVersion))
 	}
 	if count, quorum := l.countRulesSupporters(version), l.membership.GetQuorum(); count < quorum {
 		return fmt.Errorf("rules_version %d is supported by %d replicas; %d are required", version, count, quorum)
 	}
 	return nil
-}
-
-func (l *Ledger) isNewRulesVersion(version uint32) bool {
-	return version > max(l.state.RulesVersion, rules.InitialVersion)
 }
 
 func (l *Ledger) countRulesSupporters(version uint32) (count int) {

@@ -55,12 +55,27 @@ func (f *fixture) requireStop(blocks ...*block.Block) {
 	require.ErrorIs(f.t, newFixture(f.t, Options{}).ImportRecords(records), ErrUnsupportedRules)
 }
 
-func TestRulesActivateOnceEveryReplicaThatIsNotExcludedSupportsThem(t *testing.T) {
+func TestRulesDoNotActivateWithoutTheAdmin(t *testing.T) {
 	f := newFixture(t, Options{})
-	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
-	f.executeRound(listRange(0, 11), encodeClockReport(startTime, nextRulesVersion+1))
-	require.Nil(t, f.getLastEntry().Rules)
-	f.requireStop(f.signBlock(11, encodeClockReport(startTime, nextRulesVersion)))
+	f.config.RulesVersion = 0
+	f.restartLedger()
+	f.reportClocks(listRange(0, replicaCount), startTime)
+	require.Empty(t, f.listEntries())
+	status := f.GetStatus()
+	require.EqualValues(t, rules.InitialVersion, status.RulesVersion)
+	require.EqualValues(t, rules.LatestVersion, status.FindPendingRulesVersion())
+
+	f.executeCommand(record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: rules.LatestVersion})
+	status = f.GetStatus()
+	require.EqualValues(t, rules.LatestVersion, status.RulesVersion)
+	require.Zero(t, status.FindPendingRulesVersion())
+}
+
+func TestClusterOfANewerRulesVersionIsRefused(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.config.RulesVersion = nextRulesVersion
+	_, err := Open(f.config, 0, f.store)
+	require.ErrorIs(t, err, ErrUnsupportedRules)
 }
 
 func TestAdminActivatesRulesThatAQuorumSupports(t *testing.T) {

@@ -147,7 +147,7 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 
 // isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals.
 func (l *Ledger) isFull() bool {
-	return l.openTallies.Len() >= l.options.MaxOpenTallies ||
+	return l.openTallies.Len() >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies) ||
 		l.state.OpenClaimBytes >= cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
 }
 

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -114,7 +115,8 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	}
 	l.state.ReplayCommitCount++
 	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len(), l.GetUndecidedCount())
-	if e.effects.EpochEnded || l.state.ReplayCommitCount >= l.options.SnapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
+	snapshotInterval := cmp.Or(l.options.SnapshotInterval, l.GetRules().Ledger.SnapshotInterval)
+	if e.effects.EpochEnded || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
 		l.state.ReplayCommitCount, l.state.ReplayMicroseconds = 0, 0
 	}

@@ -70,7 +70,8 @@ func newFixtureWithStore(t testing.TB, options Options, store kv.Store) *fixture
 		replicas = append(replicas, cluster.Replica{Index: index, Family: string(family), Temperature: 0.7, VerifierKey: verifierKey})
 	}
 	config := &cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey),
+		RulesVersion: rules.LatestVersion,
+		Version:      cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey),
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 		Committees: []cluster.Committee{{Replicas: replicas}}, Policy: checker.GetDefaultPolicy().GetDocument(),
 	}

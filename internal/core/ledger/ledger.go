@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"container/list"
 	"fmt"
 	"slices"
@@ -12,14 +11,13 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/merklelog"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // Options are limits that affect the replicated state, so every node of a committee must use the
-// same values. A zero field selects the default.
+// same values. A zero field selects the value of the active rules.
 type Options struct {
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -112,9 +110,9 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 	if err != nil {
 		return nil, fmt.Errorf("policy of the cluster configuration: %w", err)
 	}
-	defaults := &rules.GetDefinition(rules.InitialVersion).Ledger
-	o.SnapshotInterval = cmp.Or(o.SnapshotInterval, defaults.SnapshotInterval)
-	o.MaxOpenTallies = cmp.Or(o.MaxOpenTallies, defaults.MaxOpenTallies)
+	if err := checkRulesVersion(config.RulesVersion); err != nil {
+		return nil, err
+	}
 	l := &Ledger{
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		replicatedState: replicatedState{membership: membership},

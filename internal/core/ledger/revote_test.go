@@ -125,7 +125,7 @@ func TestSecondBallotsYieldEvidence(t *testing.T) {
 func TestVoteNeedsAKnownOrdinalAndThePinnedRulesVersion(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
-	for _, fields := range [][2]uint32{{0, 2}, {3, 2}, {1, 0}, {1, 3}} {
+	for _, fields := range [][2]uint32{{0, 3}, {3, 3}, {1, 0}, {1, 2}, {1, 4}} {
 		vote := newVote(subject, approval)
 		vote.Ordinal, vote.RulesVersion = fields[0], fields[1]
 		f.executeRound([]int{0}, encodeVoteItem(vote))

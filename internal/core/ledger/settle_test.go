@@ -85,7 +85,7 @@ func TestVoteFieldsAreBounded(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
 	encodeAbstention := func(promptVersion string) []byte {
-		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Subject: subject[:], PromptVersion: promptVersion, Ordinal: 1, RulesVersion: 2}}})
+		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Subject: subject[:], PromptVersion: promptVersion, Ordinal: 1, RulesVersion: 3}}})
 	}
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", f.GetRules().Voting.MaxVoteBytes)))
 	require.True(t, f.NeedsVote(subject, 0))

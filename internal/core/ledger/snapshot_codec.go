@@ -20,7 +20,7 @@ import (
 const snapshotPartCount = 32
 
 func (l *Ledger) buildGenesis() *wire.LedgerSnapshot {
-	state := &wire.LedgerState{ArchiveDigest: make([]byte, sha256.Size)}
+	state := &wire.LedgerState{ArchiveDigest: make([]byte, sha256.Size), RulesVersion: l.config.RulesVersion}
 	for _, replica := range l.membership.Replicas {
 		state.Replicas = append(state.Replicas, &wire.ReplicaState{VerifierKey: replica.VerifierKey})
 	}

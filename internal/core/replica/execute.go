@@ -144,10 +144,12 @@ func (r *Replica) applyLedgerEffects(effects ledger.Effects) {
 	r.output.Receipts = append(r.output.Receipts, effects.Receipts...)
 	r.mempool.queueAccusations(effects.Accusations)
 	r.counters.IncarnationConflicts += uint64(effects.ConflictCount)
-	r.updateExclusions()
+	r.applyLedgerState()
 }
 
-func (r *Replica) updateExclusions() {
+// applyLedgerState gives consensus the active rules and the exclusions.
+func (r *Replica) applyLedgerState() {
+	r.dag.core.SetOrdering(r.ledger.GetRules().Ordering)
 	for peer := range r.peers {
 		isExcluded := r.ledger.IsExcluded(peer)
 		r.dag.core.SetExcluded(peer, isExcluded)

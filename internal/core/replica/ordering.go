@@ -22,7 +22,7 @@ func (r *Replica) startEpoch() {
 			r.dag.core.SetConnected(peer, r.peers[peer].connected)
 		}
 	}
-	r.updateExclusions()
+	r.applyLedgerState()
 	r.proposer.requeueUndelivered(math.MaxUint64)
 	r.broadcastStatus()
 }

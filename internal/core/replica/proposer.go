@@ -42,7 +42,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	}
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
-		draft.Items = p.mempool.takePayload(p.config.Consensus, proposal.Budget-reservedCost)
+		draft.Items = p.mempool.takePayload(p.dag.core.GetConfig(), proposal.Budget-reservedCost)
 		if isUrgent && len(draft.Items) == 0 {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})
@@ -64,6 +64,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 // recordCommit applies the refunds and receipts of commit, and removes the own blocks that it has
 // delivered or made undeliverable.
 func (p *proposer) recordCommit(commit consensus.Commit, effects ledger.Effects) {
+	p.refunds.factor = p.dag.core.GetConfig().RefundFactor
 	p.dag.core.AddRefunds(p.refunds.computeRefunds(effects, p.ledger.GetLogSize()))
 	p.mempool.removeAnsweredBatches(effects.Receipts)
 	for _, delivered := range commit.Blocks {

@@ -93,3 +93,8 @@ var calibrationVersion2 = Calibration{
 	DriftedBaseline:      10 * percent,
 	CodivergenceDetector: Detector{ToleratedRate: 45 * percent / 100, Limit: 10 * OneVote},
 }
+
+func newCalibrationVersion3() Calibration {
+	version3 := calibrationVersion2
+	return version3
+}

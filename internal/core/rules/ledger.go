@@ -58,3 +58,8 @@ var ledgerVersion2 = Ledger{
 	SignatureMicroseconds:      70,
 	PayloadBytesPerMicrosecond: 200,
 }
+
+func newLedgerVersion3() Ledger {
+	version3 := ledgerVersion2
+	return version3
+}

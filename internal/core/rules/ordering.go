@@ -8,7 +8,8 @@ import (
 
 // Ordering holds the constants that determine the commit sequence and which blocks are acknowledged.
 type Ordering struct {
-	// GarbageDepth is the number of rounds below the last commit whose blocks can still be delivered.
+	// GarbageDepth is the number of rounds below the last commit whose blocks can still be delivered. It
+	// determines the commit sequence, which runs ahead of an activation, so it is the same in all versions.
 	GarbageDepth uint64
 
 	// The cost of a payload item is its size in bytes plus ItemCost. An item that makes the ledger
@@ -56,4 +57,9 @@ func (o *Ordering) ComputeItemCost(item []byte) int {
 // submissionCount submissions, whose claims and resolutions have a total size of contentBytes.
 func (o *Ordering) ComputeRefundableCost(item []byte, submissionCount, contentBytes int) int {
 	return o.ComputeItemCost(item[:min(len(item), o.RefundedItemBytes+submissionCount*o.RefundedSubmissionBytes+contentBytes)])
+}
+
+func newOrderingVersion3() Ordering {
+	version3 := orderingVersion2
+	return version3
 }

@@ -3,19 +3,19 @@
 //
 // A released version never changes. A change to a constant, or to any code or library that affects
 // the replicated state, needs a new version, and the code selects the behavior by that version.
-// A new version takes effect at a certified rules record, once every replica that is not excluded
-// reports that it supports it, or the admin overrides. An attempt keeps the version of its
-// admission. The ledger's golden replay test pins the behavior of each version, including the
-// limits that the formats define beside their code.
+// A cluster starts with the version that its cluster.json names. A higher one takes effect at a certified
+// rules record, which only the admin can cause, because older clients may reject the new records. An
+// attempt keeps the version of its admission. The ledger's golden replay test pins the behavior of each
+// version, including the limits that the formats define beside their code.
 //
 // Version 1 has no definition here, because no node executes it. Package verify still checks its documents.
 package rules
 
 const (
-	// InitialVersion is the version of a log that has no rules record.
+	// InitialVersion is the version with which a cluster starts if its cluster.json names none.
 	InitialVersion = 2
 	// LatestVersion is the highest version that this release supports.
-	LatestVersion = 2
+	LatestVersion = 3
 )
 
 // Definition holds the replicated constants of one version. It is immutable.
@@ -29,6 +29,7 @@ type Definition struct {
 
 var definitions = [LatestVersion + 1]*Definition{
 	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2, Calibration: calibrationVersion2},
+	3: {Version: 3, Ledger: newLedgerVersion3(), Voting: newVotingVersion3(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion3()},
 }
 
 // GetDefinition returns the definition of version, or nil if this release cannot execute it.

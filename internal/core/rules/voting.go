@@ -32,3 +32,8 @@ var votingVersion2 = Voting{
 	MinSubmissionBytes:          96,
 	BatchFieldCount:             6,
 }
+
+func newVotingVersion3() Voting {
+	version3 := votingVersion2
+	return version3
+}

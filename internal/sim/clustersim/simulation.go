@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
@@ -99,7 +100,8 @@ func newSimulation(options Options, random *rand.Rand, parameters parameters) *s
 	s.report = Report{ReplicaCount: parameters.replicaCount, Counts: map[CoveragePoint]int{}}
 	s.clientKey, s.adminKey = s.generateKey(), s.generateKey()
 	s.config = &cluster.Config{
-		Version: cluster.FormatVersion, ID: "simulation", Simulated: true,
+		RulesVersion: rules.LatestVersion,
+		Version:      cluster.FormatVersion, ID: "simulation", Simulated: true,
 		AdminKey:   signing.GetPublicKey(s.adminKey),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: signing.GetPublicKey(s.clientKey)}},
 		Committees: make([]cluster.Committee, 1),

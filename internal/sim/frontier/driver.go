@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -54,7 +55,8 @@ func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy) (*ledgerDrive
 	clientKey := simkeys.DeriveKey("client")
 	publicKey := signing.GetPublicKey(clientKey)
 	config := &cluster.Config{
-		Version: cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
+		RulesVersion: rules.LatestVersion,
+		Version:      cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
 	}
 	sink := &recordSink{}
