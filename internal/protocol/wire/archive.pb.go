@@ -316,7 +316,7 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\xc7\x01\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x16quorate/v1/tally.proto\"\xc7\x01\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
@@ -332,10 +332,10 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\x0eArchiveRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"H\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"`\n" +
 	"\x0fArchiveResponse\x12\x1b\n" +
-	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12\x18\n" +
-	"\aentries\x18\x02 \x03(\fR\aentriesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12'\n" +
+	"\aentries\x18\x02 \x03(\fB\r\x88\xb5\x18\x80\x80\xc0\x01\x90\xb5\x18\x80\x80\x02R\aentries:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_archive_proto_rawDescOnce sync.Once
@@ -375,6 +375,7 @@ func file_quorate_v1_archive_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_archive_proto_msgTypes[0].OneofWrappers = []any{
 		(*ArchiveEntry_Block)(nil),

@@ -561,46 +561,46 @@ var File_quorate_v1_block_proto protoreflect.FileDescriptor
 const file_quorate_v1_block_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/block.proto\x12\n" +
-	"quorate.v1\"\x98\x02\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xaa\x02\n" +
 	"\vBlockHeader\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06author\x18\x03 \x01(\rR\x06author\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x12\x1c\n" +
-	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\x12%\n" +
-	"\x0eparents_digest\x18\a \x01(\fR\rparentsDigest\x12!\n" +
-	"\fpayload_root\x18\b \x01(\fR\vpayloadRoot\x12\x1d\n" +
+	"\twatermark\x18\x05 \x01(\x04R\twatermark\x12\"\n" +
+	"\tsignature\x18\x06 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12+\n" +
+	"\x0eparents_digest\x18\a \x01(\fB\x04\x88\xb5\x18 R\rparentsDigest\x12'\n" +
+	"\fpayload_root\x18\b \x01(\fB\x04\x88\xb5\x18 R\vpayloadRoot\x12\x1d\n" +
 	"\n" +
-	"item_count\x18\t \x01(\rR\titemCount\"{\n" +
+	"item_count\x18\t \x01(\rR\titemCount\"\x9a\x01\n" +
 	"\x05Block\x12/\n" +
-	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +
-	"\x05items\x18\x03 \x03(\fR\x05items\x12%\n" +
-	"\x0eparent_authors\x18\x04 \x03(\x06R\rparentAuthorsJ\x04\b\x02\x10\x03\"\x94\x01\n" +
+	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12#\n" +
+	"\x05items\x18\x03 \x03(\fB\r\x88\xb5\x18\x80\x80\x80\x01\x90\xb5\x18\x80\x80\x01R\x05items\x12,\n" +
+	"\x0eparent_authors\x18\x04 \x03(\x06B\x05\x90\xb5\x18\x80\x02R\rparentAuthors:\a\xb0\xb5\x18\x80\x80\x80\x01J\x04\b\x02\x10\x03\"\x94\x01\n" +
 	"\x11ConsensusPosition\x12'\n" +
 	"\x0fcommitted_round\x18\x01 \x01(\x04R\x0ecommittedRound\x12#\n" +
 	"\rgenesis_round\x18\x03 \x01(\x04R\fgenesisRound\x12+\n" +
-	"\x11delivered_authors\x18\x04 \x03(\x04R\x10deliveredAuthorsJ\x04\b\x02\x10\x03\"\xa7\x01\n" +
+	"\x11delivered_authors\x18\x04 \x03(\x04R\x10deliveredAuthorsJ\x04\b\x02\x10\x03\"\xb4\x01\n" +
 	"\x0fAcknowledgement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
 	"\x06signer\x18\x03 \x01(\rR\x06signer\x12\x18\n" +
-	"\aauthors\x18\x04 \x01(\x04R\aauthors\x12\x18\n" +
-	"\adigests\x18\x05 \x01(\fR\adigests\x12\x1c\n" +
-	"\tsignature\x18\x06 \x01(\fR\tsignature\"[\n" +
-	"\x10RoundCertificate\x12G\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementR\x10acknowledgements\"\xa8\x02\n" +
+	"\aauthors\x18\x04 \x01(\x04R\aauthors\x12\x1f\n" +
+	"\adigests\x18\x05 \x01(\fB\x05\x88\xb5\x18\x80\x10R\adigests\x12\"\n" +
+	"\tsignature\x18\x06 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"b\n" +
+	"\x10RoundCertificate\x12N\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementB\x05\x90\xb5\x18\x80 R\x10acknowledgements\"\xbf\x02\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
 	"firstRound\x12\x1d\n" +
 	"\n" +
-	"last_round\x18\x03 \x01(\x04R\tlastRound\x12+\n" +
-	"\x11certified_authors\x18\x04 \x03(\x04R\x10certifiedAuthors\x12!\n" +
-	"\fheld_authors\x18\x05 \x03(\x04R\vheldAuthors\x12\x1b\n" +
+	"last_round\x18\x03 \x01(\x04R\tlastRound\x123\n" +
+	"\x11certified_authors\x18\x04 \x03(\x04B\x06\x90\xb5\x18\x80\x80\x04R\x10certifiedAuthors\x12)\n" +
+	"\fheld_authors\x18\x05 \x03(\x04B\x06\x90\xb5\x18\x80\x80\x04R\vheldAuthors\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12%\n" +
-	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\x12/\n" +
-	"\x13uncertified_digests\x18\b \x03(\x06R\x12uncertifiedDigests\"X\n" +
+	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\x126\n" +
+	"\x13uncertified_digests\x18\b \x03(\x06B\x05\x90\xb5\x18\x80\bR\x12uncertifiedDigests\"X\n" +
 	"\fSyncResponse\x12!\n" +
 	"\fis_truncated\x18\x01 \x01(\bR\visTruncated\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumberB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
@@ -642,6 +642,7 @@ func file_quorate_v1_block_proto_init() {
 	if File_quorate_v1_block_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

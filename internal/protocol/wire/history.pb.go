@@ -234,25 +234,26 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\"\xfa\x01\n" +
-	"\rHistoryReport\x12 \n" +
-	"\vcheckpoints\x18\x01 \x03(\fR\vcheckpoints\x12'\n" +
-	"\x0floss_acceptance\x18\x02 \x01(\fR\x0elossAcceptance\x12-\n" +
-	"\x12epoch_certificates\x18\x03 \x03(\fR\x11epochCertificates\x12\x14\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xbc\x02\n" +
+	"\rHistoryReport\x12,\n" +
+	"\vcheckpoints\x18\x01 \x03(\fB\n" +
+	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
+	"\x0floss_acceptance\x18\x02 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x12?\n" +
+	"\x12epoch_certificates\x18\x03 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
-	"isStarting\x128\n" +
-	"\x18proposed_loss_acceptance\x18\x06 \x01(\fR\x16proposedLossAcceptance\"\xd3\x02\n" +
-	"\fHistoryState\x12'\n" +
-	"\x0floss_acceptance\x18\x01 \x01(\fR\x0elossAcceptance\x121\n" +
+	"isStarting\x12F\n" +
+	"\x18proposed_loss_acceptance\x18\x06 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x16proposedLossAcceptance:\x06\xb0\xb5\x18\x80\x80@\"\x9a\x03\n" +
+	"\fHistoryState\x125\n" +
+	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
 	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x19\n" +
-	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12\x19\n" +
-	"\blog_root\x18\x04 \x01(\fR\alogRoot\x12#\n" +
-	"\repoch_digests\x18\x05 \x03(\fR\fepochDigests\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\x12-\n" +
-	"\x12epoch_certificates\x18\b \x03(\fR\x11epochCertificates\x12 \n" +
-	"\vendorsement\x18\t \x01(\fR\vendorsementB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\blog_size\x18\x03 \x01(\x04R\alogSize\x12\x1f\n" +
+	"\blog_root\x18\x04 \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12.\n" +
+	"\repoch_digests\x18\x05 \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\fepochDigests\x12\x1f\n" +
+	"\aproblem\x18\x06 \x01(\tB\x05\x88\xb5\x18\x80 R\aproblem\x12?\n" +
+	"\x12epoch_certificates\x18\b \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12&\n" +
+	"\vendorsement\x18\t \x01(\fB\x04\x88\xb5\x18@R\vendorsement:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once
@@ -284,6 +285,7 @@ func file_quorate_v1_history_proto_init() {
 	if File_quorate_v1_history_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

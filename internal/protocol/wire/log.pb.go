@@ -98,14 +98,14 @@ var File_quorate_v1_log_proto protoreflect.FileDescriptor
 const file_quorate_v1_log_proto_rawDesc = "" +
 	"\n" +
 	"\x14quorate/v1/log.proto\x12\n" +
-	"quorate.v1\"\x89\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb5\x01\n" +
 	"\bLogRange\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
-	"firstIndex\x12\x18\n" +
-	"\arecords\x18\x02 \x03(\fR\arecords\x12\x1f\n" +
-	"\vleft_hashes\x18\x03 \x03(\fR\n" +
-	"leftHashes\x12!\n" +
-	"\fright_hashes\x18\x04 \x03(\fR\vrightHashesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"firstIndex\x12&\n" +
+	"\arecords\x18\x02 \x03(\fB\f\x88\xb5\x18\x80\x80\x80\x01\x90\xb5\x18\x80 R\arecords\x12)\n" +
+	"\vleft_hashes\x18\x03 \x03(\fB\b\x88\xb5\x18 \x90\xb5\x18@R\n" +
+	"leftHashes\x12,\n" +
+	"\fright_hashes\x18\x04 \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\x01R\vrightHashes:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_log_proto_rawDescOnce sync.Once
@@ -136,6 +136,7 @@ func file_quorate_v1_log_proto_init() {
 	if File_quorate_v1_log_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

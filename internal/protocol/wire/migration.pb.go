@@ -250,25 +250,25 @@ var File_quorate_v1_migration_proto protoreflect.FileDescriptor
 const file_quorate_v1_migration_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/migration.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\"a\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x18quorate/v1/history.proto\"a\n" +
 	"\x10MigrationRequest\x12\x18\n" +
 	"\areplica\x18\x01 \x01(\rR\areplica\x123\n" +
 	"\ahistory\x18\x02 \x01(\v2\x19.quorate.v1.HistoryReportR\ahistory\"\x80\x01\n" +
 	"\fMigrationCut\x122\n" +
 	"\x15snapshot_commit_index\x18\x01 \x01(\x04R\x13snapshotCommitIndex\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12!\n" +
-	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\xdf\x02\n" +
+	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\x85\x03\n" +
 	"\x0fMigrationStatus\x12*\n" +
 	"\x03cut\x18\x01 \x01(\v2\x18.quorate.v1.MigrationCutR\x03cut\x12 \n" +
 	"\fmin_log_size\x18\x02 \x01(\x04R\n" +
-	"minLogSize\x12\x1e\n" +
+	"minLogSize\x12)\n" +
 	"\n" +
-	"candidates\x18\x03 \x03(\tR\n" +
-	"candidates\x12/\n" +
-	"\x13candidate_snapshots\x18\b \x03(\x04R\x12candidateSnapshots\x12)\n" +
-	"\x10signed_candidate\x18\x04 \x01(\tR\x0fsignedCandidate\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\x12 \n" +
-	"\vcertificate\x18\x06 \x01(\fR\vcertificate\x12B\n" +
+	"candidates\x18\x03 \x03(\tB\t\x88\xb5\x18\x80\b\x90\xb5\x18@R\n" +
+	"candidates\x125\n" +
+	"\x13candidate_snapshots\x18\b \x03(\x04B\x04\x90\xb5\x18@R\x12candidateSnapshots\x120\n" +
+	"\x10signed_candidate\x18\x04 \x01(\tB\x05\x88\xb5\x18\x80\bR\x0fsignedCandidate\x12\"\n" +
+	"\tsignature\x18\x05 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12(\n" +
+	"\vcertificate\x18\x06 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\vcertificate\x12B\n" +
 	"\x10requester_header\x18\a \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeaderB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
@@ -308,6 +308,7 @@ func file_quorate_v1_migration_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1066,15 +1066,14 @@ var File_quorate_v1_peer_proto protoreflect.FileDescriptor
 const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/peer.proto\x12\n" +
-	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\x1a\x16quorate/v1/relay.proto\")\n" +
+	"quorate.v1\x1a\x18quorate/v1/archive.proto\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x18quorate/v1/history.proto\x1a\x15quorate/v1/item.proto\x1a\x14quorate/v1/log.proto\x1a\x16quorate/v1/relay.proto\")\n" +
 	"\tHeartbeat\x12\x1c\n" +
-	"\tneighbors\x18\x01 \x01(\x04R\tneighbors\"o\n" +
-	"\bEnvelope\x123\n" +
-	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageR\bmessages\x12.\n" +
-	"\x06frames\x18\x02 \x03(\v2\x16.quorate.v1.RelayFrameR\x06frames\"\xf0\n" +
-	"\n" +
-	"\vPeerMessage\x12\x16\n" +
-	"\x05block\x18\x01 \x01(\fH\x00R\x05block\x12T\n" +
+	"\tneighbors\x18\x01 \x01(\x04R\tneighbors\"~\n" +
+	"\bEnvelope\x12;\n" +
+	"\bmessages\x18\x01 \x03(\v2\x17.quorate.v1.PeerMessageB\x06\x90\xb5\x18\x80\x80\x01R\bmessages\x125\n" +
+	"\x06frames\x18\x02 \x03(\v2\x16.quorate.v1.RelayFrameB\x05\x90\xb5\x18\x80\x04R\x06frames\"\x8a\v\n" +
+	"\vPeerMessage\x12(\n" +
+	"\x05block\x18\x01 \x01(\fB\x10\x88\xb5\x18\x80\x80\x80\x01\xa2\xb5\x18\x05BlockH\x00R\x05block\x12T\n" +
 	"\x14checkpoint_signature\x18\x02 \x01(\v2\x1f.quorate.v1.CheckpointSignatureH\x00R\x13checkpointSignature\x120\n" +
 	"\x06status\x18\x03 \x01(\v2\x16.quorate.v1.PeerStatusH\x00R\x06status\x12H\n" +
 	"\x10recovery_request\x18\a \x01(\v2\x1b.quorate.v1.RecoveryRequestH\x00R\x0frecoveryRequest\x12E\n" +
@@ -1088,18 +1087,18 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x16snapshot_chunk_request\x18\r \x01(\v2 .quorate.v1.SnapshotChunkRequestH\x00R\x14snapshotChunkRequest\x12B\n" +
 	"\x0esnapshot_chunk\x18\x0e \x01(\v2\x19.quorate.v1.SnapshotChunkH\x00R\rsnapshotChunk\x12E\n" +
 	"\x0farchive_request\x18\x0f \x01(\v2\x1a.quorate.v1.ArchiveRequestH\x00R\x0earchiveRequest\x12H\n" +
-	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x123\n" +
-	"\x14certified_checkpoint\x18\x11 \x01(\fH\x00R\x13certifiedCheckpoint\x12B\n" +
+	"\x10archive_response\x18\x10 \x01(\v2\x1b.quorate.v1.ArchiveResponseH\x00R\x0farchiveResponse\x12;\n" +
+	"\x14certified_checkpoint\x18\x11 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02H\x00R\x13certifiedCheckpoint\x12B\n" +
 	"\x0ehistory_report\x18\x1a \x01(\v2\x19.quorate.v1.HistoryReportH\x00R\rhistoryReport\x12G\n" +
 	"\x0facknowledgement\x18\x15 \x01(\v2\x1b.quorate.v1.AcknowledgementH\x00R\x0facknowledgement\x12K\n" +
 	"\x11round_certificate\x18\x16 \x01(\v2\x1c.quorate.v1.RoundCertificateH\x00R\x10roundCertificate\x12<\n" +
 	"\fsync_request\x18\x17 \x01(\v2\x17.quorate.v1.SyncRequestH\x00R\vsyncRequest\x12?\n" +
 	"\rsync_response\x18\x18 \x01(\v2\x18.quorate.v1.SyncResponseH\x00R\fsyncResponse\x12H\n" +
 	"\x12conflicting_header\x18\x19 \x01(\v2\x17.quorate.v1.BlockHeaderH\x00R\x11conflictingHeaderB\x06\n" +
-	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"V\n" +
+	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"\\\n" +
 	"\x13CheckpointSignature\x12!\n" +
-	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xf7\x01\n" +
+	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xf7\x01\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
@@ -1116,12 +1115,12 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\rhighest_round\x18\x03 \x01(\x04R\fhighestRound\x12B\n" +
 	"\x10requester_header\x18\x04 \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeader\x12>\n" +
 	"\vcertificate\x18\x05 \x01(\v2\x1c.quorate.v1.RoundCertificateR\vcertificate\"\x16\n" +
-	"\x14SnapshotOfferRequest\"^\n" +
-	"\rSnapshotOffer\x12\x1e\n" +
+	"\x14SnapshotOfferRequest\"\x81\x01\n" +
+	"\rSnapshotOffer\x12&\n" +
 	"\n" +
-	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x12-\n" +
-	"\x12epoch_certificates\x18\x02 \x03(\fR\x11epochCertificates\"J\n" +
+	"checkpoint\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\n" +
+	"checkpoint\x12?\n" +
+	"\x12epoch_certificates\x18\x02 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates:\a\xb0\xb5\x18\x80\x80\x80\x01\"J\n" +
 	"\n" +
 	"LogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
@@ -1132,11 +1131,11 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x05range\x18\x02 \x01(\v2\x14.quorate.v1.LogRangeR\x05range\"Q\n" +
 	"\x14SnapshotChunkRequest\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"^\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\"f\n" +
 	"\rSnapshotChunk\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04dataB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1a\n" +
+	"\x04data\x18\x03 \x01(\fB\x06\x88\xb5\x18\x80\x80@R\x04dataB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_peer_proto_rawDescOnce sync.Once
@@ -1214,6 +1213,7 @@ func file_quorate_v1_peer_proto_init() {
 	}
 	file_quorate_v1_archive_proto_init()
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_history_proto_init()
 	file_quorate_v1_item_proto_init()
 	file_quorate_v1_log_proto_init()

@@ -435,33 +435,33 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\"\xa1\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xba\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x12\n" +
-	"\x04root\x18\x03 \x01(\fR\x04root\x12\x14\n" +
-	"\x05proof\x18\x04 \x03(\fR\x05proof\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\x12(\n" +
-	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\"\\\n" +
+	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x18\n" +
+	"\x04root\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x04root\x12\x1e\n" +
+	"\x05proof\x18\x04 \x03(\fB\b\x88\xb5\x18 \x90\xb5\x18\x06R\x05proof\x12\x1b\n" +
+	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
+	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\"c\n" +
 	"\n" +
-	"ShardBatch\x12)\n" +
-	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardR\x06shards\x12#\n" +
-	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"]\n" +
-	"\x14ShardAcknowledgement\x12\x16\n" +
-	"\x06stored\x18\x01 \x03(\bR\x06stored\x12-\n" +
+	"ShardBatch\x120\n" +
+	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +
+	"\rbacklog_start\x18\x02 \x01(\x06R\fbacklogStart\"d\n" +
+	"\x14ShardAcknowledgement\x12\x1d\n" +
+	"\x06stored\x18\x01 \x03(\bB\x05\x90\xb5\x18\x80\x02R\x06stored\x12-\n" +
 	"\x12store_milliseconds\x18\x02 \x01(\rR\x11storeMilliseconds\"_\n" +
 	"\fShardSummary\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x03 \x01(\rR\tbyteCount\"J\n" +
-	"\x12FetchShardsRequest\x124\n" +
-	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryR\bsegments\"+\n" +
-	"\x11ListShardsRequest\x12\x16\n" +
-	"\x06cursor\x18\x01 \x01(\fR\x06cursor\"\x85\x01\n" +
-	"\x12ListShardsResponse\x124\n" +
-	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryR\bsegments\x12\x16\n" +
-	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12!\n" +
+	"byte_count\x18\x03 \x01(\rR\tbyteCount\"R\n" +
+	"\x12FetchShardsRequest\x12<\n" +
+	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\"1\n" +
+	"\x11ListShardsRequest\x12\x1c\n" +
+	"\x06cursor\x18\x01 \x01(\fB\x04\x88\xb5\x18@R\x06cursor\"\x93\x01\n" +
+	"\x12ListShardsResponse\x12<\n" +
+	"\bsegments\x18\x01 \x03(\v2\x18.quorate.v1.ShardSummaryB\x06\x90\xb5\x18\x80\x80\x01R\bsegments\x12\x1c\n" +
+	"\x06cursor\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\x06cursor\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x04R\vstoredBytesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
@@ -502,6 +502,7 @@ func file_quorate_v1_rationale_proto_init() {
 	if File_quorate_v1_rationale_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

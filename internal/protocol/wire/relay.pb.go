@@ -311,16 +311,16 @@ var File_quorate_v1_relay_proto protoreflect.FileDescriptor
 const file_quorate_v1_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/relay.proto\x12\n" +
-	"quorate.v1\"\x95\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb2\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x16\n" +
-	"\x06packet\x18\x02 \x01(\fR\x06packet\x12\x1c\n" +
-	"\tsignature\x18\x03 \x01(\fR\tsignature\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12-\n" +
+	"\x06packet\x18\x02 \x01(\fB\x15\x88\xb5\x18\x80\xa0\x04\xa2\xb5\x18\vRelayPacketR\x06packet\x12\"\n" +
+	"\tsignature\x18\x03 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\rR\x06target\x12!\n" +
-	"\fcopy_targets\x18\x05 \x01(\x04R\vcopyTargets\"\x8c\x01\n" +
-	"\vRelayPacket\x121\n" +
-	"\aheaders\x18\x01 \x03(\v2\x17.quorate.v1.RelayHeaderR\aheaders\x12\x1c\n" +
+	"\fcopy_targets\x18\x05 \x01(\x04R\vcopyTargets\"\x92\x01\n" +
+	"\vRelayPacket\x127\n" +
+	"\aheaders\x18\x01 \x03(\v2\x17.quorate.v1.RelayHeaderB\x04\x90\xb5\x18@R\aheaders\x12\x1c\n" +
 	"\tneighbors\x18\x02 \x01(\x04R\tneighbors\x12,\n" +
 	"\x05chunk\x18\x03 \x01(\v2\x16.quorate.v1.RelayChunkR\x05chunk\"\xbc\x01\n" +
 	"\vRelayHeader\x12\x16\n" +
@@ -328,11 +328,11 @@ const file_quorate_v1_relay_proto_rawDesc = "" +
 	"\forigin_nonce\x18\x02 \x01(\x06R\voriginNonce\x12!\n" +
 	"\ftarget_nonce\x18\x03 \x01(\x06R\vtargetNonce\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x123\n" +
-	"\x15acknowledged_sequence\x18\x05 \x01(\x04R\x14acknowledgedSequence\"^\n" +
+	"\x15acknowledged_sequence\x18\x05 \x01(\x04R\x14acknowledgedSequence\"f\n" +
 	"\n" +
 	"RelayChunk\x12#\n" +
-	"\rtunnel_number\x18\x01 \x01(\x04R\ftunnelNumber\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\x12\x17\n" +
+	"\rtunnel_number\x18\x01 \x01(\x04R\ftunnelNumber\x12\x1a\n" +
+	"\x04data\x18\x02 \x01(\fB\x06\x88\xb5\x18\x80\x80\x04R\x04data\x12\x17\n" +
 	"\ais_last\x18\x03 \x01(\bR\x06isLastB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
@@ -369,6 +369,7 @@ func file_quorate_v1_relay_proto_init() {
 	if File_quorate_v1_relay_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -311,7 +311,7 @@ var File_quorate_v1_vote_proto protoreflect.FileDescriptor
 const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/vote.proto\x12\n" +
-	"quorate.v1\"\xac\x04\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb3\x04\n" +
 	"\x04Vote\x12\x18\n" +
 	"\asubject\x18\x01 \x01(\fR\asubject\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
@@ -330,7 +330,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\rprompt_digest\x18\r \x01(\fR\fpromptDigest\x12\x1f\n" +
 	"\vfailed_rule\x18\x0e \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError\"\x90\x03\n" +
+	"\x11failed_rule_error\x18\x0f \x01(\tR\x0ffailedRuleError:\x05\xb0\xb5\x18\x80 \"\x97\x03\n" +
 	"\x06Report\x12)\n" +
 	"\x10window_watermark\x18\x01 \x01(\x04R\x0fwindowWatermark\x12)\n" +
 	"\x10revote_watermark\x18\x02 \x01(\x04R\x0frevoteWatermark\x12)\n" +
@@ -341,7 +341,7 @@ const file_quorate_v1_vote_proto_rawDesc = "" +
 	"\x11max_rules_version\x18\x06 \x01(\rR\x0fmaxRulesVersion\x12)\n" +
 	"\x10software_version\x18\a \x01(\tR\x0fsoftwareVersion\x12+\n" +
 	"\x11model_unavailable\x18\b \x01(\bR\x10modelUnavailable\x123\n" +
-	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalledB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x15certification_stalled\x18\t \x01(\bR\x14certificationStalled:\x05\xb0\xb5\x18\x80 B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_vote_proto_rawDescOnce sync.Once
@@ -373,6 +373,7 @@ func file_quorate_v1_vote_proto_init() {
 	if File_quorate_v1_vote_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
