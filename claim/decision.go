@@ -58,6 +58,15 @@ type Decision struct {
 
 	// Explanation says why an abort or a verdict commit is not a semantic commit.
 	Explanation *Explanation `json:"explanation,omitzero"`
+	// Hold is set if the commit does not change the total that is owed. It exists from rules version 3,
+	// like the next three members.
+	Hold Hold `json:"hold,omitzero"`
+	// FollowsDissent is true if the history had open dissent before this record.
+	FollowsDissent bool `json:"follows_dissent,omitzero"`
+	// SuggestedCents is the median payout of the approvals of an approving verdict commit. It authorizes no payment.
+	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
+	// Ballots is set on an abort whose dissent the next attempt can close.
+	Ballots *Ballots `json:"ballots,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`
 	// Terms is what later amendments and resolutions of the history are checked against.

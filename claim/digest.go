@@ -73,7 +73,14 @@ func (h *HistoryContext) ExtendSubject(subject Digest) Digest {
 		return subject
 	}
 	data := append(append(make([]byte, 0, 512), historySubjectDomain...), subject[:]...)
-	return sha256.Sum256(appendInteger(appendSummary(appendSummary(data, h.Original), h.Previous), h.OwedCents))
+	data = appendInteger(appendSummary(appendSummary(data, h.Original), h.Previous), h.OwedCents)
+	if h.Resolution != nil {
+		data = appendInteger(appendString(data, h.Resolution.Verdict.String()), h.Resolution.PayoutCents)
+		for _, code := range h.Resolution.ReasonCodes {
+			data = appendString(data, code)
+		}
+	}
+	return sha256.Sum256(data)
 }
 
 // ComputeSubject returns the digest that a vote signs to identify one attempt under one policy,

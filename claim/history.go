@@ -25,6 +25,8 @@ type HistoryContext struct {
 	// Previous is the claim that the history admitted last before the first attempt of this ID.
 	Previous  Summary `json:"previous,omitzero"`
 	OwedCents int64   `json:"owed_cents"`
+	// Resolution is the answer of the history's newest resolution, if it has one. It is nil under rules version 2.
+	Resolution *Form `json:"resolution,omitzero"`
 }
 
 func appendSummary(data []byte, summary Summary) []byte {

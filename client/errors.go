@@ -34,6 +34,8 @@ var (
 	ErrInvalidCursor = errors.New("the cursor is not from this list in the log of this cluster")
 	// ErrFailedCheck means that the checker rejects a resolution. The error's text names the rule.
 	ErrFailedCheck = errors.New("the resolution does not pass the policy")
+	// ErrForbidden means that the terms or the payout exceed the authority of WithAuthority.
+	ErrForbidden = errors.New("the token lacks the authority")
 	// ErrDropped means that the claim and the votes of a decision are older than the retention horizon.
 	ErrDropped = errors.New("the claim and its votes were dropped at the retention horizon; only the certified record remains")
 )
@@ -73,6 +75,8 @@ const (
 	CodeUnknownOriginal           = "unknown_original"
 	CodeResolved                  = "resolved"
 	CodeStaleSequence             = "stale_sequence"
+	CodePayoutDecrease            = "payout_decrease"
+	CodeRulesInactive             = "rules_inactive"
 )
 
 var conflictDescriptions = map[string]string{
@@ -84,6 +88,8 @@ var conflictDescriptions = map[string]string{
 	CodeUnknownOriginal:           "claim_id amends a claim that is unknown",
 	CodeResolved:                  "this claim_id has a resolution and takes no further attempt; submit an amendment",
 	CodeStaleSequence:             "expected_sequence is not the newest sequence of the history, or an attempt is pending; read the history again",
+	CodePayoutDecrease:            "the answer lowers the total that is owed; repeat it with allow_decrease, or keep the total",
+	CodeRulesInactive:             "an action, a token's payout limit, and a claim from a token that cannot submit all need rules version 3; run quorate admin activate-rules",
 }
 
 // ConflictError is a proven refusal of a submission.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,9 +20,11 @@ type QueueItem struct {
 	Sequence uint64 `json:"sequence"`
 	// Cause is one of record.ListQueueCauses.
 	Cause string `json:"cause"`
+	// SuggestedCents is the median payout of the approvals of an approving verdict commit.
+	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
 	// PredatesMigration marks a decision of format 1, which a person may have settled outside the log.
 	PredatesMigration bool `json:"predates_migration,omitzero"`
-	// Event is the history's newest record: an abort or an approving verdict commit.
+	// Event is the history's newest record: an abort, an approving verdict commit, a held commit or late dissent.
 	verify.Event
 }
 
@@ -76,15 +79,41 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 	// Times never decrease along a log, so the stable sort keeps each committee's records in log order.
 	slices.SortStableFunc(records, func(a, b *provenRecord) int { return a.entry.GetTime().Compare(b.entry.GetTime()) })
 	for _, proven := range records[:min(len(records), limit)] {
-		decision := proven.entry.Decision
-		positions[c.config.FindCommittee(decision.ClaimID)] = getPositionAfter(proven)
+		entry := proven.entry
+		claimID, sequence, _ := entry.GetHistoryPosition()
+		positions[c.config.FindCommittee(claimID)] = getPositionAfter(proven)
 		page.Items = append(page.Items, QueueItem{
-			ClaimID: decision.ClaimID, Sequence: decision.Sequence, Cause: proven.entry.GetQueueCause(),
-			PredatesMigration: decision.RulesVersion == 0, Event: proven.buildEvent(),
+			ClaimID: claimID, Sequence: sequence, Cause: entry.GetQueueCause(), SuggestedCents: entry.GetSuggestedCents(),
+			PredatesMigration: entry.Decision != nil && entry.Decision.RulesVersion == 0, Event: proven.buildEvent(),
 		})
 	}
 	page.Cursor = c.formatCursor(queueCursorFormat, positions)
 	return page, nil
+}
+
+// QueueBacklog describes the items of the queue that have one cause.
+type QueueBacklog struct {
+	Cause string
+	Count uint64
+	// OldestTime is the time of the oldest item's record. It is zero if Count is 0 or that record has no time.
+	OldestTime time.Time
+}
+
+// ReadQueueBacklogs returns one element for each of record.ListQueueCauses, in that order.
+func (c *Client) ReadQueueBacklogs(ctx context.Context) ([]QueueBacklog, error) {
+	causes := record.ListQueueCauses()
+	backlogs := make([]QueueBacklog, len(causes))
+	reads, ctx := errgroup.WithContext(ctx)
+	for index, cause := range causes {
+		reads.Go(func() error {
+			page, err := c.ReadQueue(ctx, "", 1, cause)
+			if backlogs[index] = (QueueBacklog{Cause: cause, Count: page.Total}); len(page.Items) > 0 {
+				backlogs[index].OldestTime = page.Items[0].Record.GetTime()
+			}
+			return err
+		})
+	}
+	return backlogs, reads.Wait()
 }
 
 // readQueue returns the records of a list that f+1 nodes report. The request names a certified log

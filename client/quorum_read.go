@@ -60,12 +60,22 @@ func selectResolution(claimID string) selector {
 	}
 }
 
-// selectHistory selects the decisions and the resolutions in the history of claimID.
+func selectLateDissent(claimID string) selector {
+	return selector{
+		getIndex:   func(state *wire.ClaimState) *uint64 { return state.LateDissentRecordIndex },
+		isAdmitted: func(state *wire.ClaimState) bool { return state.LateDissentRecordIndex != nil },
+		matches: func(proven *provenRecord) bool {
+			return proven.entry.LateDissent != nil && proven.entry.LateDissent.ContestedClaimID == claimID
+		},
+	}
+}
+
+// selectHistory selects all records in the history of claimID.
 func selectHistory(claimID string) selector {
 	originalID := claim.GetOriginalID(claimID)
 	return selector{
 		getIndex: func(state *wire.ClaimState) *uint64 {
-			return chooseNewerIndex(state.LatestRecordIndex, state.LatestResolutionRecordIndex)
+			return chooseNewerIndex(chooseNewerIndex(state.LatestRecordIndex, state.LatestResolutionRecordIndex), state.LatestLateDissentRecordIndex)
 		},
 		isAdmitted: func(state *wire.ClaimState) bool { return state.AdmittedCount > 0 },
 		matches: func(proven *provenRecord) bool {

@@ -12,8 +12,8 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// Get returns the commit of claimID, or else its latest abort, with the resolution that settled it.
-// SupersededBy names the claim ID of
+// Get returns the commit of claimID, or else its latest abort, with the resolution that settled it
+// and any late dissent against it. SupersededBy names the claim ID of
 // the history's newest commit or resolution if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
@@ -22,7 +22,7 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
-		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID), selectResolution(claimID))
+		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID), selectResolution(claimID), selectLateDissent(claimID))
 		if errors.Is(err, ErrNotFound) && newest[2] != nil && newest[2].entry.Resolution.Overturns {
 			return nil, &OverturnError{new(newest[2].buildEvent())}
 		}
@@ -31,6 +31,9 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 		}
 		result := newest[0].buildResult()
 		markSuperseded(result, newest[1])
+		if lateDissent := newest[3]; lateDissent != nil {
+			result.LateDissent = new(lateDissent.buildEvent())
+		}
 		// An amendment or a resolution may be newer than the replies, which then may omit a later
 		// record of claimID. A second read covers every record before it, and none follows it.
 		mayOmitRecord := result.SupersededBy != "" && result.Decision.Outcome != claim.SemanticCommit
@@ -38,6 +41,7 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 			result.Resolution = new(resolved.buildEvent())
 			mayOmitRecord = resolved.entry.Resolution.Sequence != result.Decision.Sequence+1
 		}
+		mayOmitRecord = mayOmitRecord || result.LateDissent != nil && !result.Decision.IsCommit()
 		if !isFirstRead || !mayOmitRecord {
 			return result, nil
 		}
@@ -55,13 +59,16 @@ type LatestState struct {
 	Sequence uint64 `json:"sequence"`
 }
 
-// History holds every record of a history. Decisions and resolutions share one sequence.
+// History holds every record of a history. They share one sequence.
 type History struct {
-	Results     []verify.Result `json:"results"`
-	Resolutions []verify.Event  `json:"resolutions"`
+	Results      []verify.Result `json:"results"`
+	Resolutions  []verify.Event  `json:"resolutions"`
+	LateDissents []verify.Event  `json:"late_dissents,omitempty"`
 	// OwedCents and Sequence are as in LatestState.
 	OwedCents int64  `json:"owed_cents"`
 	Sequence  uint64 `json:"sequence"`
+	// QueueCause is the cause of the history's item in the queue, or empty if it has none.
+	QueueCause string `json:"queue_cause,omitzero"`
 }
 
 // GetLatest returns the newest commit in the history of claimID, or else the newest abort.
@@ -87,6 +94,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		state                LatestState
 		decision, resolution *provenRecord
 		isOwedKnown          bool
+		lateDissents         = map[uint64]*verify.Event{}
 	)
 	hasCommit := func() bool { return decision != nil && decision.entry.Decision.IsCommit() }
 	visitRecord := func(proven *provenRecord) (isDone bool) {
@@ -95,6 +103,8 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		}
 		switch {
 		case hasCommit():
+		case proven.entry.LateDissent != nil:
+			lateDissents[proven.entry.LateDissent.ContestedSequence] = new(proven.buildEvent())
 		case proven.entry.Resolution != nil:
 			resolution = cmp.Or(resolution, proven)
 		case decision == nil || proven.entry.Decision.IsCommit():
@@ -109,6 +119,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 	}
 	// decision is set, because every history starts with one.
 	state.Result = *decision.buildResult()
+	state.LateDissent = lateDissents[state.Decision.Sequence]
 	_, state.Sequence = newest[0].getHistoryPosition()
 	if resolution != nil {
 		state.Resolution = new(resolution.buildEvent())
@@ -126,7 +137,7 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 	return full.Results, nil
 }
 
-// GetFullHistory is GetHistory with the history's resolutions and the amount that is owed.
+// GetFullHistory is GetHistory with the history's other records and the amount that is owed.
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
 	defer c.guardGeneration()(&err)
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
@@ -142,9 +153,12 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		if !isOwedKnown {
 			full.OwedCents, isOwedKnown = proven.entry.GetOwedCents()
 		}
-		if proven.entry.Resolution != nil {
+		switch {
+		case proven.entry.Resolution != nil:
 			full.Resolutions = append(full.Resolutions, proven.buildEvent())
-		} else {
+		case proven.entry.LateDissent != nil:
+			full.LateDissents = append(full.LateDissents, proven.buildEvent())
+		default:
 			result := proven.buildResult()
 			markSuperseded(result, superseding)
 			full.Results = append(full.Results, *result)
@@ -160,7 +174,9 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	}
 	slices.Reverse(full.Results)
 	slices.Reverse(full.Resolutions)
+	slices.Reverse(full.LateDissents)
 	_, full.Sequence = newest[0].getHistoryPosition()
+	full.QueueCause = newest[0].entry.GetQueueCause()
 	return &full, nil
 }
 

@@ -23,6 +23,7 @@ var conflictCodes = map[wire.AdmissionStatus]string{
 	wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL:             CodeUnknownOriginal,
 	wire.AdmissionStatus_ADMISSION_STATUS_RESOLVED:                     CodeResolved,
 	wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE:               CodeStaleSequence,
+	wire.AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE:              CodePayoutDecrease,
 }
 
 // receiptTally counts the receipts for one link, over all executions of its batch.
@@ -130,6 +131,11 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.resolveLinkLocked(l)
 	case code == CodeUnknownOriginal && s.wasChained:
 		b.failLocked(s, newUnavailableError(errors.New("the original claim is not admitted, and its signed submission may still be")))
+	case receipt.Field == "token_name", receipt.Field == "resolution":
+		// The client has validated both, so only a committee under rules version 2 fails to parse them.
+		b.failLocked(s, &ConflictError{Code: CodeRulesInactive})
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FORBIDDEN:
+		b.failLocked(s, fmt.Errorf("%w: %s", ErrForbidden, receipt.Detail))
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION:
 		b.failLocked(s, &claim.FieldError{Field: receipt.Field, Problem: receipt.Detail})
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK:

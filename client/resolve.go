@@ -19,11 +19,11 @@ func (e claimRequiredError) Error() string {
 }
 
 // Resolve records a person's answer to a claim, and returns the certified resolution. To settle the
-// history's newest abort or verdict commit, subject is nil. To overturn a commit or a resolution,
+// history's newest record, subject is nil. To overturn a final commit or a resolution,
 // request.ClaimID is an unused amendment ID, and subject is the claim with that ID.
 //
 // A repeated call returns the same record. The errors are *claim.FieldError, *ConflictError,
-// ErrFailedCheck, ErrNotFound and, if ctx ends first, ErrUnavailable.
+// ErrFailedCheck, ErrForbidden, ErrNotFound and, if ctx ends first, ErrUnavailable.
 func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, subject *claim.Claim) (_ *verify.Event, err error) {
 	defer c.guardGeneration()(&err)
 	if err := request.Validate(); err != nil {
@@ -46,8 +46,14 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	committee, err := c.findCommittee(request.ClaimID), s.pending.WaitAdmitted()
 	if required, isRequired := errors.AsType[claimRequiredError](err); isRequired && subject == nil {
 		if subject, err = committee.fetchClaim(ctx, required.recordIndex); err == nil {
-			return c.Resolve(ctx, request, subject)
+			// The claim is that of a decision, so it sets no terms.
+			return c.Resolve(WithAuthority(ctx, claim.Authority{MaxPayoutCents: getAuthority(ctx).MaxPayoutCents}), request, subject)
 		}
+	}
+	if conflict, isConflict := errors.AsType[*ConflictError](err); isConflict && conflict.Code == CodeRulesInactive && request.AllowDecrease {
+		// Rules version 2 allows every decrease, and rejects the member.
+		request.AllowDecrease = false
+		return c.Resolve(ctx, request, subject)
 	}
 	if err != nil {
 		return nil, err

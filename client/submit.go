@@ -26,14 +26,6 @@ type Pending struct {
 	waiter   *waiter
 }
 
-type tokenNameKey struct{}
-
-// WithTokenName returns a context under which submissions and resolutions carry tokenName, which
-// the log then records as their origin. A gateway passes the name of the caller's bearer token.
-func WithTokenName(ctx context.Context, tokenName string) context.Context {
-	return context.WithValue(ctx, tokenNameKey{}, tokenName)
-}
-
 // Decide submits subject and waits for its verified result.
 func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Result, error) {
 	pending, err := c.Submit(ctx, subject)
@@ -87,8 +79,7 @@ func (c *Client) startSubmission(ctx context.Context, s, dependency *submission)
 	if ctx.Err() != nil {
 		return newUnavailableError(context.Cause(ctx))
 	}
-	s.tokenName, _ = ctx.Value(tokenNameKey{}).(string)
-	if err := claim.ValidateTokenName(s.tokenName); s.tokenName != "" && err != nil {
+	if err := s.setToken(ctx); err != nil {
 		return err
 	}
 	committee := c.findCommittee(s.key.claimID)

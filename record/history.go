@@ -2,23 +2,39 @@ package record
 
 import "github.com/lorvane/quorate/claim"
 
-// GetHistoryPosition returns the claim ID and the sequence of a decision or a resolution. For the
-// other kinds, which belong to no history, ok is false.
+// GetHistoryPosition returns the claim ID and the sequence of a decision, a resolution or late
+// dissent. For the other kinds, which belong to no history, ok is false.
 func (e Entry) GetHistoryPosition() (claimID string, sequence uint64, ok bool) {
 	switch {
 	case e.Decision != nil:
 		return e.Decision.ClaimID, e.Decision.Sequence, true
 	case e.Resolution != nil:
 		return e.Resolution.ClaimID, e.Resolution.Sequence, true
+	case e.LateDissent != nil:
+		return e.LateDissent.ClaimID, e.LateDissent.Sequence, true
 	}
 	return "", 0, false
+}
+
+// GetTerms returns the terms of the claim that GetHistoryPosition names. They are zero under rules version 1.
+func (e Entry) GetTerms() claim.Summary {
+	switch {
+	case e.Decision != nil:
+		return e.Decision.Terms
+	case e.Resolution != nil:
+		return e.Resolution.Terms
+	case e.LateDissent != nil:
+		return e.LateDissent.Terms
+	}
+	return claim.Summary{}
 }
 
 // GetOwedCents returns the total that is owed on the record's history from this record on. If
 // isSet is false, the record leaves that total unchanged. A history starts at 0.
 //
 // A semantic commit or a resolution sets the total to its payout, and a committed denial of either
-// kind sets it to 0. An abort or an approving verdict commit leaves it. A simulated record owes nothing.
+// kind sets it to 0. An abort, an approving verdict commit, a held commit and late dissent leave it.
+// A simulated record owes nothing.
 func (e Entry) GetOwedCents() (cents int64, isSet bool) {
 	if e.Decision != nil && e.Decision.Simulated || e.Resolution != nil && e.Resolution.Simulated {
 		return 0, true
@@ -34,27 +50,31 @@ func (e Entry) GetAwardedCents() (cents int64, isSet bool) {
 		return e.Resolution.PayoutCents, true
 	case e.Resolution != nil:
 		return 0, true
-	case decided == nil || !decided.IsCommit():
-		return 0, false
-	case decided.Verdict == claim.Deny:
-		return 0, true
-	case decided.PayoutCents != nil:
-		return *decided.PayoutCents, true
+	case decided != nil && decided.Hold == "":
+		return decided.GetProposedCents()
 	}
 	return 0, false
 }
 
 // ListQueueCauses returns every result of GetQueueCause but the empty string. Stored rows depend on the order.
 func ListQueueCauses() []string {
-	return []string{string(claim.VerdictCommit), string(claim.SplitVerdict), string(claim.Contested), string(claim.InsufficientVotes), string(claim.Expired)}
+	return []string{
+		string(claim.VerdictCommit), string(claim.SplitVerdict), string(claim.Contested), string(claim.InsufficientVotes), string(claim.Expired),
+		string(claim.EarlierDissent), string(claim.PayoutDecrease), string(claim.FollowsResolution), string(claim.PayoutLimit), KindLateDissent,
+	}
 }
 
-// GetQueueCause returns why a history that ends with this record needs a person: the reason of an
-// abort, or "verdict_commit" for an approval without an amount. It is empty for any other record.
+// GetQueueCause returns why a history that ends with this record needs a person: the hold of a commit,
+// the reason of an abort, "verdict_commit" for an approval without an amount, or "late_dissent".
+// It is empty for any other record.
 func (e Entry) GetQueueCause() string {
 	switch decided := e.Decision; {
+	case e.LateDissent != nil:
+		return KindLateDissent
 	case decided == nil:
 		return ""
+	case decided.Hold != "":
+		return string(decided.Hold)
 	case decided.Outcome == claim.VerdictCommit && decided.Verdict == claim.Approve:
 		return string(claim.VerdictCommit)
 	default:
@@ -64,6 +84,26 @@ func (e Entry) GetQueueCause() string {
 
 // NeedsResolution reports whether a history that ends with this record is in the queue.
 func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
+
+// GetOpenDissent reports whether the history has open dissent after this record. If isKnown is false,
+// the answer is that of the previous record. A history starts without dissent.
+//
+// Every record that needs a person opens dissent, except an abort for lack of answers, which leaves it.
+// Every other record closes it.
+func (e Entry) GetOpenDissent() (isOpen, isKnown bool) {
+	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.IsDisagreement() {
+		return decided.FollowsDissent, decided.SupportsHolds()
+	}
+	return e.NeedsResolution(), true
+}
+
+// GetSuggestedCents returns the median payout of the approvals of an approving verdict commit, or nil.
+func (e Entry) GetSuggestedCents() *int64 {
+	if e.Decision == nil {
+		return nil
+	}
+	return e.Decision.SuggestedCents
+}
 
 // HasOwnClaim reports whether a claim was submitted for the record: it is a decision, or a resolution that overturns.
 func (e Entry) HasOwnClaim() bool {

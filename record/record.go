@@ -24,6 +24,7 @@ const (
 	KindEpoch         = "epoch"
 	KindResolution    = "resolution"
 	KindRules         = "rules"
+	KindLateDissent   = "late_dissent"
 )
 
 // Entry is one record of the log. Exactly the field that Kind names is set. Its JSON is that
@@ -38,6 +39,7 @@ type Entry struct {
 	Epoch         *Epoch
 	Resolution    *Resolution
 	Rules         *RulesActivation
+	LateDissent   *LateDissent
 	// Time is the "time" member of every kind but a decision, which has its own. Use GetTime.
 	Time time.Time
 }
@@ -175,6 +177,8 @@ func (e Entry) MarshalJSON() ([]byte, error) {
 		value = tagged[Resolution]{KindResolution, e.Resolution, e.Time}
 	case e.Rules != nil:
 		value = tagged[RulesActivation]{KindRules, e.Rules, e.Time}
+	case e.LateDissent != nil:
+		value = tagged[LateDissent]{KindLateDissent, e.LateDissent, e.Time}
 	default:
 		return nil, fmt.Errorf("record of kind %q has no body", e.Kind)
 	}
@@ -214,6 +218,8 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 		e.Resolution, e.Time, err = decodeBody[Resolution](data)
 	case KindRules:
 		e.Rules, e.Time, err = decodeBody[RulesActivation](data)
+	case KindLateDissent:
+		e.LateDissent, e.Time, err = decodeBody[LateDissent](data)
 	default:
 		err = fmt.Errorf("kind %.64q is unknown", header.Kind)
 	}

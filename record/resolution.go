@@ -17,9 +17,19 @@ const (
 	maxReasonCodeBytes = 64
 )
 
+// ResolutionAction is what a resolution does instead of giving an own answer, for which it is empty.
+type ResolutionAction string
+
+const (
+	// AcceptDecision sets the total to that of the history's newest decision, which must be held.
+	AcceptDecision ResolutionAction = "accept"
+	// KeepTotal leaves the total unchanged.
+	KeepTotal ResolutionAction = "keep"
+)
+
 // ResolutionRequest is a person's answer to a claim, as a client submits it.
 type ResolutionRequest struct {
-	// ClaimID is the ID of the history's newest record, which is an abort or a verdict commit. To
+	// ClaimID is the ID of the history's newest record, which needs a person or is a verdict commit. To
 	// overturn a commit or a resolution, it is an amendment ID that has not been used.
 	ClaimID string `json:"claim_id"`
 	// ExpectedSequence is the sequence of the history's newest record that the person has seen.
@@ -28,6 +38,10 @@ type ResolutionRequest struct {
 	PayoutCents      int64         `json:"payout_cents"`
 	ReasonCodes      []string      `json:"reason_codes"`
 	Note             string        `json:"note,omitzero"`
+	// Action, if set, replaces Verdict, PayoutCents and ReasonCodes.
+	Action ResolutionAction `json:"action,omitzero"`
+	// AllowDecrease is required for an own answer that lowers the total.
+	AllowDecrease bool `json:"allow_decrease,omitzero"`
 }
 
 // Validate returns a *claim.FieldError for the first invalid field. It does not run the checker.
@@ -39,11 +53,15 @@ func (r *ResolutionRequest) Validate() error {
 	switch {
 	case r.ExpectedSequence == 0:
 		return newError("expected_sequence", "is required and must be at least 1")
-	case r.Verdict != claim.Approve && r.Verdict != claim.Deny:
+	case r.Action != "" && r.Action != AcceptDecision && r.Action != KeepTotal:
+		return newError("action", "must be %q or %q, got %.32q", AcceptDecision, KeepTotal, r.Action)
+	case r.Action != "" && (r.Verdict != claim.NoVerdict || r.PayoutCents != 0 || len(r.ReasonCodes) > 0):
+		return newError("action", "cannot be combined with verdict, payout_cents or reason_codes")
+	case r.Action == "" && r.Verdict != claim.Approve && r.Verdict != claim.Deny:
 		return newError("verdict", `must be "approve" or "deny"`)
 	case r.PayoutCents < 0 || r.PayoutCents > claim.MaxCents:
 		return newError("payout_cents", "must be between 0 and %d, got %d", int64(claim.MaxCents), r.PayoutCents)
-	case len(r.ReasonCodes) == 0 || len(r.ReasonCodes) > claim.MaxReasonCodes:
+	case r.Action == "" && len(r.ReasonCodes) == 0 || len(r.ReasonCodes) > claim.MaxReasonCodes:
 		return newError("reason_codes", "must have 1 to %d entries, got %d", claim.MaxReasonCodes, len(r.ReasonCodes))
 	case slices.ContainsFunc(r.ReasonCodes, isInvalidCode):
 		return newError("reason_codes", "each entry must be 1 to %d bytes of UTF-8", maxReasonCodeBytes)
@@ -69,15 +87,18 @@ func (r *ResolutionRequest) GetForm() claim.Form {
 	return claim.Form{Verdict: r.Verdict, PayoutCents: r.PayoutCents, ReasonCodes: slices.Compact(slices.Sorted(slices.Values(r.ReasonCodes)))}
 }
 
-// Resolution records a person's answer to a claim. It has passed the checker, and it changes no decision.
+// Resolution records a person's answer to a claim. It changes no decision. Its verdict and payout
+// state the total from this record on, and have passed the checker unless Action is KeepTotal.
 type Resolution struct {
 	ClaimID string `json:"claim_id"`
-	// Sequence is the position in the history, which decisions and resolutions share.
+	// Sequence is the position in the history, which all of its records share.
 	Sequence    uint64        `json:"sequence"`
 	Verdict     claim.Verdict `json:"verdict"`
 	PayoutCents int64         `json:"payout_cents"`
 	ReasonCodes []string      `json:"reason_codes"`
 	Note        string        `json:"note,omitzero"`
+	// Action is empty for an own answer. KeepTotal approves a positive total and denies a total of 0.
+	Action ResolutionAction `json:"action,omitzero"`
 	// Overturns marks a resolution of a new amendment ID, on which no vote was held.
 	Overturns    bool         `json:"overturns,omitzero"`
 	ClaimDigest  claim.Digest `json:"claim_digest"`

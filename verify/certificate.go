@@ -44,8 +44,10 @@ type Result struct {
 	Certificate Certificate    `json:"certificate"`
 	// SupersededBy names a later committed claim of the same history. It is not certified.
 	SupersededBy string `json:"superseded_by,omitzero"`
-	// Resolution is a person's answer in the same history. Only reads set it.
+	// Resolution is a person's answer in the same history.
 	Resolution *Event `json:"resolution,omitzero"`
+	// LateDissent is the record of the late ballots that would have contested the decision.
+	LateDissent *Event `json:"late_dissent,omitzero"`
 }
 
 // Event is a record other than a decision, such as an exclusion, with its certificate.
@@ -100,7 +102,8 @@ func (v *Verifier) VerifyCertificate(certificate *Certificate) (record.Entry, er
 	return proven.entry, err
 }
 
-// VerifyResult checks that the certificate of result proves exactly its decision, and likewise any resolution.
+// VerifyResult checks that the certificate of result proves exactly its decision, and likewise any
+// resolution and late dissent.
 func (v *Verifier) VerifyResult(result *Result) error {
 	_, err := v.openResult(result)
 	return err
@@ -131,7 +134,21 @@ func (v *Verifier) openResult(result *Result) (certified, error) {
 		(claim.ValidateID(successor) != nil || successor == claimID || claim.GetOriginalID(successor) != claim.GetOriginalID(claimID)) {
 		return certified{}, fmt.Errorf("superseded_by %.140q is not another claim ID in the history of %s", successor, claimID)
 	}
-	return proven, v.verifyResolution(result)
+	return proven, errors.Join(v.verifyResolution(result), v.verifyLateDissent(result))
+}
+
+func (v *Verifier) verifyLateDissent(result *Result) error {
+	if result.LateDissent == nil {
+		return nil
+	}
+	if err := v.VerifyEvent(result.LateDissent); err != nil {
+		return fmt.Errorf("late_dissent: %w", err)
+	}
+	if dissent := result.LateDissent.Record.LateDissent; dissent == nil ||
+		dissent.ContestedClaimID != result.Decision.ClaimID || dissent.ContestedSequence != result.Decision.Sequence {
+		return errors.New("late_dissent is not late dissent against the decision")
+	}
+	return nil
 }
 
 func (v *Verifier) verifyResolution(result *Result) error {

@@ -25,6 +25,8 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("epoch %d gave replica %d a new key", entry.Epoch.Epoch, entry.Epoch.Replica)
 	case entry.Resolution != nil:
 		return describeResolution(entry.Resolution)
+	case entry.LateDissent != nil:
+		return fmt.Sprintf("claim %s: late dissent, the late ballots of replicas %v would have contested the commit", entry.LateDissent.ContestedClaimID, entry.LateDissent.LateVoters)
 	case entry.Rules != nil:
 		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
 	case entry.Admin.Applied:
@@ -43,6 +45,9 @@ func describeDecision(decided *claim.Decision) string {
 	default:
 		text += string(decided.AbortReason)
 	}
+	if decided.Hold != "" {
+		text += fmt.Sprintf("; HELD for %s, so it does not change what is owed", decided.Hold)
+	}
 	if decided.Simulated {
 		text += "; decided by SIMULATED models"
 	}
@@ -51,6 +56,12 @@ func describeDecision(decided *claim.Decision) string {
 
 func describeResolution(resolution *record.Resolution) string {
 	text := fmt.Sprintf("claim %s: resolution, %s, payout %d cents", resolution.ClaimID, resolution.Verdict, resolution.PayoutCents)
+	switch resolution.Action {
+	case record.AcceptDecision:
+		text += ", accepting the held decision"
+	case record.KeepTotal:
+		text = fmt.Sprintf("claim %s: resolution, keeping the total of %d cents", resolution.ClaimID, resolution.PayoutCents)
+	}
 	if name := resolution.Submitter.TokenName; name != "" {
 		text += fmt.Sprintf(", by token %q", name)
 	}

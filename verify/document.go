@@ -71,8 +71,10 @@ func (v documentVerifier) verifyResultDocument(result *Result) (string, error) {
 		return "", err
 	}
 	description, err := describeResult(result), v.forks.addCertificate(&result.Certificate, record.Entry{Decision: &result.Decision})
-	if event := result.Resolution; event != nil && err == nil {
-		return description + "; " + DescribeEntry(event.Record), v.forks.addCertificate(&event.Certificate, event.Record)
+	for _, event := range []*Event{result.LateDissent, result.Resolution} {
+		if event != nil && err == nil {
+			description, err = description+"; "+DescribeEntry(event.Record), v.forks.addCertificate(&event.Certificate, event.Record)
+		}
 	}
 	return description, err
 }

@@ -50,7 +50,8 @@ func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entr
 	}
 	if claimID, sequence, ok := entry.GetHistoryPosition(); ok {
 		addValue("the history of claim %s has two different records with sequence %d", claim.GetOriginalID(claimID), sequence, digest)
-		if entry.Resolution != nil || entry.Decision.Outcome == claim.SemanticCommit {
+		// From rules version 3 a hold or late dissent lets a semantic commit take a resolution.
+		if decided := entry.Decision; entry.Resolution != nil || decided != nil && decided.Outcome == claim.SemanticCommit && !decided.SupportsHolds() {
 			addValue("claim %[1]s has a resolution and another final answer", claimID, 0, digest)
 		}
 	}

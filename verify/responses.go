@@ -3,6 +3,7 @@ package verify
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -31,6 +32,7 @@ type queueItem struct {
 	ClaimID           string `json:"claim_id"`
 	Sequence          uint64 `json:"sequence"`
 	Cause             string `json:"cause"`
+	SuggestedCents    *int64 `json:"suggested_cents,omitzero"`
 	PredatesMigration bool   `json:"predates_migration,omitzero"`
 	Event
 }
@@ -63,9 +65,11 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	claimID, sequence, _ := item.Record.GetHistoryPosition()
 	if decided := item.Record.Decision; !item.Record.NeedsResolution() || item.Cause != item.Record.GetQueueCause() ||
-		item.ClaimID != decided.ClaimID || item.Sequence != decided.Sequence || item.PredatesMigration != (decided.RulesVersion == 0) {
-		return "", errors.New("claim_id, sequence, cause or predates_migration does not follow from the certified record")
+		item.ClaimID != claimID || item.Sequence != sequence || !reflect.DeepEqual(item.SuggestedCents, item.Record.GetSuggestedCents()) ||
+		item.PredatesMigration != (decided != nil && decided.RulesVersion == 0) {
+		return "", errors.New("claim_id, sequence, cause, suggested_cents or predates_migration does not follow from the certified record")
 	}
 	return description, nil
 }
@@ -73,17 +77,19 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 // verifyList checks the response of the history, feed, evidence, payments or queue endpoint.
 func (v documentVerifier) verifyList(data []byte) (string, error) {
 	var list struct {
-		Results     []jsontext.Value `json:"results"`
-		Events      []jsontext.Value `json:"events"`
-		Evidence    []jsontext.Value `json:"evidence"`
-		Resolutions []jsontext.Value `json:"resolutions"`
-		Payments    []jsontext.Value `json:"payments"`
-		Items       []jsontext.Value `json:"items"`
-		Cursor      string           `json:"cursor"`
-		Complete    bool             `json:"complete"`
-		Total       *uint64          `json:"total"`
-		OwedCents   *int64           `json:"owed_cents"`
-		Sequence    *uint64          `json:"sequence"`
+		Results      []jsontext.Value `json:"results"`
+		Events       []jsontext.Value `json:"events"`
+		Evidence     []jsontext.Value `json:"evidence"`
+		Resolutions  []jsontext.Value `json:"resolutions"`
+		LateDissents []jsontext.Value `json:"late_dissents"`
+		Payments     []jsontext.Value `json:"payments"`
+		Items        []jsontext.Value `json:"items"`
+		Cursor       string           `json:"cursor"`
+		QueueCause   string           `json:"queue_cause"`
+		Complete     bool             `json:"complete"`
+		Total        *uint64          `json:"total"`
+		OwedCents    *int64           `json:"owed_cents"`
+		Sequence     *uint64          `json:"sequence"`
 	}
 	if err := json.Unmarshal(data, &list, json.RejectUnknownMembers(true)); err != nil {
 		return "", fmt.Errorf("malformed list: %w", err)
@@ -94,6 +100,7 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		verifyElements(&lines, list.Events, "events", "event", v.verifyEventDocument),
 		verifyElements(&lines, list.Evidence, "evidence", "evidence", v.verifyEventDocument),
 		verifyElements(&lines, list.Resolutions, "resolutions", "event", v.verifyEventDocument),
+		verifyElements(&lines, list.LateDissents, "late_dissents", "event", v.verifyEventDocument),
 		verifyElements(&lines, list.Payments, "payments", "payment", v.verifyPayment),
 		verifyElements(&lines, list.Items, "items", "queue item", v.verifyQueueItem),
 	)

@@ -39,8 +39,9 @@ const ProblemContentType = "application/problem+json"
 // ErrUnauthorized means that the gateway refused the bearer token.
 var ErrUnauthorized = errors.New("the Authorization header does not hold a bearer token of this gateway")
 
-// ErrForbidden means that the bearer token is valid and does not have the scope of the route.
-var ErrForbidden = errors.New("the token lacks a scope")
+// ErrForbidden means that the bearer token is valid and lacks the scope of the route, or the authority
+// for the terms or the payout.
+var ErrForbidden = client.ErrForbidden
 
 // Problem is an RFC 9457 problem object. Its type is the default, about:blank, so Title is the
 // HTTP status phrase and Code identifies the problem.
@@ -121,7 +122,7 @@ func (p *Problem) Unwrap() error {
 	case p.Code == CodeInvalidClaim, p.Code == CodeInvalidResolution:
 		return &claim.FieldError{Field: p.Field, Problem: strings.TrimPrefix(p.Detail, p.Field+": ")}
 	case p.Status == http.StatusConflict:
-		return &client.ConflictError{Code: p.Code, Standing: p.ConflictingResult}
+		return &client.ConflictError{Code: p.Code, Detail: strings.TrimPrefix(p.Detail, p.Code+": "), Standing: p.ConflictingResult}
 	}
 	return nil
 }

@@ -18,17 +18,19 @@ import (
 
 // resolutionBody is the body of POST /v1/claims/{id}/resolution.
 type resolutionBody struct {
-	ExpectedSequence uint64         `json:"expected_sequence"`
-	Verdict          claim.Verdict  `json:"verdict"`
-	PayoutCents      *int64         `json:"payout_cents"`
-	ReasonCodes      []string       `json:"reason_codes"`
-	Note             string         `json:"note,omitzero"`
-	Claim            jsontext.Value `json:"claim,omitzero"`
+	ExpectedSequence uint64                  `json:"expected_sequence"`
+	Verdict          claim.Verdict           `json:"verdict,omitzero"`
+	PayoutCents      *int64                  `json:"payout_cents"`
+	ReasonCodes      []string                `json:"reason_codes"`
+	Note             string                  `json:"note,omitzero"`
+	Action           record.ResolutionAction `json:"action,omitzero"`
+	AllowDecrease    bool                    `json:"allow_decrease,omitzero"`
+	Claim            jsontext.Value          `json:"claim,omitzero"`
 }
 
 var resolutionMemberTypes = map[string]string{
 	"expected_sequence": "a positive integer", "verdict": `"approve" or "deny"`, "payout_cents": "an integer number of cents",
-	"reason_codes": "an array of strings", "note": "a string",
+	"reason_codes": "an array of strings", "note": "a string", "action": `"accept" or "keep"`, "allow_decrease": "true or false",
 }
 
 // ParseResolution decodes the body of a resolution of claimID into the arguments of client.Client.Resolve.
@@ -37,7 +39,10 @@ func ParseResolution(claimID string, content []byte) (request record.ResolutionR
 	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &body, json.RejectUnknownMembers(true)); err != nil {
 		return request, nil, convertDecodeError(err)
 	}
-	request = record.ResolutionRequest{ClaimID: claimID, ExpectedSequence: body.ExpectedSequence, Verdict: body.Verdict, ReasonCodes: body.ReasonCodes, Note: body.Note}
+	request = record.ResolutionRequest{
+		ClaimID: claimID, ExpectedSequence: body.ExpectedSequence, Verdict: body.Verdict, ReasonCodes: body.ReasonCodes, Note: body.Note,
+		Action: body.Action, AllowDecrease: body.AllowDecrease,
+	}
 	if body.PayoutCents != nil {
 		request.PayoutCents = *body.PayoutCents
 	} else if body.Verdict == claim.Approve {
@@ -73,6 +78,7 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	}
 	body := resolutionBody{
 		ExpectedSequence: request.ExpectedSequence, Verdict: request.Verdict, PayoutCents: &request.PayoutCents, ReasonCodes: request.ReasonCodes, Note: request.Note,
+		Action: request.Action, AllowDecrease: request.AllowDecrease,
 	}
 	if subject != nil {
 		subject = subject.WithDefaultAttempt()

@@ -51,6 +51,10 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED AdmissionStatus = 17
 	// A resolution is malformed.
 	AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION AdmissionStatus = 18
+	// The terms or the payout exceed the authority of the token.
+	AdmissionStatus_ADMISSION_STATUS_FORBIDDEN AdmissionStatus = 30
+	// A resolution would lower the total, and lacks allow_decrease.
+	AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE AdmissionStatus = 31
 )
 
 // Enum value maps for AdmissionStatus.
@@ -75,6 +79,8 @@ var (
 		16: "ADMISSION_STATUS_RESOLVED",
 		17: "ADMISSION_STATUS_CLAIM_REQUIRED",
 		18: "ADMISSION_STATUS_INVALID_RESOLUTION",
+		30: "ADMISSION_STATUS_FORBIDDEN",
+		31: "ADMISSION_STATUS_PAYOUT_DECREASE",
 	}
 	AdmissionStatus_value = map[string]int32{
 		"ADMISSION_STATUS_UNSPECIFIED":                  0,
@@ -96,6 +102,8 @@ var (
 		"ADMISSION_STATUS_RESOLVED":                     16,
 		"ADMISSION_STATUS_CLAIM_REQUIRED":               17,
 		"ADMISSION_STATUS_INVALID_RESOLUTION":           18,
+		"ADMISSION_STATUS_FORBIDDEN":                    30,
+		"ADMISSION_STATUS_PAYOUT_DECREASE":              31,
 	}
 )
 
@@ -558,7 +566,7 @@ type ClaimState struct {
 	// Fields 2 to 7 describe the whole history.
 	// Hash chain over the claim digests of the admitted submissions; empty if the history is unknown.
 	HeadDigest []byte `protobuf:"bytes,2,opt,name=head_digest,json=headDigest,proto3" json:"head_digest,omitempty"`
-	// Both counts include the resolutions.
+	// Both counts include the resolutions and the records of late dissent.
 	AdmittedCount uint64 `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
 	DecidedCount  uint64 `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
 	// The newest decision, the newest commit and the newest resolution.
@@ -567,8 +575,11 @@ type ClaimState struct {
 	LatestResolutionRecordIndex *uint64 `protobuf:"varint,7,opt,name=latest_resolution_record_index,json=latestResolutionRecordIndex,proto3,oneof" json:"latest_resolution_record_index,omitempty"`
 	// The resolution of the claim ID itself.
 	ResolutionRecordIndex *uint64 `protobuf:"varint,8,opt,name=resolution_record_index,json=resolutionRecordIndex,proto3,oneof" json:"resolution_record_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The late dissent against the commit of the claim ID, and the newest one of the whole history.
+	LateDissentRecordIndex       *uint64 `protobuf:"varint,9,opt,name=late_dissent_record_index,json=lateDissentRecordIndex,proto3,oneof" json:"late_dissent_record_index,omitempty"`
+	LatestLateDissentRecordIndex *uint64 `protobuf:"varint,10,opt,name=latest_late_dissent_record_index,json=latestLateDissentRecordIndex,proto3,oneof" json:"latest_late_dissent_record_index,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *ClaimState) Reset() {
@@ -653,6 +664,20 @@ func (x *ClaimState) GetLatestResolutionRecordIndex() uint64 {
 func (x *ClaimState) GetResolutionRecordIndex() uint64 {
 	if x != nil && x.ResolutionRecordIndex != nil {
 		return *x.ResolutionRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetLateDissentRecordIndex() uint64 {
+	if x != nil && x.LateDissentRecordIndex != nil {
+		return *x.LateDissentRecordIndex
+	}
+	return 0
+}
+
+func (x *ClaimState) GetLatestLateDissentRecordIndex() uint64 {
+	if x != nil && x.LatestLateDissentRecordIndex != nil {
+		return *x.LatestLateDissentRecordIndex
 	}
 	return 0
 }
@@ -1512,7 +1537,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\rLookupRequest\x12\x1b\n" +
 	"\tclaim_ids\x18\x01 \x03(\tR\bclaimIds\"@\n" +
 	"\x0eLookupResponse\x12.\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateR\x06states\"\xa3\x04\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateR\x06states\"\xf3\x05\n" +
 	"\n" +
 	"ClaimState\x124\n" +
 	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateR\battempts\x12\x1f\n" +
@@ -1523,11 +1548,16 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x13latest_record_index\x18\x05 \x01(\x04H\x00R\x11latestRecordIndex\x88\x01\x01\x12@\n" +
 	"\x1alatest_commit_record_index\x18\x06 \x01(\x04H\x01R\x17latestCommitRecordIndex\x88\x01\x01\x12H\n" +
 	"\x1elatest_resolution_record_index\x18\a \x01(\x04H\x02R\x1blatestResolutionRecordIndex\x88\x01\x01\x12;\n" +
-	"\x17resolution_record_index\x18\b \x01(\x04H\x03R\x15resolutionRecordIndex\x88\x01\x01B\x16\n" +
+	"\x17resolution_record_index\x18\b \x01(\x04H\x03R\x15resolutionRecordIndex\x88\x01\x01\x12>\n" +
+	"\x19late_dissent_record_index\x18\t \x01(\x04H\x04R\x16lateDissentRecordIndex\x88\x01\x01\x12K\n" +
+	" latest_late_dissent_record_index\x18\n" +
+	" \x01(\x04H\x05R\x1clatestLateDissentRecordIndex\x88\x01\x01B\x16\n" +
 	"\x14_latest_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
 	"\x1f_latest_resolution_record_indexB\x1a\n" +
-	"\x18_resolution_record_index\"\x88\x01\n" +
+	"\x18_resolution_record_indexB\x1c\n" +
+	"\x1a_late_dissent_record_indexB#\n" +
+	"!_latest_late_dissent_record_index\"\x88\x01\n" +
 	"\fAttemptState\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1c\n" +
@@ -1580,7 +1610,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"'\n" +
 	"\x11RationaleResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text*\xcf\x05\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text*\x95\x06\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +
@@ -1601,7 +1631,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1dADMISSION_STATUS_FAILED_CHECK\x10\x0f\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_RESOLVED\x10\x10\x12#\n" +
 	"\x1fADMISSION_STATUS_CLAIM_REQUIRED\x10\x11\x12'\n" +
-	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12\x12\x1e\n" +
+	"\x1aADMISSION_STATUS_FORBIDDEN\x10\x1e\x12$\n" +
+	" ADMISSION_STATUS_PAYOUT_DECREASE\x10\x1fB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_client_proto_rawDescOnce sync.Once

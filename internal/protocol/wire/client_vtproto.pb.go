@@ -286,6 +286,12 @@ func (this *ClaimState) EqualVT(that *ClaimState) bool {
 	if p, q := this.ResolutionRecordIndex, that.ResolutionRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if p, q := this.LateDissentRecordIndex, that.LateDissentRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.LatestLateDissentRecordIndex, that.LatestLateDissentRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1082,6 +1088,16 @@ func (m *ClaimState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestLateDissentRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LatestLateDissentRecordIndex))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.LateDissentRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LateDissentRecordIndex))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ResolutionRecordIndex != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ResolutionRecordIndex))
@@ -2068,6 +2084,12 @@ func (m *ClaimState) SizeVT() (n int) {
 	}
 	if m.ResolutionRecordIndex != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ResolutionRecordIndex))
+	}
+	if m.LateDissentRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LateDissentRecordIndex))
+	}
+	if m.LatestLateDissentRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LatestLateDissentRecordIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3379,6 +3401,46 @@ func (m *ClaimState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ResolutionRecordIndex = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateDissentRecordIndex = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestLateDissentRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6127,6 +6189,46 @@ func (m *ClaimState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ResolutionRecordIndex = &v
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateDissentRecordIndex = &v
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestLateDissentRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

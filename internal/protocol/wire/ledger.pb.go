@@ -427,8 +427,10 @@ type ClaimRow struct {
 	ResolutionRecordIndex *uint64 `protobuf:"varint,8,opt,name=resolution_record_index,json=resolutionRecordIndex,proto3,oneof" json:"resolution_record_index,omitempty"`
 	// The number of attempts that count toward the policy's max_attempts.
 	DisagreementCount uint32 `protobuf:"varint,9,opt,name=disagreement_count,json=disagreementCount,proto3" json:"disagreement_count,omitempty"`
+	// The late dissent against the commit.
+	LateDissentRecordIndex *uint64 `protobuf:"varint,14,opt,name=late_dissent_record_index,json=lateDissentRecordIndex,proto3,oneof" json:"late_dissent_record_index,omitempty"`
 	// The remaining fields describe the history, in the row of its original claim ID only.
-	// The number of decisions and resolutions, and the newest decision.
+	// The number of records, and the newest decision.
 	DecidedCount            uint64  `protobuf:"varint,3,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
 	LatestRecordIndex       uint64  `protobuf:"varint,4,opt,name=latest_record_index,json=latestRecordIndex,proto3" json:"latest_record_index,omitempty"`
 	LatestCommitRecordIndex *uint64 `protobuf:"varint,5,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
@@ -442,9 +444,10 @@ type ClaimRow struct {
 	// The record whose claim the policy's rules see as the previous claim of an amendment.
 	PreviousClaimRecordIndex uint64 `protobuf:"varint,12,opt,name=previous_claim_record_index,json=previousClaimRecordIndex,proto3" json:"previous_claim_record_index,omitempty"`
 	// Why the history needs a person; empty if it does not.
-	QueueCause    string `protobuf:"bytes,13,opt,name=queue_cause,json=queueCause,proto3" json:"queue_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueCause                   string  `protobuf:"bytes,13,opt,name=queue_cause,json=queueCause,proto3" json:"queue_cause,omitempty"`
+	LatestLateDissentRecordIndex *uint64 `protobuf:"varint,15,opt,name=latest_late_dissent_record_index,json=latestLateDissentRecordIndex,proto3,oneof" json:"latest_late_dissent_record_index,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *ClaimRow) Reset() {
@@ -501,6 +504,13 @@ func (x *ClaimRow) GetResolutionRecordIndex() uint64 {
 func (x *ClaimRow) GetDisagreementCount() uint32 {
 	if x != nil {
 		return x.DisagreementCount
+	}
+	return 0
+}
+
+func (x *ClaimRow) GetLateDissentRecordIndex() uint64 {
+	if x != nil && x.LateDissentRecordIndex != nil {
+		return *x.LateDissentRecordIndex
 	}
 	return 0
 }
@@ -566,6 +576,13 @@ func (x *ClaimRow) GetQueueCause() string {
 		return x.QueueCause
 	}
 	return ""
+}
+
+func (x *ClaimRow) GetLatestLateDissentRecordIndex() uint64 {
+	if x != nil && x.LatestLateDissentRecordIndex != nil {
+		return *x.LatestLateDissentRecordIndex
+	}
+	return 0
 }
 
 type DecidedAttempt struct {
@@ -833,26 +850,30 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
-	"public_key\x18\x02 \x01(\fR\tpublicKey\"\xcf\x05\n" +
+	"public_key\x18\x02 \x01(\fR\tpublicKey\"\x9f\a\n" +
 	"\bClaimRow\x126\n" +
 	"\battempts\x18\x01 \x03(\v2\x1a.quorate.v1.DecidedAttemptR\battempts\x12\x1c\n" +
 	"\tcommitted\x18\x02 \x01(\bR\tcommitted\x12;\n" +
 	"\x17resolution_record_index\x18\b \x01(\x04H\x00R\x15resolutionRecordIndex\x88\x01\x01\x12-\n" +
-	"\x12disagreement_count\x18\t \x01(\rR\x11disagreementCount\x12#\n" +
+	"\x12disagreement_count\x18\t \x01(\rR\x11disagreementCount\x12>\n" +
+	"\x19late_dissent_record_index\x18\x0e \x01(\x04H\x01R\x16lateDissentRecordIndex\x88\x01\x01\x12#\n" +
 	"\rdecided_count\x18\x03 \x01(\x04R\fdecidedCount\x12.\n" +
 	"\x13latest_record_index\x18\x04 \x01(\x04R\x11latestRecordIndex\x12@\n" +
-	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x01R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
+	"\x1alatest_commit_record_index\x18\x05 \x01(\x04H\x02R\x17latestCommitRecordIndex\x88\x01\x01\x12)\n" +
 	"\x10amendment_digest\x18\x06 \x01(\fR\x0famendmentDigest\x12\x12\n" +
 	"\x04head\x18\a \x01(\fR\x04head\x12H\n" +
 	"\x1elatest_resolution_record_index\x18\n" +
-	" \x01(\x04H\x02R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
+	" \x01(\x04H\x03R\x1blatestResolutionRecordIndex\x88\x01\x01\x12#\n" +
 	"\rawarded_cents\x18\v \x01(\x03R\fawardedCents\x12=\n" +
 	"\x1bprevious_claim_record_index\x18\f \x01(\x04R\x18previousClaimRecordIndex\x12\x1f\n" +
 	"\vqueue_cause\x18\r \x01(\tR\n" +
-	"queueCauseB\x1a\n" +
-	"\x18_resolution_record_indexB\x1d\n" +
+	"queueCause\x12K\n" +
+	" latest_late_dissent_record_index\x18\x0f \x01(\x04H\x04R\x1clatestLateDissentRecordIndex\x88\x01\x01B\x1a\n" +
+	"\x18_resolution_record_indexB\x1c\n" +
+	"\x1a_late_dissent_record_indexB\x1d\n" +
 	"\x1b_latest_commit_record_indexB!\n" +
-	"\x1f_latest_resolution_record_index\"V\n" +
+	"\x1f_latest_resolution_record_indexB#\n" +
+	"!_latest_late_dissent_record_index\"V\n" +
 	"\x0eDecidedAttempt\x12!\n" +
 	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12!\n" +
 	"\frecord_index\x18\x02 \x01(\x04R\vrecordIndex\"\xfa\x02\n" +

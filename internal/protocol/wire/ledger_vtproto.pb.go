@@ -295,6 +295,12 @@ func (this *ClaimRow) EqualVT(that *ClaimRow) bool {
 	if this.QueueCause != that.QueueCause {
 		return false
 	}
+	if p, q := this.LateDissentRecordIndex, that.LateDissentRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if p, q := this.LatestLateDissentRecordIndex, that.LatestLateDissentRecordIndex; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -808,6 +814,16 @@ func (m *ClaimRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LatestLateDissentRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LatestLateDissentRecordIndex))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.LateDissentRecordIndex != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.LateDissentRecordIndex))
+		i--
+		dAtA[i] = 0x70
+	}
 	if len(m.QueueCause) > 0 {
 		i -= len(m.QueueCause)
 		copy(dAtA[i:], m.QueueCause)
@@ -1298,6 +1314,12 @@ func (m *ClaimRow) SizeVT() (n int) {
 	l = len(m.QueueCause)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LateDissentRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LateDissentRecordIndex))
+	}
+	if m.LatestLateDissentRecordIndex != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.LatestLateDissentRecordIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2811,6 +2833,46 @@ func (m *ClaimRow) UnmarshalVT(dAtA []byte) error {
 			}
 			m.QueueCause = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateDissentRecordIndex = &v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestLateDissentRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4768,6 +4830,46 @@ func (m *ClaimRow) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.QueueCause = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LateDissentRecordIndex = &v
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestLateDissentRecordIndex", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LatestLateDissentRecordIndex = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -186,13 +186,15 @@ type Tally struct {
 	PendingRevoteMask uint64 `protobuf:"varint,14,opt,name=pending_revote_mask,json=pendingRevoteMask,proto3" json:"pending_revote_mask,omitempty"`
 	// The JSON of the claim.HistoryContext that the attempt pins; empty for an original claim.
 	HistoryContext []byte `protobuf:"bytes,15,opt,name=history_context,json=historyContext,proto3" json:"history_context,omitempty"`
-	// The submitter; absent once there is a record.
+	// The submitter, with the token as claim.FormatToken returns it; absent once there is a record.
 	ClientKey []byte `protobuf:"bytes,20,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
 	TokenName string `protobuf:"bytes,21,opt,name=token_name,json=tokenName,proto3" json:"token_name,omitempty"`
 	// The size of the claim, while the tally is open.
-	ClaimBytes    uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClaimBytes uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
+	// The history had open dissent before the record, so calibration does not score the votes.
+	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
@@ -349,6 +351,13 @@ func (x *Tally) GetClaimBytes() uint32 {
 		return x.ClaimBytes
 	}
 	return 0
+}
+
+func (x *Tally) GetFollowsDissent() bool {
+	if x != nil {
+		return x.FollowsDissent
+	}
+	return false
 }
 
 // ItemLocation addresses a payload item in the archive.
@@ -865,7 +874,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
 	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
 	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicroseconds\x12@\n" +
-	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x85\x06\n" +
+	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xae\x06\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -889,7 +898,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"token_name\x18\x15 \x01(\tR\ttokenName\x12\x1f\n" +
 	"\vclaim_bytes\x18\x16 \x01(\rR\n" +
-	"claimBytesB\x0f\n" +
+	"claimBytes\x12'\n" +
+	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissentB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +

@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lorvane/quorate/claim"
+)
+
+type (
+	tokenNameKey struct{}
+	authorityKey struct{}
+)
+
+// WithTokenName returns a context under which submissions and resolutions carry tokenName, which
+// the log then records as their origin. A gateway passes the name of the caller's bearer token.
+func WithTokenName(ctx context.Context, tokenName string) context.Context {
+	return context.WithValue(ctx, tokenNameKey{}, tokenName)
+}
+
+// WithAuthority returns a context under which submissions and resolutions are signed with authority.
+// The committee holds a commit that exceeds it, and refuses a resolution with ErrForbidden.
+func WithAuthority(ctx context.Context, authority claim.Authority) context.Context {
+	return context.WithValue(ctx, authorityKey{}, authority)
+}
+
+func getAuthority(ctx context.Context) claim.Authority {
+	authority, _ := ctx.Value(authorityKey{}).(claim.Authority)
+	return authority
+}
+
+// setToken gives s, whose content is set, the token name and the authority of ctx.
+func (s *submission) setToken(ctx context.Context) error {
+	tokenName, _ := ctx.Value(tokenNameKey{}).(string)
+	if err := claim.ValidateTokenName(tokenName); tokenName != "" && err != nil {
+		return err
+	}
+	// A resolution without a claim sets no terms, so it also succeeds under rules version 2.
+	authority := getAuthority(ctx)
+	authority.FixedTerms = authority.FixedTerms && s.encoded != nil
+	s.tokenName = claim.FormatToken(tokenName, authority)
+	_, _, err := claim.ParseToken(s.tokenName)
+	return err
+}
