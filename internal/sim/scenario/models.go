@@ -14,7 +14,26 @@ type Models struct {
 	Defaults         Profile  `yaml:"defaults"`
 	Families         []Family `yaml:"families"`
 	// Settings holds the keys of model.json that also apply to a simulated model.
-	Settings model.CallSettings `yaml:"settings"`
+	Settings   model.CallSettings `yaml:"settings"`
+	Difficulty Difficulty         `yaml:"difficulty"`
+	// TracePath names a file of recorded replies, relative to the scenario file. It replaces the errors of
+	// Defaults, and the shape of the latency. TraceLines is its content.
+	TracePath  string      `yaml:"trace"`
+	TraceLines []TraceLine `yaml:"-"`
+}
+
+// Difficulty describes hard claims, on which all families tend to give the same wrong answer and to be slow.
+// A call gives that answer if a normally distributed score exceeds a threshold. The errors of Profile are additional.
+type Difficulty struct {
+	// ErrorRate is the probability that a call gives the wrong answer.
+	ErrorRate float64 `yaml:"error_rate"`
+	// ClaimShare of the score's variance is common to all calls for a claim, and FamilyShare more to those of one family.
+	ClaimShare  float64 `yaml:"claim_share"`
+	FamilyShare float64 `yaml:"family_share"`
+	// LatencyShare of the variance of log-latency is common to all calls for a claim. LatencyCorrelation is the
+	// correlation of that part with the claim's part of the score.
+	LatencyShare       float64 `yaml:"latency_share"`
+	LatencyCorrelation float64 `yaml:"latency_correlation"`
 }
 
 // Profile holds the parameters of a family's answers.

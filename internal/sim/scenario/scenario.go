@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -124,7 +125,7 @@ func Load(path string) (*Scenario, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read scenario: %w", err)
 	}
-	parsed, err := Parse(data)
+	parsed, err := parseInDirectory(data, filepath.Dir(path))
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: %w", path, err)
 	}
@@ -132,7 +133,10 @@ func Load(path string) (*Scenario, error) {
 }
 
 // Parse decodes and validates a scenario. An error names the key and its line.
-func Parse(data []byte) (*Scenario, error) {
+func Parse(data []byte) (*Scenario, error) { return parseInDirectory(data, ".") }
+
+// parseInDirectory resolves a relative path in data against directory.
+func parseInDirectory(data []byte, directory string) (*Scenario, error) {
 	parsed := GetDefault()
 	nodes, err := decodeDocument(data, parsed)
 	if err != nil {
@@ -141,6 +145,14 @@ func Parse(data []byte) (*Scenario, error) {
 	checks := validator{scenario: parsed, nodes: nodes}
 	if err := checks.validateScenario(); err != nil {
 		return nil, err
+	}
+	if path := parsed.Models.TracePath; path != "" {
+		if !filepath.IsAbs(path) {
+			path = filepath.Join(directory, path)
+		}
+		if parsed.Models.TraceLines, err = readTrace(path, len(parsed.ListReplicas())); err != nil {
+			return nil, nodes.newError("models.trace", "%v", err)
+		}
 	}
 	slices.SortStableFunc(parsed.Events, func(a, b Event) int { return cmp.Compare(a.At, b.At) })
 	return parsed, nil

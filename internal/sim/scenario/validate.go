@@ -19,6 +19,7 @@ const (
 	maxRationaleBytes = 250_000
 	maxTemperature    = 2
 	maxFastErrorBias  = 1000
+	roundingError     = 1e-9
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,31}$`)
@@ -62,7 +63,6 @@ func (v *validator) validateWorkload(load *Workload) {
 	requireRange(v, "load.duplicate_fraction", load.DuplicateFraction, 0, 1)
 	requireRange(v, "load.conflict_fraction", load.ConflictFraction, 0, 1)
 	requireRange(v, "load.amendment_fraction", load.AmendmentFraction, 0, 1)
-	const roundingError = 1e-9
 	sum := load.DuplicateFraction + load.ConflictFraction + load.AmendmentFraction
 	v.requireCondition(sum <= 1+roundingError, "load", "duplicate_fraction, conflict_fraction and amendment_fraction must sum to at most 1, got %.6g", sum)
 	requireRange(v, "load.reads_per_claim", load.ReadsPerClaim, 0, maxRate)
@@ -73,6 +73,8 @@ func (v *validator) validateModels(models *Models) {
 	requireRange(v, "models.rationale_bytes", models.RationaleBytes, 0, maxRationaleBytes)
 	requireRange(v, "models.shared_divergence", models.SharedDivergence, 0, 1)
 	v.requireCondition(models.SharedDivergence == 0 || len(models.Families) >= 2, "models.shared_divergence", "requires at least 2 families")
+	v.validateDifficulty(models.Difficulty)
+	v.requireCondition(models.TracePath == "" || models.Difficulty == Difficulty{}, "models.trace", "cannot be combined with models.difficulty")
 	settingsError := models.Settings.Validate()
 	v.requireCondition(settingsError == nil, "models.settings", "%v", settingsError)
 	v.validateProfile("models.defaults", models.Defaults)
@@ -89,6 +91,15 @@ func (v *validator) validateModels(models *Models) {
 		v.validateProfile(key, family.ApplyTo(models.Defaults))
 	}
 	v.requireCondition(replicaCount >= 1 && replicaCount <= maxReplicaCount, "models.families", "must define 1 to %d replicas, got %d", maxReplicaCount, replicaCount)
+}
+
+func (v *validator) validateDifficulty(difficulty Difficulty) {
+	requireRange(v, "models.difficulty.error_rate", difficulty.ErrorRate, 0, 1)
+	requireRange(v, "models.difficulty.claim_share", difficulty.ClaimShare, 0, 1)
+	requireRange(v, "models.difficulty.family_share", difficulty.FamilyShare, 0, 1)
+	v.requireCondition(difficulty.ClaimShare+difficulty.FamilyShare <= 1+roundingError, "models.difficulty", "claim_share and family_share must sum to at most 1")
+	requireRange(v, "models.difficulty.latency_share", difficulty.LatencyShare, 0, 1)
+	requireRange(v, "models.difficulty.latency_correlation", difficulty.LatencyCorrelation, 0, 1)
 }
 
 func (v *validator) validateProfile(key string, profile Profile) {

@@ -56,6 +56,8 @@ const (
 	amountChangeShare  = 0.5
 	minAmountChange    = 0.05
 	maxAmountChange    = 0.40
+	// numberedAmountFactor is the ratio between the payouts of consecutive numbered answers.
+	numberedAmountFactor = 0.9
 )
 
 // judgement is a claim.Form with its codes as a bit set.
@@ -141,6 +143,29 @@ func drawDivergent(random stream, facts *claim.Facts, reference judgement) judge
 			return denial
 		}
 	}
+}
+
+// drawNumberedAnswer returns the claim's wrong answer with the given number, from 1. The first has the other
+// verdict on verdictChangeShare of the claims. The others lower the amount, or give other reasons for a denial.
+func drawNumberedAnswer(random stream, facts *claim.Facts, reference judgement, number int) judgement {
+	maxPayout := ComputeMaxPayout(facts)
+	switch changesVerdict := random.drawBernoulli(verdictChangeShare) && number == 1; {
+	case changesVerdict && reference.verdict == claim.Approve:
+		return drawDenial(&random)
+	case changesVerdict && maxPayout > 0:
+		return drawApproval(&random, facts, maxPayout)
+	case reference.verdict == claim.Approve:
+		reference.payoutCents = max(1, scaleCents(reference.payoutCents, math.Pow(numberedAmountFactor, float64(number))))
+		return reference
+	}
+	otherCodes := []codeSet{0}
+	for _, code := range discretionaryDenialCodes {
+		for _, codes := range otherCodes {
+			otherCodes = append(otherCodes, codes|code)
+		}
+	}
+	otherCodes = slices.DeleteFunc(otherCodes[1:], func(codes codeSet) bool { return codes == reference.codes })
+	return judgement{verdict: claim.Deny, codes: otherCodes[(number-1)%len(otherCodes)]}
 }
 
 // addJitter multiplies an approved payout by a normal variate with mean 1 and

@@ -31,6 +31,11 @@ const (
 	labelCall
 	labelErrorPersistence
 	labelLatencyPersistence
+	labelTrace
+	labelDifficulty
+	labelFamilyDifficulty
+	labelClaimLatency
+	labelWrongAnswer
 )
 
 // Answer is the meaning of one replica's reply.
@@ -53,11 +58,15 @@ type Sampler struct {
 	familyCount      int
 	callSettings     model.CallSettings
 	replicas         []replicaModel
+	difficulty       difficulty
+	// trace is nil unless the scenario replays one. It then accounts for tracedDivergence of each family's divergence.
+	trace            *trace
+	tracedDivergence float64
 }
 
 type replicaModel struct {
-	family      int
-	temperature float64
+	family, firstFamilyReplica int
+	temperature                float64
 	// familyTemperatures holds the temperatures of the family in descending order.
 	familyTemperatures []float64
 	timeline           timeline
@@ -71,13 +80,18 @@ func NewSampler(s *scenario.Scenario) *Sampler {
 		rationaleBytes:   s.Models.RationaleBytes,
 		familyCount:      len(s.Models.Families),
 		callSettings:     s.Models.Settings,
+		difficulty:       difficulty(s.Models.Difficulty),
+		trace:            newTrace(s.Models.TraceLines),
+	}
+	if sampler.trace != nil {
+		sampler.tracedDivergence = s.Models.Defaults.Divergence
 	}
 	for familyIndex, family := range s.Models.Families {
 		temperatures := slices.Sorted(slices.Values(family.Temperatures))
 		slices.Reverse(temperatures)
 		for member, temperature := range family.Temperatures {
 			sampler.replicas = append(sampler.replicas, replicaModel{
-				family: familyIndex, temperature: temperature, familyTemperatures: temperatures,
+				family: familyIndex, firstFamilyReplica: len(sampler.replicas) - member, temperature: temperature, familyTemperatures: temperatures,
 				timeline: newTimeline(s, &family, member),
 			})
 		}
@@ -124,7 +138,12 @@ func (w *Sampler) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.D
 	callStream := deriveCallStream(claimStream, facts.Attempt, callIndex)
 	replicaStream := callStream.deriveIndexed(labelReplica, replica)
 	answer := Answer{PromptVersion: profile.PromptVersion}
-	if replicaStream.drawBernoulli(profile.MalformedRate) || profile.isInOutage {
+	answerNumber := w.difficulty.drawAnswer(claimStream, callStream, replica, member.family)
+	if w.trace != nil {
+		answerNumber, _ = w.trace.drawReply(claimStream, callStream, replica, member)
+		profile.Divergence, profile.AmountJitter = max(0, profile.Divergence-w.tracedDivergence), 0
+	}
+	if replicaStream.drawBernoulli(profile.MalformedRate) || profile.isInOutage || answerNumber == scenario.MalformedAnswer {
 		answer.Malformed = true
 		return answer
 	}
@@ -149,6 +168,9 @@ func (w *Sampler) DrawCallAnswer(facts *claim.Facts, replica int, elapsed time.D
 		source = familyStream
 	case replicaStream.drawBernoulli(independentRate):
 		source = replicaStream
+	case answerNumber > 0:
+		answer.Form, answer.Divergent = drawNumberedAnswer(claimStream.deriveStream(labelWrongAnswer), facts, reference, answerNumber).toForm(), true
+		return answer
 	default:
 		answer.Form = addJitter(replicaStream.deriveStream(labelJitter), facts, reference, profile.AmountJitter*member.temperature).toForm()
 		return answer
@@ -206,7 +228,11 @@ func (w *Sampler) DrawCallLatency(facts *claim.Facts, replica int, elapsed time.
 	}
 	const normalP99 = 2.3263478740408408
 	claimStream := w.deriveClaimStream(facts)
-	score := drawLatencyScore(claimStream, deriveCallStream(claimStream, facts.Attempt, callIndex), replica, profile.LatencyPersistence)
+	callStream := deriveCallStream(claimStream, facts.Attempt, callIndex)
+	score := w.difficulty.mixLatencyScore(claimStream, drawLatencyScore(claimStream, callStream, replica, profile.LatencyPersistence))
+	if w.trace != nil {
+		_, score = w.trace.drawReply(claimStream, callStream, replica, &w.replicas[replica])
+	}
 	sigma := math.Log(float64(latency.P99)/float64(latency.Median)) / normalP99
 	nanoseconds := float64(latency.Median) * math.Exp(sigma*score)
 	return time.Duration(min(max(nanoseconds, float64(latency.Min)), float64(latency.Max)))
@@ -216,5 +242,5 @@ func (w *Sampler) DrawCallLatency(facts *claim.Facts, replica int, elapsed time.
 // only on the claim and the replica.
 func drawLatencyScore(claimStream, callStream stream, replica int, persistence float64) float64 {
 	fresh, persistent := callStream.deriveIndexed(labelLatency, replica), claimStream.deriveIndexed(labelLatencyPersistence, replica)
-	return math.Sqrt(1-persistence)*fresh.drawNormal() + math.Sqrt(persistence)*persistent.drawNormal()
+	return mixScores(fresh.drawNormal(), persistent.drawNormal(), persistence)
 }
