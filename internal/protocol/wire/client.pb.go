@@ -39,7 +39,7 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM        AdmissionStatus = 10
 	AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE      AdmissionStatus = 11
 	AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED         AdmissionStatus = 12
-	// The ledger holds its maximum number of open tallies.
+	// The ledger holds its maximum of claims, or the answer depends on a waiting claim. Sign again later.
 	AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL AdmissionStatus = 13
 	// A resolution does not follow the history's newest record, or the history has a pending attempt.
 	AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE AdmissionStatus = 14
@@ -51,6 +51,12 @@ const (
 	AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED AdmissionStatus = 17
 	// A resolution is malformed.
 	AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION AdmissionStatus = 18
+	// The claim is in the waiting line. A later receipt says whether it is admitted or returned.
+	AdmissionStatus_ADMISSION_STATUS_WAITING AdmissionStatus = 19
+	// The claim could not start in time. No execution of this batch can admit it any more.
+	AdmissionStatus_ADMISSION_STATUS_RETURNED AdmissionStatus = 20
+	// An earlier execution of this batch has put the claim in the waiting line.
+	AdmissionStatus_ADMISSION_STATUS_STILL_WAITING AdmissionStatus = 21
 	// The terms or the payout exceed the authority of the token.
 	AdmissionStatus_ADMISSION_STATUS_FORBIDDEN AdmissionStatus = 30
 	// A resolution would lower the total, and lacks allow_decrease.
@@ -79,6 +85,9 @@ var (
 		16: "ADMISSION_STATUS_RESOLVED",
 		17: "ADMISSION_STATUS_CLAIM_REQUIRED",
 		18: "ADMISSION_STATUS_INVALID_RESOLUTION",
+		19: "ADMISSION_STATUS_WAITING",
+		20: "ADMISSION_STATUS_RETURNED",
+		21: "ADMISSION_STATUS_STILL_WAITING",
 		30: "ADMISSION_STATUS_FORBIDDEN",
 		31: "ADMISSION_STATUS_PAYOUT_DECREASE",
 	}
@@ -102,6 +111,9 @@ var (
 		"ADMISSION_STATUS_RESOLVED":                     16,
 		"ADMISSION_STATUS_CLAIM_REQUIRED":               17,
 		"ADMISSION_STATUS_INVALID_RESOLUTION":           18,
+		"ADMISSION_STATUS_WAITING":                      19,
+		"ADMISSION_STATUS_RETURNED":                     20,
+		"ADMISSION_STATUS_STILL_WAITING":                21,
 		"ADMISSION_STATUS_FORBIDDEN":                    30,
 		"ADMISSION_STATUS_PAYOUT_DECREASE":              31,
 	}
@@ -328,9 +340,11 @@ type BatchReceipt struct {
 	// Distinguishes the executions of a batch that was ordered more than once.
 	CommitIndex uint64 `protobuf:"varint,3,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	// One for each submission, in order.
-	Receipts      []*Receipt `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Receipts []*Receipt `protobuf:"bytes,4,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	// If present, the receipts end the wait of the submissions with these indexes.
+	SubmissionIndexes []uint32 `protobuf:"varint,5,rep,packed,name=submission_indexes,json=submissionIndexes,proto3" json:"submission_indexes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BatchReceipt) Reset() {
@@ -387,6 +401,13 @@ func (x *BatchReceipt) GetCommitIndex() uint64 {
 func (x *BatchReceipt) GetReceipts() []*Receipt {
 	if x != nil {
 		return x.Receipts
+	}
+	return nil
+}
+
+func (x *BatchReceipt) GetSubmissionIndexes() []uint32 {
+	if x != nil {
+		return x.SubmissionIndexes
 	}
 	return nil
 }
@@ -1520,12 +1541,13 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0fproven_headroom\x18\b \x01(\rH\x02R\x0eprovenHeadroom\x88\x01\x01B\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x12\n" +
-	"\x10_proven_headroom\"\x9f\x01\n" +
+	"\x10_proven_headroom\"\xce\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +
 	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\"\xc6\x01\n" +
+	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\x12-\n" +
+	"\x12submission_indexes\x18\x05 \x03(\rR\x11submissionIndexes\"\xc6\x01\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quorate.v1.AdmissionStatusR\x06status\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1f\n" +
@@ -1610,7 +1632,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\"'\n" +
 	"\x11RationaleResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text*\x95\x06\n" +
+	"\x04text\x18\x01 \x01(\fR\x04text*\xf6\x06\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +
@@ -1631,7 +1653,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1dADMISSION_STATUS_FAILED_CHECK\x10\x0f\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_RESOLVED\x10\x10\x12#\n" +
 	"\x1fADMISSION_STATUS_CLAIM_REQUIRED\x10\x11\x12'\n" +
-	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12\x12\x1e\n" +
+	"#ADMISSION_STATUS_INVALID_RESOLUTION\x10\x12\x12\x1c\n" +
+	"\x18ADMISSION_STATUS_WAITING\x10\x13\x12\x1d\n" +
+	"\x19ADMISSION_STATUS_RETURNED\x10\x14\x12\"\n" +
+	"\x1eADMISSION_STATUS_STILL_WAITING\x10\x15\x12\x1e\n" +
 	"\x1aADMISSION_STATUS_FORBIDDEN\x10\x1e\x12$\n" +
 	" ADMISSION_STATUS_PAYOUT_DECREASE\x10\x1fB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 

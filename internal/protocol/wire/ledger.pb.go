@@ -33,7 +33,7 @@ type LedgerSnapshot struct {
 	// The documents of the current policy and then of the others that open tallies pin.
 	Policies    [][]byte `protobuf:"bytes,6,rep,name=policies,proto3" json:"policies,omitempty"`
 	Calibration []byte   `protobuf:"bytes,7,opt,name=calibration,proto3" json:"calibration,omitempty"`
-	// The open tallies in admission order.
+	// The open tallies in admission order, and then the waiting claims in line order.
 	Tallies       []*Tally `protobuf:"bytes,8,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -164,8 +164,11 @@ type LedgerState struct {
 	// The admins of the newest applied set_admins command; empty while those of cluster.json apply.
 	AdminKeys      [][]byte `protobuf:"bytes,23,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
 	AdminThreshold uint32   `protobuf:"varint,24,opt,name=admin_threshold,json=adminThreshold,proto3" json:"admin_threshold,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The number of claims that have ever joined the waiting line.
+	LineCount     uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerState) Reset() {
@@ -366,6 +369,145 @@ func (x *LedgerState) GetAdminThreshold() uint32 {
 	return 0
 }
 
+func (x *LedgerState) GetLineCount() uint64 {
+	if x != nil {
+		return x.LineCount
+	}
+	return 0
+}
+
+func (x *LedgerState) GetVoidBatches() []*VoidBatches {
+	if x != nil {
+		return x.VoidBatches
+	}
+	return nil
+}
+
+// VoidBatches names the batches of one client key that can cause no further admission, because the
+// waiting line has returned one of their claims or a claim of a later batch of their session.
+type VoidBatches struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClientKey []byte                 `protobuf:"bytes,1,opt,name=client_key,json=clientKey,proto3" json:"client_key,omitempty"`
+	// In ascending order of session.
+	Sessions []*VoidSession `protobuf:"bytes,2,rep,name=sessions,proto3" json:"sessions,omitempty"`
+	// A batch with a lower log_size is void too. This replaces the sessions that were evicted.
+	MinLogSize    uint64 `protobuf:"varint,3,opt,name=min_log_size,json=minLogSize,proto3" json:"min_log_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidBatches) Reset() {
+	*x = VoidBatches{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidBatches) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidBatches) ProtoMessage() {}
+
+func (x *VoidBatches) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
+func (*VoidBatches) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VoidBatches) GetClientKey() []byte {
+	if x != nil {
+		return x.ClientKey
+	}
+	return nil
+}
+
+func (x *VoidBatches) GetSessions() []*VoidSession {
+	if x != nil {
+		return x.Sessions
+	}
+	return nil
+}
+
+func (x *VoidBatches) GetMinLogSize() uint64 {
+	if x != nil {
+		return x.MinLogSize
+	}
+	return 0
+}
+
+type VoidSession struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Session         uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	LastBatchNumber uint64                 `protobuf:"varint,2,opt,name=last_batch_number,json=lastBatchNumber,proto3" json:"last_batch_number,omitempty"`
+	// The size of the log at the session's latest return.
+	LogSize       uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VoidSession) Reset() {
+	*x = VoidSession{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoidSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoidSession) ProtoMessage() {}
+
+func (x *VoidSession) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
+func (*VoidSession) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VoidSession) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *VoidSession) GetLastBatchNumber() uint64 {
+	if x != nil {
+		return x.LastBatchNumber
+	}
+	return 0
+}
+
+func (x *VoidSession) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
 type AuthorizedClient struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -376,7 +518,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -388,7 +530,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -401,7 +543,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -452,7 +594,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -464,7 +606,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -477,7 +619,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -595,7 +737,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +749,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +762,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -659,7 +801,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +813,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +826,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -755,7 +897,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +909,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +922,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -818,7 +960,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xd3\a\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xae\b\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -846,7 +988,20 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10open_claim_bytes\x18\x16 \x01(\x04R\x0eopenClaimBytes\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18\x17 \x03(\fR\tadminKeys\x12'\n" +
-	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\"E\n" +
+	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\x12\x1d\n" +
+	"\n" +
+	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
+	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\"\x83\x01\n" +
+	"\vVoidBatches\x12\x1d\n" +
+	"\n" +
+	"client_key\x18\x01 \x01(\fR\tclientKey\x123\n" +
+	"\bsessions\x18\x02 \x03(\v2\x17.quorate.v1.VoidSessionR\bsessions\x12 \n" +
+	"\fmin_log_size\x18\x03 \x01(\x04R\n" +
+	"minLogSize\"n\n" +
+	"\vVoidSession\x12\x18\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12*\n" +
+	"\x11last_batch_number\x18\x02 \x01(\x04R\x0flastBatchNumber\x12\x19\n" +
+	"\blog_size\x18\x03 \x01(\x04R\alogSize\"E\n" +
 	"\x10AuthorizedClient\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -906,32 +1061,36 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*AuthorizedClient)(nil),  // 2: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 3: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 4: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 5: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 6: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 7: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 8: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 9: quorate.v1.ReplicaState
+	(*VoidBatches)(nil),       // 2: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 3: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 4: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 5: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 6: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 7: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 8: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 9: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 10: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 11: quorate.v1.ReplicaState
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	7, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
-	1, // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	8, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	9, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	2, // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	4, // 5: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	6, // 6: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	9,  // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
+	10, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	11, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	4,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	2,  // 5: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	3,  // 6: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	6,  // 7: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	8,  // 8: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -941,15 +1100,15 @@ func file_quorate_v1_ledger_proto_init() {
 	}
 	file_quorate_v1_block_proto_init()
 	file_quorate_v1_tally_proto_init()
-	file_quorate_v1_ledger_proto_msgTypes[3].OneofWrappers = []any{}
 	file_quorate_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,8 +41,10 @@ type ReplicaState struct {
 	WastedMicroseconds uint64 `protobuf:"varint,15,opt,name=wasted_microseconds,json=wastedMicroseconds,proto3" json:"wasted_microseconds,omitempty"`
 	// The same for its accusations and admin commands.
 	WastedDocumentMicroseconds uint64 `protobuf:"varint,16,opt,name=wasted_document_microseconds,json=wastedDocumentMicroseconds,proto3" json:"wasted_document_microseconds,omitempty"`
-	unknownFields              protoimpl.UnknownFields
-	sizeCache                  protoimpl.SizeCache
+	// Absent until the replica's first report with an admission_limit.
+	Room          *ReplicaRoom `protobuf:"bytes,20,opt,name=room,proto3" json:"room,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaState) Reset() {
@@ -159,6 +161,146 @@ func (x *ReplicaState) GetWastedDocumentMicroseconds() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetRoom() *ReplicaRoom {
+	if x != nil {
+		return x.Room
+	}
+	return nil
+}
+
+// ReplicaRoom is what one replica's reports allow to start.
+type ReplicaRoom struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are the values of the newest report.
+	AdmissionLimit     uint64 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
+	WaitWatermark      uint64 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
+	UptimeMilliseconds uint64 `protobuf:"varint,3,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
+	// A token bucket of claim bytes, which the replica's clock fills and every admission drains.
+	AllowedBytes  uint64 `protobuf:"varint,4,opt,name=allowed_bytes,json=allowedBytes,proto3" json:"allowed_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaRoom) Reset() {
+	*x = ReplicaRoom{}
+	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaRoom) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaRoom) ProtoMessage() {}
+
+func (x *ReplicaRoom) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaRoom.ProtoReflect.Descriptor instead.
+func (*ReplicaRoom) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplicaRoom) GetAdmissionLimit() uint64 {
+	if x != nil {
+		return x.AdmissionLimit
+	}
+	return 0
+}
+
+func (x *ReplicaRoom) GetWaitWatermark() uint64 {
+	if x != nil {
+		return x.WaitWatermark
+	}
+	return 0
+}
+
+func (x *ReplicaRoom) GetUptimeMilliseconds() uint64 {
+	if x != nil {
+		return x.UptimeMilliseconds
+	}
+	return 0
+}
+
+func (x *ReplicaRoom) GetAllowedBytes() uint64 {
+	if x != nil {
+		return x.AllowedBytes
+	}
+	return 0
+}
+
+// LineEntry identifies a waiting claim.
+type LineEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of claims that joined the line before it.
+	LineIndex     uint64 `protobuf:"varint,1,opt,name=line_index,json=lineIndex,proto3" json:"line_index,omitempty"`
+	Session       uint64 `protobuf:"fixed64,2,opt,name=session,proto3" json:"session,omitempty"`
+	BatchNumber   uint64 `protobuf:"varint,3,opt,name=batch_number,json=batchNumber,proto3" json:"batch_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineEntry) Reset() {
+	*x = LineEntry{}
+	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineEntry) ProtoMessage() {}
+
+func (x *LineEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineEntry.ProtoReflect.Descriptor instead.
+func (*LineEntry) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LineEntry) GetLineIndex() uint64 {
+	if x != nil {
+		return x.LineIndex
+	}
+	return 0
+}
+
+func (x *LineEntry) GetSession() uint64 {
+	if x != nil {
+		return x.Session
+	}
+	return 0
+}
+
+func (x *LineEntry) GetBatchNumber() uint64 {
+	if x != nil {
+		return x.BatchNumber
+	}
+	return 0
+}
+
 // Tally is one admitted attempt and its votes. Bit i of a mask stands for replica i.
 type Tally struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -193,13 +335,15 @@ type Tally struct {
 	ClaimBytes uint32 `protobuf:"varint,22,opt,name=claim_bytes,json=claimBytes,proto3" json:"claim_bytes,omitempty"`
 	// The history had open dissent before the record, so calibration does not score the votes.
 	FollowsDissent bool `protobuf:"varint,30,opt,name=follows_dissent,json=followsDissent,proto3" json:"follows_dissent,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Present while the claim is in the waiting line. It then has no admission index and no votes.
+	LineEntry     *LineEntry `protobuf:"bytes,40,opt,name=line_entry,json=lineEntry,proto3" json:"line_entry,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +355,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +368,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tally) GetAdmissionIndex() uint64 {
@@ -360,6 +504,13 @@ func (x *Tally) GetFollowsDissent() bool {
 	return false
 }
 
+func (x *Tally) GetLineEntry() *LineEntry {
+	if x != nil {
+		return x.LineEntry
+	}
+	return nil
+}
+
 // ItemLocation addresses a payload item in the archive.
 type ItemLocation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +522,7 @@ type ItemLocation struct {
 
 func (x *ItemLocation) Reset() {
 	*x = ItemLocation{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	mi := &file_quorate_v1_tally_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +534,7 @@ func (x *ItemLocation) String() string {
 func (*ItemLocation) ProtoMessage() {}
 
 func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	mi := &file_quorate_v1_tally_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +547,7 @@ func (x *ItemLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
 func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ItemLocation) GetArchiveIndex() uint64 {
@@ -432,7 +583,7 @@ type ClaimFacts struct {
 
 func (x *ClaimFacts) Reset() {
 	*x = ClaimFacts{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[3]
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +595,7 @@ func (x *ClaimFacts) String() string {
 func (*ClaimFacts) ProtoMessage() {}
 
 func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[3]
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +608,7 @@ func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFacts.ProtoReflect.Descriptor instead.
 func (*ClaimFacts) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ClaimFacts) GetClaimId() string {
@@ -559,7 +710,7 @@ type TallyVote struct {
 
 func (x *TallyVote) Reset() {
 	*x = TallyVote{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[4]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -571,7 +722,7 @@ func (x *TallyVote) String() string {
 func (*TallyVote) ProtoMessage() {}
 
 func (x *TallyVote) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[4]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -584,7 +735,7 @@ func (x *TallyVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyVote.ProtoReflect.Descriptor instead.
 func (*TallyVote) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *TallyVote) GetReplica() uint32 {
@@ -694,7 +845,7 @@ type DecisionInput struct {
 
 func (x *DecisionInput) Reset() {
 	*x = DecisionInput{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -706,7 +857,7 @@ func (x *DecisionInput) String() string {
 func (*DecisionInput) ProtoMessage() {}
 
 func (x *DecisionInput) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -719,7 +870,7 @@ func (x *DecisionInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionInput.ProtoReflect.Descriptor instead.
 func (*DecisionInput) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecisionInput) GetCastMask() uint64 {
@@ -785,7 +936,7 @@ type PendingDecision struct {
 
 func (x *PendingDecision) Reset() {
 	*x = PendingDecision{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +948,7 @@ func (x *PendingDecision) String() string {
 func (*PendingDecision) ProtoMessage() {}
 
 func (x *PendingDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +961,7 @@ func (x *PendingDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDecision.ProtoReflect.Descriptor instead.
 func (*PendingDecision) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PendingDecision) GetOutcome() string {
@@ -860,7 +1011,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x9c\x04\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xc9\x04\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -874,7 +1025,18 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
 	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
 	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicroseconds\x12@\n" +
-	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicrosecondsJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xae\x06\n" +
+	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicroseconds\x12+\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xb3\x01\n" +
+	"\vReplicaRoom\x12'\n" +
+	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
+	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12/\n" +
+	"\x13uptime_milliseconds\x18\x03 \x01(\x04R\x12uptimeMilliseconds\x12#\n" +
+	"\rallowed_bytes\x18\x04 \x01(\x04R\fallowedBytes\"g\n" +
+	"\tLineEntry\x12\x1d\n" +
+	"\n" +
+	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +
+	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\"\xe4\x06\n" +
 	"\x05Tally\x12'\n" +
 	"\x0fadmission_index\x18\x01 \x01(\x04R\x0eadmissionIndex\x12?\n" +
 	"\x0eclaim_location\x18\x02 \x01(\v2\x18.quorate.v1.ItemLocationR\rclaimLocation\x12)\n" +
@@ -899,7 +1061,9 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"token_name\x18\x15 \x01(\tR\ttokenName\x12\x1f\n" +
 	"\vclaim_bytes\x18\x16 \x01(\rR\n" +
 	"claimBytes\x12'\n" +
-	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissentB\x0f\n" +
+	"\x0ffollows_dissent\x18\x1e \x01(\bR\x0efollowsDissent\x124\n" +
+	"\n" +
+	"line_entry\x18( \x01(\v2\x15.quorate.v1.LineEntryR\tlineEntryB\x0f\n" +
 	"\r_record_index\"R\n" +
 	"\fItemLocation\x12#\n" +
 	"\rarchive_index\x18\x01 \x01(\x04R\farchiveIndex\x12\x1d\n" +
@@ -968,29 +1132,33 @@ func file_quorate_v1_tally_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_tally_proto_rawDescData
 }
 
-var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_quorate_v1_tally_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: quorate.v1.ReplicaState
-	(*Tally)(nil),           // 1: quorate.v1.Tally
-	(*ItemLocation)(nil),    // 2: quorate.v1.ItemLocation
-	(*ClaimFacts)(nil),      // 3: quorate.v1.ClaimFacts
-	(*TallyVote)(nil),       // 4: quorate.v1.TallyVote
-	(*DecisionInput)(nil),   // 5: quorate.v1.DecisionInput
-	(*PendingDecision)(nil), // 6: quorate.v1.PendingDecision
-	(*Report)(nil),          // 7: quorate.v1.Report
+	(*ReplicaRoom)(nil),     // 1: quorate.v1.ReplicaRoom
+	(*LineEntry)(nil),       // 2: quorate.v1.LineEntry
+	(*Tally)(nil),           // 3: quorate.v1.Tally
+	(*ItemLocation)(nil),    // 4: quorate.v1.ItemLocation
+	(*ClaimFacts)(nil),      // 5: quorate.v1.ClaimFacts
+	(*TallyVote)(nil),       // 6: quorate.v1.TallyVote
+	(*DecisionInput)(nil),   // 7: quorate.v1.DecisionInput
+	(*PendingDecision)(nil), // 8: quorate.v1.PendingDecision
+	(*Report)(nil),          // 9: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
-	7, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
-	2, // 1: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
-	3, // 2: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
-	4, // 3: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
-	5, // 4: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	6, // 5: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	9, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
+	1, // 1: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
+	4, // 2: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
+	5, // 3: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
+	6, // 4: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
+	7, // 5: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
+	8, // 6: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
+	2, // 7: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_tally_proto_init() }
@@ -999,14 +1167,14 @@ func file_quorate_v1_tally_proto_init() {
 		return
 	}
 	file_quorate_v1_vote_proto_init()
-	file_quorate_v1_tally_proto_msgTypes[1].OneofWrappers = []any{}
+	file_quorate_v1_tally_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_tally_proto_rawDesc), len(file_quorate_v1_tally_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
