@@ -4,130 +4,143 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
-	"fmt"
-	"math/bits"
+	"crypto/sha256"
+	"math"
+	"slices"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/lorvane/quorate/claim"
 )
 
 const (
-	// contextProbeLifetime bounds the time for which a change to the server's context goes unnoticed.
-	contextProbeLifetime = 10 * time.Minute
 	// contextProbeTimeout exceeds a claim's deadline, so that later claims get the result of a slow probe.
 	contextProbeTimeout = 2 * time.Minute
-	// The markers are evenly spaced, so a cut at either end, or of over a quarter anywhere, removes one.
-	markerCount      = 5
-	markerLength     = 8
-	probeInstruction = "This is a test of your context. Ignore the user message. Reply with every code that follows the word CODE, and with nothing else.\n"
+	// fillerRetryDelay limits the cost of a filler probe that always exceeds a quota of tokens.
+	fillerRetryDelay = 30 * time.Second
+	// The lengths of filler probes form a geometric series, so that similar prompts share one.
+	fillerLengthsPerDoubling = 4
+	// maxServerPromptTokens covers what a server adds to the messages, such as the reply's schema.
+	maxServerPromptTokens = 8192
+	// The markers are evenly spaced, so a truncation at either end, or of over a quarter anywhere, removes one.
+	markerCount       = 5
+	markerLength      = 8
+	fillerInstruction = "This is a test of your context. Reply with every code that follows the word CODE, and with nothing else."
 )
 
-// ProbeClaim is the claim of every call that only tests the endpoint.
-var ProbeClaim = &claim.Claim{
-	Terms: claim.Terms{ID: "PROBE", Attempt: 1, LossDate: "2026-03-01", ClaimedCents: 100_000, Coverage: claim.Coverage{
-		Type: "auto", LimitCents: 1_000_000, DeductibleCents: 50_000, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31",
-	}},
-	Narrative: "Hail dented the hood of the parked car.",
-}
-
-// contextProbe is one request that measures how long a prompt the server reads without cutting it. It
-// holds no claimant's text, so no claim can influence the result. The fields are final once done is closed.
+// contextProbe measures how many tokens of a text the server reads. The fields are final once done is closed.
 type contextProbe struct {
-	startTime time.Time
-	done      chan struct{}
-	// tokenCount is the length up to which the server has shown that it cuts no prompt.
+	done       chan struct{}
 	tokenCount int
-	// isIgnored means that the endpoint has decided the claim, so it does not use the system message.
-	isIgnored bool
-	err       error
+	err        error
+	// endTime is zero while the probe runs. It and err are written under the mutex of the evidence.
+	endTime time.Time
 }
 
-// contextProbes holds the newest probe of each length. All calls of an endpoint share them.
-type contextProbes struct {
-	mutex        sync.Mutex
-	byTokenCount map[int]*contextProbe
+func (p *contextProbe) waitForCount(ctx context.Context) (int, error) {
+	select {
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	case <-p.done:
+		return p.tokenCount, p.err
+	}
 }
 
-// startContextProbe returns a current probe of at least minTokenCount tokens, and starts one if there is none.
-func (e *endpoint) startContextProbe(minTokenCount int) *contextProbe {
-	tokenCount := 1 << bits.Len(uint(minTokenCount-1))
-	e.probes.mutex.Lock()
-	defer e.probes.mutex.Unlock()
-	if probe := e.probes.byTokenCount[tokenCount]; probe != nil && time.Since(probe.startTime) < contextProbeLifetime {
+// startProbe returns the probe with key. It runs countTokens if there is none, or if the last one
+// failed at least retryDelay ago.
+func (c *contextEvidence) startProbe(key any, retryDelay time.Duration, countTokens func(context.Context) (int, error)) *contextProbe {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if probe := c.probes[key]; probe != nil && (probe.err == nil || time.Since(probe.endTime) < retryDelay) {
 		return probe
 	}
-	probe := &contextProbe{startTime: time.Now(), done: make(chan struct{})}
-	e.probes.byTokenCount[tokenCount] = probe
+	probe := &contextProbe{done: make(chan struct{})}
+	c.probes[key] = probe
 	go func() {
 		defer close(probe.done)
-		if probe.tokenCount, probe.isIgnored, probe.err = e.measureContext(tokenCount); probe.err != nil {
-			e.probes.mutex.Lock()
-			defer e.probes.mutex.Unlock()
-			delete(e.probes.byTokenCount, tokenCount)
-		}
+		ctx, cancel := context.WithTimeout(context.Background(), contextProbeTimeout)
+		defer cancel()
+		tokenCount, err := countTokens(ctx)
+		c.recordTokenCount(tokenCount)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		probe.tokenCount, probe.err, probe.endTime = tokenCount, err, time.Now()
 	}()
 	return probe
 }
 
-// measureContext sends wordCount words, which are at least as many tokens. The server's own count
-// shows how many it has read. Without a count, the model must repeat every marker.
-func (e *endpoint) measureContext(wordCount int) (tokenCount int, isIgnored bool, err error) {
+// startSplitProbes returns a probe for each range of whole.splitRange.
+func (e *endpoint) startSplitProbes(evidence *contextEvidence, request chatRequest, whole byteRange) (probes [3]*contextProbe) {
+	for index, kept := range whole.splitRange() {
+		part := request.sliceMessages(kept)
+		probes[index] = evidence.startProbe(sha256.Sum256([]byte(part.instructions+"\x00"+part.userText)), 0, func(ctx context.Context) (int, error) {
+			reply, err := e.sendProbe(ctx, part)
+			return reply.PromptTokenCount, err
+		})
+	}
+	return probes
+}
+
+// startFillerProbe returns a probe of over twice tokenCount, which is 0 if the server reports no usage.
+// It holds no claimant's text.
+func (e *endpoint) startFillerProbe(evidence *contextEvidence, request chatRequest, tokenCount int) *contextProbe {
+	retryDelay := fillerRetryDelay
+	if tokenCount == 0 {
+		// No split probe can replace a failed filler probe.
+		tokenCount, retryDelay = estimateTokenCount(request.instructions+request.userText), 0
+	}
+	// A count that the text cannot have must not determine the length.
+	minWordCount := 2 * min(tokenCount, request.getByteCount()+maxServerPromptTokens)
+	lengthIndex := int(math.Ceil(fillerLengthsPerDoubling * math.Log2(float64(minWordCount))))
+	return evidence.startProbe(lengthIndex, retryDelay, func(ctx context.Context) (readCount int, err error) {
+		// A refusal is no evidence, because it may come from a proxy whose server truncates shorter prompts.
+		for index := lengthIndex; index >= lengthIndex-fillerLengthsPerDoubling-1; index-- {
+			wordCount := int(math.Exp2(float64(index) / fillerLengthsPerDoubling))
+			if readCount, err = e.measureContext(ctx, evidence, request, wordCount); err == nil || isTransientError(err) || ctx.Err() != nil {
+				break
+			}
+		}
+		return readCount, err
+	})
+}
+
+// measureContext sends wordCount words, which are at least as many tokens, and returns how many the
+// server has read. If it reports no usage, the model must repeat every marker.
+func (e *endpoint) measureContext(ctx context.Context, evidence *contextEvidence, request chatRequest, wordCount int) (int, error) {
+	const fillerWord, extraWordCount = " item", 7
 	markers := make([]string, markerCount)
 	for index := range markers {
 		markers[index] = rand.Text()[:markerLength]
 	}
-	filler := "\n" + strings.Repeat("item ", wordCount/(markerCount-1)) + "\nCODE "
-	body, err := e.encodeRequest(&prompt{text: "CODE " + strings.Join(markers, filler) + "\n" + probeInstruction}, quoteClaim(ProbeClaim))
-	if err != nil {
-		return 0, false, err
+	request.instructions, request.replySchema = fillerInstruction, nil
+	request.userText = "CODE " + strings.Join(markers, strings.Repeat(fillerWord, wordCount/(markerCount-1))+"\nCODE ")
+	reply, err := e.sendProbe(ctx, request)
+	isMissing := func(marker string) bool { return !bytes.Contains(reply.Text, []byte(marker)) }
+	switch {
+	case err != nil || reply.PromptTokenCount >= wordCount:
+		return reply.PromptTokenCount, err
+	case reply.PromptTokenCount == 0 && slices.ContainsFunc(markers, isMissing):
+		return 0, nil
+	case reply.PromptTokenCount == 0:
+		return wordCount, nil
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), contextProbeTimeout)
-	defer cancel()
-	response, err := e.postRequest(ctx, body)
-	if failure, ok := errors.AsType[*EndpointError](err); ok && failure.isRequestRefused {
-		// A server that refuses a prompt which exceeds its context does not cut one.
-		return wordCount, false, nil
-	} else if err != nil {
-		return 0, false, err
+	// A second length shows whether the server truncates every prompt to the same count.
+	evidence.recordTruncatedCount(reply.PromptTokenCount)
+	request.userText += strings.Repeat(fillerWord, extraWordCount)
+	if reply, err = e.sendProbe(ctx, request); reply.PromptTokenCount > 0 {
+		evidence.recordTruncatedCount(reply.PromptTokenCount)
 	}
-	text, _ := response.extractText(e.allowSimulator) // An incomplete reply still has a count, or markers.
-	foundCount := 0
-	for _, marker := range markers {
-		if bytes.Contains(text, []byte(marker)) {
-			foundCount++
-		}
-	}
-	if foundCount == markerCount && response.Usage.PromptTokens <= 0 {
-		return wordCount, false, nil
-	}
-	return response.Usage.PromptTokens, foundCount == 0 && bytes.Contains(text, []byte("reason_codes")), nil
+	return reply.PromptTokenCount, err
 }
 
-// checkContextHolds returns nil unless a probe shows that the server may have cut promptText to
-// reportedCount tokens.
-func (e *endpoint) checkContextHolds(ctx context.Context, promptText string, reportedCount int) error {
-	const repairInstruction = "raise the server's context size, and set context_tokens in model.json to it"
-	requiredCount := computeRequiredContext(promptText, reportedCount)
-	if requiredCount == 0 {
-		return nil
+// sendProbe makes one request and reports its cost.
+func (e *endpoint) sendProbe(ctx context.Context, request chatRequest) (reply Reply, err error) {
+	startTime := time.Now()
+	response, err := e.postRequest(ctx, request)
+	if err == nil {
+		reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
+		reply.Text, _ = response.extractText(e.allowSimulator) // An incomplete reply still has a count, or markers.
 	}
-	probe := e.startContextProbe(max(requiredCount, computeRequiredContext(promptText, 0)))
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-probe.done:
+	if request.recordProbe != nil {
+		request.recordProbe(reply, time.Since(startTime))
 	}
-	switch {
-	case probe.err != nil:
-		// The limit on concurrent calls does not shrink for a probe that exceeds a quota of tokens.
-		return &EndpointError{Cause: fmt.Errorf("the context probe failed; set context_tokens in model.json to omit it: %w", probe.err), IsTransient: true}
-	case probe.isIgnored && isDefaultContextSize(reportedCount):
-		return fmt.Errorf("%w: it read %d tokens, which is a usual context size; %s", ErrPromptTruncated, reportedCount, repairInstruction)
-	case !probe.isIgnored && probe.tokenCount < requiredCount:
-		return fmt.Errorf("%w: it has not read %d tokens of a context probe; %s", ErrPromptTruncated, requiredCount, repairInstruction)
-	}
-	return nil
+	return reply, err
 }

@@ -11,9 +11,6 @@ import (
 	"sync/atomic"
 	"text/template"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/lorvane/quorate/checker"
 )
 
@@ -29,7 +26,7 @@ type endpoint struct {
 	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
-	probes     contextProbes
+	history    *evidenceHistory
 }
 
 func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
@@ -57,7 +54,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 	}
 	return &endpoint{
 		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
-		url: address.JoinPath("chat/completions").String(), header: header, probes: contextProbes{byTokenCount: map[int]*contextProbe{}},
+		url: address.JoinPath("chat/completions").String(), header: header, history: newEvidenceHistory(),
 	}, nil
 }
 
@@ -70,27 +67,20 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 		return reply, err
 	}
 	reply.PromptDigest = instructions.digest[:]
-	quotedClaim := quoteClaim(call.Claim)
-	body, err := e.encodeRequest(instructions, quotedClaim)
+	request := chatRequest{
+		instructions: instructions.text, userText: quoteClaim(call.Claim), replySchema: instructions.replySchema,
+		recordProbe: call.RecordContextProbe,
+	}
+	e.prepareTruncationCheck(ctx, request)
+	response, err := e.postRequest(ctx, request)
 	if err != nil {
 		return reply, err
 	}
-	promptText, isContextUnknown := instructions.text+quotedClaim, e.config.ContextTokens == 0
-	if requiredCount := computeRequiredContext(promptText, 0); isContextUnknown && requiredCount > 0 {
-		e.startContextProbe(requiredCount) // It runs beside the call, so that it rarely delays the vote.
+	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
+	if reply.Text, err = response.extractText(e.allowSimulator); err != nil || response.SystemFingerprint == SimulatorFingerprint {
+		return reply, err // The simulator has no context limit.
 	}
-	response, err := e.postRequest(ctx, body)
-	if err != nil {
-		return reply, err
-	}
-	reply.PromptTokenCount, reply.CompletionTokenCount = max(0, response.Usage.PromptTokens), max(0, response.Usage.CompletionTokens)
-	if reply.Text, err = response.extractText(e.allowSimulator); err != nil {
-		return reply, err
-	}
-	if err = checkPromptFits(promptText, reply, e.config.ContextTokens); err == nil && isContextUnknown {
-		err = e.checkContextHolds(ctx, promptText, reply.PromptTokenCount)
-	}
-	return reply, err
+	return reply, e.checkTruncation(ctx, request, reply)
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
@@ -102,36 +92,12 @@ func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
 	return rendered, err
 }
 
-func (e *endpoint) encodeRequest(instructions *prompt, quotedClaim string) ([]byte, error) {
-	body := object{
-		"model":    e.config.Model,
-		"messages": []object{{"role": "system", "content": instructions.text}, {"role": "user", "content": quotedClaim}},
-	}
-	for name, value := range e.config.ExtraBody {
-		body[name] = value
-	}
-	if e.config.Temperature != nil {
-		body["temperature"] = *e.config.Temperature
-	}
-	if e.config.MaxCompletionTokens > 0 {
-		body["max_completion_tokens"] = e.config.MaxCompletionTokens
-	}
-	switch format := e.config.ResponseFormat; {
-	case instructions.replySchema == nil:
-	case format == formatStrictSchema || format == formatSchema:
-		schema := object{"name": "claim_decision", "schema": instructions.replySchema}
-		if format == formatStrictSchema {
-			schema["strict"] = true
-		}
-		body["response_format"] = object{"type": "json_schema", "json_schema": schema}
-	case format == formatObject:
-		body["response_format"] = object{"type": "json_object"}
-	}
-	return json.Marshal(body, json.Deterministic(true), jsontext.AllowInvalidUTF8(true))
-}
-
 // postRequest returns a completion with at least one choice, an *EndpointError, or the error of ctx.
-func (e *endpoint) postRequest(ctx context.Context, body []byte) (*completion, error) {
+func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completion, error) {
+	body, err := e.encodeRequest(chat)
+	if err != nil {
+		return nil, err
+	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
 	if err != nil {
 		return nil, convertTransportError(ctx, err)

@@ -5,6 +5,7 @@ package model
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,6 +21,17 @@ type Call struct {
 	// Index distinguishes the calls that one replica makes for one attempt; the first has 0. An
 	// endpoint never sees it, and a simulated model derives its random draws from it.
 	Index int
+	// RecordContextProbe, unless nil, receives the cost of each further request that the call causes to
+	// detect a truncated prompt. It may run on any goroutine, also after Ask has returned.
+	RecordContextProbe func(usage Reply, duration time.Duration)
+}
+
+// ProbeClaim is the claim of every call that only tests the endpoint.
+var ProbeClaim = &claim.Claim{
+	Terms: claim.Terms{ID: "PROBE", Attempt: 1, LossDate: "2026-03-01", ClaimedCents: 100_000, Coverage: claim.Coverage{
+		Type: "auto", LimitCents: 1_000_000, DeductibleCents: 50_000, EffectiveFrom: "2026-01-01", EffectiveTo: "2026-12-31",
+	}},
+	Narrative: "Hail dented the hood of the parked car.",
 }
 
 // Reply is a model's raw answer to one claim.
@@ -51,12 +63,15 @@ type EndpointError struct {
 	IsRateLimited bool
 	// RetryAfter is the delay that the endpoint asks for, or 0.
 	RetryAfter time.Duration
-	// isRequestRefused is true if the status says that the request itself is invalid or too large.
-	isRequestRefused bool
 }
 
 func (e *EndpointError) Error() string { return e.Cause.Error() }
 func (e *EndpointError) Unwrap() error { return e.Cause }
+
+func isTransientError(err error) bool {
+	failure, isFailure := errors.AsType[*EndpointError](err)
+	return isFailure && failure.IsTransient
+}
 
 // Hedging selects the schedule on which a node repeats a slow call.
 type Hedging string

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -14,6 +15,8 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
@@ -74,29 +77,47 @@ func editReply(old, replacement string) response {
 
 type outcome struct {
 	voter.Evaluation
-	elapsed time.Duration
-	log     string
+	elapsed      time.Duration
+	log, metrics string
+}
+
+func addSetting(member string) string {
+	return strings.Replace(defaultSettings, "{", "{"+member+",", 1)
+}
+
+func openModel(t *testing.T, settings string, endpoint endpointFunc) model.Model {
+	directory := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.json"), []byte(settings), 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "api-key"), []byte("secret"), 0o600))
+	source, err := model.OpenReloadable(filepath.Join(directory, "model.json"), false)
+	require.NoError(t, err)
+	model.SetTransport(source, endpoint)
+	return source
+}
+
+func buildClaim(narrative string) *claim.Claim {
+	return &claim.Claim{Narrative: narrative, Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 498_000, Coverage: claim.Coverage{
+		Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
+	}}}
 }
 
 // evaluateClaim returns what a node with settings would sign on a claim for 498,000 cents.
 func evaluateClaim(t *testing.T, settings, narrative string, endpoint endpointFunc) (result outcome) {
-	directory := t.TempDir()
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.json"), []byte(settings), 0o600))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "api-key"), []byte("secret"), 0o600))
 	synctest.Test(t, func(t *testing.T) {
-		source, err := model.OpenReloadable(filepath.Join(directory, "model.json"), false)
-		require.NoError(t, err)
-		model.SetTransport(source, endpoint)
 		var log strings.Builder
-		evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{Model: source, Timeout: 20 * time.Second, Logger: slog.New(slog.NewTextHandler(&log, nil))})
-		subject := &claim.Claim{Narrative: narrative, Terms: claim.Terms{ID: "A", Attempt: 1, LossDate: "2027-01-03", ClaimedCents: 498_000, Coverage: claim.Coverage{
-			Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
-		}}}
+		registry := prometheus.NewRegistry()
+		evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{
+			Model: openModel(t, settings, endpoint), Timeout: 20 * time.Second, Logger: slog.New(slog.NewTextHandler(&log, nil)), Registerer: registry,
+			GetProgress: func(*voter.Attempt) voter.Progress { return voter.Progress{} },
+		})
 		start := time.Now()
-		result.Evaluation = evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: subject, Policy: checker.GetDefaultPolicy()})
+		result.Evaluation = evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy()})
 		result.elapsed = time.Since(start)
 		evaluator.Close()
-		result.log = log.String()
+		time.Sleep(time.Minute) // Context probes outlive their calls.
+		recorder := httptest.NewRecorder()
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/metrics", nil))
+		result.log, result.metrics = log.String(), recorder.Body.String()
 	})
 	return result
 }
@@ -156,23 +177,22 @@ func TestTruncatedPromptAbstains(t *testing.T) {
 	for _, test := range []struct {
 		narrative, setting string
 		promptTokenCount   int
-		isTruncated        bool
 	}{
-		{narrative: prose, promptTokenCount: 2050, isTruncated: true},
-		{narrative: prose, promptTokenCount: 10_000, isTruncated: true},
-		{narrative: strings.Repeat("x", 50_000), promptTokenCount: 3000, isTruncated: true},
-		{narrative: strings.Repeat("货车撞了停着的车", 2000), promptTokenCount: 5000, isTruncated: true},
-		{narrative: prose, promptTokenCount: 16_384, isTruncated: true},
-		{narrative: prose, promptTokenCount: 14_990, setting: `"context_tokens": 15000,`, isTruncated: true},
-		{narrative: prose, setting: `"context_tokens": 8192,`, isTruncated: true},
-		{narrative: prose, promptTokenCount: 16_384, setting: `"context_tokens": 32768,`},
-		{narrative: prose, promptTokenCount: 14_990},
-		{narrative: strings.Repeat("-", 25_000) + strings.Repeat(" ", 25_000), promptTokenCount: 1500},
+		{narrative: prose, promptTokenCount: 2050},
+		{narrative: prose, promptTokenCount: 10_000},
+		{narrative: strings.Repeat("x", 50_000), promptTokenCount: 3000},
+		{narrative: strings.Repeat("货车撞了停着的车", 2000), promptTokenCount: 5000},
+		{narrative: prose, promptTokenCount: 16_384},
+		{narrative: prose, promptTokenCount: 14_990, setting: `"context_tokens": 15000,`},
+		{narrative: prose, setting: `"context_tokens": 8192,`},
 	} {
 		settings := strings.Replace(defaultSettings, "{", "{"+test.setting, 1)
 		result := evaluateClaim(t, settings, test.narrative, serveInOrder(buildCompletion(denial, "stop", test.promptTokenCount)))
-		require.Equal(t, test.isTruncated, result.AbstentionReason == voter.ReasonPromptTruncated, "%.20s, %d tokens, %s", test.narrative, test.promptTokenCount, test.setting)
-		require.Equal(t, test.isTruncated, result.Form.Verdict == claim.NoVerdict)
+		require.Equal(t, voter.ReasonPromptTruncated, result.AbstentionReason, "%.20s, %d tokens, %s", test.narrative, test.promptTokenCount, test.setting)
+		require.Equal(t, claim.NoVerdict, result.Form.Verdict)
+	}
+	for _, narrative := range []string{prose, strings.Repeat("-------- ", 3000) + strings.Repeat(" ", 25_000)} {
+		require.Empty(t, evaluateClaim(t, addSetting(`"context_tokens": 32768`), narrative, contextServer{}.serveRequest).AbstentionReason)
 	}
 }
 

@@ -53,10 +53,26 @@ type completion struct {
 			Refusal string       `json:"refusal"`
 		} `json:"message"`
 	} `json:"choices"`
-	Usage struct {
-		PromptTokens     int `json:"prompt_tokens"`
-		CompletionTokens int `json:"completion_tokens"`
-	} `json:"usage"`
+	Usage usage `json:"usage"`
+}
+
+// usage has 32-bit counts, so that no sum of them overflows.
+type usage struct {
+	PromptTokens        int32 `json:"prompt_tokens"`
+	CompletionTokens    int32 `json:"completion_tokens"`
+	CacheReadTokens     int32 `json:"cache_read_input_tokens"`
+	CacheCreationTokens int32 `json:"cache_creation_input_tokens"`
+	// PromptDetails is present if the server follows the convention that PromptTokens includes cached tokens.
+	PromptDetails *struct{} `json:"prompt_tokens_details"`
+}
+
+// countTokens includes the cached part of the prompt, which some proxies report separately.
+func (u usage) countTokens() (promptCount, completionCount int) {
+	promptCount = int(max(0, u.PromptTokens))
+	if cachedCount := int(max(0, u.CacheReadTokens)) + int(max(0, u.CacheCreationTokens)); u.PromptDetails == nil || cachedCount > promptCount {
+		promptCount += cachedCount
+	}
+	return promptCount, int(max(0, u.CompletionTokens))
 }
 
 type contentPart struct {

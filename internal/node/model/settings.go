@@ -26,6 +26,8 @@ const SettingsVersion = 1
 const (
 	// maxModelNameBytes bounds the name that every vote carries.
 	maxModelNameBytes = 256
+	// minContextTokens is the minimum of Settings.ContextTokens.
+	minContextTokens = 512
 )
 
 // The values of Settings.ResponseFormat.

@@ -16,8 +16,6 @@ var (
 	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
 	// Servers refuse a response_format that they do not support with one of formatRefusalStatuses.
 	formatRefusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusUnprocessableEntity}
-	// Servers refuse a prompt that exceeds their context with one of requestRefusalStatuses.
-	requestRefusalStatuses = []int{http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}
 )
 
 // newStatusError describes a failed response, whose body had the "error" member details. It omits
@@ -44,11 +42,10 @@ func (e *endpoint) newStatusError(response *http.Response, details any) *Endpoin
 		words = append(words, fmt.Sprintf("(if every call fails, try response_format %s in model.json)", strings.Join(weaker, " or ")))
 	}
 	return &EndpointError{
-		Cause:            fmt.Errorf("model endpoint returned HTTP %s", strings.Join(words, " ")),
-		IsTransient:      status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status),
-		IsRateLimited:    status == http.StatusTooManyRequests,
-		RetryAfter:       parseRetryAfter(response.Header),
-		isRequestRefused: slices.Contains(requestRefusalStatuses, status),
+		Cause:         fmt.Errorf("model endpoint returned HTTP %s", strings.Join(words, " ")),
+		IsTransient:   status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status),
+		IsRateLimited: status == http.StatusTooManyRequests,
+		RetryAfter:    parseRetryAfter(response.Header),
 	}
 }
 

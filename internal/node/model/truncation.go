@@ -1,85 +1,158 @@
 package model
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
-	"math"
-	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // ErrPromptTruncated reports a reply of a model that may not have read the whole claim. Some
-// servers cut a prompt to their context size and answer without an error.
+// servers truncate a prompt that exceeds their context, and answer without an error.
 var ErrPromptTruncated = errors.New("model endpoint may have truncated the prompt")
 
 const (
-	// No server's context is smaller than minContextTokens, so a shorter prompt is never cut.
-	minContextTokens = 512
-	// A server's default context is a power of two from minDefaultContextTokens. A prompt that was
-	// cut to it differs from it by at most the maxTemplateTokens that a chat template adds.
-	minDefaultContextTokens = 2048
-	maxTemplateTokens       = 4
-	// maxServerPromptTokens covers what a server adds to the messages, such as the reply's schema.
-	maxServerPromptTokens = 8192
-	// maxCharactersPerToken is about twice what tokenizers achieve on English prose.
-	maxCharactersPerToken = 8
-	// A Chinese, Japanese or Korean character needs as many tokens as at least denseCharacterWeight letters.
-	denseCharacterWeight = 3
-	// estimatedBytesPerToken overestimates the tokens of English prose by about a third.
-	estimatedBytesPerToken = 3
+	// overlapBytes is the length by which each half of a split prompt extends beyond the midpoint.
+	overlapBytes = 128
+	// maxSplitDepth bounds the probes for one prompt.
+	maxSplitDepth = 5
 )
 
-// checkPromptFits compares the token counts in reply with promptText, the text of all messages.
-// contextTokens is the size of the server's context, or 0 if it is unknown.
-func checkPromptFits(promptText string, reply Reply, contextTokens int) error {
-	reportedCount, minCount := reply.PromptTokenCount, countMinTokens(promptText)
-	usedCount := reportedCount + reply.CompletionTokenCount
-	if reportedCount == 0 {
-		usedCount = (len(promptText) + len(reply.Text)) / estimatedBytesPerToken
+// prepareTruncationCheck starts the probes that checkTruncation will probably need, so that they run
+// beside the call. It does not block.
+func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatRequest) {
+	current, previous := e.history.getEvidence()
+	predictedCount := e.history.predictTokenCount(request)
+	isCovered := func() bool {
+		return current.coversPrompt(request, predictedCount) || previous.coversPrompt(request, predictedCount)
 	}
-	switch {
-	case reportedCount > 0 && reportedCount < minCount && minCount > minContextTokens:
-		return fmt.Errorf("%w: it read %d tokens of at least %d; raise the server's context size", ErrPromptTruncated, reportedCount, minCount)
-	case contextTokens > 0 && usedCount > contextTokens:
-		return fmt.Errorf("%w: the prompt and the reply have %d tokens, and context_tokens is %d", ErrPromptTruncated, usedCount, contextTokens)
+	if isCovered() || predictedCount == 0 && e.config.ContextTokens > 0 {
+		return
+	}
+	fillerProbe := e.startFillerProbe(current, request, predictedCount)
+	go func() {
+		_, _ = fillerProbe.waitForCount(ctx) // Its result is in current.
+		if ctx.Err() == nil && predictedCount > 0 && !isCovered() {
+			e.startSplitProbes(current, request, byteRange{0, request.getByteCount()})
+		}
+	}()
+}
+
+// checkTruncation returns nil if there is evidence that reply answers the whole prompt of request.
+func (e *endpoint) checkTruncation(ctx context.Context, request chatRequest, reply Reply) error {
+	tokenCount := reply.PromptTokenCount
+	current, previous := e.history.getEvidence()
+	e.history.recordTokenDensity(request, tokenCount)
+	current.recordTokenCount(tokenCount)
+	if contextTokens := e.config.ContextTokens; contextTokens > 0 {
+		usedCount := tokenCount + reply.CompletionTokenCount
+		if tokenCount == 0 {
+			usedCount = estimateTokenCount(request.instructions + request.userText + string(reply.Text))
+		}
+		if usedCount > contextTokens {
+			return fmt.Errorf("%w: the prompt and the reply have %d tokens, and context_tokens is %d", ErrPromptTruncated, usedCount, contextTokens)
+		}
+		if tokenCount == 0 {
+			return nil
+		}
+	}
+	if current.coversPrompt(request, tokenCount) {
+		return nil
+	}
+	if !previous.coversPrompt(request, tokenCount) {
+		return e.collectEvidence(ctx, current, request, tokenCount)
+	}
+	if current.renewalMutex.TryLock() {
+		go func() {
+			defer current.renewalMutex.Unlock()
+			_ = e.collectEvidence(context.WithoutCancel(ctx), current, request, tokenCount) // The next call repeats it.
+		}()
 	}
 	return nil
 }
 
-// computeRequiredContext returns the tokens that a server must be able to read for its answer to count, or 0
-// if the prompt fits every default context. A server that cuts a prompt keeps at least half of its
-// context, so it has not cut one that fills less. reportedCount is 0 if the server has reported none.
-func computeRequiredContext(promptText string, reportedCount int) int {
-	// The result is the length of a probe, so a count that the text cannot have must not determine it.
-	tokenCount := min(cmp.Or(reportedCount, len(promptText)/estimatedBytesPerToken), len(promptText)+maxServerPromptTokens)
-	if tokenCount < minDefaultContextTokens-maxTemplateTokens {
-		return 0
+// collectEvidence returns nil once probes show that tokenCount is the count of the whole prompt.
+func (e *endpoint) collectEvidence(ctx context.Context, current *contextEvidence, request chatRequest, tokenCount int) error {
+	_, fillerError := e.startFillerProbe(current, request, tokenCount).waitForCount(ctx)
+	switch {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case current.coversPrompt(request, tokenCount):
+		return nil
+	case tokenCount == 0 && isTransientError(fillerError):
+		return convertProbeError(ctx, fillerError)
+	case tokenCount == 0:
+		return fmt.Errorf("%w: it reports no usage, and its model did not repeat the markers of a context probe; set context_tokens in model.json", ErrPromptTruncated)
 	}
-	return 2 * tokenCount
+	err := e.verifyTokenCount(ctx, current, request, byteRange{0, request.getByteCount()}, tokenCount, maxSplitDepth)
+	// The result covers shorter prompts only once a filler probe has shown how the server treats an overflow.
+	if err == nil && fillerError == nil && !current.isBelowHalfContext(tokenCount) {
+		current.recordWholePrompt(request)
+	}
+	return err
 }
 
-func isDefaultContextSize(tokenCount int) bool {
-	nearestPower := math.Exp2(math.Round(math.Log2(float64(tokenCount))))
-	return nearestPower >= minDefaultContextTokens && math.Abs(nearestPower-float64(tokenCount)) <= maxTemplateTokens
+// byteRange is a half-open range in the concatenated messages of a request.
+type byteRange struct{ start, end int }
+
+// splitRange returns two overlapping halves of r, and their overlap.
+func (r byteRange) splitRange() [3]byteRange {
+	middle := (r.start + r.end) / 2
+	overlap := byteRange{max(r.start, middle-overlapBytes), min(r.end, middle+overlapBytes)}
+	return [3]byteRange{{r.start, overlap.end}, {overlap.start, r.end}, overlap}
 }
 
-// countMinTokens returns a lower bound on the tokens of text. Tokenizers split at whitespace, so
-// each word is at least one token. A run of one punctuation mark may be a single token.
-func countMinTokens(text string) int {
-	tokenCount := 0
-	for word := range strings.FieldsSeq(text) {
-		weight, previous := 0, rune(0)
-		for _, character := range word {
-			switch {
-			case character > unicode.MaxASCII && unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul):
-				weight += denseCharacterWeight
-			case character != previous || unicode.IsLetter(character) || unicode.IsDigit(character):
-				weight++
-			}
-			previous = character
+// verifyTokenCount returns nil if tokenCount, which the server reported for the range whole of request,
+// includes every token. The tokens of a text are those of two overlapping halves minus those of the
+// overlap; the chat template and the tokens that a boundary divides cancel out.
+func (e *endpoint) verifyTokenCount(ctx context.Context, evidence *contextEvidence, request chatRequest, whole byteRange, tokenCount, remainingDepth int) error {
+	var counts [3]int
+	for index, started := range e.startSplitProbes(evidence, request, whole) {
+		var err error
+		if counts[index], err = started.waitForCount(ctx); err != nil {
+			return convertProbeError(ctx, err)
 		}
-		tokenCount += max(1, weight/maxCharactersPerToken)
 	}
-	return tokenCount
+	if overlapCount := counts[2]; counts[0]+counts[1]-overlapCount > tokenCount || overlapCount >= min(counts[0], counts[1]) {
+		return fmt.Errorf("%w: it read %d tokens of a text whose halves have %d and %d, with %d in common; raise the server's context size",
+			ErrPromptTruncated, tokenCount, counts[0], counts[1], overlapCount)
+	}
+	for index, halfCount := range counts[:2] {
+		if evidence.isBelowHalfContext(halfCount) {
+			continue
+		}
+		if remainingDepth == 1 {
+			return fmt.Errorf("%w: 1/%d of it fills half of the known context; raise the server's context size", ErrPromptTruncated, 1<<maxSplitDepth)
+		}
+		if err := e.verifyTokenCount(ctx, evidence, request, whole.splitRange()[index], halfCount, remainingDepth-1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// convertProbeError omits IsRateLimited, so that a probe does not lower the limit on concurrent calls.
+func convertProbeError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return &EndpointError{Cause: fmt.Errorf("a context probe failed: %w", err), IsTransient: isTransientError(err)}
+}
+
+// estimateTokenCount serves endpoints that report no usage. It counts a token for three ASCII letters
+// or spaces, for two bytes of other scripts, and for each digit or punctuation mark.
+func estimateTokenCount(text string) int {
+	letterCount, nonASCIIByteCount, otherCount := 0, 0, 0
+	for _, character := range []byte(text) {
+		switch {
+		case character >= utf8.RuneSelf:
+			nonASCIIByteCount++
+		case character == ' ' || unicode.IsLetter(rune(character)):
+			letterCount++
+		default:
+			otherCount++
+		}
+	}
+	return letterCount/3 + nonASCIIByteCount/2 + otherCount
 }

@@ -21,6 +21,8 @@ const (
 	hedgeCall    callKind = "hedge"
 	revoteCall   callKind = "revote"
 	probeCall    callKind = "probe"
+	// The model makes a contextProbeCall by itself, to detect a truncated prompt.
+	contextProbeCall callKind = "context_probe"
 )
 
 const (
@@ -145,10 +147,9 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 // askModel makes one call and counts its cost.
 func (e *ModelEvaluator) askModel(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.metrics.calls[kind].Inc()
+	call.RecordContextProbe = e.metrics.recordContextProbe
 	start := time.Now()
 	reply, err := e.config.Model.Ask(ctx, call)
-	e.metrics.seconds.Add(time.Since(start).Seconds())
-	e.metrics.promptTokens.Add(float64(reply.PromptTokenCount))
-	e.metrics.completionTokens.Add(float64(reply.CompletionTokenCount))
+	e.metrics.recordUsage(reply, time.Since(start))
 	return reply, err
 }

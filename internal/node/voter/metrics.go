@@ -1,8 +1,12 @@
 package voter
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 type metrics struct {
@@ -37,8 +41,19 @@ func newMetrics(e *ModelEvaluator) *metrics {
 		hedgeWins: addCounter("quorate_model_hedge_wins_total", "Ballots that a hedge answered before the first call."),
 		revotes:   addCounter("quorate_revotes_total", "Second ballots for which the model was called."),
 	}
-	for _, kind := range []callKind{firstCall, prefetchCall, retryCall, hedgeCall, revoteCall, probeCall} {
+	for _, kind := range []callKind{firstCall, prefetchCall, retryCall, hedgeCall, revoteCall, probeCall, contextProbeCall} {
 		m.calls[kind] = calls.WithLabelValues(string(kind))
 	}
 	return m
+}
+
+func (m *metrics) recordUsage(usage model.Reply, duration time.Duration) {
+	m.seconds.Add(duration.Seconds())
+	m.promptTokens.Add(float64(usage.PromptTokenCount))
+	m.completionTokens.Add(float64(usage.CompletionTokenCount))
+}
+
+func (m *metrics) recordContextProbe(usage model.Reply, duration time.Duration) {
+	m.calls[contextProbeCall].Inc()
+	m.recordUsage(usage, duration)
 }
