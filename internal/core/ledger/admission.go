@@ -20,7 +20,7 @@ type submissionSource struct {
 	parsed   *parsedClaim
 }
 
-// executeSubmissions judges each submission of a batch, and reports whether any was admitted.
+// executeSubmissions judges each submission of a batch, and reports whether any was accepted.
 // A batch without a valid signature gets no receipt: otherwise any replica could make every
 // node send a refusal for a client's pending batch number.
 func (e *execution) executeSubmissions(position itemPosition, batch *wire.SubmissionBatch) (bool, error) {
@@ -46,7 +46,7 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 			if receipts[index], err = e.executeSubmission(submissionSource{submission, batch, location, uint32(index), &verified.claims[index]}); err != nil {
 				return false, err
 			}
-			hasAdmission = hasAdmission || receipts[index].Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED
+			hasAdmission = hasAdmission || IsAccepted(receipts[index])
 		}
 	}
 	if isAuthorized {
@@ -82,25 +82,45 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	if err != nil {
 		return nil, err
 	}
+	lastWaiting := e.line.extendClaimState(submitted.ID, &state)
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
-		return refusal, nil
+		return e.line.deferRefusal(refusal, &facts, source), nil
 	}
-	if facts.History, err = e.readHistoryContext(submitted.ID, state); err != nil {
+	if lastWaiting != nil {
+		facts.History = deriveHistoryContext(lastWaiting, state)
+	} else if facts.History, err = e.readHistoryContext(submitted.ID, state); err != nil {
 		return nil, err
 	}
 	submitted.History = facts.History
 	opened := newTally(&wire.Tally{
-		AdmissionIndex: e.state.AdmissionCount, ClaimLocation: source.location, SubmissionIndex: source.index, ClaimBytes: uint32(len(source.Claim)),
+		ClaimLocation: source.location, SubmissionIndex: source.index, ClaimBytes: uint32(len(source.Claim)),
 		RulesVersion: e.GetRules().Version, ClientKey: source.batch.ClientKey, TokenName: strings.Clone(source.TokenName),
 	}, facts, e.policy)
 	head := signing.AdvanceHistoryHead(state.HeadDigest, opened.claimDigest)
 	opened.HistoryHead = head[:]
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
-	e.state.AdmissionCount++
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
+	if e.GetWaitingCount() > 0 || !e.room.canStart(opened) {
+		e.joinLine(opened, source.batch)
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, e.startAttempt(opened, nil)
+}
+
+// startAttempt admits a claim for which there is room. reader is needed only for one that has waited across a restart.
+func (e *execution) startAttempt(opened *tally, reader *claimReader) error {
+	opened.AdmissionIndex = e.state.AdmissionCount
+	e.state.AdmissionCount++
+	e.spendRoom(opened)
 	e.addTally(opened)
-	e.effects.Admitted = append(e.effects.Admitted, opened.buildAttempt(submitted))
-	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED}, nil
+	attempt, err := readAttempt(reader, opened, 0)
+	e.effects.Admitted = append(e.effects.Admitted, attempt)
+	return err
+}
+
+// IsAccepted reports whether the execution that produced receipt has added its submission to the ledger.
+func IsAccepted(receipt *wire.Receipt) bool {
+	return receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED || receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING
 }
 
 // judgeAdmission returns nil if the attempt is admissible. Permanent refusals come before the
@@ -147,15 +167,15 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 
 // isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals.
 func (l *Ledger) isFull() bool {
-	return l.openTallies.Len() >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies) ||
+	return l.openTallies.Len()+l.GetWaitingCount() >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies) ||
 		l.state.OpenClaimBytes >= cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
 }
 
 // checkPredecessor returns nil if the client signed with the current head of the history, and knew a
 // log of minLogSize records that holds the current policy. A client signs again after this refusal,
-// but a node that has kept a submission that an earlier policy refused cannot.
+// but a node that has kept a submission that an earlier policy refused, or that was returned, cannot.
 func (l *Ledger) checkPredecessor(source submissionSource, state claimState, minLogSize uint64) *wire.Receipt {
-	if bytes.Equal(source.Predecessor, state.HeadDigest) && source.batch.LogSize >= max(minLogSize, l.state.PolicyLogSize) {
+	if bytes.Equal(source.Predecessor, state.HeadDigest) && source.batch.LogSize >= max(minLogSize, l.state.PolicyLogSize) && !l.isVoid(source.batch) {
 		return nil
 	}
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH, HeadDigest: state.HeadDigest}

@@ -16,6 +16,10 @@ import (
 // Effects is what one commit asks of the node.
 type Effects struct {
 	Admitted []*Attempt
+	// Waiting lists the claims that have joined the waiting line, without their admission indexes. Each
+	// appears in Admitted or Returned of this commit or of a later one.
+	Waiting  []*Attempt
+	Returned []claim.Digest
 	// Revotes lists the subjects that have asked more replicas for a second ballot; see FindRevote.
 	Revotes []claim.Digest
 	// Decided lists the subjects whose outcome no further ballot can change.
@@ -66,6 +70,7 @@ type execution struct {
 	preparation
 	effects Effects
 	decoder itemDecoder
+	room    room
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
@@ -82,7 +87,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks)}
+	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), room: l.computeRoom()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {
@@ -104,6 +109,9 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := l.applyReports(); err != nil {
 		return Effects{}, err
 	}
+	if err := e.advanceLine(); err != nil {
+		return Effects{}, err
+	}
 	if err := e.settleTallies(); err != nil {
 		return Effects{}, err
 	}
@@ -114,7 +122,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 		return Effects{}, err
 	}
 	l.state.ReplayCommitCount++
-	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len(), l.GetUndecidedCount())
+	replayLimit := l.GetRules().Ledger.ComputeReplayLimit(l.openTallies.Len()+l.GetWaitingCount(), l.GetUndecidedCount())
 	snapshotInterval := cmp.Or(l.options.SnapshotInterval, l.GetRules().Ledger.SnapshotInterval)
 	if e.effects.EpochEnded || l.state.ReplayCommitCount >= snapshotInterval || l.state.ReplayMicroseconds >= replayLimit {
 		e.effects.SnapshotDue = true
@@ -186,7 +194,7 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
 		return false, nil
 	}
-	countEffects := func() uint64 { return e.state.AdmissionCount + e.GetLogSize() }
+	countEffects := func() uint64 { return e.state.AdmissionCount + e.state.LineCount + e.GetLogSize() }
 	startMicroseconds, startEffectCount, requestCount := e.state.ReplayMicroseconds, countEffects(), uint64(1)
 	switch kind := item.Kind.(type) {
 	case *wire.Item_Submissions:

@@ -54,6 +54,7 @@ type replicatedState struct {
 	calibration *calibration.State
 	// openTallies holds each *tally in admission order.
 	openTallies list.List
+	line        waitingLine
 }
 
 // tallyIndexes follows from the replicated state, and is rebuilt when a snapshot is restored.

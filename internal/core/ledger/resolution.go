@@ -31,6 +31,9 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 	if refusal != nil {
 		return refusal, nil
 	}
+	if e.line.hasHistory(candidate.ClaimID) {
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}, nil
+	}
 	var err error
 	if candidate.state, err = e.readClaimState(candidate.ClaimID); err != nil {
 		return nil, err

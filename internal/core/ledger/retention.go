@@ -71,11 +71,22 @@ func (l *Ledger) applyRetention(oldestSnapshotCommitIndex uint64) error {
 		searchErr = cmp.Or(searchErr, err)
 		return !isExpired
 	}))
-	if oldest := l.openTallies.Front(); searchErr != nil || oldest != nil && oldest.Value.(*tally).ClaimLocation.ArchiveIndex < end {
+	if searchErr != nil || l.needsClaimBelow(end) {
 		return searchErr
 	}
 	l.dropArchivePrefix(end)
 	return l.commitWithManifest()
+}
+
+// needsClaimBelow reports whether the claim of an open or waiting tally has an archive index below end.
+func (l *Ledger) needsClaimBelow(end uint64) (isNeeded bool) {
+	visitTally := func(open *tally) bool {
+		isNeeded = isNeeded || open.ClaimLocation.ArchiveIndex < end
+		return !isNeeded
+	}
+	l.iterateTallies(visitTally)
+	l.line.iterateClaims(visitTally)
+	return isNeeded
 }
 
 // isEntryExpired reports whether a later entry that the node holds proves that the archive entry at

@@ -45,6 +45,7 @@ func (l *Ledger) encodeSnapshot(yield func([]byte) bool) {
 	}
 	policyDigests := []claim.Digest{l.policy.GetDigest()}
 	tallies := slices.AppendSeq(make([]*tally, 0, l.openTallies.Len()), l.iterateTallies)
+	tallies = slices.AppendSeq(tallies, l.line.iterateClaims)
 	for _, open := range tallies {
 		if policyDigest := open.policy.GetDigest(); !slices.Contains(policyDigests, policyDigest) {
 			policyDigests = append(policyDigests, policyDigest)
@@ -144,13 +145,18 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	l.position, l.state, l.membership, l.policy, l.calibration = snapshot.Position, snapshot.State, membership, policies[0], calibrationState
 	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.openTallies.Init()
+	l.line = newWaitingLine()
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
 		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{},
 		conditions: l.computeConditions(), watermarks: l.computeWatermarks(),
 	}
 	for _, open := range tallies {
-		l.addTally(open)
+		if open.LineEntry != nil {
+			l.line.addClaim(open)
+		} else {
+			l.addTally(open)
+		}
 	}
 	l.advanceFirstUndecidedIndex()
 	return nil

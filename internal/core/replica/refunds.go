@@ -7,7 +7,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -60,7 +59,7 @@ func (p *refundPolicy) computeRefunds(effects ledger.Effects, logSize uint64) []
 // recordBatch returns the multiple of its cost that the batch of receipt is refunded.
 func (p *refundPolicy) recordBatch(receipt ledger.ClientReceipt, logSize uint64) int {
 	id := batchID{string(receipt.ClientKey), receipt.Session, receipt.BatchNumber}
-	hasAdmission := slices.ContainsFunc(receipt.Receipts, func(r *wire.Receipt) bool { return r.Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED })
+	hasAdmission := slices.ContainsFunc(receipt.Receipts, ledger.IsAccepted)
 	multiple := p.factor
 	refunded, isKnown := p.batches.Peek(id)
 	switch {

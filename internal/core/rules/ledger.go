@@ -7,6 +7,13 @@ type Ledger struct {
 	// MaxOpenClaimBytes is the total size of their claims at which admission stops. A node holds each
 	// of those claims in memory until its model has answered.
 	MaxOpenClaimBytes uint64
+	// With HasWaitingLine, a claim becomes an attempt only once a quorum reports room for it.
+	HasWaitingLine bool
+	// The claims that become attempts in an interval on a quorum's clocks have at most StartBurstBytes, plus
+	// StartBytesPerSecond for its length.
+	StartBurstBytes, StartBytesPerSecond uint64
+	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
+	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
 	MaxResolutionBytes int
 
@@ -61,5 +68,7 @@ var ledgerVersion2 = Ledger{
 
 func newLedgerVersion3() Ledger {
 	version3 := ledgerVersion2
+	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
+	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
 	return version3
 }

@@ -1,0 +1,65 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// A client that is told of a return relies on it, although any node may keep the signed batch and order
+// it again. The ledger therefore remembers the highest returned batch number of each session.
+
+func (l *Ledger) findVoidBatches(clientKey []byte) *wire.VoidBatches {
+	for _, void := range l.state.VoidBatches {
+		if bytes.Equal(void.ClientKey, clientKey) {
+			return void
+		}
+	}
+	return nil
+}
+
+func searchVoidSession(void *wire.VoidBatches, session uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(void.GetSessions(), session, func(element *wire.VoidSession, target uint64) int {
+		return cmp.Compare(element.Session, target)
+	})
+}
+
+func (l *Ledger) isVoid(batch *wire.SubmissionBatch) bool {
+	void := l.findVoidBatches(batch.ClientKey)
+	index, found := searchVoidSession(void, batch.Session)
+	return batch.LogSize < void.GetMinLogSize() || found && batch.BatchNumber <= void.Sessions[index].LastBatchNumber
+}
+
+// voidBatch takes a claim that is about to leave the line without an admission.
+func (l *Ledger) voidBatch(returned *tally) {
+	void := l.findVoidBatches(returned.ClientKey)
+	if void == nil {
+		void = &wire.VoidBatches{ClientKey: returned.ClientKey}
+		l.state.VoidBatches = append(l.state.VoidBatches, void)
+	}
+	index, found := searchVoidSession(void, returned.LineEntry.Session)
+	if !found {
+		void.Sessions = slices.Insert(void.Sessions, index, &wire.VoidSession{Session: returned.LineEntry.Session})
+	}
+	session := void.Sessions[index]
+	session.LastBatchNumber, session.LogSize = max(session.LastBatchNumber, returned.LineEntry.BatchNumber), l.GetLogSize()
+}
+
+// evictVoidSessions replaces the sessions of a key that has too many by a minimum log size. A session
+// stays until the log has grown, because the key could otherwise sign no valid batch.
+func (l *Ledger) evictVoidSessions() {
+	for _, void := range l.state.VoidBatches {
+		if len(void.Sessions) <= l.GetRules().Ledger.MaxVoidSessions {
+			continue
+		}
+		void.Sessions = slices.DeleteFunc(void.Sessions, func(session *wire.VoidSession) bool {
+			isEvicted := session.LogSize < l.GetLogSize()
+			if isEvicted {
+				void.MinLogSize = max(void.MinLogSize, session.LogSize+1)
+			}
+			return isEvicted
+		})
+	}
+}

@@ -1,0 +1,203 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// waitingLine holds the claims that are ordered and admissible, but for which a quorum has no room yet.
+// Each has a tally with a LineEntry, which takes no votes and which no read reports. Later submissions
+// chain to a waiting claim as if it were admitted.
+type waitingLine struct {
+	// claims is in line order. Like keyQueue.claims, it keeps a claim that has left until that is in front.
+	claims    []*tally
+	byKey     map[string]*keyQueue
+	byClaimID map[string]*tally
+	// byHistory holds the claims of each original claim ID, in line order.
+	byHistory map[string][]*tally
+}
+
+// keyQueue holds the waitingCount claims of one client key, in line order.
+type keyQueue struct {
+	claims       []*tally
+	waitingCount int
+}
+
+func newWaitingLine() waitingLine {
+	return waitingLine{byKey: map[string]*keyQueue{}, byClaimID: map[string]*tally{}, byHistory: map[string][]*tally{}}
+}
+
+// GetWaitingCount returns the number of claims in the waiting line.
+func (l *Ledger) GetWaitingCount() int { return len(l.line.byClaimID) }
+
+// GetLineCount returns the number of claims that have ever joined the waiting line.
+func (l *Ledger) GetLineCount() uint64 { return l.state.LineCount }
+
+// CountWaitingClaims returns the number of waiting claims of each client key that has any.
+func (l *Ledger) CountWaitingClaims() map[string]int {
+	counts := map[string]int{}
+	for clientKey, queue := range l.line.byKey {
+		counts[clientKey] = queue.waitingCount
+	}
+	return counts
+}
+
+func (w *waitingLine) addClaim(waiting *tally) {
+	queue := w.byKey[string(waiting.ClientKey)]
+	if queue == nil {
+		queue = &keyQueue{}
+		w.byKey[string(waiting.ClientKey)] = queue
+	}
+	queue.claims, queue.waitingCount = append(queue.claims, waiting), queue.waitingCount+1
+	w.claims = append(w.claims, waiting)
+	w.byClaimID[waiting.facts.ID] = waiting
+	w.byHistory[waiting.getOriginalID()] = append(w.byHistory[waiting.getOriginalID()], waiting)
+}
+
+// removeClaim requires the first waiting claim of a history.
+func (w *waitingLine) removeClaim(waiting *tally) {
+	waiting.LineEntry = nil
+	delete(w.byClaimID, waiting.facts.ID)
+	originalID := waiting.getOriginalID()
+	if w.byHistory[originalID] = trimDeparted(w.byHistory[originalID]); len(w.byHistory[originalID]) == 0 {
+		delete(w.byHistory, originalID)
+	}
+	queue := w.byKey[string(waiting.ClientKey)]
+	if queue.claims, queue.waitingCount = trimDeparted(queue.claims), queue.waitingCount-1; queue.waitingCount == 0 {
+		delete(w.byKey, string(waiting.ClientKey))
+	}
+	w.claims = trimDeparted(w.claims)
+}
+
+// trimDeparted drops the claims at the front that have left the line.
+func trimDeparted(claims []*tally) []*tally {
+	for len(claims) > 0 && claims[0].LineEntry == nil {
+		claims[0], claims = nil, claims[1:]
+	}
+	return claims
+}
+
+func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
+	for _, waiting := range w.claims {
+		if waiting.LineEntry != nil && !yield(waiting) {
+			return
+		}
+	}
+}
+
+func (w *waitingLine) hasHistory(claimID string) bool {
+	return len(w.byHistory[claim.GetOriginalID(claimID)]) > 0
+}
+
+// extendClaimState adds the waiting claims of the history of claimID to state, and returns the last of them or nil.
+func (w *waitingLine) extendClaimState(claimID string, state *claimState) *tally {
+	claims := w.byHistory[claim.GetOriginalID(claimID)]
+	if len(claims) == 0 {
+		return nil
+	}
+	if waiting := w.byClaimID[claimID]; waiting != nil {
+		state.Attempts = append(state.Attempts, &wire.AttemptState{ClaimDigest: waiting.claimDigest[:]})
+	}
+	last := claims[len(claims)-1]
+	state.AdmittedCount += uint64(len(claims))
+	state.HeadDigest, state.lastClaimDigest = last.HistoryHead, last.claimDigest[:]
+	return last
+}
+
+// deriveHistoryContext returns the context of the amendment that follows the waiting claim previous.
+func deriveHistoryContext(previous *tally, state claimState) claim.HistoryContext {
+	pinned := previous.facts.History
+	pinned.OwedCents, pinned.Previous = state.history.GetAwardedCents(), previous.facts.GetSummary()
+	if !previous.facts.IsAmendment() {
+		pinned.Original = pinned.Previous
+	}
+	return pinned
+}
+
+// deferRefusal replaces a refusal that may rest on a waiting claim, because that claim can still be returned.
+func (w *waitingLine) deferRefusal(refusal *wire.Receipt, facts *claim.Facts, source submissionSource) *wire.Receipt {
+	switch refusal.Status {
+	case wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
+		waiting := w.byClaimID[facts.ID]
+		if waiting == nil || waiting.facts.Attempt != facts.Attempt {
+			return refusal
+		}
+		if entry := waiting.LineEntry; entry.Session == source.batch.Session && entry.BatchNumber == source.batch.BatchNumber && waiting.SubmissionIndex == source.index {
+			return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING}
+		}
+	case wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, wire.AdmissionStatus_ADMISSION_STATUS_PREVIOUS_ATTEMPT_NOT_ABORTED,
+		wire.AdmissionStatus_ADMISSION_STATUS_SUPERSEDED:
+		if !w.hasHistory(facts.ID) {
+			return refusal
+		}
+	default:
+		return refusal
+	}
+	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}
+}
+
+func (e *execution) joinLine(waiting *tally, batch *wire.SubmissionBatch) {
+	waiting.LineEntry = &wire.LineEntry{LineIndex: e.state.LineCount, Session: batch.Session, BatchNumber: batch.BatchNumber}
+	e.state.LineCount++
+	e.line.addClaim(waiting)
+	e.effects.Waiting = append(e.effects.Waiting, waiting.buildAttempt(waiting.claim))
+}
+
+// advanceLine admits the claims for which the reports of this commit have made room, and then returns
+// those whose wait timeout has passed at a quorum, with the later claims of their histories.
+func (e *execution) advanceLine() error {
+	if e.GetWaitingCount() == 0 {
+		return nil
+	}
+	e.room = e.computeRoom()
+	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{ledger: e.Ledger}
+	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
+	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
+	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0; turn++ {
+		queue := e.line.byKey[clientKeys[turn%uint64(len(clientKeys))]]
+		if queue == nil || e.line.byHistory[queue.claims[0].getOriginalID()][0] != queue.claims[0] {
+			continue
+		}
+		next := queue.claims[0]
+		if !e.room.canStart(next) {
+			break
+		}
+		e.leaveLine(next, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
+		if err := e.startAttempt(next, reader); err != nil {
+			return err
+		}
+	}
+	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetWaitWatermark() })
+	for e.GetWaitingCount() > 0 && e.line.claims[0].LineEntry.LineIndex < watermark {
+		for _, returned := range slices.Clone(e.line.byHistory[e.line.claims[0].getOriginalID()]) {
+			e.voidBatch(returned)
+			e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
+			e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
+			e.effects.Returned = append(e.effects.Returned, returned.subject)
+		}
+	}
+	e.evictVoidSessions()
+	return nil
+}
+
+type batchID struct {
+	clientKey            string
+	session, batchNumber uint64
+}
+
+// leaveLine removes a claim, and adds its final status to the receipt that this commit has for its batch.
+func (e *execution) leaveLine(waiting *tally, status wire.AdmissionStatus, receipts map[batchID]*wire.BatchReceipt) {
+	id := batchID{string(waiting.ClientKey), waiting.LineEntry.Session, waiting.LineEntry.BatchNumber}
+	receipt := receipts[id]
+	if receipt == nil {
+		receipt = &wire.BatchReceipt{Session: id.session, BatchNumber: id.batchNumber, CommitIndex: e.state.CommitIndex}
+		receipts[id] = receipt
+		e.effects.Receipts = append(e.effects.Receipts, ClientReceipt{ClientKey: waiting.ClientKey, BatchReceipt: receipt})
+	}
+	receipt.Receipts = append(receipt.Receipts, &wire.Receipt{Status: status})
+	receipt.SubmissionIndexes = append(receipt.SubmissionIndexes, waiting.SubmissionIndex)
+	e.line.removeClaim(waiting)
+}
