@@ -47,14 +47,19 @@ type contextServer struct {
 	omitsUsage                                  bool
 }
 
-func splitTokens(body string) []string {
+func decodeMessages(body string) []map[string]string {
 	var request struct {
 		Messages []map[string]string `json:"messages"`
 	}
-	if err := json.Unmarshal([]byte(strings.ReplaceAll(body, "parked", "p ar k ed")), &request); err != nil {
+	if err := json.Unmarshal([]byte(body), &request); err != nil {
 		panic(err)
 	}
-	return strings.Fields(request.Messages[0]["content"] + " " + request.Messages[1]["content"])
+	return request.Messages
+}
+
+func splitTokens(body string) []string {
+	messages := decodeMessages(strings.ReplaceAll(body, "parked", "p ar k ed"))
+	return strings.Fields(messages[0]["content"] + " " + messages[1]["content"])
 }
 
 func (s contextServer) serveRequest(_ *http.Request, body string) response {

@@ -8,8 +8,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync/atomic"
 	"text/template"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 )
@@ -26,7 +28,9 @@ type endpoint struct {
 	header         http.Header
 	// lastPrompt caches the prompt of the policy that the last call used.
 	lastPrompt atomic.Pointer[prompt]
-	history    *evidenceHistory
+	// lastProxyTimeout is the time of the latest response with one of proxyTimeoutStatuses.
+	lastProxyTimeout atomic.Pointer[time.Time]
+	history          *evidenceHistory
 }
 
 func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
@@ -43,7 +47,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 		query.Set(name, value)
 	}
 	address.RawQuery = query.Encode()
-	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}}
+	header := http.Header{"Content-Type": {"application/json"}, "Accept": {"application/json"}, "Cache-Control": {"no-cache, no-store"}}
 	for name, value := range config.Headers {
 		header.Set(name, value)
 	}
@@ -69,10 +73,16 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	reply.PromptDigest = instructions.digest[:]
 	request := chatRequest{
 		instructions: instructions.text, userText: quoteClaim(call.Claim), replySchema: instructions.replySchema,
-		recordProbe: call.RecordContextProbe,
+		isStreamed: e.shouldStream(call), recordProbe: call.RecordContextProbe,
+	}
+	if call.Index > 0 || call.RetryCount > 0 || call.Claim == ProbeClaim {
+		request.userText = insertNonce(request.userText)
 	}
 	e.prepareTruncationCheck(ctx, request)
 	response, err := e.postRequest(ctx, request)
+	if failure, ok := errors.AsType[*EndpointError](err); ok && request.isStreamed != e.config.Stream {
+		failure.IsTransient = true // The server may refuse only the stream, which the next retry omits.
+	}
 	if err != nil {
 		return reply, err
 	}
@@ -92,38 +102,66 @@ func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {
 	return rendered, err
 }
 
-// postRequest returns a completion with at least one choice, an *EndpointError, or the error of ctx.
+// postRequest returns a completion with at least one choice, or an error, which is that of ctx if it is done.
 func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completion, error) {
+	startTime := time.Now()
+	decoded, err := e.exchangeMessages(ctx, chat)
+	if err == nil || ctx.Err() == nil {
+		return decoded, err
+	}
+	// HTTP/1.1 has no ping. If the network has dropped this connection, it has dropped the idle ones too.
+	if time.Since(startTime) >= 2*pingTimeout {
+		e.client.CloseIdleConnections()
+	}
+	return nil, ctx.Err()
+}
+
+func (e *endpoint) exchangeMessages(ctx context.Context, chat chatRequest) (*completion, error) {
 	body, err := e.encodeRequest(chat)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
 	if err != nil {
-		return nil, convertTransportError(ctx, err)
+		return nil, newTransportError(err)
 	}
 	request.Header = e.header.Clone()
+	if chat.isStreamed {
+		request.Header.Add("Accept", "text/event-stream")
+	}
 	response, err := e.client.Do(request)
 	if err != nil {
-		return nil, convertTransportError(ctx, err)
+		return nil, newTransportError(err)
 	}
 	defer response.Body.Close()
-	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
-	if err != nil {
-		return nil, convertTransportError(ctx, err)
+	if slices.Contains(proxyTimeoutStatuses, response.StatusCode) {
+		e.lastProxyTimeout.Store(new(time.Now()))
 	}
-	return e.decodeResponse(response, content)
+	decoded, err := e.decodeResponse(response, chat.isStreamed)
+	if err == nil && chat.isStreamed {
+		// An HTTP/1.1 connection is reused only if its body has been read past the last event.
+		const drainTimeout = 50 * time.Millisecond
+		defer time.AfterFunc(drainTimeout, cancel).Stop()
+		_, _ = io.Copy(io.Discard, response.Body)
+	}
+	return decoded, err
 }
 
-// convertTransportError omits the URL, because a query parameter may be a credential.
-func convertTransportError(ctx context.Context, err error) error {
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
+// newTransportError omits the URL, because a query parameter may be a credential.
+func newTransportError(err error) error {
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err
 	}
 	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", err), IsTransient: true}
+}
+
+// shouldStream also streams a first retry after a proxy's timeout, because a stream keeps the connection
+// from being idle.
+func (e *endpoint) shouldStream(call Call) bool {
+	timeoutTime := e.lastProxyTimeout.Load()
+	return e.config.Stream || call.RetryCount == 1 && timeoutTime != nil && time.Since(*timeoutTime) < time.Minute
 }
 
 // refuseForeignRedirect keeps the claim and the key's header at the origin of base_url.

@@ -6,3 +6,8 @@ import "net/http"
 func SetTransport(source Model, transport http.RoundTripper) {
 	source.(*reloadable).client.Transport = transport
 }
+
+// GetTransport returns the transport that OpenReloadable configured.
+func GetTransport(source Model) *http.Transport {
+	return source.(*reloadable).client.Transport.(*http.Transport)
+}

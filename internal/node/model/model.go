@@ -21,6 +21,8 @@ type Call struct {
 	// Index distinguishes the calls that one replica makes for one attempt; the first has 0. An
 	// endpoint never sees it, and a simulated model derives its random draws from it.
 	Index int
+	// RetryCount is the number of earlier, failed requests for this call.
+	RetryCount int
 	// RecordContextProbe, unless nil, receives the cost of each further request that the call causes to
 	// detect a truncated prompt. It may run on any goroutine, also after Ask has returned.
 	RecordContextProbe func(usage Reply, duration time.Duration)

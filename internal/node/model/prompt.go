@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	_ "embed"
 	"fmt"
+	"math/rand/v2"
 	"regexp"
 	"strings"
 	"text/template"
@@ -76,6 +77,17 @@ func quoteClaim(subject *claim.Claim) string {
 		encoded = fmt.Sprintf(`%s,"history":%s}`, strings.TrimSuffix(encoded, "}"), history)
 	}
 	return jsonStringPattern.ReplaceAllStringFunc(encoded, markupEscaper.Replace)
+}
+
+// insertNonce adds random whitespace to a quoted claim, so that a response cache cannot replay an earlier
+// reply. Caches ignore headers and unknown parameters, and some servers refuse the latter.
+func insertNonce(quotedClaim string) string {
+	const bitCount = 24
+	nonce := make([]byte, bitCount)
+	for index := range nonce {
+		nonce[index] = " \t"[rand.IntN(2)]
+	}
+	return strings.TrimSuffix(quotedClaim, "}") + string(nonce) + "}"
 }
 
 // replySchemaFormat stays within the subset of JSON Schema that strict mode

@@ -85,12 +85,17 @@ func addSetting(member string) string {
 	return strings.Replace(defaultSettings, "{", "{"+member+",", 1)
 }
 
-func openModel(t *testing.T, settings string, endpoint endpointFunc) model.Model {
+func openSettings(t *testing.T, settings string) model.Model {
 	directory := t.TempDir()
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "model.json"), []byte(settings), 0o600))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "api-key"), []byte("secret"), 0o600))
 	source, err := model.OpenReloadable(filepath.Join(directory, "model.json"), false)
 	require.NoError(t, err)
+	return source
+}
+
+func openModel(t *testing.T, settings string, endpoint endpointFunc) model.Model {
+	source := openSettings(t, settings)
 	model.SetTransport(source, endpoint)
 	return source
 }

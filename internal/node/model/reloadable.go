@@ -10,7 +10,12 @@ import (
 	"time"
 )
 
-const reloadInterval = time.Second
+const (
+	reloadInterval = time.Second
+	// An HTTP/2 connection gets a ping after a silence of pingTimeout, and is closed after another. Its
+	// calls then still have half of the default expiry for a retry.
+	pingTimeout = 5 * time.Second
+)
 
 type reloadable struct {
 	path           string
@@ -30,6 +35,7 @@ type reloadable struct {
 func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = defaultMaxConcurrency, defaultMaxConcurrency
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
 	model := &reloadable{
 		path: path, allowSimulator: allowSimulator,
 		client: &http.Client{Transport: transport, CheckRedirect: refuseForeignRedirect},

@@ -13,6 +13,7 @@ type chatRequest struct {
 	instructions, userText string
 	// replySchema is nil if the reply is free text.
 	replySchema jsontext.Value
+	isStreamed  bool
 	// recordProbe is Call.RecordContextProbe.
 	recordProbe func(Reply, time.Duration)
 }
@@ -41,12 +42,20 @@ func (r chatRequest) sliceMessages(kept byteRange) chatRequest {
 }
 
 func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
-	body := object{
-		"model":    e.config.Model,
-		"messages": []object{{"role": "system", "content": request.instructions}, {"role": "user", "content": request.userText}},
+	messages := []object{{"role": e.config.SystemRole, "content": request.instructions}, {"role": roleUser, "content": request.userText}}
+	if e.config.SystemRole == roleUser {
+		// Chat templates without a system role also refuse two consecutive user messages.
+		messages = []object{{"role": roleUser, "content": request.instructions + "\n\n" + request.userText}}
+	}
+	body := object{"model": e.config.Model, "messages": messages}
+	if request.isStreamed {
+		body["stream"], body["stream_options"] = true, object{"include_usage": true}
 	}
 	for name, value := range e.config.ExtraBody {
 		body[name] = value
+	}
+	if e.config.ExtraBody["stream_options"].Kind() == 'n' {
+		delete(body, "stream_options")
 	}
 	if e.config.Temperature != nil {
 		body["temperature"] = *e.config.Temperature

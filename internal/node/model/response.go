@@ -1,8 +1,10 @@
 package model
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -43,17 +45,39 @@ var (
 
 // completion is the body of a response.
 type completion struct {
-	Error             any    `json:"error"`
-	SystemFingerprint string `json:"system_fingerprint"`
-	Choices           []struct {
-		Error        any    `json:"error"`
-		FinishReason string `json:"finish_reason"`
-		Message      struct {
-			Content contentParts `json:"content"`
-			Refusal string       `json:"refusal"`
-		} `json:"message"`
-	} `json:"choices"`
-	Usage usage `json:"usage"`
+	Error             any      `json:"error"`
+	SystemFingerprint string   `json:"system_fingerprint"`
+	Choices           []choice `json:"choices"`
+	Usage             usage    `json:"usage"`
+}
+
+type choice struct {
+	Index        int     `json:"index"`
+	Error        any     `json:"error"`
+	FinishReason string  `json:"finish_reason"`
+	Message      message `json:"message"`
+	// Delta replaces Message in a chunk of a stream.
+	Delta message `json:"delta"`
+}
+
+type message struct {
+	Content contentParts `json:"content"`
+	Refusal string       `json:"refusal"`
+}
+
+// joinParts skips the parts that hold reasoning.
+func (m *message) joinParts() (text, refusal string) {
+	var builder strings.Builder
+	refusal = m.Refusal
+	for _, part := range m.Content {
+		switch part.Type {
+		case "text", "output_text":
+			builder.WriteString(part.Text)
+		case "refusal":
+			refusal = part.Refusal
+		}
+	}
+	return builder.String(), refusal
 }
 
 // usage has 32-bit counts, so that no sum of them overflows.
@@ -93,18 +117,41 @@ func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return json.UnmarshalDecode(decoder, (*[]contentPart)(c))
 }
 
-// decodeResponse ignores the Content-Type, which some proxies set wrongly. A proxy that has sent the
-// status 200 to keep the connection open reports a later failure in the body, or sends no body.
-func (e *endpoint) decodeResponse(response *http.Response, body []byte) (*completion, error) {
-	var decoded completion
-	err := json.Unmarshal(body, &decoded, jsontext.AllowInvalidUTF8(true))
-	switch {
-	case response.StatusCode >= http.StatusMultipleChoices || decoded.Error != nil:
-		return nil, e.newStatusError(response, decoded.Error)
-	case len(body) == maxResponseBytes:
+// readCompletion decodes a body of JSON, or of server-sent events if mayBeStream is set. It ignores the
+// Content-Type, which some proxies set wrongly.
+func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
+	limited := &io.LimitedReader{R: body, N: maxResponseBytes}
+	decoder := jsontext.NewDecoder(limited)
+	isObject := decoder.PeekKind() == '{'
+	consumed := bytes.NewReader(decoder.UnreadBuffer())
+	if mayBeStream && !isObject {
+		return readStream(io.MultiReader(consumed, body))
+	}
+	content, err := io.ReadAll(io.MultiReader(consumed, limited))
+	if err != nil {
+		return nil, newTransportError(err)
+	}
+	if limited.N == 0 {
 		return nil, ErrInvalidResponse
-	case err != nil:
+	}
+	var decoded completion
+	if json.Unmarshal(content, &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
 		return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
+	}
+	return &decoded, nil
+}
+
+// decodeResponse returns a completion with at least one choice. A proxy that has sent the status 200 to
+// keep the connection open reports a later failure in the body, or sends no body.
+func (e *endpoint) decodeResponse(response *http.Response, mayBeStream bool) (*completion, error) {
+	decoded, err := readCompletion(response.Body, mayBeStream)
+	switch {
+	case err == nil && decoded.Error != nil:
+		return nil, e.newStatusError(response, decoded.Error)
+	case response.StatusCode >= http.StatusMultipleChoices:
+		return nil, e.newStatusError(response, nil)
+	case err != nil:
+		return nil, err
 	case len(decoded.Choices) == 0:
 		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	case decoded.Choices[0].Error != nil:
@@ -112,23 +159,14 @@ func (e *endpoint) decodeResponse(response *http.Response, body []byte) (*comple
 	case slices.Contains(failedFinishReasons, strings.ToLower(decoded.Choices[0].FinishReason)):
 		return nil, &EndpointError{Cause: fmt.Errorf("%w: %q", ErrIncomplete, decoded.Choices[0].FinishReason), IsTransient: true}
 	}
-	return &decoded, nil
+	return decoded, nil
 }
 
-// extractText joins the text parts of the only choice. It skips the parts that hold reasoning.
+// extractText returns the text of the only choice.
 func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 	choice := &c.Choices[0]
-	var builder strings.Builder
-	refusal := choice.Message.Refusal
-	for _, part := range choice.Message.Content {
-		switch part.Type {
-		case "text", "output_text":
-			builder.WriteString(part.Text)
-		case "refusal":
-			refusal = part.Refusal
-		}
-	}
-	text, finishReason := builder.String(), strings.ToLower(choice.FinishReason)
+	text, refusal := choice.Message.joinParts()
+	finishReason := strings.ToLower(choice.FinishReason)
 	paddingBytes := len(text) - len(strings.TrimRightFunc(text, unicode.IsSpace))
 	isComplete := slices.Contains(completeFinishReasons, finishReason) || finishReason == "length" && paddingBytes >= minPaddingBytes
 	switch {
@@ -143,7 +181,7 @@ func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 	case !isComplete:
 		return []byte(text), fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
 	case paddingBytes == len(text):
-		return nil, ErrEmptyResponse
+		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	}
 	return []byte(text), nil
 }

@@ -41,9 +41,13 @@ const (
 // responseFormats is ordered from the strongest constraint on the reply to the weakest.
 var responseFormats = []string{formatStrictSchema, formatSchema, formatObject, formatNone}
 
-// reservedBodyMembers lists the members of a request that have a setting of their own, or that
-// would change the shape of the response.
-var reservedBodyMembers = []string{"model", "messages", "temperature", "max_completion_tokens", "response_format", "stream", "n"}
+const roleUser = "user"
+
+// systemRoles lists the values of Settings.SystemRole, starting with the default.
+var systemRoles = []string{"system", "developer", roleUser}
+
+// configurableBodyMembers lists the members of a request that have a setting of the same name.
+var configurableBodyMembers = []string{"model", "temperature", "max_completion_tokens", "response_format", "stream"}
 
 var (
 	promptVersionPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
@@ -76,6 +80,12 @@ type Settings struct {
 	Query          map[string]string         `json:"query,omitempty"`
 	ExtraBody      map[string]jsontext.Value `json:"extra_body,omitempty"`
 	ResponseFormat string                    `json:"response_format,omitzero"`
+	// Stream requests the reply as server-sent events. It is off by default because some providers refuse
+	// it or then omit the usage. Turn it on if the server requires it, or if a proxy closes idle
+	// connections (journal/provider-proxies.md).
+	Stream bool `json:"stream,omitzero"`
+	// SystemRole is the role of the message with the instructions.
+	SystemRole string `json:"system_role,omitzero"`
 	// ContextTokens is the size of the server's context, or 0 if it is unknown.
 	ContextTokens int `json:"context_tokens,omitzero"`
 	CallSettings
@@ -93,7 +103,7 @@ type configuration struct {
 
 // ParseSettings decodes and validates the content of model.json. It reads no file.
 func ParseSettings(data []byte) (Settings, error) {
-	settings := Settings{ResponseFormat: formatStrictSchema, CallSettings: NewCallSettings(defaultMaxConcurrency)}
+	settings := Settings{ResponseFormat: formatStrictSchema, SystemRole: systemRoles[0], CallSettings: NewCallSettings(defaultMaxConcurrency)}
 	if err := json.Unmarshal(textdecoding.DecodeBytes(data), &settings, json.RejectUnknownMembers(true)); err != nil {
 		return settings, err
 	}
@@ -143,6 +153,8 @@ func (s *Settings) validateFields() error {
 		return fmt.Errorf("model must have at most %d bytes, got %d", maxModelNameBytes, len(s.Model))
 	case !slices.Contains(responseFormats, s.ResponseFormat):
 		return fmt.Errorf("response_format must be one of %q, got %q", responseFormats, s.ResponseFormat)
+	case !slices.Contains(systemRoles, s.SystemRole):
+		return fmt.Errorf("system_role must be one of %q, got %q", systemRoles, s.SystemRole)
 	case s.ContextTokens != 0 && s.ContextTokens < minContextTokens:
 		return fmt.Errorf("context_tokens must be at least %d, got %d", minContextTokens, s.ContextTokens)
 	case s.APIKeyHeader != "" && (!httpguts.ValidHeaderFieldName(s.APIKeyHeader) || s.APIKeyFile+s.APIKeyVariable == ""):
@@ -166,8 +178,11 @@ func (s *Settings) validateAdditions() error {
 			return fmt.Errorf("headers must not set %q; use api_key_file or api_key_env, with api_key_header", name)
 		}
 	}
-	for _, name := range reservedBodyMembers {
-		if _, isSet := s.ExtraBody[name]; isSet {
+	for name := range s.ExtraBody {
+		if slices.Contains(configurableBodyMembers, name) {
+			return fmt.Errorf("extra_body must not set %q; it is a top-level key of model.json", name)
+		}
+		if name == "messages" || name == "n" {
 			return fmt.Errorf("extra_body must not set %q", name)
 		}
 	}

@@ -9,13 +9,19 @@ import (
 	"time"
 )
 
-// errorIdentifierPattern matches values such as context_length_exceeded, and no sentence or number.
-var errorIdentifierPattern = regexp.MustCompile(`^[A-Za-z_.]{1,48}$`)
+// errorIdentifierPattern matches values such as context_length_exceeded and messages[0].role, and no
+// sentence or number.
+var errorIdentifierPattern = regexp.MustCompile(`^(?:[A-Za-z_.]|\[\d\]){1,48}$`)
+
+// refusalTopicPattern finds what a refusal concerns in its identifiers or its message.
+var refusalTopicPattern = regexp.MustCompile(`response_format|schema|stream_options|\bstream|\brole|system (?:message|prompt|instruction)|context|content_filter|temperature|max_completion_tokens`)
 
 var (
 	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
-	// Servers refuse a response_format that they do not support with one of formatRefusalStatuses.
-	formatRefusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusUnprocessableEntity}
+	// A proxy ends a request that is silent for too long with one of proxyTimeoutStatuses. 524 is Cloudflare's.
+	proxyTimeoutStatuses = []int{http.StatusGatewayTimeout, 524}
+	// Servers refuse a parameter that they do not support with one of refusalStatuses.
+	refusalStatuses = []int{http.StatusBadRequest, http.StatusNotFound, http.StatusUnprocessableEntity}
 )
 
 // newStatusError describes a failed response, whose body had the "error" member details. It omits
@@ -38,8 +44,8 @@ func (e *endpoint) newStatusError(response *http.Response, details any) *Endpoin
 			words = append(words, name+"="+value)
 		}
 	}
-	if weaker := responseFormats[slices.Index(responseFormats, e.config.ResponseFormat)+1:]; len(weaker) > 0 && slices.Contains(formatRefusalStatuses, status) {
-		words = append(words, fmt.Sprintf("(if every call fails, try response_format %s in model.json)", strings.Join(weaker, " or ")))
+	if repair := e.suggestRepair(status, details); repair != "" {
+		words = append(words, "("+repair+")")
 	}
 	return &EndpointError{
 		Cause:         fmt.Errorf("model endpoint returned HTTP %s", strings.Join(words, " ")),
@@ -47,6 +53,34 @@ func (e *endpoint) newStatusError(response *http.Response, details any) *Endpoin
 		IsRateLimited: status == http.StatusTooManyRequests,
 		RetryAfter:    parseRetryAfter(response.Header),
 	}
+}
+
+// suggestRepair names the setting that may avoid a failure, or returns "". It repeats nothing of details.
+func (e *endpoint) suggestRepair(status int, details any) string {
+	suggestValues := func(key string, values ...string) string {
+		if len(values) == 0 {
+			return ""
+		}
+		return fmt.Sprintf("if every call fails, try %s %s in model.json", key, strings.Join(values, " or "))
+	}
+	if slices.Contains(proxyTimeoutStatuses, status) && !e.config.Stream {
+		return suggestValues("stream", "true")
+	}
+	if !slices.Contains(refusalStatuses, status) {
+		return ""
+	}
+	members, _ := details.(object)
+	switch topic := refusalTopicPattern.FindString(strings.ToLower(fmt.Sprintln(members["param"], details))); {
+	case topic == "" || topic == "response_format" || topic == "schema":
+		return suggestValues("response_format", responseFormats[slices.Index(responseFormats, e.config.ResponseFormat)+1:]...)
+	case topic == "role" || strings.HasPrefix(topic, "system"):
+		return suggestValues("system_role", systemRoles[slices.Index(systemRoles, e.config.SystemRole)+1:]...)
+	case topic == "stream":
+		return suggestValues("stream", fmt.Sprint(!e.config.Stream))
+	case topic == "stream_options":
+		return suggestValues("extra_body.stream_options", "null")
+	}
+	return ""
 }
 
 func parseRetryAfter(header http.Header) time.Duration {

@@ -56,6 +56,7 @@ func (r *race) callWithRetries() Evaluation {
 		if !isFailure {
 			return EvaluateReply(call, reply, err)
 		}
+		call.RetryCount++
 		r.stopHedging()
 		e.lockState()
 		e.raiseSuspicion()

@@ -95,8 +95,8 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusBadRequest, "invalid_request", err.Error())
 		return
 	}
-	if request.Stream || len(request.Messages) == 0 {
-		writeError(writer, http.StatusBadRequest, "invalid_request", "stream must be false and messages must not be empty")
+	if len(request.Messages) == 0 {
+		writeError(writer, http.StatusBadRequest, "invalid_request", "messages must not be empty")
 		return
 	}
 	replicaModel := s.models[request.Model]
@@ -115,14 +115,25 @@ func (s *server) serveCompletion(writer http.ResponseWriter, httpRequest *http.R
 		writeError(writer, http.StatusServiceUnavailable, "outage", err.Error())
 		return
 	}
-	writeJSON(writer, http.StatusOK, object{
+	writeCompletion(writer, &request, string(reply.Text))
+}
+
+// writeCompletion sends a streamed completion as one chunk.
+func writeCompletion(writer http.ResponseWriter, request *completionRequest, text string) {
+	choice, content := object{"index": 0, "finish_reason": "stop", "logprobs": nil}, object{"role": "assistant", "content": text, "refusal": nil}
+	body := object{
 		"id": "chatcmpl-" + rand.Text(), "object": "chat.completion", "created": time.Now().Unix(),
-		"model": request.Model, "system_fingerprint": model.SimulatorFingerprint,
-		"choices": []object{{
-			"index": 0, "finish_reason": "stop", "logprobs": nil,
-			"message": object{"role": "assistant", "content": string(reply.Text), "refusal": nil},
-		}},
-	})
+		"model": request.Model, "system_fingerprint": model.SimulatorFingerprint, "choices": []object{choice},
+	}
+	if !request.Stream {
+		choice["message"] = content
+		writeJSON(writer, http.StatusOK, body)
+		return
+	}
+	choice["delta"], body["object"] = content, "chat.completion.chunk"
+	chunk, _ := json.Marshal(body, jsontext.AllowInvalidUTF8(true)) // Strings and integers always encode.
+	writer.Header().Set("Content-Type", "text/event-stream")
+	_, _ = fmt.Fprintf(writer, "data: %s\n\ndata: [DONE]\n\n", chunk) // A write fails only if the client has disconnected.
 }
 
 // parseQuotedClaim removes the history context and the escapes, both of which claim.Parse could refuse.

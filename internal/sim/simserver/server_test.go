@@ -38,7 +38,7 @@ events: [{at: 0s, set_family: {name: d, outage: true}}]`))
 	policy, sampler := checker.GetDefaultPolicy(), simmodel.NewSampler(models)
 	askServer := func(name string, allowSimulator bool, subject *claim.Claim) (model.Reply, error) {
 		path := filepath.Join(t.TempDir(), "model.json")
-		settings := fmt.Appendf(nil, `{"version":1,"base_url":"http://%s/v1","model":%q,"prompt_version":"v1","max_retries":0}`, listener.Addr(), name)
+		settings := fmt.Appendf(nil, `{"version":1,"base_url":"http://%s/v1","model":%q,"prompt_version":"v1","stream":%t}`, listener.Addr(), name, name == "replica-1")
 		require.NoError(t, os.WriteFile(path, settings, 0o600))
 		adapter, err := model.OpenReloadable(path, allowSimulator)
 		require.NoError(t, err)

@@ -1,0 +1,203 @@
+package model_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+const (
+	finishEvent = `data: {"choices":[{"delta":{},"finish_reason":"stop"}],"usage":null}` + "\n\n"
+	usageEvent  = `data: {"choices":[],"usage":{"prompt_tokens":900,"completion_tokens":60}}` + "\n\n"
+	doneEvent   = "data: [DONE]\n\n"
+)
+
+// buildEvents returns one event for each word of content.
+func buildEvents(content string) string {
+	var events strings.Builder
+	for word := range strings.SplitAfterSeq(content, " ") {
+		fmt.Fprintf(&events, `data: {"choices":[{"index":0,"delta":{"content":%q},"finish_reason":null}]}`+"\n\n", word)
+	}
+	return events.String()
+}
+
+var approvalStream = buildEvents(approval) + finishEvent + usageEvent + doneEvent
+
+func TestStreamedReplyIsJoined(t *testing.T) {
+	good := response{body: approvalStream}
+	for name, responses := range map[string][]response{
+		"plain":            {good},
+		"comments":         {{body: "\n: working\n\nevent: chunk\n" + approvalStream}},
+		"CRLF, no space":   {{body: strings.NewReplacer("\n", "\r\n", "data: ", "data:").Replace(approvalStream)}},
+		"multi-line data":  {{body: strings.ReplaceAll(approvalStream, `"choices":`, "\"choices\":\ndata: ")}},
+		"no terminator":    {{body: strings.TrimSuffix(approvalStream, "\n\n"+doneEvent)}},
+		"reasoning":        {{body: `data: {"choices":[{"delta":{"content":null,"reasoning_content":"{"}}]}` + "\n\n" + approvalStream}},
+		"stream ignored":   {{body: "\n " + buildReply(approval).body}},
+		"interrupted":      {{body: buildEvents(denial)}, good},
+		"error event":      {{body: buildEvents(denial) + `data: {"error":{"code":502}}` + "\n\n" + doneEvent}, good},
+		"malformed event":  {{body: "data: {\n\n" + buildEvents(denial) + finishEvent + doneEvent}, good},
+		"only keep-alives": {{body: ": working\n\n" + doneEvent}, good},
+		"HTML error":       {{status: http.StatusBadGateway, body: "<html>"}, good},
+	} {
+		result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(responses...))
+		require.NoError(t, result.Cause, name)
+		require.Equal(t, approval, string(result.Reply), name)
+		require.Contains(t, result.metrics, "quorate_model_tokens_total{kind=\"completion\"} 60\n", name)
+	}
+}
+
+func TestUnusableStreamAbstains(t *testing.T) {
+	for body, expected := range map[string]error{
+		strings.Replace(approvalStream, `"stop"`, `"length"`, 1):                               model.ErrIncomplete,
+		strings.Replace(approvalStream, `"index":0`, `"index":1`, 1):                           model.ErrMultipleChoices,
+		strings.Replace(approvalStream, `"content"`, `"refusal"`, 1):                           model.ErrRefused,
+		strings.Replace(approvalStream, `{`, `{"system_fingerprint":"quorate-simulator",`, 1):  model.ErrSimulator,
+		buildEvents(strings.Repeat(strings.Repeat("x", claim.MaxReplyBytes/2)+" ", 2)):         claim.ErrReplyTooLarge,
+		"data: " + strings.Repeat("x", 17*claim.MaxReplyBytes):                                 model.ErrInvalidResponse,
+		strings.Repeat("data: "+strings.Repeat("x", claim.MaxReplyBytes)+"\n", 17) + doneEvent: model.ErrInvalidResponse,
+	} {
+		require.ErrorIs(t, evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: body})).Cause, expected)
+	}
+}
+
+func TestLogNamesTheSettingThatAvoidsARefusal(t *testing.T) {
+	for _, test := range []struct{ acceptedPattern, refusal, initialSetting, expectedLog, setting string }{
+		{`"stream":true,"stream_options":\{"include_usage":true\}`, `{"message":"Streaming is required."}`, `"stream": false`, "try stream true", `"stream": true`},
+		{`"stream":true\}`, `"Unknown field stream_options"`, `"stream": true`, "try extra_body.stream_options null", `"stream": true, "extra_body": {"stream_options": null}`},
+		{`"role":"developer"`, `{"param":"messages[0].role"}`, `"stream": false`, "param=messages[0].role", `"system_role": "developer"`},
+		{`adjuster(?:[^"]|\\")*Dent\.\\"\}","role":"user"\}\]`, `{"message":"System role not supported"}`, `"stream": false`, "try system_role developer or user", `"system_role": "user"`},
+	} {
+		endpoint := func(_ *http.Request, body string) response {
+			if regexp.MustCompile(test.acceptedPattern).MatchString(body) {
+				return buildReply(approval)
+			}
+			return response{status: http.StatusBadRequest, body: `{"error":` + test.refusal + `}`}
+		}
+		log := evaluateClaim(t, addSetting(test.initialSetting), "Dent.", endpoint).log
+		require.Contains(t, log, test.expectedLog)
+		require.NotContains(t, log, "response_format")
+		require.Equal(t, claim.Approve, evaluateClaim(t, addSetting(test.setting), "Dent.", endpoint).Form.Verdict, test.setting)
+	}
+}
+
+func TestRetryAfterAProxyTimeoutIsStreamed(t *testing.T) {
+	timeout := response{status: http.StatusGatewayTimeout}
+	for name, test := range map[string]struct{ streamed, unstreamed endpointFunc }{
+		"idle proxy":     {serveInOrder(response{body: approvalStream}), serveInOrder(timeout)},
+		"stream refused": {serveInOrder(response{status: http.StatusBadRequest}), serveInOrder(timeout, buildReply(approval))},
+	} {
+		result := evaluateClaim(t, defaultSettings, "Dent.", func(request *http.Request, body string) response {
+			if strings.Contains(body, `"stream":true`) {
+				return test.streamed(request, body)
+			}
+			return test.unstreamed(request, body)
+		})
+		require.Equal(t, claim.Approve, result.Form.Verdict, name)
+	}
+}
+
+func TestRepeatedCallsMissAResponseCache(t *testing.T) {
+	var userMessages []string
+	source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
+		userMessage := decodeMessages(body)[1]["content"]
+		require.NotContains(t, userMessages, userMessage)
+		userMessages = append(userMessages, userMessage)
+		return buildReply(approval)
+	})
+	subject := buildClaim("Dent.")
+	for index, call := range []model.Call{{Claim: subject}, {Claim: subject, Index: 100}, {Claim: subject, RetryCount: 1}, {Claim: model.ProbeClaim}, {Claim: model.ProbeClaim}} {
+		call.Policy = checker.GetDefaultPolicy()
+		_, err := source.Ask(t.Context(), call)
+		require.NoError(t, err)
+		received, err := claim.Parse([]byte(userMessages[index]))
+		require.NoError(t, err)
+		require.Equal(t, call.Claim, received)
+	}
+}
+
+func TestBlankReplyIsRetriedPastAResponseCache(t *testing.T) {
+	var firstBody atomic.Pointer[string]
+	result := evaluateClaim(t, defaultSettings, "Dent.", func(_ *http.Request, body string) response {
+		if firstBody.CompareAndSwap(nil, &body); *firstBody.Load() == body {
+			return buildReply("    ")
+		}
+		return buildReply(approval)
+	})
+	require.Equal(t, claim.Approve, result.Form.Verdict)
+}
+
+// droppableConnection discards its writes once isDropped returns true.
+type droppableConnection struct {
+	net.Conn
+	isDropped func() bool
+}
+
+func (c droppableConnection) Write(data []byte) (int, error) {
+	if c.isDropped() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+func TestSilentConnectionsAreReplacedAfterOneCall(t *testing.T) {
+	for isHTTP2, maxDuration := range map[bool]time.Duration{true: 10 * time.Second, false: 20 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			var protocols http.Protocols
+			protocols.SetHTTP1(!isHTTP2)
+			protocols.SetUnencryptedHTTP2(isHTTP2)
+			listener := bufconn.Listen(1 << 16)
+			server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				_, _ = io.Copy(io.Discard, request.Body)
+				time.Sleep(time.Second)
+				fmt.Fprint(writer, buildReply(approval).body)
+			})}
+			go func() { _ = server.Serve(listener) }()
+			defer server.Close()
+
+			var dropCount atomic.Int32
+			source := openSettings(t, strings.Replace(addSetting(`"allow_plain_http": true`), "https", "http", 1))
+			transport := model.GetTransport(source)
+			transport.Protocols, transport.Proxy = &protocols, nil
+			transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+				connection, err := listener.DialContext(ctx)
+				initialCount := dropCount.Load()
+				return droppableConnection{connection, func() bool { return dropCount.Load() > initialCount }}, err
+			}
+			askModel := func() error {
+				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+				defer cancel()
+				_, err := source.Ask(ctx, model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()})
+				return err
+			}
+			var calls sync.WaitGroup
+			for range 5 {
+				calls.Go(func() { assert.NoError(t, askModel()) })
+			}
+			calls.Wait()
+
+			dropCount.Add(1)
+			dropTime := time.Now()
+			require.Error(t, askModel())
+			require.LessOrEqual(t, time.Since(dropTime), maxDuration)
+			synctest.Wait()
+			require.NoError(t, askModel(), "HTTP/2 %t", isHTTP2)
+		})
+	}
+}
