@@ -433,41 +433,41 @@ var File_quorate_v1_item_proto protoreflect.FileDescriptor
 const file_quorate_v1_item_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/item.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xff\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x15quorate/v1/vote.proto\"\x96\x02\n" +
 	"\x04Item\x12&\n" +
 	"\x04vote\x18\x01 \x01(\v2\x10.quorate.v1.VoteH\x00R\x04vote\x12?\n" +
-	"\vsubmissions\x18\x02 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\vsubmissions\x12 \n" +
+	"\vsubmissions\x18\x02 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\vsubmissions\x12.\n" +
 	"\n" +
-	"accusation\x18\x03 \x01(\fH\x00R\n" +
+	"accusation\x18\x03 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02H\x00R\n" +
 	"accusation\x126\n" +
 	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05admin\x12,\n" +
-	"\x06report\x18\x05 \x01(\v2\x12.quorate.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04kind\"\x83\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x12.quorate.v1.ReportH\x00R\x06report:\a\xb0\xb5\x18\x80\x80\x80\x01B\x06\n" +
+	"\x04kind\"\xa1\x01\n" +
 	"\n" +
-	"Submission\x12\x14\n" +
-	"\x05claim\x18\x01 \x01(\fR\x05claim\x12 \n" +
-	"\vpredecessor\x18\x02 \x01(\fR\vpredecessor\x12\x1d\n" +
+	"Submission\x12\x1c\n" +
+	"\x05claim\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\fR\x05claim\x12'\n" +
+	"\vpredecessor\x18\x02 \x01(\fB\x05\x88\xb5\x18\x80\bR\vpredecessor\x12$\n" +
 	"\n" +
-	"token_name\x18\x03 \x01(\tR\ttokenName\x12\x1e\n" +
+	"token_name\x18\x03 \x01(\tB\x05\x88\xb5\x18\x80\bR\ttokenName\x12&\n" +
 	"\n" +
-	"resolution\x18\x04 \x01(\fR\n" +
-	"resolution\"\xe0\x01\n" +
-	"\x0fSubmissionBatch\x12\x1d\n" +
+	"resolution\x18\x04 \x01(\fB\x06\x88\xb5\x18\x80\x80\fR\n" +
+	"resolution\"\xf4\x01\n" +
+	"\x0fSubmissionBatch\x12#\n" +
 	"\n" +
-	"client_key\x18\x01 \x01(\fR\tclientKey\x12\x18\n" +
+	"client_key\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\tclientKey\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12!\n" +
-	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\x128\n" +
-	"\vsubmissions\x18\x04 \x03(\v2\x16.quorate.v1.SubmissionR\vsubmissions\x12\x1c\n" +
-	"\tsignature\x18\x05 \x01(\fR\tsignature\x12\x19\n" +
-	"\blog_size\x18\x06 \x01(\x04R\alogSize\"\x85\x01\n" +
-	"\x12SignedAdminCommand\x12\x18\n" +
-	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\x127\n" +
-	"\tapprovals\x18\x03 \x03(\v2\x19.quorate.v1.AdminApprovalR\tapprovals\"L\n" +
-	"\rAdminApproval\x12\x1d\n" +
+	"\fbatch_number\x18\x03 \x01(\x04R\vbatchNumber\x12@\n" +
+	"\vsubmissions\x18\x04 \x03(\v2\x16.quorate.v1.SubmissionB\x06\x90\xb5\x18\x80\x80\x02R\vsubmissions\x12\"\n" +
+	"\tsignature\x18\x05 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12\x19\n" +
+	"\blog_size\x18\x06 \x01(\x04R\alogSize\"\x9f\x01\n" +
+	"\x12SignedAdminCommand\x12&\n" +
+	"\acommand\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\f\x98\xb5\x18\x80\x80\x02R\acommand\x12\"\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12=\n" +
+	"\tapprovals\x18\x03 \x03(\v2\x19.quorate.v1.AdminApprovalB\x04\x90\xb5\x18@R\tapprovals\"X\n" +
+	"\rAdminApproval\x12#\n" +
 	"\n" +
-	"public_key\x18\x01 \x01(\fR\tpublicKey\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignatureB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"public_key\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\tpublicKey\x12\"\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignatureB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_item_proto_rawDescOnce sync.Once
@@ -510,6 +510,7 @@ func file_quorate_v1_item_proto_init() {
 	if File_quorate_v1_item_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_vote_proto_init()
 	file_quorate_v1_item_proto_msgTypes[0].OneofWrappers = []any{
 		(*Item_Vote)(nil),
