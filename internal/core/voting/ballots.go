@@ -129,6 +129,7 @@ func (p *Participant) requestBallot(attempt *ledger.Attempt, requests *Requests)
 		p.isAwaitingClaims = true
 	default:
 		requests.Attempts = append(requests.Attempts, attempt)
+		p.room.requestCount++
 	}
 }
 
@@ -138,7 +139,7 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 // ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
 // that is not ready only cancels ballots, and calls Resume once it is.
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
-	var requests Requests
+	requests := Requests{Returned: effects.Returned}
 	for _, subject := range effects.Decided {
 		if ballots := p.ballots[subject]; ballots.isRequested() {
 			ballots.second.request = nil
@@ -151,6 +152,8 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 	if !isReady {
 		return requests, nil
 	}
+	requests.Waiting = effects.Waiting
+	p.startWaitTimers()
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
@@ -195,6 +198,7 @@ func (p *Participant) CloseSkippedSubjects() Requests {
 // whenever its archive has grown.
 func (p *Participant) Resume() (Requests, error) {
 	p.isAwaitingClaims = false
+	p.startWaitTimers()
 	attempts, err := p.ledger.ListUnvoted(p.config.Self)
 	if err != nil {
 		return Requests{}, err

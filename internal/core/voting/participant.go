@@ -32,6 +32,8 @@ type HostState struct {
 	IsModelUnavailable bool
 	// RelayedPeerCount is the number of peers whose messages pass through other nodes.
 	RelayedPeerCount int
+	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
+	Room *Room
 }
 
 // State adds what the replica knows to the state of its host.
@@ -53,6 +55,10 @@ type Requests struct {
 	Attempts []*ledger.Attempt
 	// Decided lists the subjects that need no second ballot any more, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
+	// Waiting lists the claims that have joined the waiting line. The host may call its model for them, but
+	// they take no vote before they appear in Attempts. Returned lists those that have left without that.
+	Waiting  []*ledger.Attempt
+	Returned []claim.Digest
 }
 
 // Participant holds one replica's own ballots and timers. It is not safe for concurrent use.
@@ -79,6 +85,7 @@ type Participant struct {
 	nextDeadline time.Duration
 	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
 	observed, reported observations
+	room               roomReporter
 }
 
 // NewParticipant returns a Participant that reads state and never changes it.

@@ -61,6 +61,7 @@ func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration)
 func (p *Participant) advanceWatermarks() {
 	unansweredIndex := p.findOldestUnansweredIndex()
 	p.nextDeadline = min(
+		p.advanceWaitTimer(),
 		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
 			return mark.admittedAt + p.answerDelays.lengthenWindow(mark.window)/2
 		}),
@@ -110,7 +111,7 @@ func (p *Participant) advanceSilences(step time.Duration) {
 
 // GetReportDeadline returns the host's time at which the next timer runs out.
 func (p *Participant) GetReportDeadline() time.Duration {
-	if !p.clock.isRunning || p.nextDeadline == noDeadline || p.ledger.GetUndecidedCount() == 0 {
+	if !p.clock.isRunning || p.nextDeadline == noDeadline || p.ledger.GetUndecidedCount()+p.ledger.GetWaitingCount() == 0 {
 		return noDeadline
 	}
 	return p.clock.lastAdvance + p.nextDeadline - p.clock.elapsed
@@ -121,7 +122,7 @@ func (p *Participant) IsReportUrgent() bool {
 	observed, reported := &p.observed, &p.reported
 	undecidedIndex := p.ledger.GetFirstUndecidedIndex()
 	openIndex, hasOpenTally := p.ledger.GetOldestOpenIndex()
-	return observed.health != reported.health ||
+	return observed.health != reported.health || p.isRoomReportUrgent() ||
 		observed.revoteWatermark > max(reported.revoteWatermark, undecidedIndex) ||
 		observed.windowWatermark > max(reported.windowWatermark, undecidedIndex) ||
 		hasOpenTally && observed.expiryWatermark > max(reported.expiryWatermark, openIndex)
@@ -141,6 +142,7 @@ func (p *Participant) BuildReport(areAllVotesIncluded bool) (item []byte, expiry
 		MaxRulesVersion: rules.LatestVersion,
 		SoftwareVersion: p.state.SoftwareVersion[:min(len(p.state.SoftwareVersion), p.ledger.GetRules().Voting.MaxSoftwareVersionBytes)],
 	}
+	p.addRoomReport(report)
 	if !p.state.WallClock.IsZero() {
 		report.UnixMilliseconds = p.state.WallClock.UnixMilli()
 	}

@@ -1,0 +1,58 @@
+package voting
+
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// GetWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
+// expiry it is 8 s, which leaves 2 s of the promised 30 s for ordering.
+func GetWaitTimeout(expiry time.Duration) time.Duration { return expiry * 2 / 5 }
+
+// Room is the host's estimate of the further attempts on which it can vote in time.
+type Room struct {
+	AttemptCount int
+	// RequestCount is the number of elements of Requests.Attempts that the host had received by then.
+	RequestCount uint64
+}
+
+// roomReporter produces the part of a report that moves the waiting line.
+type roomReporter struct {
+	// requestCount is the number of elements of Requests.Attempts that the host has been sent.
+	requestCount uint64
+	// The marks of waitTimer hold line counts.
+	waitTimer             watermarkTimer
+	reportedWaitWatermark uint64
+}
+
+// startWaitTimers covers every claim that has joined the waiting line since the last call.
+func (p *Participant) startWaitTimers() {
+	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), admittedAt: p.clock.elapsed})
+}
+
+// advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends.
+func (p *Participant) advanceWaitTimer() time.Duration {
+	return p.room.waitTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
+		return mark.admittedAt + GetWaitTimeout(p.config.Expiry)
+	})
+}
+
+// countRoom deducts the attempts that were admitted after the host's estimate.
+func (p *Participant) countRoom() uint64 {
+	if p.state.Room == nil {
+		return 0
+	}
+	return uint64(max(0, p.state.Room.AttemptCount-int(p.room.requestCount-p.state.Room.RequestCount)))
+}
+
+func (p *Participant) isRoomReportUrgent() bool {
+	return p.ledger.GetWaitingCount() > 0 && (p.countRoom() > 0 || p.room.waitTimer.watermark > p.room.reportedWaitWatermark)
+}
+
+func (p *Participant) addRoomReport(report *wire.Report) {
+	p.room.reportedWaitWatermark = p.room.waitTimer.watermark
+	if p.state.Room != nil && p.ledger.GetRules().Ledger.HasWaitingLine {
+		report.AdmissionLimit, report.WaitWatermark = new(p.ledger.GetAdmissionCount()+p.countRoom()), p.room.waitTimer.watermark
+	}
+}
