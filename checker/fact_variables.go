@@ -44,7 +44,7 @@ func declareFact(fact Fact, scalarType FactType, selectScalar func(any) any) var
 	if !fact.List {
 		return variable{celType: scalarTypes[scalarType], maxSize: maxFactStringLength, getValue: readDeclaredFacts(func(members map[string]any) ref.Val {
 			if members[fact.Name] == nil {
-				return types.NewErr("the claim has no fact %s", fact.Name)
+				return newPublicError("the claim has no fact %s", fact.Name)
 			}
 			return convertValue(members[fact.Name])
 		})}
@@ -75,7 +75,7 @@ func readDeclaredFacts(convert factConverter) func(*ruleInput) ref.Val {
 			input.factValues = map[*factConverter]ref.Val{}
 		}
 		if input.declaredFactsError != nil {
-			return types.WrapErr(input.declaredFactsError)
+			return newPublicError("%s", input.declaredFactsError)
 		}
 		if input.factValues[&convert] == nil {
 			input.factValues[&convert] = convert(input.declaredFacts)

@@ -35,7 +35,7 @@ func computeDayNumber(value ref.Val) ref.Val {
 	text, _ := value.(types.String)
 	date, err := time.Parse(time.DateOnly, string(text))
 	if err != nil {
-		return types.NewErr("day_number requires a date in the format YYYY-MM-DD")
+		return newPublicError("day_number requires a date in the format YYYY-MM-DD")
 	}
 	const secondsPerDay = 24 * 60 * 60
 	return types.Int(date.Unix() / secondsPerDay)

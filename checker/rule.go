@@ -17,7 +17,8 @@ const maxExpressionLength = 2048
 type RuleError struct {
 	// Rule is the name of a rule, or a reason code whose requirement failed.
 	Rule string
-	// Cause is the runtime error of the expression. It is empty if the expression is false.
+	// Cause is the runtime error of the expression, without any value of the claim. It is
+	// empty if the expression is false.
 	Cause string
 }
 
@@ -62,7 +63,7 @@ func (r *compiledRule) isSelected(selection ruleSelection) bool {
 func (r *compiledRule) evaluateInput(input *ruleInput) error {
 	result, _, err := r.program.Eval(input)
 	if err != nil {
-		return &RuleError{Rule: r.name, Cause: fmt.Sprintf("%.160s", err)}
+		return &RuleError{Rule: r.name, Cause: describeRuntimeError(err)}
 	}
 	if result != types.True {
 		return &RuleError{Rule: r.name}

@@ -77,7 +77,7 @@ func (v variableSet) declareSummary(prefix string, getSummary func(*claim.Facts)
 		v[prefix+name] = variable{celType: celType, maxSize: maxSize, getValue: func(input *ruleInput) ref.Val {
 			summary := getSummary(input.facts)
 			if prefix != "" && summary == (claim.Summary{}) {
-				return types.NewErr("%s%s is unknown, because the record of that claim holds no terms", prefix, name)
+				return newPublicError("%s%s is unknown, because the record of that claim holds no terms", prefix, name)
 			}
 			return getTerm(summary)
 		}}
