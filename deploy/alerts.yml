@@ -56,6 +56,20 @@ groups:
         for: 5m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} is down or has not finished recovering."}
+      - alert: QuorateRationalesLost
+        expr: delta(quorate_lost_segments[1h]) > 0 or (quorate_lost_segments > 0 unless quorate_lost_segments offset 1h)
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found rationales that cannot be rebuilt."}
+      - alert: QuorateRationalesAtRisk
+        expr: quorate_at_risk_segments > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "{{ $labels.instance }} has found rationales that one more lost disk may destroy."}
+      - alert: QuorateClockOffset
+        expr: abs(quorate_clock_offset_seconds) > 30
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "The clock of {{ $labels.instance }} differs from the time of the records."}
       - alert: QuorateIncarnationConflict
         expr: increase(quorate_incarnation_conflicts_total[10m]) > 0
         labels: {severity: ticket}

@@ -39,6 +39,9 @@ type AuditVote struct {
 	// Both are absent if the reply could not be retrieved.
 	Rationale      *string `json:"rationale,omitzero"`
 	RationaleBytes []byte  `json:"rationale_base64,omitzero"`
+	// RationaleUnreachable means that unreachable nodes may hold the absent reply, so that a later audit
+	// may include it. Otherwise an absent reply was withheld, lost or dropped. No signature covers it.
+	RationaleUnreachable bool `json:"rationale_unreachable,omitzero"`
 }
 
 // Answer is the readable form of a signed vote. Invalid UTF-8 appears as U+FFFD.

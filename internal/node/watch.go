@@ -147,8 +147,10 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			Headroom: new(max(s.node.getHeadroom(), reservedHeadroom)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
 			ExcludedReplicas: uint64(current.rationaleState.Excluded), ProvenHeadroom: new(max(provenHeadroom, reservedHeadroom)),
 		}
-		if progress, isRebuilding := s.node.rationales.GetRebuildProgress(); isRebuilding {
-			notification.ShardRebuildProgress = &progress
+		shards := s.node.rationales.GetHealth()
+		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount
+		if shards.Progress < 1 {
+			notification.ShardRebuildProgress = &shards.Progress
 		}
 		if err := stream.Send(notification); err != nil {
 			return err

@@ -24,6 +24,8 @@ type collectRequest struct {
 	holders    []int
 	firstCount int
 	hedgeDelay time.Duration
+	// spareCount is the number of shards that a set needs beyond those that rebuild its segment.
+	spareCount int
 	// decode receives each shard set that suffices for its code, and reports whether it is usable.
 	decode func(set []*wire.Shard) bool
 }
@@ -42,6 +44,7 @@ type collection struct {
 	// largestSetSize is the size of the largest shard set.
 	largestSetSize int
 	// missingCount is the smallest number of further shards that could complete a set, also a new one.
+	// It is negative if a set has spare shards.
 	missingCount int
 	isComplete   bool
 }
@@ -90,7 +93,7 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 		select {
 		case answer := <-answers:
 			pendingCount--
-			neededCount = s.applyAnswer(collections, answer, request.decode)
+			neededCount = s.applyAnswer(collections, answer, &request)
 		case <-hedge:
 			minPendingCount = len(s.peers)
 		case <-ctx.Done():
@@ -101,7 +104,7 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 }
 
 // applyAnswer returns the number of further answers that the collections need at least.
-func (s *Service) applyAnswer(collections []collection, answer holderAnswer, decode func(set []*wire.Shard) bool) (neededCount int) {
+func (s *Service) applyAnswer(collections []collection, answer holderAnswer, request *collectRequest) (neededCount int) {
 	for index := range collections {
 		current := &collections[index]
 		if index < len(answer.shards) && !current.isComplete {
@@ -110,7 +113,7 @@ func (s *Service) applyAnswer(collections []collection, answer holderAnswer, dec
 				set, setSize := current.addShard(answer.holder, shard)
 				missingCount := s.coder.getCode(shard).dataShardCount - setSize
 				current.missingCount = min(current.missingCount, missingCount)
-				current.isComplete = missingCount == 0 && decode(set)
+				current.isComplete = missingCount == -request.spareCount && request.decode(set)
 			}
 		}
 		if !current.isSettled() {

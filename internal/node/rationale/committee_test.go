@@ -58,6 +58,8 @@ type testCommittee struct {
 	textCount  int
 	// hasRelays gives each replica a relay, and subjects its connections to network.Faults.
 	hasRelays bool
+	// voted holds the replies that votes name. A replica sees those of its start.
+	voted []savedText
 }
 
 // savedText is a reply for which Disperse has returned.
@@ -112,6 +114,7 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 		config := Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
 			Dialer: c.network.Dial, Logger: replica.logger, Fail: func(err error) { failures <- err },
+			ListVotedSegments: newVoteLister(c.voted),
 		}
 		if c.hasRelays {
 			config.Dialer, config.Relay = c.network.NewFaultyDialer(index), transport.NewRelay(index, replica.key)

@@ -23,6 +23,10 @@ const (
 	prefixPeerCursor = 'c'
 	// no key -> the last segment number (8) and author (4) that the scrubber verified
 	prefixScrubCursor = 'v'
+	// segment number (8), author (4) -> nothing. A vote names the segment and its shard is absent, or the shard is corrupt.
+	prefixMissing = 'm'
+	// no key -> the cursor (8) of the votes whose segments were looked up
+	prefixVoteCursor = 'w'
 )
 
 const (
@@ -52,6 +56,8 @@ func (id segmentID) appendTo(buffer []byte) []byte {
 func (id segmentID) compareTo(other segmentID) int {
 	return cmp.Or(cmp.Compare(id.number, other.number), cmp.Compare(id.author, other.author))
 }
+
+func compareSummaries(a, b *wire.ShardSummary) int { return getSegmentID(a).compareTo(getSegmentID(b)) }
 
 func parseSegmentID(encoded []byte) segmentID {
 	return segmentID{binary.BigEndian.Uint64(encoded), binary.BigEndian.Uint32(encoded[8:])}
@@ -106,6 +112,8 @@ func (e entry) newSummary() *wire.ShardSummary {
 func newKey(prefix ...byte) []byte { return append(make([]byte, 0, 16), prefix...) }
 
 func newShardKey(id segmentID) []byte { return id.appendTo(newKey(prefixShard)) }
+
+func newMissingKey(id segmentID) []byte { return id.appendTo(newKey(prefixMissing)) }
 
 func newRepairKey(source int, id segmentID) []byte {
 	return id.appendTo(newKey(prefixRepair, byte(source)))

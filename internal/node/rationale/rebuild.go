@@ -46,7 +46,7 @@ func (s *Service) rebuildSegments(ctx context.Context, source int, segments []*w
 // still has queued for this node, since a delivery costs a fraction of a rebuild, and those of an author
 // without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
 func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, result *rebuildResult) (selected []*wire.ShardSummary, err error) {
-	slices.SortFunc(segments, func(a, b *wire.ShardSummary) int { return getSegmentID(a).compareTo(getSegmentID(b)) })
+	slices.SortFunc(segments, compareSummaries)
 	// A source that repeats a segment must not have it stored, and charged to its author, many times.
 	segments = slices.CompactFunc(slices.Clone(segments), func(a, b *wire.ShardSummary) bool { return getSegmentID(a) == getSegmentID(b) })
 	entries, err := s.store.index.findEntries(segments)

@@ -16,6 +16,9 @@ import (
 
 const listTimeout = 10 * time.Second
 
+// firstRetryDivisor relates the poll interval to the first pause of a check that the all-clear awaits.
+const firstRetryDivisor = 128
+
 // idlePageBackoffFactor relates the time spent on a page that led to no rebuilt shard to the pause
 // after it. It bounds the cost of a source that never runs out of segments.
 const idlePageBackoffFactor = 4
@@ -37,11 +40,12 @@ func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardSer
 	// Each source has its own phase, because the lists of all at once would saturate a slow link.
 	peerCount := len(s.peers)
 	firstPause := s.settings.pollInterval * time.Duration(peerCount-(s.config.Self+source)%peerCount) / time.Duration(peerCount)
+	// The all-clear waits for the first comparison, so its retries start early.
+	retryPause := s.settings.pollInterval / firstRetryDivisor
 	for pause := firstPause; ; pause = s.settings.pollInterval {
-		isListed := client == nil || r.followListing(ctx)
-		// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing.
-		if r.retryQueue(ctx).Count() <= s.membership.Load().GetFaultLimit() && isListed {
-			s.peers[source].hasMissingShards.Store(false)
+		r.repairQueue(ctx, r.followListing(ctx))
+		if !s.peers[source].isCompared.Load() {
+			pause, retryPause = retryPause, min(2*retryPause, s.settings.pollInterval)
 		}
 		if !delay.Sleep(ctx, pause) {
 			return
@@ -49,13 +53,23 @@ func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardSer
 	}
 }
 
+// repairQueue retries the source's queue. isListed means that the queue holds all that the node lacks.
+func (r *repairer) repairQueue(ctx context.Context, isListed bool) {
+	// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing.
+	if r.retryQueue(ctx).Count() <= r.membership.Load().GetFaultLimit() && isListed && ctx.Err() == nil {
+		r.peers[r.source].hasMissingShards.Store(false)
+		r.peers[r.source].isCompared.Store(true)
+	}
+}
+
 // followListing rebuilds the missing shards of the source's new segments. It returns false if it
-// stopped early, because too few holders answer or because the source only fills its queue.
+// stopped early, because the source or too many holders do not answer, or because
+// the source only fills its queue.
 func (r *repairer) followListing(ctx context.Context) bool {
 	for queueGrowth := 0; ; {
 		page := r.listPage(ctx)
 		if len(page.GetSegments()) == 0 {
-			return true
+			return page != nil
 		}
 		isLast := len(page.GetSegments()) < maxPageEntries
 		if isLast {
@@ -97,14 +111,19 @@ func (r *repairer) listPage(ctx context.Context) *wire.ListShardsResponse {
 	return page
 }
 
-// retryQueue attempts the source's queued segments, and returns the authors for which one failed.
+// retryQueue attempts the source's queued segments, and returns the authors of which one stays queued.
 // It skips an author's segments after the first failure, and continues there in the next call. Batches
 // start at one segment and double, so the downloads that it wastes do not grow with the queue.
-func (r *repairer) retryQueue(ctx context.Context) (failedAuthors replicaset.Set) {
+func (r *repairer) retryQueue(ctx context.Context) (pendingAuthors replicaset.Set) {
+	var failedAuthors replicaset.Set
 	var position *segmentID
 	for count := 1; ; {
 		queued, err := r.store.index.listRepairs(r.source, position, count, func(id segmentID) bool {
-			return !failedAuthors.Contains(int(id.author)) && id.number >= r.retryStarts[id.author]
+			isSkipped := failedAuthors.Contains(int(id.author)) || id.number < r.retryStarts[id.author]
+			if isSkipped {
+				pendingAuthors.Add(int(id.author))
+			}
+			return !isSkipped
 		})
 		if err != nil || len(queued) == 0 {
 			break
@@ -119,11 +138,14 @@ func (r *repairer) retryQueue(ctx context.Context) (failedAuthors replicaset.Set
 			r.retryStarts[author], count = position.number+1, 1
 		}
 		failedAuthors |= result.failedAuthors
+		for _, segment := range result.postponed {
+			pendingAuthors.Add(int(segment.GetAuthor()))
+		}
 	}
 	for author := range (^failedAuthors).All() {
 		r.retryStarts[author] = 0
 	}
-	return failedAuthors
+	return pendingAuthors
 }
 
 // GetRebuildProgress reports whether the node lacks shards, which reduces the redundancy of their
@@ -143,5 +165,5 @@ func (s *Service) GetRebuildProgress() (progress float32, isRebuilding bool) {
 	}
 	slices.Sort(peerBytes)
 	expectedBytes := max(1, peerBytes[len(peerBytes)-1-faultLimit])
-	return min(0.99, float32(s.store.index.sumStoredBytes())/float32(expectedBytes)), true
+	return min(maxUnfinishedProgress, float32(s.store.index.sumStoredBytes())/float32(expectedBytes)), true
 }

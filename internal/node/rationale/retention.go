@@ -3,7 +3,6 @@ package rationale
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -64,8 +63,9 @@ func (s *shardStore) listFilesBefore(cutoff uint64) ([]uint64, error) {
 	return slices.Compact(numbers), err
 }
 
-// compactFile appends the kept shards of a file to the current one, and then removes the file. Its
-// index rows go last, so that the next pass finishes what a crash has interrupted.
+// compactFile appends the kept shards of a file to the current one, and then removes the file. If that
+// would copy too much, it overwrites the expired records instead. The index rows go last,
+// so that the next pass finishes what a crash has interrupted.
 func (s *shardStore) compactFile(number, cutoff uint64) error {
 	err := s.runOnWriter(func() error {
 		if s.writer != nil && s.writer.end.file == number {
@@ -86,15 +86,12 @@ func (s *shardStore) compactFile(number, cutoff uint64) error {
 	}
 	kept = slices.DeleteFunc(kept, func(record entry) bool { return record.id.number < cutoff })
 	if keptBytes := sumLengths(kept); keptBytes > maxCopyFactor*(sumLengths(records)-keptBytes) {
-		return nil
+		records = slices.DeleteFunc(records, func(record entry) bool { return record.id.number >= cutoff })
+		err = s.eraseRecords(number, records)
+	} else if err = s.copyRecords(kept); err == nil {
+		err = errors.Join(s.files.FileSystem.RemoveAll(s.files.getPath(number)), storage.SyncDirectory(s.files.FileSystem, s.files.directory))
 	}
-	if err := s.copyRecords(kept); err != nil {
-		return err
-	}
-	if err := s.files.FileSystem.Remove(s.files.getPath(number)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := storage.SyncDirectory(s.files.FileSystem, s.files.directory); err != nil {
+	if err != nil {
 		return err
 	}
 	// The records are sorted, and listFilesBefore finds the file by the lowest, so those go last.
@@ -105,6 +102,15 @@ func (s *shardStore) compactFile(number, cutoff uint64) error {
 		}
 	}
 	return nil
+}
+
+// eraseRecords overwrites records of one finished file with zeros, which a replay skips.
+func (s *shardStore) eraseRecords(number uint64, records []entry) error {
+	extents := make([]storage.Extent, len(records))
+	for index, record := range records {
+		extents[index] = storage.Extent{Offset: int64(record.offset), Length: int64(record.length)}
+	}
+	return storage.EraseExtents(s.files.FileSystem, s.files.getPath(number), extents)
 }
 
 func sumLengths(records []entry) (byteCount int) {

@@ -16,13 +16,15 @@ import (
 const (
 	// maxAuthorRetrievals bounds the memory of the segments that are being decoded. It applies to each
 	// author, so that one whose segments are unavailable delays only the readers of its own replies.
-	maxAuthorRetrievals = 2
+	maxAuthorRetrievals = 8
 	// maxCachedVocabularies also applies to each author.
 	maxCachedVocabularies = 4
 	retrievalHedgeDelay   = 250 * time.Millisecond
 	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
-	// the faulty holders never answer.
-	retrievalTimeout = 3 * time.Second
+	// the faulty holders never answer. It includes the wait for a turn, so that the timeouts of queued
+	// calls overlap. A turn has at least minRetrievalTimeout.
+	retrievalTimeout    = 3 * time.Second
+	minRetrievalTimeout = 2 * retrievalHedgeDelay
 )
 
 // Retrieve rebuilds the reply of replica author from the committee's shards. The result always
@@ -37,12 +39,13 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	if s.isExcluded(s.config.Self) {
 		return nil, fmt.Errorf("%w: %w, because this replica is excluded", ErrUnavailable, ErrNoQuorum)
 	}
+	start := time.Now()
 	release, err := s.peers[author].retrievals.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	deadline := time.Now().Add(retrievalTimeout)
+	deadline := time.Now().Add(max(retrievalTimeout-time.Since(start), minRetrievalTimeout))
 	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
 		return s.loadVocabulary(ctx, deadline, author, vocabulary)
 	})
@@ -74,11 +77,14 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 	var result collection
 	collectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
+	decode := func(set []*wire.Shard) bool {
+		text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
+		return err == nil
+	}
 	for {
-		result = s.collectShards(collectContext, collectRequest{segments, s.rankHolders(), quorum, retrievalHedgeDelay, func(set []*wire.Shard) bool {
-			text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
-			return err == nil
-		}})[0]
+		result = s.collectShards(collectContext, collectRequest{
+			segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: retrievalHedgeDelay, decode: decode,
+		})[0]
 		if err != nil || result.isSettled() || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
 			break
 		}
@@ -90,6 +96,8 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 		return nil, ctx.Err()
 	case err == nil && !result.isSettled() && result.answerCount < quorum:
 		err = ErrNoQuorum
+	case err == nil && !result.isSettled():
+		err = ErrHoldersUnreachable
 	case err == nil:
 		err = fmt.Errorf("%d replicas answered with %d matching shards, and at least %d more are needed",
 			result.answerCount, result.largestSetSize, result.missingCount)

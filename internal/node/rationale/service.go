@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -36,7 +37,10 @@ var (
 	ErrDropped = errors.New("the rationale was dropped by retention")
 	// ErrNoQuorum accompanies ErrUnavailable when too few replicas answered to tell whether the
 	// reply exists.
-	ErrNoQuorum = errors.New("fewer than a quorum of replicas answered")
+	ErrNoQuorum = errors.New("too few replicas answered to tell whether it exists")
+	// ErrHoldersUnreachable is an ErrNoQuorum after a quorum has answered. The other holders may be
+	// stopped or Byzantine, so a caller can neither wait for them nor conclude that the reply was withheld.
+	ErrHoldersUnreachable = fmt.Errorf("the unreachable holders may have the missing shards, so %w", ErrNoQuorum)
 )
 
 // Config configures Open.
@@ -54,6 +58,9 @@ type Config struct {
 	// SentBytes counts the shards sent to peers. It may be nil.
 	SentBytes prometheus.Counter
 	Logger    *slog.Logger
+	// ListVotedSegments returns a page of the segments that the ledger's votes name. The first cursor is 0.
+	// It may be nil.
+	ListVotedSegments func(cursor uint64) (VotedSegments, error)
 	// Fail receives the first failed write or fsync, after which the service stores nothing. It
 	// must stop the node, and must not wait for Close.
 	Fail func(error)
@@ -86,7 +93,7 @@ type settings struct {
 func newDefaultSettings() settings {
 	return settings{
 		fileBytes: 256 << 20, backlogBytes: 8 << 20, baseQuotaBytes: 256 << 20, sampleBytes: 1 << 20,
-		burstBytes: 256 << 20, pollInterval: 30 * time.Second, scrubInterval: 24 * time.Hour, readBytesPerSecond: 96 << 20, readClock: time.Now,
+		burstBytes: 256 << 20, pollInterval: 30 * time.Second, scrubInterval: storage.ScrubInterval, readBytesPerSecond: 96 << 20, readClock: time.Now,
 	}
 }
 
@@ -135,6 +142,9 @@ type Service struct {
 	rebuildReports    rate.Sometimes
 	cutoffChanged     chan struct{}
 
+	startupCheck startupCheck
+	redundancy   atomic.Pointer[Redundancy]
+
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
@@ -165,6 +175,8 @@ type peer struct {
 	storedBytes atomic.Uint64
 	// hasMissingShards is set while the node lacks shards that the peer has listed.
 	hasMissingShards atomic.Bool
+	// isCompared is set once this process has held all the shards that the peer lists.
+	isCompared atomic.Bool
 }
 
 // Open recovers the shards in config.Directory, and starts dispersal and repair.
@@ -187,6 +199,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 		cutoffChanged:     make(chan struct{}, 1),
 	}
 	s.ledgerState.Store(&LedgerState{})
+	s.redundancy.Store(&Redundancy{})
 	var err error
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	fail := func(err error) {
@@ -222,7 +235,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 	s.workers.Go(s.runVocabularyBuilder)
 	s.workers.Go(s.runScrubber)
 	s.workers.Go(s.runRetention)
-	s.workers.Go(func() { s.runRepair(s.ctx, config.Self, nil) })
+	s.workers.Go(s.runSurveys)
 	return s, nil
 }
 

@@ -31,7 +31,9 @@ type shardStore struct {
 	files     shardFiles
 	index     *index
 	fileBytes int64
-	requests  chan appendRequest
+	// firstOwnNumber is above the numbers of the files that earlier processes wrote.
+	firstOwnNumber uint64
+	requests       chan appendRequest
 	// tasks are run by runWriter, between two groups of requests.
 	tasks    chan func() error
 	warnings rate.Sometimes
@@ -63,6 +65,7 @@ func openShardStore(directory string, self int, settings settings, fail func(err
 	if err := store.replayFiles(); err != nil {
 		return nil, errors.Join(fmt.Errorf("replay the shard files in %s: %w", directory, err), store.index.closeDatabase())
 	}
+	store.firstOwnNumber = store.lastNumber + 1
 	store.ctx, store.cancel = context.WithCancel(context.Background())
 	var firstFailure sync.Once
 	store.index.fail = func(err error) {

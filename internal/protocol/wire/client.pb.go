@@ -233,8 +233,12 @@ type Notification struct {
 	Epoch            uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// How many claims the node can accept beyond those that it has admitted. Absent: no limit.
 	Headroom *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
-	// From 0 to 1 while the node rebuilds its rationale shards; absent otherwise.
+	// From 0 to 1 while the node verifies or rebuilds its rationale shards; absent otherwise.
 	ShardRebuildProgress *float32 `protobuf:"fixed32,5,opt,name=shard_rebuild_progress,json=shardRebuildProgress,proto3,oneof" json:"shard_rebuild_progress,omitempty"`
+	// Of the rationale segments whose shards the node lacks, those that cannot be rebuilt, and those of
+	// which the reachable nodes hold no spare shard.
+	LostSegmentCount   uint64 `protobuf:"varint,20,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	AtRiskSegmentCount uint64 `protobuf:"varint,21,opt,name=at_risk_segment_count,json=atRiskSegmentCount,proto3" json:"at_risk_segment_count,omitempty"`
 	// The node's model endpoint keeps failing.
 	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
 	// Bit i is set if the node's ledger has excluded replica i.
@@ -307,6 +311,20 @@ func (x *Notification) GetHeadroom() uint32 {
 func (x *Notification) GetShardRebuildProgress() float32 {
 	if x != nil && x.ShardRebuildProgress != nil {
 		return *x.ShardRebuildProgress
+	}
+	return 0
+}
+
+func (x *Notification) GetLostSegmentCount() uint64 {
+	if x != nil {
+		return x.LostSegmentCount
+	}
+	return 0
+}
+
+func (x *Notification) GetAtRiskSegmentCount() uint64 {
+	if x != nil {
+		return x.AtRiskSegmentCount
 	}
 	return 0
 }
@@ -1529,13 +1547,15 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xa8\x03\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x89\x04\n" +
 	"\fNotification\x124\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
-	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12+\n" +
+	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12,\n" +
+	"\x12lost_segment_count\x18\x14 \x01(\x04R\x10lostSegmentCount\x121\n" +
+	"\x15at_risk_segment_count\x18\x15 \x01(\x04R\x12atRiskSegmentCount\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
 	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12,\n" +
 	"\x0fproven_headroom\x18\b \x01(\rH\x02R\x0eprovenHeadroom\x88\x01\x01B\v\n" +

@@ -101,6 +101,12 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if p, q := this.ProvenHeadroom, that.ProvenHeadroom; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.LostSegmentCount != that.LostSegmentCount {
+		return false
+	}
+	if this.AtRiskSegmentCount != that.AtRiskSegmentCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -799,6 +805,20 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AtRiskSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AtRiskSegmentCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.LostSegmentCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostSegmentCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.ProvenHeadroom != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenHeadroom))
@@ -1991,6 +2011,12 @@ func (m *Notification) SizeVT() (n int) {
 	if m.ProvenHeadroom != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenHeadroom))
 	}
+	if m.LostSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostSegmentCount))
+	}
+	if m.AtRiskSegmentCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AtRiskSegmentCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2711,6 +2737,44 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ProvenHeadroom = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSegmentCount", wireType)
+			}
+			m.LostSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtRiskSegmentCount", wireType)
+			}
+			m.AtRiskSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AtRiskSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5569,6 +5633,44 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ProvenHeadroom = &v
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostSegmentCount", wireType)
+			}
+			m.LostSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtRiskSegmentCount", wireType)
+			}
+			m.AtRiskSegmentCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AtRiskSegmentCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

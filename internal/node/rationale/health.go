@@ -1,0 +1,43 @@
+package rationale
+
+import "sync/atomic"
+
+// maxUnfinishedProgress keeps an estimate from reading as the all-clear.
+const maxUnfinishedProgress = 0.99
+
+// Health is what the node knows of its own shards and of the segments whose shards it lacks.
+type Health struct {
+	// Progress is 1 once this process has read all its shard files, has compared them with its peers'
+	// lists and with the votes, and has rebuilt what it can. Until then it is an estimate below 1.
+	Progress float32
+	Redundancy
+}
+
+// startupCheck is the progress of the checks that a process makes once, because it cannot know what
+// has happened to its files. Service.peers holds that of the comparison with each peer.
+type startupCheck struct {
+	scrubbedBytes atomic.Uint64
+	isScrubbed    atomic.Bool
+	// isSurveyed is set by the first complete survey that began after isScrubbed.
+	isSurveyed atomic.Bool
+}
+
+// GetHealth does not block.
+func (s *Service) GetHealth() Health {
+	uncomparedCount := 0
+	for _, peer := range s.peers {
+		if !peer.isCompared.Load() {
+			uncomparedCount++
+		}
+	}
+	// The checks publish their results before their completion, so the completion is read first.
+	isChecked := s.startupCheck.isSurveyed.Load() && uncomparedCount <= s.membership.Load().GetFaultLimit()
+	progress, _ := s.GetRebuildProgress()
+	if !isChecked {
+		progress = min(progress, maxUnfinishedProgress)
+	}
+	if !s.startupCheck.isScrubbed.Load() {
+		progress = min(progress, float32(s.startupCheck.scrubbedBytes.Load())/float32(max(1, s.store.index.sumStoredBytes())))
+	}
+	return Health{progress, *s.redundancy.Load()}
+}

@@ -1,0 +1,143 @@
+package rationale
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/faultfs"
+)
+
+// newVoteLister returns a Config.ListVotedSegments with one vote on each page.
+func newVoteLister(voted []savedText) func(uint64) (VotedSegments, error) {
+	return func(cursor uint64) (VotedSegments, error) {
+		if int(cursor) == len(voted) {
+			return VotedSegments{Cursor: cursor, IsLast: true, IsComplete: true}, nil
+		}
+		segment := &wire.ShardSummary{Author: uint32(voted[cursor].author), Segment: voted[cursor].locator.Segment}
+		return VotedSegments{Segments: []*wire.ShardSummary{segment}, Cursor: cursor + 1}, nil
+	}
+}
+
+func startCommitteeWithDefaultPolls(t *testing.T, replicaCount int) *testCommittee {
+	committee := newTestCommittee(t, replicaCount)
+	for _, replica := range committee.replicas {
+		replica.settings.pollInterval = newDefaultSettings().pollInterval
+	}
+	committee.startReplicas(listRange(0, replicaCount)...)
+	return committee
+}
+
+func (c *testCommittee) waitForAllClear(index int) Health {
+	var health Health
+	waitUntil(c.t, "the all-clear", func() bool {
+		health = c.replicas[index].GetHealth()
+		return health.Progress == 1
+	})
+	return health
+}
+
+func TestAllClearFollowsTheRepairOfEachDiskInTurn(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startCommitteeWithDefaultPolls(t, 4)
+		saved := committee.storeSegments(40, 100_000, false)
+		for holder, damage := range []func(disk vfs.FS, path string){
+			func(disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
+			func(disk vfs.FS, path string) {
+				faultfs.EditFile(t, disk, path, func(content []byte) []byte { return content[:len(content)/2] })
+			},
+			func(disk vfs.FS, path string) { faultfs.EditFile(t, disk, path, faultfs.FlipBit(0.1)) },
+			func(disk vfs.FS, _ string) { require.NoError(t, disk.RemoveAll(testDirectory)) },
+		} {
+			replica := committee.replicas[holder]
+			// The process stops in the middle of a pass, after the record of the flipped bit.
+			require.NoError(t, replica.store.index.setScrubCursor(&segmentID{number: 30}))
+			committee.stopReplicas(holder)
+			damage(replica.disk, faultfs.ListFiles(t, replica.disk, testDirectory, fileSuffix)[0])
+			start := time.Now()
+			committee.startReplicas(holder)
+			committee.waitForAllClear(holder)
+			require.True(t, committee.hasShards(holder, saved), "holder %d", holder)
+			require.Less(t, time.Since(start), replica.settings.pollInterval/4, "the repair must not wait for a poll")
+		}
+	})
+}
+
+func TestAllClearNeedsTheListsOfAQuorum(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startCommitteeWithDefaultPolls(t, 4)
+		committee.stopReplicas(1, 2)
+		committee.wipeReplicas(0)
+		time.Sleep(3 * listTimeout)
+		require.Less(t, committee.replicas[0].GetHealth().Progress, float32(1))
+		committee.startReplicas(1)
+		committee.waitForAllClear(0)
+	})
+}
+
+func TestSurveyCountsLostAndAtRiskSegments(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const surveyor = 6
+		committee := newTestCommittee(t, 7)
+		for _, replica := range committee.replicas {
+			// Without a quota, no repair changes the counts.
+			replica.settings.baseQuotaBytes, replica.settings.pollInterval = 0, 10*time.Second
+		}
+		committee.startReplicas(listRange(0, surveyor)...)
+		// The base code needs 3 shards. Segment i has i holders, and no vote names segment 1.
+		for number := range surveyor {
+			shards := committee.replicas[0].coder.encodeSegment(segmentID{number: uint64(number)}, false, generateText(number, 100))
+			for holder := range number {
+				_, err := committee.replicas[holder].store.appendShards(shards[holder : holder+1])
+				require.NoError(t, err)
+			}
+			if number != 1 {
+				committee.voted = append(committee.voted, savedText{locator: Locator{Segment: uint64(number)}})
+			}
+		}
+		committee.startReplicas(surveyor)
+		replica := committee.replicas[surveyor]
+		waitForCounts := func(description string, expected Redundancy) {
+			waitUntil(t, description, func() bool { return replica.GetHealth().Redundancy == expected })
+		}
+		require.Equal(t, Redundancy{LostCount: 2, AtRiskCount: 1}, committee.waitForAllClear(surveyor).Redundancy)
+		committee.stopReplicas(3)
+		waitForCounts("a stopped holder may have any shard", Redundancy{LostCount: 1, AtRiskCount: 3})
+		committee.startReplicas(3)
+		replica.SetLedgerState(LedgerState{AdmissionCount: 10})
+		waitForCounts("a rebuild ends the risk", Redundancy{LostCount: 2})
+		replica.SetLedgerState(LedgerState{RetentionHorizon: time.Unix(0, 3)})
+		waitForCounts("retention ends the loss", Redundancy{})
+	})
+}
+
+func TestRetentionErasesFewExpiredShardsOfALargeFile(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		committee.startReplicas(0)
+		holder := committee.replicas[0]
+		saved := committee.storeSegments(4*maxCopyFactor, 200, false)
+		expired, err := holder.readLocalShards([]*wire.ShardSummary{{}})
+		require.NoError(t, err)
+		require.NoError(t, holder.store.dropSegments(t.Context(), 1))
+		committee.stopReplicas(0)
+		paths := faultfs.ListFiles(t, holder.disk, testDirectory, fileSuffix)
+		require.Len(t, paths, 1)
+		faultfs.EditFile(t, holder.disk, paths[0], func(content []byte) []byte {
+			require.NotContains(t, string(content), string(expired.GetShards()[0].GetData()))
+			return content
+		})
+		require.NoError(t, holder.disk.RemoveAll(filepath.Join(testDirectory, indexName)))
+		committee.startReplicas(0)
+		require.True(t, committee.hasShards(0, saved[1:]), "a replay must continue after the erased record")
+	})
+}
