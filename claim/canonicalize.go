@@ -228,7 +228,7 @@ func readPayout(decoder *jsontext.Decoder) (cents int64, isPresent bool, err err
 	if err != nil || token.Kind() == 'n' {
 		return 0, false, err
 	}
-	parseAmount := parseDollars
+	parseAmount := ParseDollars
 	if token.Kind() == '0' {
 		parseAmount = parseNumber
 	}

@@ -11,8 +11,8 @@ import (
 // values depend on the locale, do not match.
 var dollarsPattern = regexp.MustCompile(`^(?:\$ ?)?((?:0|[1-9][0-9]{0,17}|[1-9][0-9]{0,2}(?:,[0-9]{3}){1,5})(?:\.[0-9]{1,2})?)$`)
 
-// parseDollars converts text that matches dollarsPattern to cents.
-func parseDollars(text string) (cents int64, ok bool) {
+// ParseDollars converts an amount in US notation, such as 4500 or $4,500.25, to cents.
+func ParseDollars(text string) (cents int64, ok bool) {
 	match := dollarsPattern.FindStringSubmatch(strings.TrimSpace(text))
 	if match == nil {
 		return 0, false

@@ -23,6 +23,9 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
+// DefaultReadTimeout is the default of Options.ReadTimeout.
+const DefaultReadTimeout = 8 * time.Second
+
 // Options adjusts a Client. The zero value of each field selects its default. The limits apply
 // to each committee; a submission that would exceed one gets ErrOverloaded.
 type Options struct {
@@ -76,7 +79,7 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 	options.MaxUnadmittedCount = cmp.Or(options.MaxUnadmittedCount, 20_000)
 	options.MaxUnadmittedBytes = cmp.Or(options.MaxUnadmittedBytes, 128<<20)
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, 200_000)
-	options.ReadTimeout = cmp.Or(options.ReadTimeout, 8*time.Second)
+	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 
 	c := &Client{config: config, key: key, options: options, dialOptions: dialOptions, verifier: verifier}

@@ -49,8 +49,9 @@ type committee struct {
 	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.
 	lookupLatency atomic.Int64
 
-	follower  *follower
-	submitter *submitter
+	follower    *follower
+	submitter   *submitter
+	revocations revocationList
 
 	// wasServed is set by the first notification or record. logVersion changes with each later generation.
 	wasServed  atomic.Bool

@@ -136,11 +136,20 @@ func (c *Client) ListNodeHealth() [][]NodeHealth {
 // CheckReady returns nil if every committee can decide a new claim, and otherwise the error that
 // such a claim would get. Unlike IsReady, it also requires a quorum of available models.
 func (c *Client) CheckReady() error {
+	err := c.CheckReadable()
+	for _, committee := range c.committees {
+		err = cmp.Or(err, committee.checkModels())
+	}
+	return err
+}
+
+// CheckReadable is CheckReady for reads, payments and resolutions, which need no model.
+func (c *Client) CheckReadable() error {
 	for _, committee := range c.committees {
 		if !committee.hasResponsiveQuorum() {
 			return committee.explainFailure(ErrUnavailable)
 		}
-		if err := cmp.Or(committee.checkAccess(), committee.checkModels()); err != nil {
+		if err := committee.checkAccess(); err != nil {
 			return err
 		}
 	}

@@ -24,6 +24,7 @@ const (
 	KindEpoch         = "epoch"
 	KindResolution    = "resolution"
 	KindRules         = "rules"
+	KindRevocation    = "revocation"
 	KindLateDissent   = "late_dissent"
 )
 
@@ -39,6 +40,7 @@ type Entry struct {
 	Epoch         *Epoch
 	Resolution    *Resolution
 	Rules         *RulesActivation
+	Revocation    *Revocation
 	LateDissent   *LateDissent
 	// Time is the "time" member of every kind but a decision, which has its own. Use GetTime.
 	Time time.Time
@@ -177,6 +179,8 @@ func (e Entry) MarshalJSON() ([]byte, error) {
 		value = tagged[Resolution]{KindResolution, e.Resolution, e.Time}
 	case e.Rules != nil:
 		value = tagged[RulesActivation]{KindRules, e.Rules, e.Time}
+	case e.Revocation != nil:
+		value = tagged[Revocation]{KindRevocation, e.Revocation, e.Time}
 	case e.LateDissent != nil:
 		value = tagged[LateDissent]{KindLateDissent, e.LateDissent, e.Time}
 	default:
@@ -218,6 +222,8 @@ func (e *Entry) UnmarshalJSON(data []byte) (err error) {
 		e.Resolution, e.Time, err = decodeBody[Resolution](data)
 	case KindRules:
 		e.Rules, e.Time, err = decodeBody[RulesActivation](data)
+	case KindRevocation:
+		e.Revocation, e.Time, err = decodeBody[Revocation](data)
 	case KindLateDissent:
 		e.LateDissent, e.Time, err = decodeBody[LateDissent](data)
 	default:

@@ -29,6 +29,8 @@ func DescribeEntry(entry record.Entry) string {
 		return fmt.Sprintf("claim %s: late dissent, the late ballots of replicas %v would have contested the commit", entry.LateDissent.ContestedClaimID, entry.LateDissent.LateVoters)
 	case entry.Rules != nil:
 		return fmt.Sprintf("rules version %d took effect", entry.Rules.Version)
+	case entry.Revocation != nil:
+		return fmt.Sprintf("a secret of token %q was revoked", entry.Revocation.TokenName)
 	case entry.Admin.Applied:
 		return fmt.Sprintf("admin command %d, %q, was applied", entry.Admin.Command.Sequence, entry.Admin.Command.Action)
 	}

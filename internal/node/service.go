@@ -126,8 +126,8 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 		return nil, status.Error(codes.PermissionDenied, "an admin command needs an admin key as the TLS key")
 	}
 	// A batch is queued under its client_key, so another key could otherwise fill that key's share.
-	if batch := item.GetSubmissions(); batch != nil && !bytes.Equal(batch.ClientKey, transport.GetCallerKey(ctx)) {
-		return nil, status.Error(codes.InvalidArgument, "client_key of the batch is not the TLS key of the caller")
+	if (item.GetSubmissions() != nil || item.GetRevocation() != nil) && !bytes.Equal(item.GetClientKey(), transport.GetCallerKey(ctx)) {
+		return nil, status.Error(codes.InvalidArgument, "client_key of the item is not the TLS key of the caller")
 	}
 	if batch := item.GetSubmissions(); batch != nil && !s.node.acceptsSubmissions(string(batch.ClientKey)) {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")

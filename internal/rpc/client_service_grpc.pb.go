@@ -26,6 +26,8 @@ const (
 	ClientService_Lookup_FullMethodName          = "/quorate.v1.ClientService/Lookup"
 	ClientService_ListHistory_FullMethodName     = "/quorate.v1.ClientService/ListHistory"
 	ClientService_ListQueue_FullMethodName       = "/quorate.v1.ClientService/ListQueue"
+	ClientService_UpdateLease_FullMethodName     = "/quorate.v1.ClientService/UpdateLease"
+	ClientService_ListRevocations_FullMethodName = "/quorate.v1.ClientService/ListRevocations"
 	ClientService_ReadLog_FullMethodName         = "/quorate.v1.ClientService/ReadLog"
 	ClientService_GetRecords_FullMethodName      = "/quorate.v1.ClientService/GetRecords"
 	ClientService_ExchangeHistory_FullMethodName = "/quorate.v1.ClientService/ExchangeHistory"
@@ -57,6 +59,11 @@ type ClientServiceClient interface {
 	// ListQueue waits until log_size is certified and reports the histories that needed a person at
 	// that size. It answers UNAVAILABLE if log_size is too old.
 	ListQueue(ctx context.Context, in *wire.QueueRequest, opts ...grpc.CallOption) (*wire.QueueResponse, error)
+	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
+	// that, and reports all leases. A request without a holder changes nothing.
+	UpdateLease(ctx context.Context, in *wire.Lease, opts ...grpc.CallOption) (*wire.LeaseList, error)
+	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
+	ListRevocations(ctx context.Context, in *wire.RevocationsRequest, opts ...grpc.CallOption) (*wire.RevocationsResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(ctx context.Context, in *wire.ReadLogRequest, opts ...grpc.CallOption) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -146,6 +153,26 @@ func (c *clientServiceClient) ListQueue(ctx context.Context, in *wire.QueueReque
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.QueueResponse)
 	err := c.cc.Invoke(ctx, ClientService_ListQueue_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) UpdateLease(ctx context.Context, in *wire.Lease, opts ...grpc.CallOption) (*wire.LeaseList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.LeaseList)
+	err := c.cc.Invoke(ctx, ClientService_UpdateLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *clientServiceClient) ListRevocations(ctx context.Context, in *wire.RevocationsRequest, opts ...grpc.CallOption) (*wire.RevocationsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(wire.RevocationsResponse)
+	err := c.cc.Invoke(ctx, ClientService_ListRevocations_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -244,6 +271,11 @@ type ClientServiceServer interface {
 	// ListQueue waits until log_size is certified and reports the histories that needed a person at
 	// that size. It answers UNAVAILABLE if log_size is too old.
 	ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error)
+	// UpdateLease ends the holder's lease, grants it the one on record_index unless another holder has
+	// that, and reports all leases. A request without a holder changes nothing.
+	UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error)
+	// ListRevocations reports the executed revocations of bearer tokens, certified or not.
+	ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error)
 	// ReadLog waits until first_index is certified and returns records from it.
 	ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error)
 	// GetRecords waits until all the indexes are certified and returns one range for each.
@@ -287,6 +319,12 @@ func (UnimplementedClientServiceServer) ListHistory(context.Context, *wire.Histo
 }
 func (UnimplementedClientServiceServer) ListQueue(context.Context, *wire.QueueRequest) (*wire.QueueResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListQueue not implemented")
+}
+func (UnimplementedClientServiceServer) UpdateLease(context.Context, *wire.Lease) (*wire.LeaseList, error) {
+	return nil, status.Error(codes.Unimplemented, "method UpdateLease not implemented")
+}
+func (UnimplementedClientServiceServer) ListRevocations(context.Context, *wire.RevocationsRequest) (*wire.RevocationsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListRevocations not implemented")
 }
 func (UnimplementedClientServiceServer) ReadLog(context.Context, *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
@@ -427,6 +465,42 @@ func _ClientService_ListQueue_Handler(srv interface{}, ctx context.Context, dec 
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClientServiceServer).ListQueue(ctx, req.(*wire.QueueRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_UpdateLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.Lease)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).UpdateLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_UpdateLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).UpdateLease(ctx, req.(*wire.Lease))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _ClientService_ListRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(wire.RevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ClientServiceServer).ListRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ClientService_ListRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ClientServiceServer).ListRevocations(ctx, req.(*wire.RevocationsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -583,6 +657,14 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListQueue",
 			Handler:    _ClientService_ListQueue_Handler,
+		},
+		{
+			MethodName: "UpdateLease",
+			Handler:    _ClientService_UpdateLease_Handler,
+		},
+		{
+			MethodName: "ListRevocations",
+			Handler:    _ClientService_ListRevocations_Handler,
 		},
 		{
 			MethodName: "ReadLog",

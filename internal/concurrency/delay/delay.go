@@ -23,3 +23,16 @@ func Sleep(ctx context.Context, duration time.Duration) bool {
 	}
 	return ctx.Err() == nil
 }
+
+// Repeat calls action now and then every interval, or as soon as a longer call returns, until ctx ends.
+func Repeat(ctx context.Context, interval time.Duration, action func(context.Context)) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for ctx.Err() == nil {
+		action(ctx)
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}

@@ -170,6 +170,9 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 		return false, nil
 	}
 	item := e.decoder.decodeItem(encoded)
+	if item.GetRevocation() != nil && e.GetRules().Ledger.MaxRevocationsPerClient == 0 {
+		return false, nil
+	}
 	switch kind := item.GetKind().(type) {
 	case nil:
 	case *wire.Item_Vote:
@@ -182,13 +185,13 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 	return retained, nil
 }
 
-// executeSignedItem executes a batch, an accusation or an admin command, and charges the author for
+// executeSignedItem executes a batch, a revocation, an accusation or an admin command, and charges the author for
 // the share of the estimated time that had no effect. An author could otherwise fill every block with
 // forged or replayed signatures. A client resends a batch that gets no receipt. Batches have a budget of
 // their own, so that a client that uses it up cannot block the command that revokes its key.
 func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPosition, item *wire.Item, byteCount int) (retained bool, err error) {
 	wasted := &author.WastedDocumentMicroseconds
-	if item.GetSubmissions() != nil {
+	if item.GetSubmissions() != nil || item.GetRevocation() != nil {
 		wasted = &author.WastedMicroseconds
 	}
 	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
@@ -204,6 +207,8 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 		e.executeAccusation(kind.Accusation)
 	case *wire.Item_Admin:
 		e.executeAdminCommand(kind.Admin)
+	case *wire.Item_Revocation:
+		e.executeRevocation(kind.Revocation)
 	}
 	limits := &e.GetRules().Ledger
 	microseconds := e.state.ReplayMicroseconds - startMicroseconds + limits.ItemMicroseconds + uint64(byteCount)/limits.PayloadBytesPerMicrosecond

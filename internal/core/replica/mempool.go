@@ -101,6 +101,11 @@ func (m *mempool) queueBatch(batch *wire.SubmissionBatch, encoded []byte) {
 	m.client.pushBatch(batchID{string(batch.GetClientKey()), batch.GetSession(), batch.GetBatchNumber()}, encoded)
 }
 
+// queueRevocation uses the client's share of the queue, as a batch does.
+func (m *mempool) queueRevocation(revocation *wire.SignedRevocation, encoded []byte) {
+	m.client.pushBatch(batchID{clientKey: string(revocation.GetClientKey())}, encoded)
+}
+
 // removeAnsweredBatches drops the queued copies of the batches of receipts. A client resends a batch
 // to several replicas during an outage, and the copies would be ordered at the rate of the token bucket.
 func (m *mempool) removeAnsweredBatches(receipts []ledger.ClientReceipt) {
@@ -122,14 +127,14 @@ func (m *mempool) queueAccusations(accusations [][]byte) {
 
 // queueClientItem checks an item of Submit, and queues it if isAvailable is set.
 func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
-	// Only the two known fields are copied: this replica signs the block, so a vote or an unknown
+	// Only the known fields are copied: this replica signs the block, so a vote or an unknown
 	// field that a client included would count as the replica's own statement.
 	var checked wire.Item
 	switch item.GetKind().(type) {
-	case *wire.Item_Submissions, *wire.Item_Admin:
+	case *wire.Item_Submissions, *wire.Item_Revocation, *wire.Item_Admin:
 		checked.Kind = item.Kind
 	default:
-		return errors.New("the item is neither a submission batch nor an admin command")
+		return errors.New("the item is not a submission batch, a revocation or an admin command")
 	}
 	switch size := checked.SizeVT(); {
 	case size > block.MaxItemBytes:
@@ -139,8 +144,11 @@ func (m *mempool) queueClientItem(item *wire.Item, isAvailable bool) error {
 	case item.GetAdmin() != nil:
 		m.admin.pushItem(wire.Encode(&checked))
 		return nil
-	case !m.client.hasRoom(string(item.GetSubmissions().GetClientKey()), size):
+	case !m.client.hasRoom(string(item.GetClientKey()), size):
 		return ErrQueueFull
+	case item.GetRevocation() != nil:
+		m.queueRevocation(item.GetRevocation(), wire.Encode(&checked))
+		return nil
 	}
 	m.queueBatch(item.GetSubmissions(), wire.Encode(&checked))
 	return nil

@@ -98,6 +98,8 @@ func (p *proposer) requeueBlock(own *block.Block) {
 			p.mempool.admin.pushItem(encoded)
 		case *wire.Item_Submissions:
 			p.mempool.queueBatch(content.Submissions, encoded)
+		case *wire.Item_Revocation:
+			p.mempool.queueRevocation(content.Revocation, encoded)
 		}
 	}
 }

@@ -16,6 +16,9 @@ type Ledger struct {
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
 	MaxResolutionBytes int
+	// MaxRevocationsPerClient bounds the revoked tokens that one client key adds to the state. If it is 0,
+	// the log has no revocation records.
+	MaxRevocationsPerClient int
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -36,6 +39,8 @@ type Ledger struct {
 	ResolutionMicroseconds     uint64
 	SignatureMicroseconds      uint64
 	PayloadBytesPerMicrosecond uint64
+	// RevokedTokensPerMicrosecond estimates the search for an earlier revocation of a token.
+	RevokedTokensPerMicrosecond uint64
 }
 
 // ComputeReplayLimit returns the estimated microseconds of execution after which a snapshot is due.
@@ -68,6 +73,7 @@ var ledgerVersion2 = Ledger{
 
 func newLedgerVersion3() Ledger {
 	version3 := ledgerVersion2
+	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = 20_000, 100
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
 	return version3

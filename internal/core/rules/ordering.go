@@ -45,7 +45,7 @@ var orderingVersion2 = Ordering{
 func (o *Ordering) ComputeItemCost(item []byte) int {
 	cost := len(item) + o.ItemCost
 	switch fieldNumber, _, _ := protowire.ConsumeTag(item); fieldNumber {
-	case wire.SubmissionsFieldNumber:
+	case wire.SubmissionsFieldNumber, wire.RevocationFieldNumber:
 		cost += o.SignatureCost
 	case wire.AccusationFieldNumber, wire.AdminFieldNumber:
 		cost += o.DocumentCost

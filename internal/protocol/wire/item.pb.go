@@ -31,6 +31,7 @@ type Item struct {
 	//	*Item_Accusation
 	//	*Item_Admin
 	//	*Item_Report
+	//	*Item_Revocation
 	Kind          isItem_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *Item) GetReport() *Report {
 	return nil
 }
 
+func (x *Item) GetRevocation() *SignedRevocation {
+	if x != nil {
+		if x, ok := x.Kind.(*Item_Revocation); ok {
+			return x.Revocation
+		}
+	}
+	return nil
+}
+
 type isItem_Kind interface {
 	isItem_Kind()
 }
@@ -143,6 +153,10 @@ type Item_Report struct {
 	Report *Report `protobuf:"bytes,5,opt,name=report,proto3,oneof"`
 }
 
+type Item_Revocation struct {
+	Revocation *SignedRevocation `protobuf:"bytes,9,opt,name=revocation,proto3,oneof"`
+}
+
 func (*Item_Vote) isItem_Kind() {}
 
 func (*Item_Submissions) isItem_Kind() {}
@@ -152,6 +166,8 @@ func (*Item_Accusation) isItem_Kind() {}
 func (*Item_Admin) isItem_Kind() {}
 
 func (*Item_Report) isItem_Kind() {}
+
+func (*Item_Revocation) isItem_Kind() {}
 
 type Submission struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -433,7 +449,7 @@ var File_quorate_v1_item_proto protoreflect.FileDescriptor
 const file_quorate_v1_item_proto_rawDesc = "" +
 	"\n" +
 	"\x15quorate/v1/item.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x15quorate/v1/vote.proto\"\x96\x02\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x1bquorate/v1/revocation.proto\x1a\x15quorate/v1/vote.proto\"\xd6\x02\n" +
 	"\x04Item\x12&\n" +
 	"\x04vote\x18\x01 \x01(\v2\x10.quorate.v1.VoteH\x00R\x04vote\x12?\n" +
 	"\vsubmissions\x18\x02 \x01(\v2\x1b.quorate.v1.SubmissionBatchH\x00R\vsubmissions\x12.\n" +
@@ -441,7 +457,10 @@ const file_quorate_v1_item_proto_rawDesc = "" +
 	"accusation\x18\x03 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02H\x00R\n" +
 	"accusation\x126\n" +
 	"\x05admin\x18\x04 \x01(\v2\x1e.quorate.v1.SignedAdminCommandH\x00R\x05admin\x12,\n" +
-	"\x06report\x18\x05 \x01(\v2\x12.quorate.v1.ReportH\x00R\x06report:\a\xb0\xb5\x18\x80\x80\x80\x01B\x06\n" +
+	"\x06report\x18\x05 \x01(\v2\x12.quorate.v1.ReportH\x00R\x06report\x12>\n" +
+	"\n" +
+	"revocation\x18\t \x01(\v2\x1c.quorate.v1.SignedRevocationH\x00R\n" +
+	"revocation:\a\xb0\xb5\x18\x80\x80\x80\x01B\x06\n" +
 	"\x04kind\"\xa1\x01\n" +
 	"\n" +
 	"Submission\x12\x1c\n" +
@@ -490,19 +509,21 @@ var file_quorate_v1_item_proto_goTypes = []any{
 	(*AdminApproval)(nil),      // 4: quorate.v1.AdminApproval
 	(*Vote)(nil),               // 5: quorate.v1.Vote
 	(*Report)(nil),             // 6: quorate.v1.Report
+	(*SignedRevocation)(nil),   // 7: quorate.v1.SignedRevocation
 }
 var file_quorate_v1_item_proto_depIdxs = []int32{
 	5, // 0: quorate.v1.Item.vote:type_name -> quorate.v1.Vote
 	2, // 1: quorate.v1.Item.submissions:type_name -> quorate.v1.SubmissionBatch
 	3, // 2: quorate.v1.Item.admin:type_name -> quorate.v1.SignedAdminCommand
 	6, // 3: quorate.v1.Item.report:type_name -> quorate.v1.Report
-	1, // 4: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
-	4, // 5: quorate.v1.SignedAdminCommand.approvals:type_name -> quorate.v1.AdminApproval
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 4: quorate.v1.Item.revocation:type_name -> quorate.v1.SignedRevocation
+	1, // 5: quorate.v1.SubmissionBatch.submissions:type_name -> quorate.v1.Submission
+	4, // 6: quorate.v1.SignedAdminCommand.approvals:type_name -> quorate.v1.AdminApproval
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_item_proto_init() }
@@ -511,6 +532,7 @@ func file_quorate_v1_item_proto_init() {
 		return
 	}
 	file_quorate_v1_bounds_proto_init()
+	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_vote_proto_init()
 	file_quorate_v1_item_proto_msgTypes[0].OneofWrappers = []any{
 		(*Item_Vote)(nil),
@@ -518,6 +540,7 @@ func file_quorate_v1_item_proto_init() {
 		(*Item_Accusation)(nil),
 		(*Item_Admin)(nil),
 		(*Item_Report)(nil),
+		(*Item_Revocation)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

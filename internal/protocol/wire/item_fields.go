@@ -8,4 +8,13 @@ const (
 	AccusationFieldNumber  = 3
 	AdminFieldNumber       = 4
 	ReportFieldNumber      = 5
+	RevocationFieldNumber  = 9
 )
+
+// GetClientKey returns the key that a batch or a revocation names as its signer, and nil for other kinds.
+func (x *Item) GetClientKey() []byte {
+	if revocation := x.GetRevocation(); revocation != nil {
+		return revocation.ClientKey
+	}
+	return x.GetSubmissions().GetClientKey()
+}

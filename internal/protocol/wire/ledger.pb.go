@@ -162,8 +162,9 @@ type LedgerState struct {
 	// The sum of claim_bytes over the open tallies.
 	OpenClaimBytes uint64 `protobuf:"varint,22,opt,name=open_claim_bytes,json=openClaimBytes,proto3" json:"open_claim_bytes,omitempty"`
 	// The admins of the newest applied set_admins command; empty while those of cluster.json apply.
-	AdminKeys      [][]byte `protobuf:"bytes,23,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
-	AdminThreshold uint32   `protobuf:"varint,24,opt,name=admin_threshold,json=adminThreshold,proto3" json:"admin_threshold,omitempty"`
+	AdminKeys      [][]byte        `protobuf:"bytes,23,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
+	AdminThreshold uint32          `protobuf:"varint,24,opt,name=admin_threshold,json=adminThreshold,proto3" json:"admin_threshold,omitempty"`
+	RevokedTokens  []*RevokedToken `protobuf:"bytes,60,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
 	// The number of claims that have ever joined the waiting line.
 	LineCount     uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
 	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
@@ -367,6 +368,13 @@ func (x *LedgerState) GetAdminThreshold() uint32 {
 		return x.AdminThreshold
 	}
 	return 0
+}
+
+func (x *LedgerState) GetRevokedTokens() []*RevokedToken {
+	if x != nil {
+		return x.RevokedTokens
+	}
+	return nil
 }
 
 func (x *LedgerState) GetLineCount() uint64 {
@@ -951,7 +959,7 @@ var File_quorate_v1_ledger_proto protoreflect.FileDescriptor
 const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/ledger.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x16quorate/v1/tally.proto\"\xb5\x02\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x1bquorate/v1/revocation.proto\x1a\x16quorate/v1/tally.proto\"\xb5\x02\n" +
 	"\x0eLedgerSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x129\n" +
 	"\bposition\x18\x02 \x01(\v2\x1d.quorate.v1.ConsensusPositionR\bposition\x12-\n" +
@@ -960,7 +968,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xae\b\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xef\b\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -988,7 +996,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x10open_claim_bytes\x18\x16 \x01(\x04R\x0eopenClaimBytes\x12\x1d\n" +
 	"\n" +
 	"admin_keys\x18\x17 \x03(\fR\tadminKeys\x12'\n" +
-	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\x12\x1d\n" +
+	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\x12?\n" +
+	"\x0erevoked_tokens\x18< \x03(\v2\x18.quorate.v1.RevokedTokenR\rrevokedTokens\x12\x1d\n" +
 	"\n" +
 	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
 	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\"\x83\x01\n" +
@@ -1075,6 +1084,7 @@ var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*ConsensusPosition)(nil), // 9: quorate.v1.ConsensusPosition
 	(*Tally)(nil),             // 10: quorate.v1.Tally
 	(*ReplicaState)(nil),      // 11: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 12: quorate.v1.RevokedToken
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
 	9,  // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
@@ -1082,15 +1092,16 @@ var file_quorate_v1_ledger_proto_depIdxs = []int32{
 	10, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
 	11, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
 	4,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	2,  // 5: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	3,  // 6: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	6,  // 7: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	8,  // 8: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	2,  // 6: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	3,  // 7: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	6,  // 8: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	8,  // 9: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1099,6 +1110,7 @@ func file_quorate_v1_ledger_proto_init() {
 		return
 	}
 	file_quorate_v1_block_proto_init()
+	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
 	file_quorate_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_quorate_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
