@@ -7,13 +7,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -89,7 +89,7 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 		return nil, err
 	}
 	var bundle verify.AuditBundle
-	if err := json.Unmarshal(response.Bundle, &bundle); err != nil {
+	if err := jsonbound.Unmarshal(response.Bundle, &bundle); err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
 	// A late vote can be of a later epoch than the cached certificate, so take a current one.

@@ -19,14 +19,35 @@ func (c *committee) getGeneration() uint32 { return c.epochs.Load().GetGeneratio
 
 // learnEpochs adopts the certificates of the epochs after knownEpoch, up to the first invalid one.
 func (c *committee) learnEpochs(knownEpoch uint32, encodedCertificates [][]byte) error {
-	if len(encodedCertificates) == 0 {
-		return nil
+	return c.updateChain(
+		func(chain *epochchain.Chain) (*epochchain.Chain, error) {
+			return chain.Extend(knownEpoch, encodedCertificates)
+		},
+		func(next *epochchain.Chain) error {
+			c.adoptChainLocked(next)
+			return nil
+		})
+}
+
+// updateChain calls adoptLocked, under epochsMutex, if deriveChain returns another chain. deriveChain decodes and
+// verifies the bytes of one node, so it runs without the lock, and again if the chain has changed meanwhile.
+func (c *committee) updateChain(deriveChain func(*epochchain.Chain) (*epochchain.Chain, error), adoptLocked func(*epochchain.Chain) error) error {
+	for {
+		previous := c.epochs.Load()
+		next, err := deriveChain(previous)
+		if next == previous {
+			return err
+		}
+		c.epochsMutex.Lock()
+		isCurrent := c.epochs.Load() == previous
+		if isCurrent {
+			err = cmp.Or(adoptLocked(next), err)
+		}
+		c.epochsMutex.Unlock()
+		if isCurrent {
+			return err
+		}
 	}
-	c.epochsMutex.Lock()
-	defer c.epochsMutex.Unlock()
-	next, err := c.epochs.Load().Extend(knownEpoch, encodedCertificates)
-	c.adoptChainLocked(next)
-	return err
 }
 
 // adoptChainLocked requires epochsMutex. It reconnects to each replica whose key has changed.

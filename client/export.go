@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/go-json-experiment/json"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -152,7 +152,7 @@ func (c *committee) fetchOverturnClaim(ctx context.Context, proven *provenRecord
 				return nil, err
 			}
 			var bundle verify.AuditBundle
-			if json.Unmarshal(response.Bundle, &bundle) != nil || bundle.Claim == nil ||
+			if jsonbound.Unmarshal(response.Bundle, &bundle) != nil || bundle.Claim == nil ||
 				new(bundle.Claim.GetFacts()).ComputeDigest() != proven.entry.Resolution.ClaimDigest {
 				return nil, n.reportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
 			}

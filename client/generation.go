@@ -1,6 +1,10 @@
 package client
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+)
 
 // ErrLossAccepted means that the admin accepted a loss while the call was in progress, so its records or
 // its admission may be void. Repeat the call, or submit the claim again. It also matches ErrUnavailable.
@@ -26,15 +30,17 @@ func (c *Client) guardGeneration() func(*error) {
 	}
 }
 
-// learnGeneration adopts the generation that a loss acceptance starts, if it is a new one. It forgets
-// everything that the client has read of the earlier log, and fails the calls that are in progress.
+// learnGeneration adopts the generation that a loss acceptance starts, if it is a new one.
 func (c *committee) learnGeneration(encodedAcceptance []byte) error {
-	c.epochsMutex.Lock()
-	defer c.epochsMutex.Unlock()
-	next, err := c.epochs.Load().AcceptLoss(encodedAcceptance, 0)
-	if next == c.epochs.Load() {
-		return err
+	acceptLoss := func(chain *epochchain.Chain) (*epochchain.Chain, error) {
+		return chain.AcceptLoss(encodedAcceptance, 0)
 	}
+	return c.updateChain(acceptLoss, c.startGenerationLocked)
+}
+
+// startGenerationLocked forgets everything that the client has read of the earlier log, and fails the calls
+// that are in progress. It requires epochsMutex.
+func (c *committee) startGenerationLocked(next *epochchain.Chain) error {
 	if err := c.saveWitnessLocked(next, &witnessedCheckpoint{}); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math"
 	"testing"
 	"time"
 
@@ -15,7 +14,7 @@ func TestNodeWhoseLogDoesNotAdvanceCountsAgainstTheBudget(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)
 		f.setScript(0, 1, script{editNotification: func(notification *wire.Notification) {
-			notification.CertifiedLogSize, notification.ShardRebuildProgress = 0, new(float32(math.NaN()))
+			notification.CertifiedLogSize = 0
 		}})
 		f.setScript(1, 2, script{editNotification: func(notification *wire.Notification) { notification.ShardRebuildProgress = new(float32(0.5)) }})
 		c := f.newClient(clientKey, Options{})

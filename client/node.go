@@ -112,6 +112,8 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 			return err
 		}
 		c.wasServed.Store(true)
+		// Only a ready node serves this stream. It may have recovered since it answered confirmLog.
+		n.isHalted.Store(false)
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}

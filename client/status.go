@@ -4,15 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/go-json-experiment/json"
-	"google.golang.org/grpc"
-
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
-
-const maxStatusBytes = 1 << 20
 
 // GetStatus returns the status of each committee. A status is not certified. It is merged from a
 // quorum of reports so that each number lies between two honest reports, and each other value is
@@ -81,11 +76,9 @@ func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
 
 // readStatusReport returns the node's status as a decoded JSON object.
 func readStatusReport(ctx context.Context, n *node) (any, error) {
-	response, err := n.getService().GetStatus(ctx, &wire.StatusRequest{}, grpc.MaxCallRecvMsgSize(maxStatusBytes))
+	response, err := n.getService().GetStatus(ctx, &wire.StatusRequest{})
 	if err != nil {
 		return nil, err
 	}
-	var report map[string]any
-	err = json.Unmarshal(response.Status, &report)
-	return report, err
+	return decodeStatusReport(response.Status)
 }

@@ -8,8 +8,23 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/record"
 )
+
+// decodeStatusReport passes a node's JSON through record.Status, so that each value that mergeStatus can
+// select has the type and the range of its member.
+func decodeStatusReport(encoded []byte) (report any, err error) {
+	var status record.Status
+	if err := jsonbound.Unmarshal(encoded, &status); err != nil {
+		return nil, err
+	}
+	if encoded, err = json.Marshal(status); err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(encoded, &report)
+	return report, err
+}
 
 func mergeStatus(reports []any, witnessCount int) (record.Status, error) {
 	var status record.Status
@@ -48,7 +63,8 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 		case float64:
 			numbers = append(numbers, typed)
 		case string:
-			if instant, err := time.Parse(time.RFC3339, typed); err == nil {
+			// Free text, such as a version, can look like a time. Only one that encodes to the same text is safe to select.
+			if instant, err := time.Parse(time.RFC3339, typed); err == nil && instant.UTC().Format(time.RFC3339Nano) == typed {
 				times = append(times, instant)
 			}
 			counts[value]++

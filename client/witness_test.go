@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -89,6 +90,21 @@ func TestFaultyNodesNeitherHaltTheClientNorStartAGeneration(t *testing.T) {
 				require.ErrorContains(t, err, fmt.Sprint(haltedCount, " of the 7 nodes"))
 			}
 		}
+	})
+}
+
+func TestNodesThatRecoverBeforeWatchDoNotCountAsHalted(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("a"))
+		f.setScript(0, replicaCount, editReplies(func(state *wire.HistoryState) { state.Problem = "halted" }))
+		for _, n := range f.nodes {
+			n.stopServer()
+			n.startServer()
+		}
+		time.Sleep(10 * time.Second)
+		require.NoError(t, c.CheckReady())
 	})
 }
 

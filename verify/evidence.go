@@ -18,6 +18,9 @@ type Offense struct {
 
 // CheckEvidence checks that accusation proves a protocol violation in the epoch of membership.
 func CheckEvidence(accusation *record.Evidence, membership *cluster.Membership) (Offense, error) {
+	if err := evidence.CheckGenerations(accusation); err != nil {
+		return Offense{}, err
+	}
 	offense, err := evidence.Check(accusation, membership, checker.ParseAdoptedPolicy)
 	return Offense(offense), err
 }
@@ -27,7 +30,7 @@ func checkExclusion(exclusion *record.Exclusion, memberships []*cluster.Membersh
 	if err != nil {
 		return fmt.Errorf("evidence: %w", err)
 	}
-	offense, err := CheckEvidence(&exclusion.Evidence, membership)
+	offense, err := evidence.Check(&exclusion.Evidence, membership, checker.ParseAdoptedPolicy)
 	if err == nil && offense.Replica != exclusion.Replica {
 		return fmt.Errorf("the exclusion of replica %d holds evidence against replica %d", exclusion.Replica, offense.Replica)
 	}

@@ -33,9 +33,8 @@ func (s *clientService) ExchangeHistory(ctx context.Context, report *wire.Histor
 
 func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
 	n := s.node
-	if size := report.SizeVT(); size > replica.MaxHistoryReportBytes {
-		return nil, status.Errorf(codes.InvalidArgument, "the report has %d bytes; the limit is %d", size, replica.MaxHistoryReportBytes)
-	}
+	inbound, _ := n.replica.Decode(&wire.PeerMessage{Kind: &wire.PeerMessage_HistoryReport{HistoryReport: report}})
+	proposed, _ := checkpoint.ParseLossAcceptance(report.GetProposedLossAcceptance())
 	release, err := s.queries.Acquire(ctx)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
@@ -44,25 +43,24 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	defer n.wakeLoop()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	state, err := n.replica.ExchangeHistory(report)
-	if err != nil {
+	state, err := n.replica.ExchangeHistory(inbound.Content.GetHistoryReport())
+	if err := errors.Join(inbound.ProofError, err); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	if certificates := n.replica.GetEpochCertificates(); len(certificates) > len(report.GetEpochCertificates()) {
 		state.EpochCertificates = certificates
 	}
-	state.Endorsement = n.endorseLoss(report.GetProposedLossAcceptance(), state)
+	state.Endorsement = n.endorseLoss(proposed, state)
 	return state, nil
 }
 
-// endorseLoss signs an encoded loss acceptance if the current admins have signed it, it has not expired,
+// endorseLoss signs a loss acceptance if the current admins have signed it, it has not expired,
 // and the node has halted at its log. It returns nil otherwise.
-func (n *node) endorseLoss(encoded []byte, state *wire.HistoryState) []byte {
-	if state.Problem == "" {
+func (n *node) endorseLoss(acceptance *checkpoint.LossAcceptance, state *wire.HistoryState) []byte {
+	if state.Problem == "" || acceptance == nil {
 		return nil
 	}
-	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
-	if err != nil || acceptance.CommitIndex != state.CommitIndex || acceptance.Size != state.LogSize || !bytes.Equal(acceptance.Root[:], state.LogRoot) ||
+	if acceptance.CommitIndex != state.CommitIndex || acceptance.Size != state.LogSize || !bytes.Equal(acceptance.Root[:], state.LogRoot) ||
 		time.Now().After(acceptance.Expiry) || acceptance.VerifyAdminSignatures(n.replica.GetMembership()) != nil {
 		return nil
 	}

@@ -40,9 +40,10 @@ func TestClientServiceRefusesInvalidCalls(t *testing.T) {
 	requireCode(codes.PermissionDenied)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{}}}))
 	foreign := &wire.SubmissionBatch{ClientKey: c.Nodes[1].Key.Public().(ed25519.PublicKey)}
 	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: foreign}}))
-	oversized := &wire.SubmissionBatch{ClientKey: c.Gateway.Key.Public().(ed25519.PublicKey), Signature: make([]byte, block.MaxPayloadBytes)}
+	oversized := &wire.SubmissionBatch{ClientKey: c.Gateway.Key.Public().(ed25519.PublicKey), Submissions: []*wire.Submission{{Claim: make([]byte, block.MaxItemBytes)}}}
 	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: oversized}}))
-	requireCode(codes.InvalidArgument)(service.Lookup(ctx, &wire.LookupRequest{ClaimIds: make([]string, 5000)}))
+	_, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: make([]string, 5000)})
+	require.ErrorContains(t, err, "claim_ids: 4097 elements exceed the limit of 4096")
 	requireCode(codes.InvalidArgument)(service.GetRecords(ctx, &wire.RecordsRequest{}))
 	requireCode(codes.NotFound)(service.GetRecords(ctx, &wire.RecordsRequest{Indexes: []uint64{1 << 63}}))
 	requireCode(codes.NotFound)(service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: 1 << 63}))

@@ -12,11 +12,13 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
 	// MaxMessageBytes is the largest encoded message in either direction.
-	MaxMessageBytes = 16 << 20
+	MaxMessageBytes = wire.MaxMessageBytes
 	// HeartbeatInterval is how often the handler of a client-streaming call must send. A server
 	// pings only when it receives nothing, so its pings do not keep such a connection alive.
 	HeartbeatInterval = time.Second
@@ -33,6 +35,8 @@ const (
 	responseWindowBytes   = 2 << 20
 	connectionWindowBytes = 16 << 20
 	writeBufferBytes      = 128 << 10
+	// maxHeaderBytes also bounds the text of an error, which gRPC sends in a header.
+	maxHeaderBytes = 8 << 10
 )
 
 // Dial returns a client of the server at address, which must hold serverKey. The client connects
@@ -47,8 +51,12 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 	if err != nil {
 		return nil, err
 	}
+	budget := newCostBudget(replyCostPerSecond, connectionBurstCost)
 	return grpc.NewClient("passthrough:///"+url.PathEscape(address), append([]grpc.DialOption{
-		grpc.WithTransportCredentials(credentials.NewTLS(config)),
+		grpc.WithTransportCredentials(budgetedCredentials{credentials.NewTLS(config), budget}),
+		grpc.WithChainUnaryInterceptor(limitReplySize),
+		grpc.WithChainStreamInterceptor(limitStreamMessageSize),
+		grpc.WithMaxHeaderListSize(maxHeaderBytes),
 		WithDialer(dialTCP),
 		// The cap is low because ClientConn.ResetConnectBackoff races with idling and Close.
 		grpc.WithConnectParams(grpc.ConnectParams{
@@ -59,9 +67,34 @@ func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, o
 		grpc.WithStaticConnWindowSize(connectionWindowBytes),
 		grpc.WithWriteBufferSize(writeBufferBytes),
 		grpc.WithDisableRetry(),
-		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}),
-			grpc.MaxCallRecvMsgSize(MaxMessageBytes), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{budget}), grpc.MaxCallSendMsgSize(MaxMessageBytes)),
 	}, options...)...)
+}
+
+// limitReplySize refuses a reply by its declared length, before gRPC has buffered it. options may lower the limit.
+func limitReplySize(ctx context.Context, method string, request, reply any, channel *grpc.ClientConn, invoke grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	return invoke(ctx, method, request, reply, channel, append([]grpc.CallOption{grpc.MaxCallRecvMsgSize(wire.GetMaxBytes(reply.(wire.Message)))}, options...)...)
+}
+
+// limitStreamMessageSize needs no limit for each type, because a stream buffers one message at a time.
+func limitStreamMessageSize(
+	ctx context.Context, description *grpc.StreamDesc, channel *grpc.ClientConn, method string, open grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	return open(ctx, description, channel, method, append([]grpc.CallOption{grpc.MaxCallRecvMsgSize(MaxMessageBytes)}, options...)...)
+}
+
+// budgetedCredentials charges what a server sends to budget, over all of a client's connections to it.
+type budgetedCredentials struct {
+	credentials.TransportCredentials
+	budget *costBudget
+}
+
+func (c budgetedCredentials) ClientHandshake(ctx context.Context, authority string, raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	connection, information, err := c.TransportCredentials.ClientHandshake(ctx, authority, raw)
+	if err != nil {
+		return nil, nil, err
+	}
+	return c.budget.wrapConnection(connection), information, nil
 }
 
 // Dialer opens the connection to address on which TLS then runs.

@@ -52,7 +52,7 @@ func TestKeyBeyondItsBudgetSlowsOnlyItself(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := startEchoServer(t, acceptAnyKey)
 		flooding := rpc.NewClientServiceClient(network.dialServer(simkeys.DeriveReplicaKey(1)))
-		const callCount = (callerBurstCost + callerCostPerSecond/50) / callCost
+		const callCount = (connectionBurstCost + callerCostPerSecond/50) / callCost
 		start := time.Now()
 		for range callCount {
 			_, err := flooding.Submit(t.Context(), &wire.Item{})

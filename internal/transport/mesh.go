@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -58,7 +59,7 @@ type Mesh struct {
 	relay   *Relay
 	queues  [cluster.MaxReplicaCount]*sendQueue
 	slots   [cluster.MaxReplicaCount]InboundSlot
-	budgets [cluster.MaxReplicaCount]inboundBudget
+	budgets [cluster.MaxReplicaCount]*costBudget
 	// receiveTokens has an element during each call of Receive for a peer, whose stream and relay
 	// session can both deliver.
 	receiveTokens [cluster.MaxReplicaCount]chan struct{}
@@ -72,11 +73,13 @@ func NewMesh(config MeshConfig) *Mesh {
 	})
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
-		mesh.budgets[peer] = newInboundBudget()
+		mesh.budgets[peer] = newCostBudget(peerCostPerSecond, peerCostPerSecond)
 		mesh.receiveTokens[peer] = make(chan struct{}, 1)
 	}
 	mesh.relay.queueFrame = func(peer int, frame *wire.RelayFrame) { mesh.queues[peer].pushFrame(frame) }
-	mesh.relay.receiveEnvelope = mesh.receiveRelayedEnvelope
+	mesh.relay.receiveEnvelope = func(ctx context.Context, peer int, encoded []byte) error {
+		return mesh.receiveEnvelope(ctx, peer, encoded, true)
+	}
 	go mesh.relay.runTicks()
 	return mesh
 }
@@ -107,11 +110,17 @@ func (m *Mesh) Close() {
 	}
 }
 
-// deliverEnvelope fails once ctx has ended, which it does when the key of peer is replaced.
+// receiveEnvelope fails once ctx has ended, which it does when the key of peer is replaced.
+func (m *Mesh) receiveEnvelope(ctx context.Context, peer int, encoded []byte, isRelayed bool) error {
+	return decodeEnvelope(ctx, m.budgets[peer], encoded, func(part *wire.Envelope) error {
+		if isRelayed {
+			part.Frames = nil
+		}
+		return m.deliverEnvelope(ctx, peer, part)
+	})
+}
+
 func (m *Mesh) deliverEnvelope(ctx context.Context, peer int, envelope *wire.Envelope) error {
-	if err := m.budgets[peer].waitForEnvelope(ctx, envelope); err != nil {
-		return err
-	}
 	for _, frame := range envelope.GetFrames() {
 		m.relay.receiveFrame(peer, frame)
 	}
@@ -203,8 +212,6 @@ func (m *Mesh) runOutboundStream(link *Link, openedStreams chan<- context.Contex
 				}
 			})
 		}
-		// The pause bounds the CPU time that a flood of heartbeats can use.
-		delay.Sleep(ctx, m.budgets[link.Peer].chargeHeartbeat(heartbeat))
 	}
 	cancel()
 	sender.Wait()
@@ -258,11 +265,13 @@ func (s peerServer) Stream(stream rpc.PeerService_StreamServer) error {
 	defer queue.addStreams(-1)
 	receive := func() error {
 		for {
-			envelope, err := stream.Recv()
-			if err != nil {
+			var envelope mem.Buffer
+			if err := stream.RecvMsg(&envelope); err != nil {
 				return err
 			}
-			if err := s.mesh.deliverEnvelope(link.Context, link.Peer, envelope); err != nil {
+			err := s.mesh.receiveEnvelope(link.Context, link.Peer, envelope.ReadOnlyData(), false)
+			envelope.Free()
+			if err != nil {
 				return err
 			}
 		}

@@ -2,12 +2,9 @@ package transport
 
 import (
 	"cmp"
-	"context"
 	"maps"
 	"slices"
 	"time"
-
-	"google.golang.org/grpc/mem"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -96,14 +93,4 @@ func groupMessages(pending map[int][]*wire.PeerMessage) (groups []messageGroup) 
 		}
 	}
 	return groups
-}
-
-// receiveRelayedEnvelope delivers an envelope of the session with context ctx.
-func (m *Mesh) receiveRelayedEnvelope(ctx context.Context, peer int, encoded []byte) error {
-	var envelope wire.Envelope
-	if err := (codec{}).Unmarshal(mem.BufferSlice{mem.SliceBuffer(encoded)}, &envelope); err != nil {
-		return err
-	}
-	envelope.Frames = nil
-	return m.deliverEnvelope(ctx, peer, &envelope)
 }

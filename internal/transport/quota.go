@@ -55,7 +55,7 @@ func (q *quota) acquireUnit(key ed25519.PublicKey) (usage *keyUsage, release fun
 	}), nil
 }
 
-// limitedCredentials bounds the open connections of each key, and applies the budgets of client keys.
+// limitedCredentials bounds the open connections of each key, and applies its budget.
 type limitedCredentials struct {
 	credentials.TransportCredentials
 	connections *quota
@@ -72,10 +72,12 @@ func (c limitedCredentials) ServerHandshake(raw net.Conn) (net.Conn, credentials
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("too many connections: %w", err), connection.Close())
 	}
+	budget := c.budgets.getBudget(key)
+	// The shards that a replica fetches must not delay its consensus messages.
 	if !c.connections.isReplica(key) {
-		connection = c.budgets.getBudget(key).wrapConnection(connection)
+		connection = chargedWriter{connection, budget}
 	}
-	return countedConnection{connection, release}, information, nil
+	return countedConnection{budget.wrapConnection(connection), release}, information, nil
 }
 
 type countedConnection struct {

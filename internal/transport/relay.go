@@ -72,9 +72,10 @@ type relayPeer struct {
 	// These fields describe the heartbeats of the direct stream to the peer.
 	silentTicks, heartbeatCount int
 	neighbors                   replicaset.Set
-	// nonce belongs to the current session, or to the next one while session is nil.
-	nonce   uint64
-	session *session
+	// nonce belongs to the current session. While session is nil, it is replaced every nonceTicks, and a packet
+	// that names it or previousNonce opens the next session.
+	nonce, previousNonce uint64
+	session              *session
 	// forwarding bounds the frames of which the peer is the origin.
 	forwarding forwardingBudget
 	// route is replaced under the mutex, and may be read without it.
@@ -100,7 +101,7 @@ func NewRelay(self int, key ed25519.PrivateKey) *Relay {
 	relay := &Relay{self: self, key: key, listener: newTunnelListener()}
 	relay.ctx, relay.cancel = context.WithCancel(context.Background())
 	for peer := range relay.peers {
-		relay.peers[peer].nonce = drawNonce()
+		relay.peers[peer].nonce, relay.peers[peer].previousNonce = drawNonce(), drawNonce()
 		relay.peers[peer].route.Store(relay.newRoute(nil))
 	}
 	return relay

@@ -60,8 +60,10 @@ func getSigningOrigin(membership *cluster.Membership) string {
 func verifyPacket(membership *cluster.Membership, frame *wire.RelayFrame) *wire.RelayPacket {
 	var packet wire.RelayPacket
 	key, digest := membership.Keys[frame.GetOrigin()], sha256.Sum256(frame.GetPacket())
-	if !signing.Verify(key, signing.DomainRelay, getSigningOrigin(membership), digest, frame.GetSignature()) ||
-		!wire.HasAtMostFields(frame.GetPacket(), cluster.MaxReplicaCount+2) || packet.UnmarshalVT(frame.GetPacket()) != nil {
+	if !signing.Verify(key, signing.DomainRelay, getSigningOrigin(membership), digest, frame.GetSignature()) {
+		return nil
+	}
+	if _, err := wire.Decode(frame.GetPacket(), &packet); err != nil {
 		return nil
 	}
 	return &packet

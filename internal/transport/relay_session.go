@@ -27,6 +27,10 @@ const (
 	// A session in use is probed after probeTicks without progress. Any session ends after sessionTicks.
 	probeTicks   = 6
 	sessionTicks = 16
+	// A nonce opens a session for at most 2*nonceTicks, which is less than sessionTicks. A node that has waited in
+	// a session that its peer never joined has therefore signed no packet that can still open one. Otherwise
+	// an intermediate node could keep both ends in such sessions in turn.
+	nonceTicks = 6
 )
 
 // session is a reliable, ordered exchange of chunks with one peer. Relay.mutex guards its fields.
@@ -145,6 +149,9 @@ func (r *Relay) releaseChunk(s *session, processed inboundPacket) {
 func (r *Relay) receivePacket(sender int, frame *wire.RelayFrame, packet *wire.RelayPacket, header *wire.RelayHeader) bool {
 	peer := int(frame.GetOrigin())
 	state := &r.peers[peer]
+	if state.session == nil && header.GetTargetNonce() == state.previousNonce {
+		state.nonce = state.previousNonce
+	}
 	if header.GetTargetNonce() != state.nonce {
 		// The packet may be a replay, so the answer changes no state and takes only the same path.
 		if state.session == nil && packet.GetChunk() == nil {
@@ -195,7 +202,7 @@ func (r *Relay) closeSession(peer int) {
 	if state.session != nil {
 		state.session.cancel()
 	}
-	state.session, state.nonce = nil, drawNonce()
+	state.session, state.nonce, state.previousNonce = nil, drawNonce(), drawNonce()
 	r.setRoute(peer, nil)
 }
 
@@ -293,6 +300,9 @@ func (r *Relay) maintainSessions() {
 	for peer := range r.peers {
 		switch s := r.peers[peer].session; {
 		case s == nil:
+			if state := &r.peers[peer]; r.tickCount%nonceTicks == 0 {
+				state.nonce, state.previousNonce = drawNonce(), state.nonce
+			}
 		case r.tickCount >= s.progressTick+sessionTicks:
 			r.closeSession(peer)
 		default:

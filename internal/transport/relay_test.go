@@ -185,7 +185,8 @@ func TestCallsFollowTheRoute(t *testing.T) {
 		defer links.Close()
 		links.SetMembership(network.membership)
 		measureCall := func(byteCount int) time.Duration {
-			start, item := time.Now(), &wire.Item{Kind: &wire.Item_Accusation{Accusation: make([]byte, byteCount)}}
+			batch := &wire.SubmissionBatch{Submissions: slices.Repeat([]*wire.Submission{{Claim: make([]byte, byteCount/16)}}, 16)}
+			start, item := time.Now(), &wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}}
 			_, err := rpc.NewClientServiceClient(links.Get(3).Connection).Submit(t.Context(), item, grpc.WaitForReady(true))
 			require.NoError(t, err)
 			return time.Since(start)

@@ -17,7 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
-const largeResponseBytes = 15 << 20
+const largeResponseBytes = 15 << 18
 
 // GetAudit returns a response that exceeds the caller's stream window.
 func (echoService) GetAudit(context.Context, *wire.AuditRequest) (*wire.AuditResponse, error) {

@@ -98,7 +98,7 @@ func NewServer(key ed25519.PrivateKey, isAuthorized func(ed25519.PublicKey) bool
 		grpc.ConnectionTimeout(abandonTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: pingInterval, Timeout: abandonTimeout}),
 		grpc.MaxConcurrentStreams(maxConnectionStreams),
-		grpc.MaxHeaderListSize(8 << 10),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.StaticStreamWindowSize(requestWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"io"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -195,9 +196,10 @@ func TestServerBoundsMessages(t *testing.T) {
 			// The bytes look like fields, which must not count as elements.
 			return &wire.Item{Kind: &wire.Item_Accusation{Accusation: bytes.Repeat([]byte{0x0a, 0}, byteCount/2)}}
 		}
-		require.NoError(t, submit(newAccusation(MaxMessageBytes-100)))
+		require.NoError(t, submit(newAccusation(128<<10)))
+		require.ErrorContains(t, submit(newAccusation(MaxMessageBytes-100)), "bytes exceed the limit")
 		require.Equal(t, codes.ResourceExhausted, status.Code(submit(newAccusation(MaxMessageBytes))))
-		err := submit(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{ReasonCodes: make([]string, maxElementCount)}}})
+		err := submit(&wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Approvals: make([]*wire.AdminApproval, 1000)}}})
 		require.ErrorContains(t, err, "elements")
 	})
 }
@@ -215,14 +217,14 @@ func TestClientKeyHasBoundedLargeRequests(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		startLookups := func(idBytes, expectedCount int) {
-			request := &wire.LookupRequest{ClaimIds: []string{strings.Repeat("a", idBytes)}}
+			request := &wire.LookupRequest{ClaimIds: slices.Repeat([]string{strings.Repeat("a", 64)}, idBytes/64)}
 			for range 3 * maxLargeRequests {
 				go func() { _, _ = rpc.NewClientServiceClient(connection).Lookup(ctx, request) }()
 			}
 			synctest.Wait()
 			require.EqualValues(t, expectedCount, receivedCount.Load())
 		}
-		startLookups(10, 3*maxLargeRequests)
+		startLookups(64, 3*maxLargeRequests)
 		startLookups(largeRequestBytes, 4*maxLargeRequests)
 
 		_, err := requestStatus(t, network.dialServer(simkeys.DeriveReplicaKey(2)))

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/go-json-experiment/json"
-
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -20,7 +18,7 @@ import (
 // checkpoint, signed by the old keys, could not certify two epoch records in turn.
 func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 	var command record.AdminCommand
-	if e.nextMembership != nil || json.Unmarshal(signed.GetCommand(), &command, json.RejectUnknownMembers(true)) != nil ||
+	if e.nextMembership != nil || e.decodeDocument(signed.GetCommand(), &command) != nil ||
 		command.Sequence != e.state.AdminSequence+1 {
 		return
 	}

@@ -17,8 +17,8 @@ func (e *execution) executeAccusation(encoded []byte) {
 	if len(encoded) > limits.MaxAccusationBytes {
 		return
 	}
-	accusation, err := record.DecodeEvidence(encoded)
-	if err != nil || accusation.Replica < 0 || accusation.Replica >= e.membership.GetSize() || e.IsExcluded(accusation.Replica) {
+	accusation := &record.Evidence{}
+	if e.decodeDocument(encoded, accusation) != nil || accusation.Replica < 0 || accusation.Replica >= e.membership.GetSize() || e.IsExcluded(accusation.Replica) {
 		return
 	}
 	e.state.ReplayMicroseconds += limits.AccusationMicroseconds
@@ -29,6 +29,9 @@ func (e *execution) executeAccusation(encoded []byte) {
 		}
 		return e.policy, nil
 	})
+	if err == nil && limits.RequiresOneGeneration {
+		err = evidence.CheckGenerations(accusation)
+	}
 	if err == nil && e.isAccountable(offense) {
 		e.excludeReplica(offense, accusation)
 	}
@@ -99,7 +102,9 @@ func (e *execution) assembleAccusations() error {
 			e.effects.ConflictCount++
 		case e.isAccountable(evidence.Offense{Replica: second.Author, Round: min(first.Header.Round, second.Round)}):
 			accusation := record.NewVoteEquivocation(first, evidence.NewVoteProof(second.Header, second.Items, conflict.itemIndex))
-			e.effects.Accusations = append(e.effects.Accusations, accusation.Encode())
+			if evidence.CheckGenerations(accusation) == nil {
+				e.effects.Accusations = append(e.effects.Accusations, accusation.Encode())
+			}
 		}
 	}
 	return nil

@@ -21,6 +21,9 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 		return len(encoded) <= limits.MaxVoteBytes
 	case number == wire.SubmissionsFieldNumber:
 		return wire.HasAtMostFields(content, limits.BatchFieldCount+len(content)/limits.MinSubmissionBytes)
+	case limits.ChecksItemBounds && number != wire.AccusationFieldNumber: // decodeDocument checks and charges an accusation.
+		_, err := wire.CheckBounds(encoded, (*wire.Item)(nil))
+		return err == nil
 	}
 	return true
 }

@@ -19,8 +19,6 @@ const (
 	// minHistoryReportInterval and maxReportedCheckpoints bound the signature checks that one peer causes.
 	minHistoryReportInterval = tickInterval / 10
 	maxReportedCheckpoints   = 2
-	// MaxHistoryReportBytes has space for the certificates of several hundred epochs.
-	MaxHistoryReportBytes = 1 << 20
 )
 
 // history keeps the committee on one log, whichever disks the operator has restored.

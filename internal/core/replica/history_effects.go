@@ -24,12 +24,13 @@ func (r *Replica) sendHistoryReport(peer int) {
 	r.sendMessage(peer, wrapHistoryReport(r.history.buildReport(r.certifier.latest.Note, r.IsReady())))
 }
 
-func (r *Replica) handleHistoryReport(peer int, report *wire.HistoryReport) {
+func (r *Replica) handleHistoryReport(peer int, message Inbound) {
+	report := message.Content.GetHistoryReport()
 	if !r.history.chargeReport(r.now, peer) {
 		return
 	}
 	// A report that cannot be verified does not count, because it may describe the newest data.
-	if _, err := r.applyHistoryReport(report); err == nil {
+	if _, err := r.applyHistoryReport(report); err == nil && message.ProofError == nil {
 		r.history.coldStart.addReport(peer, report.GetIsStarting())
 	}
 	switch reply := r.history.buildReport(r.certifier.latest.Note, r.IsReady()); {
@@ -42,7 +43,8 @@ func (r *Replica) handleHistoryReport(peer int, report *wire.HistoryReport) {
 }
 
 // ExchangeHistory takes the checkpoint or the loss acceptance that a client shows, and describes
-// this replica's log. It works in every state of the replica. The host must call Advance afterwards.
+// this replica's log. It works in every state of the replica. The host must pass an untrusted report
+// through Decode first, and call Advance afterwards.
 func (r *Replica) ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error) {
 	if r.store.err != nil {
 		return nil, r.history.describeFailure()

@@ -1,9 +1,14 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -12,48 +17,61 @@ type Inbound struct {
 	Content *wire.PeerMessage
 	// Block is set if Content is a block.
 	Block *block.Block
+	// ProofError is set if a loss acceptance or an epoch certificate was invalid, and so is missing from Content.
+	ProofError error
 }
 
-// Decode hashes and verifies a message, and reports false if it must be dropped. It may run
-// concurrently with every other method, which keeps this work outside the host's lock.
+// Decode hashes and verifies a message that has passed wire.CheckBounds, and reports false if it must be dropped.
+// It may run concurrently with every other method, which keeps this work outside the host's lock.
 func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
-	if header, isHeader := content.GetKind().(*wire.PeerMessage_ConflictingHeader); isHeader {
-		membership := r.epochs.findMembership(header.ConflictingHeader.GetEpoch())
-		if membership == nil || content.SizeVT() > maxRetainedMessageBytes {
+	chain := r.epochs.getChain()
+	switch kind := content.GetKind().(type) {
+	case *wire.PeerMessage_ConflictingHeader:
+		membership := chain.FindMembership(kind.ConflictingHeader.GetEpoch())
+		if membership == nil {
 			return Inbound{}, false
 		}
-		_, err := block.VerifyHeader(header.ConflictingHeader, membership)
+		_, err := block.VerifyHeader(kind.ConflictingHeader, membership)
 		return Inbound{Content: content}, err == nil
+	case *wire.PeerMessage_CheckpointSignature:
+		return Inbound{Content: content}, content.SizeVT() <= 1<<10
+	case *wire.PeerMessage_Block:
+		decoded, err := block.Decode(kind.Block)
+		if err != nil {
+			return Inbound{}, false
+		}
+		if membership := chain.FindMembership(decoded.Epoch); membership == nil || decoded.Verify(membership) != nil {
+			return Inbound{}, false
+		}
+		return Inbound{Content: content, Block: decoded}, true
+	case *wire.PeerMessage_HistoryReport:
+		report := proto.CloneOf(cmp.Or(kind.HistoryReport, &wire.HistoryReport{}))
+		var err error
+		report.LossAcceptance, report.EpochCertificates, err = selectValidProofs(chain, report.LossAcceptance, report.EpochCertificates)
+		if err != nil {
+			report.Checkpoints = nil
+		}
+		return Inbound{Content: wrapHistoryReport(report), ProofError: err}, true
+	case *wire.PeerMessage_SnapshotOffer:
+		_, certificates, err := selectValidProofs(chain, nil, kind.SnapshotOffer.GetEpochCertificates())
+		offer := &wire.SnapshotOffer{Checkpoint: kind.SnapshotOffer.GetCheckpoint(), EpochCertificates: certificates}
+		return Inbound{Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}}, ProofError: err}, true
 	}
-	encoded, isBlock := content.GetKind().(*wire.PeerMessage_Block)
-	if !isBlock {
-		return Inbound{Content: content}, !isOversized(content)
-	}
-	decoded, err := block.Decode(encoded.Block)
-	if err != nil {
-		return Inbound{}, false
-	}
-	membership := r.epochs.findMembership(decoded.Epoch)
-	if membership == nil || decoded.Verify(membership) != nil {
-		return Inbound{}, false
-	}
-	return Inbound{Content: content, Block: decoded}, true
+	return Inbound{Content: content}, true
 }
 
-// maxRetainedMessageBytes bounds the messages that a replica keeps without verifying them.
-const maxRetainedMessageBytes = 1 << 10
-
-// isOversized detects padding, which decoded messages retain as unknown fields.
-func isOversized(content *wire.PeerMessage) bool {
-	switch content.GetKind().(type) {
-	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_Status:
-		return content.SizeVT() > maxRetainedMessageBytes
-	case *wire.PeerMessage_RecoveryReport:
-		return content.GetRecoveryReport().GetRequesterHeader().SizeVT() > maxRetainedMessageBytes
-	case *wire.PeerMessage_HistoryReport:
-		return content.SizeVT() > MaxHistoryReportBytes
+// selectValidProofs returns the canonical encodings of a loss acceptance and of the epoch certificates from epoch 1,
+// each only if it is valid and adds to chain. The state machine thus decodes no JSON whose bytes a peer has chosen.
+func selectValidProofs(chain *epochchain.Chain, acceptance []byte, certificates [][]byte) (validAcceptance []byte, validCertificates [][]byte, err error) {
+	accepted, acceptanceErr := chain.AcceptLoss(acceptance, 0)
+	if accepted != chain {
+		validAcceptance = accepted.EncodedAcceptance
 	}
-	return false
+	extended, certificateErr := accepted.Extend(0, certificates)
+	if extended != accepted {
+		validCertificates = extended.EncodedCertificates
+	}
+	return validAcceptance, validCertificates, errors.Join(acceptanceErr, certificateErr)
 }
 
 // Receive processes a message from the authenticated replica peer.
@@ -80,9 +98,9 @@ func (r *Replica) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_RecoveryReport:
 		r.recovery.addReport(r.now, peer, content.RecoveryReport)
 	case *wire.PeerMessage_HistoryReport:
-		r.handleHistoryReport(peer, content.HistoryReport)
+		r.handleHistoryReport(peer, message)
 	case *wire.PeerMessage_SnapshotOffer, *wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_LogResponse:
-		r.handleTransferResponse(peer, message.Content)
+		r.handleTransferResponse(peer, message)
 	case *wire.PeerMessage_ArchiveResponse:
 		if r.recovery.isReady() {
 			gap := r.ledger.NextArchiveRequest()

@@ -11,15 +11,15 @@ func (r *Replica) startTransfer() {
 }
 
 // handleTransferResponse passes a peer's response to the transfer, if it is running.
-func (r *Replica) handleTransferResponse(peer int, response *wire.PeerMessage) {
+func (r *Replica) handleTransferResponse(peer int, response Inbound) {
 	if !r.transfer.isRunning() {
 		return
 	}
-	switch content := response.GetKind().(type) {
+	switch content := response.Content.GetKind().(type) {
 	case *wire.PeerMessage_SnapshotOffer:
 		switch offer := content.SnapshotOffer; {
 		case !r.transfer.screenOffer(r.now, peer, offer.GetCheckpoint()):
-		case r.extendEpochs(offer.EpochCertificates) != nil:
+		case r.extendEpochs(offer.EpochCertificates) != nil || response.ProofError != nil:
 			r.counters.RejectedResponses++
 		default:
 			r.applyTransferEffects(r.transfer.addOffer(r.epochs.verifyNote(offer.Checkpoint)))

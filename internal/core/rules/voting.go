@@ -20,6 +20,12 @@ type Voting struct {
 	// A batch may have one field for each MinSubmissionBytes, which is below the size of any valid claim or
 	// resolution. BatchFieldCount further fields cover the rest of the batch, and one submission of any size.
 	MinSubmissionBytes, BatchFieldCount int
+	// ChecksItemBounds makes the ledger ignore JSON that is too deep or decodes to much more than its size, and an
+	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.
+	ChecksItemBounds            bool
+	DocumentBytesPerMicrosecond uint64
+	// RequiresOneGeneration makes two votes of different log generations no evidence.
+	RequiresOneGeneration bool
 }
 
 var votingVersion2 = Voting{
@@ -35,5 +41,6 @@ var votingVersion2 = Voting{
 
 func newVotingVersion3() Voting {
 	version3 := votingVersion2
+	version3.ChecksItemBounds, version3.DocumentBytesPerMicrosecond, version3.RequiresOneGeneration = true, 16, true
 	return version3
 }

@@ -157,10 +157,10 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 			"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
 			"is not shard 1":                      {coder.encodeSegment(own, false, segment)[2]},
 			"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
-			"of which 4 are data":                 {padded},
+			"bytes of unknown fields":             {padded},
 			"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
 			"must end with the shard":             slices.Repeat([]*wire.Shard{newShard(own, make([]byte, deliveryBatchBytes))}, 3),
-			"not 257":                             make([]*wire.Shard, maxBatchShards+1),
+			"257 elements":                        make([]*wire.Shard, maxBatchShards+1),
 		} {
 			_, err := committee.sendShards(client, shards...)
 			require.ErrorContains(t, err, expectedMessage)

@@ -100,10 +100,12 @@ func Decode(encoded []byte) (*Block, error) {
 	if len(encoded) > MaxEncodedBytes {
 		return nil, fmt.Errorf("block has %d bytes; the limit is %d", len(encoded), MaxEncodedBytes)
 	}
-	if !wire.HasAtMostFields(encoded, maxFieldCount) {
+	// wire.CheckBounds would refuse some encodings that nodes of earlier releases acknowledge.
+	fieldCount := wire.CountFields(encoded, maxFieldCount)
+	if fieldCount > maxFieldCount {
 		return nil, fmt.Errorf("block is malformed or has more than %d fields", maxFieldCount)
 	}
-	var message wire.Block
+	message := wire.Block{Items: make([][]byte, 0, fieldCount)}
 	if err := message.UnmarshalVTUnsafe(encoded); err != nil {
 		return nil, fmt.Errorf("decode block: %w", err)
 	}

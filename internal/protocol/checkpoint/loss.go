@@ -12,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
 
@@ -62,7 +63,7 @@ func ParseLossAcceptance(encoded []byte) (*LossAcceptance, error) {
 		return nil, fmt.Errorf("the loss acceptance has %d bytes; the limit is %d", len(encoded), maxLossAcceptanceBytes)
 	}
 	var acceptance LossAcceptance
-	if err := json.Unmarshal(encoded, &acceptance, json.RejectUnknownMembers(true)); err != nil {
+	if err := jsonbound.Unmarshal(encoded, &acceptance, json.RejectUnknownMembers(true)); err != nil {
 		return nil, fmt.Errorf("not a loss acceptance: %w", err)
 	}
 	if acceptance.Generation == 0 || acceptance.Generation > MaxGeneration {

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -110,7 +111,7 @@ func (c *Chain) Extend(knownEpoch uint32, encodedCertificates [][]byte) (*Chain,
 
 func (c *Chain) appendEpoch(encoded []byte) (*Chain, error) {
 	var certificate verify.Certificate
-	if err := json.Unmarshal(encoded, &certificate); err != nil {
+	if err := jsonbound.Unmarshal(encoded, &certificate); err != nil {
 		return nil, err
 	}
 	if c.isVoid(len(c.Certificates), &certificate) {

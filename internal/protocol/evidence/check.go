@@ -12,7 +12,9 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -51,6 +53,16 @@ func Check(evidence *record.Evidence, membership *cluster.Membership, parsePolic
 		return Offense{}, fmt.Errorf("%s: %w", evidence.Kind, err)
 	}
 	return Offense{Replica: evidence.Replica, Round: round}, nil
+}
+
+// CheckGenerations refuses two votes of different log generations. A replica that has voted in a log that
+// an accepted loss voided may vote again on the resubmitted claim, without a restart. Check omits this
+// condition, because the certified exclusions of rules version 2 need not meet it.
+func CheckGenerations(evidence *record.Evidence) error {
+	if votes := evidence.Votes; len(votes) == 2 && votes[0].Header.Round/checkpoint.RoundsPerGeneration != votes[1].Header.Round/checkpoint.RoundsPerGeneration {
+		return errors.New("the votes are of different log generations, which is not evidence")
+	}
+	return nil
 }
 
 // errAcrossIncarnations rejects a conflict that an honest node can produce after it lost its disk.
@@ -129,6 +141,9 @@ func checkFailedCheck(evidence *record.Evidence, membership *cluster.Membership,
 // HashPolicy returns the digest of a policy in the form that checker.Policy.GetDocument returns,
 // whatever its member order and whitespace, without compiling it.
 func HashPolicy(document jsontext.Value) (claim.Digest, error) {
+	if _, err := jsonbound.Check(document, checker.MaxPolicyBytes); err != nil {
+		return claim.Digest{}, fmt.Errorf("policy: %w", err)
+	}
 	canonical := document.Clone()
 	if err := canonical.Canonicalize(); err != nil {
 		return claim.Digest{}, fmt.Errorf("policy: %w", err)

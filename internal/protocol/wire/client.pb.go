@@ -1544,16 +1544,16 @@ var File_quorate_v1_client_proto protoreflect.FileDescriptor
 const file_quorate_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/client.proto\x12\n" +
-	"quorate.v1\x1a\x14quorate/v1/log.proto\"\x10\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\x89\x04\n" +
-	"\fNotification\x124\n" +
-	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptR\breceipts\x12,\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x9d\x04\n" +
+	"\fNotification\x12;\n" +
+	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\rR\x05epoch\x12\x1f\n" +
-	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x129\n" +
-	"\x16shard_rebuild_progress\x18\x05 \x01(\x02H\x01R\x14shardRebuildProgress\x88\x01\x01\x12,\n" +
+	"\bheadroom\x18\x04 \x01(\rH\x00R\bheadroom\x88\x01\x01\x12F\n" +
+	"\x16shard_rebuild_progress\x18\x05 \x01(\x02B\v\xa9\xb5\x18\x00\x00\x00\x00\x00\x00\xf0?H\x01R\x14shardRebuildProgress\x88\x01\x01\x12,\n" +
 	"\x12lost_segment_count\x18\x14 \x01(\x04R\x10lostSegmentCount\x121\n" +
 	"\x15at_risk_segment_count\x18\x15 \x01(\x04R\x12atRiskSegmentCount\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
@@ -1561,29 +1561,30 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0fproven_headroom\x18\b \x01(\rH\x02R\x0eprovenHeadroom\x88\x01\x01B\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressB\x12\n" +
-	"\x10_proven_headroom\"\xce\x01\n" +
+	"\x10_proven_headroom\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +
-	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x12/\n" +
-	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptR\breceipts\x12-\n" +
-	"\x12submission_indexes\x18\x05 \x03(\rR\x11submissionIndexes\"\xc6\x01\n" +
+	"\fcommit_index\x18\x03 \x01(\x04R\vcommitIndex\x127\n" +
+	"\breceipts\x18\x04 \x03(\v2\x13.quorate.v1.ReceiptB\x06\x90\xb5\x18\x80\x80\x02R\breceipts\x125\n" +
+	"\x12submission_indexes\x18\x05 \x03(\rB\x06\x90\xb5\x18\x80\x80\x02R\x11submissionIndexes\"\xdc\x01\n" +
 	"\aReceipt\x123\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x1b.quorate.v1.AdmissionStatusR\x06status\x12&\n" +
-	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1f\n" +
-	"\vhead_digest\x18\x03 \x01(\fR\n" +
-	"headDigest\x12\x16\n" +
-	"\x06detail\x18\x04 \x01(\tR\x06detail\x12\x14\n" +
-	"\x05field\x18\x05 \x01(\tR\x05fieldB\x0f\n" +
-	"\r_record_index\",\n" +
-	"\rLookupRequest\x12\x1b\n" +
-	"\tclaim_ids\x18\x01 \x03(\tR\bclaimIds\"@\n" +
-	"\x0eLookupResponse\x12.\n" +
-	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateR\x06states\"\xf3\x05\n" +
+	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12%\n" +
+	"\vhead_digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\n" +
+	"headDigest\x12\x1e\n" +
+	"\x06detail\x18\x04 \x01(\tB\x06\x88\xb5\x18\x80\x80\bR\x06detail\x12\x1c\n" +
+	"\x05field\x18\x05 \x01(\tB\x06\x88\xb5\x18\x80\x80\x04R\x05fieldB\x0f\n" +
+	"\r_record_index\"8\n" +
+	"\rLookupRequest\x12'\n" +
+	"\tclaim_ids\x18\x01 \x03(\tB\n" +
+	"\x88\xb5\x18\x80\x04\x90\xb5\x18\x80 R\bclaimIds\"G\n" +
+	"\x0eLookupResponse\x125\n" +
+	"\x06states\x18\x01 \x03(\v2\x16.quorate.v1.ClaimStateB\x05\x90\xb5\x18\x80 R\x06states\"\xff\x05\n" +
 	"\n" +
-	"ClaimState\x124\n" +
-	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateR\battempts\x12\x1f\n" +
-	"\vhead_digest\x18\x02 \x01(\fR\n" +
+	"ClaimState\x12:\n" +
+	"\battempts\x18\x01 \x03(\v2\x18.quorate.v1.AttemptStateB\x04\x90\xb5\x18dR\battempts\x12%\n" +
+	"\vhead_digest\x18\x02 \x01(\fB\x04\x88\xb5\x18 R\n" +
 	"headDigest\x12%\n" +
 	"\x0eadmitted_count\x18\x03 \x01(\x04R\radmittedCount\x12#\n" +
 	"\rdecided_count\x18\x04 \x01(\x04R\fdecidedCount\x123\n" +
@@ -1599,60 +1600,60 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x1f_latest_resolution_record_indexB\x1a\n" +
 	"\x18_resolution_record_indexB\x1c\n" +
 	"\x1a_late_dissent_record_indexB#\n" +
-	"!_latest_late_dissent_record_index\"\x88\x01\n" +
-	"\fAttemptState\x12!\n" +
-	"\fclaim_digest\x18\x01 \x01(\fR\vclaimDigest\x12&\n" +
+	"!_latest_late_dissent_record_index\"\x8e\x01\n" +
+	"\fAttemptState\x12'\n" +
+	"\fclaim_digest\x18\x01 \x01(\fB\x04\x88\xb5\x18 R\vclaimDigest\x12&\n" +
 	"\frecord_index\x18\x02 \x01(\x04H\x00R\vrecordIndex\x88\x01\x01\x12\x1c\n" +
 	"\tcommitted\x18\x03 \x01(\bR\tcommittedB\x0f\n" +
-	"\r_record_index\"u\n" +
-	"\x0eHistoryRequest\x12\x1f\n" +
-	"\voriginal_id\x18\x01 \x01(\tR\n" +
+	"\r_record_index\"|\n" +
+	"\x0eHistoryRequest\x12&\n" +
+	"\voriginal_id\x18\x01 \x01(\tB\x05\x88\xb5\x18\x80\x04R\n" +
 	"originalId\x12%\n" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"8\n" +
-	"\x0fHistoryResponse\x12%\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04R\rrecordIndexes\"\x7f\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"?\n" +
+	"\x0fHistoryResponse\x12,\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"\x89\x01\n" +
 	"\fQueueRequest\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x04R\alogSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12\x16\n" +
-	"\x06causes\x18\x04 \x03(\tR\x06causes\"L\n" +
-	"\rQueueResponse\x12%\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04R\rrecordIndexes\x12\x14\n" +
+	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12 \n" +
+	"\x06causes\x18\x04 \x03(\tB\b\x88\xb5\x18@\x90\xb5\x18@R\x06causes\"S\n" +
+	"\rQueueResponse\x12,\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\x12\x14\n" +
 	"\x05total\x18\x02 \x01(\x04R\x05total\"o\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12\x1f\n" +
 	"\vknown_epoch\x18\x03 \x01(\rR\n" +
-	"knownEpoch\"K\n" +
-	"\x0eRecordsRequest\x12\x18\n" +
-	"\aindexes\x18\x01 \x03(\x04R\aindexes\x12\x1f\n" +
+	"knownEpoch\"R\n" +
+	"\x0eRecordsRequest\x12\x1f\n" +
+	"\aindexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80\bR\aindexes\x12\x1f\n" +
 	"\vknown_epoch\x18\x02 \x01(\rR\n" +
-	"knownEpoch\"\x8f\x01\n" +
-	"\x10CertifiedRecords\x12\x1e\n" +
+	"knownEpoch\"\xb0\x01\n" +
+	"\x10CertifiedRecords\x12&\n" +
 	"\n" +
-	"checkpoint\x18\x01 \x01(\fR\n" +
-	"checkpoint\x12,\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x14.quorate.v1.LogRangeR\x06ranges\x12-\n" +
-	"\x12epoch_certificates\x18\x03 \x03(\fR\x11epochCertificates\"\x0f\n" +
-	"\rStatusRequest\"(\n" +
-	"\x0eStatusResponse\x12\x16\n" +
-	"\x06status\x18\x01 \x01(\fR\x06status\"\x0f\n" +
-	"\rPolicyRequest\",\n" +
-	"\x0ePolicyResponse\x12\x1a\n" +
-	"\bdocument\x18\x01 \x01(\fR\bdocument\"1\n" +
+	"checkpoint\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\n" +
+	"checkpoint\x123\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x14.quorate.v1.LogRangeB\x05\x90\xb5\x18\x80\bR\x06ranges\x12?\n" +
+	"\x12epoch_certificates\x18\x03 \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\"\x0f\n" +
+	"\rStatusRequest\"6\n" +
+	"\x0eStatusResponse\x12$\n" +
+	"\x06status\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80@\x98\xb5\x18\x80\x80\x01R\x06status\"\x0f\n" +
+	"\rPolicyRequest\":\n" +
+	"\x0ePolicyResponse\x12(\n" +
+	"\bdocument\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80\b\x98\xb5\x18\x80\x80\x02R\bdocument\"1\n" +
 	"\fAuditRequest\x12!\n" +
-	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"'\n" +
-	"\rAuditResponse\x12\x16\n" +
-	"\x06bundle\x18\x01 \x01(\fR\x06bundle\"\\\n" +
+	"\frecord_index\x18\x01 \x01(\x04R\vrecordIndex\"6\n" +
+	"\rAuditResponse\x12%\n" +
+	"\x06bundle\x18\x01 \x01(\fB\r\x88\xb5\x18\x80\x80\x80\x02\x98\xb5\x18\x80\x80\x04R\x06bundle\"b\n" +
 	"\x10RationaleRequest\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
-	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x16\n" +
-	"\x06digest\x18\x03 \x01(\fR\x06digest\"'\n" +
-	"\x11RationaleResponse\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\fR\x04text*\xf6\x06\n" +
+	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1c\n" +
+	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\"0\n" +
+	"\x11RationaleResponse\x12\x1b\n" +
+	"\x04text\x18\x01 \x01(\fB\a\x88\xb5\x18\x80\x80\x80\x02R\x04text*\xf6\x06\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +
@@ -1741,6 +1742,7 @@ func file_quorate_v1_client_proto_init() {
 	if File_quorate_v1_client_proto != nil {
 		return
 	}
+	file_quorate_v1_bounds_proto_init()
 	file_quorate_v1_log_proto_init()
 	file_quorate_v1_client_proto_msgTypes[2].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[4].OneofWrappers = []any{}

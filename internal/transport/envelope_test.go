@@ -28,11 +28,13 @@ func TestInboundBudgetSlowsOnlyAFlood(t *testing.T) {
 		"one envelope of many":        {&wire.Envelope{Messages: make([]*wire.PeerMessage, 20_000)}, 1, true},
 		"large blocks":                {wrapItems(1, 1<<20), 300, true},
 		"blocks of empty items":       {wrapItems(16384, 0), 300, true},
+		"blocks of tiny items":        {wrapItems(16384, 32), 50, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			budget, start := newInboundBudget(), time.Now()
+			budget, start := newCostBudget(peerCostPerSecond, peerCostPerSecond), time.Now()
+			encoded := wire.Encode(test.envelope)
 			for range test.count {
-				require.NoError(t, budget.waitForEnvelope(t.Context(), test.envelope))
+				require.NoError(t, decodeEnvelope(t.Context(), budget, encoded, func(*wire.Envelope) error { return nil }))
 			}
 			require.Equal(t, test.isSlowed, time.Since(start) > 0, name)
 		})

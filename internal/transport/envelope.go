@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"context"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	messagesFieldNumber, framesFieldNumber = 1, 2
+	// maxPartCost ends a part of an envelope, which bounds what is decoded ahead of the budget.
+	maxPartCost = 4 << 20
+)
+
+// decodeEnvelope passes the content of encoded to deliver in parts, each once budget covers it. That slows
+// the stream of one peer alone. A message outside its bounds is charged and dropped, and the stream continues,
+// so a later release can add a kind of message.
+func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, deliver func(part *wire.Envelope) error) error {
+	for {
+		part, cost := &wire.Envelope{}, 0
+		for len(encoded) > 0 && cost < maxPartCost {
+			number, _, content, rest, err := wire.ConsumeField(encoded)
+			if err != nil {
+				cost += len(encoded)
+			}
+			var usage wire.Usage
+			switch number {
+			case messagesFieldNumber:
+				part.Messages, usage = appendDecoded(part.Messages, &wire.PeerMessage{}, content)
+			case framesFieldNumber:
+				part.Frames, usage = appendDecoded(part.Frames, &wire.RelayFrame{}, content)
+			}
+			encoded, cost = rest, cost+messageCost+len(content)+computeUsageCost(usage)
+		}
+		if !delay.Sleep(ctx, budget.chargeCost(max(cost, messageCost))) {
+			return ctx.Err()
+		}
+		if err := deliver(part); err != nil || len(encoded) == 0 {
+			return err
+		}
+	}
+}
+
+func appendDecoded[Message wire.Message](messages []Message, message Message, encoded []byte) ([]Message, wire.Usage) {
+	usage, err := wire.Decode(encoded, message)
+	if err != nil {
+		return messages, usage
+	}
+	return append(messages, message), usage
+}
