@@ -76,13 +76,13 @@ replace_text internal/protocol/decision/rule.go 'threshold > quorum {' 'threshol
 expect_violation quorum-of-8 agreement 13
 
 # The node and the simulation share this function.
-replace_text internal/core/replica/output.go 'if o.Sync {' 'if false {'
+replace_text internal/core/replica/stage.go 'if o.UnsyncedStore != nil {' 'if false {'
 expect_violation no-fsync durability 4
 
-replace_text internal/core/replica/propose.go $'r.output.Sync = true\n\tr.sendMessage(Broadcast, wrapBlock(' 'r.sendMessage(Broadcast, wrapBlock('
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(Broadcast, wrapBlock(' 'o.sendMessage(Broadcast, wrapBlock('
 expect_violation block-before-fsync durability 4
 
-replace_text internal/core/replica/propose.go $'r.output.Sync = true\n\tr.sendMessage(Broadcast, wrapAcknowledgement(' 'r.sendMessage(Broadcast, wrapAcknowledgement('
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\to.sendMessage(Broadcast, wrapAcknowledgement(' 'o.sendMessage(Broadcast, wrapAcknowledgement('
 expect_violation acknowledgement-before-fsync durability 4
 
 replace_text internal/core/consensus/acknowledge.go 'max(c.ownRound, ownRound)' 'c.ownRound'

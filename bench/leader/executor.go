@@ -2,6 +2,7 @@ package leader
 
 import (
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
@@ -19,6 +20,8 @@ const maxItemsPerAdvance = 20_000
 
 // executor implements node.Replica: it executes the orderer's decisions on the ledger.
 type executor struct {
+	// mutex guards proposer against Submit, which the node calls under the lock of another stage.
+	mutex     sync.Mutex
 	orderer   *orderer
 	ledger    *ledger.Ledger
 	proposer  *proposer
@@ -39,7 +42,24 @@ func openExecutor(config replica.Config, store kv.Store, o *orderer) (*executor,
 	}, nil
 }
 
+// idleStage takes the place of the stages whose work SmartBFT does on its own goroutines.
+type idleStage struct{ replica.Stage }
+
+func (idleStage) AcceptsMessage(replica.Inbound) bool { return false }
+func (idleStage) SetConnected(int, bool)              {}
+func (idleStage) Advance(now time.Duration) (replica.Output, error) {
+	return replica.Output{Deadline: now + time.Hour}, nil
+}
+
+func (e *executor) GetStages() [replica.StageCount]replica.Stage {
+	return [...]replica.Stage{replica.OrdererStage: idleStage{}, replica.ExecutorStage: e, replica.ServerStage: idleStage{}}
+}
+
+func (*executor) AcceptsMessage(replica.Inbound) bool { return true }
+
 func (e *executor) Advance(now time.Duration) (replica.Output, error) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	var output replica.Output
 	e.proposer.advanceTimers(now, e.host)
 	for itemCount := 0; len(e.orderer.commits) > 0 && itemCount < maxItemsPerAdvance; {
@@ -73,7 +93,7 @@ func (e *executor) executeCommit(now time.Duration, blocks []*block.Block, outpu
 	output.Closed = append(output.Closed, requests.Closed...)
 	output.Receipts = append(output.Receipts, effects.Receipts...)
 	if e.ledger.GetLogSize() > logSize {
-		output.Sync = true
+		output.UnsyncedStore = e.orderer.store
 		output.Messages = append(output.Messages, e.certifier.signCheckpoint(checkpoint.Checkpoint{
 			Origin: e.orderer.membership.Origin, CommitIndex: e.ledger.GetCommitIndex(), Size: e.ledger.GetLogSize(), Root: e.ledger.GetLogRoot(),
 		}))
@@ -97,6 +117,9 @@ func (e *executor) Submit(item *wire.Item) error {
 	if item.GetSubmissions() == nil {
 		return errors.New("the item is not a submission batch")
 	}
+	defer e.orderer.wake()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	return e.proposer.addSubmissions(wire.Encode(&wire.Item{Kind: item.Kind}))
 }
 
@@ -144,3 +167,5 @@ func (*executor) ExchangeHistory(*wire.HistoryReport) (*wire.HistoryState, error
 func (*executor) GetLogProblem() error { return nil }
 
 func (*executor) IsInColdStartWait() bool { return false }
+
+func (*executor) GetExecutionLag() time.Duration { return 0 }

@@ -28,7 +28,8 @@ func RunNode(ctx context.Context, options node.Options, settings Settings, stall
 			return sender
 		},
 	}
-	options.OpenReplica = func(config replica.Config, store kv.Store, wake func()) (node.Replica, error) {
+	options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
+		wake := func() { config.Wake(replica.ExecutorStage) }
 		if err := o.openConsensus(filepath.Join(options.DataDirectory, "wal"), store, wake, slog.With("replica", o.self)); err != nil {
 			return nil, err
 		}

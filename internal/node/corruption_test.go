@@ -23,7 +23,7 @@ import (
 
 // corruptStore fails each Get of a key that starts with the byte in prefix.
 type corruptStore struct {
-	kv.Store
+	kv.LoggedStore
 	prefix *atomic.Int32
 }
 
@@ -31,7 +31,7 @@ func (s corruptStore) Get(key []byte) ([]byte, error) {
 	if int32(key[0]) == s.prefix.Load() {
 		return nil, fmt.Errorf("read key %x: %w", key, storage.ErrCorrupt)
 	}
-	return s.Store.Get(key)
+	return s.LoggedStore.Get(key)
 }
 
 // Only clients read old rows, so nothing else would report their corruption.
@@ -59,7 +59,7 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 			require.NoError(t, err)
 			var corruptPrefix atomic.Int32
 			options.Logger = slog.New(slog.DiscardHandler)
-			options.OpenReplica = func(config replica.Config, store kv.Store, _ func()) (node.Replica, error) {
+			options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 				return replica.Open(config, corruptStore{store, &corruptPrefix}, 0)
 			}
 			runErrors := make(chan error, 1)

@@ -40,9 +40,9 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 		return nil, status.FromContextError(err).Err()
 	}
 	defer release()
-	defer n.wakeLoop()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	defer n.executor.requestAdvance()
+	n.executor.mutex.Lock()
+	defer n.executor.mutex.Unlock()
 	state, err := n.replica.ExchangeHistory(inbound.Content.GetHistoryReport())
 	if err := errors.Join(inbound.ProofError, err); err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())

@@ -17,8 +17,8 @@ const (
 	decodedItemBytes = 64
 )
 
-// inbox holds the decoded messages that arrive while the node's lock is held. If each waited for
-// the lock instead, a node that replays would take in one message per peer and Advance, and the
+// inbox holds the decoded messages that arrive while a stage is busy. If each waited for
+// the stage instead, a node that replays would take in one message per peer and Advance, and the
 // responses to its fetches would queue behind seconds of blocks.
 type inbox struct {
 	mutex      sync.Mutex
@@ -26,22 +26,24 @@ type inbox struct {
 	byteCounts map[int]int
 }
 
+// inboxEntry is a message or, without one, a change of the connection to peer.
 type inboxEntry struct {
-	peer    int
-	message replica.Inbound
+	peer        int
+	message     replica.Inbound
+	isConnected bool
 }
 
-// addMessage reports whether the peer has reached its bound, and so must wait for takeEntries.
-func (i *inbox) addMessage(peer int, message replica.Inbound) (isFull bool) {
-	size := estimateDecodedBytes(message)
+// addEntry reports whether the peer has reached its bound, and so must wait for takeEntries.
+func (i *inbox) addEntry(entry inboxEntry) (isFull bool) {
+	size := estimateDecodedBytes(entry.message)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	if i.byteCounts == nil {
 		i.byteCounts = map[int]int{}
 	}
-	i.entries = append(i.entries, inboxEntry{peer, message})
-	i.byteCounts[peer] += size
-	return i.byteCounts[peer] >= maxInboxBytes
+	i.entries = append(i.entries, entry)
+	i.byteCounts[entry.peer] += size
+	return i.byteCounts[entry.peer] >= maxInboxBytes
 }
 
 func estimateDecodedBytes(message replica.Inbound) int {
@@ -58,22 +60,4 @@ func (i *inbox) takeEntries() []inboxEntry {
 	i.entries = nil
 	clear(i.byteCounts)
 	return entries
-}
-
-// deliverMessage may leave message to the next Advance, which the caller must request.
-func (n *node) deliverMessage(peer int, message replica.Inbound) {
-	if n.inbox.addMessage(peer, message) {
-		n.mutex.Lock()
-	} else if !n.mutex.TryLock() {
-		return
-	}
-	defer n.mutex.Unlock()
-	n.drainInbox()
-}
-
-// drainInbox requires n.mutex.
-func (n *node) drainInbox() {
-	for _, entry := range n.inbox.takeEntries() {
-		n.replica.Receive(n.getTime(), entry.peer, entry.message)
-	}
 }

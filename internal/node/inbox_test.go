@@ -12,13 +12,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// recordingReplica records the length of each block that it receives.
-type recordingReplica struct {
-	Replica
+// recordingStage records the length of each block that it receives.
+type recordingStage struct {
+	replica.Stage
 	lengths []int
 }
 
-func (r *recordingReplica) Receive(_ time.Duration, _ int, message replica.Inbound) {
+func (r *recordingStage) Receive(_ time.Duration, _ int, message replica.Inbound) {
 	r.lengths = append(r.lengths, len(message.Content.GetBlock()))
 }
 
@@ -27,24 +27,26 @@ func newInbound(length int) replica.Inbound {
 }
 
 func TestMessagesDoNotWaitForTheLockAndKeepTheirOrder(t *testing.T) {
-	recorder := &recordingReplica{}
-	n := &node{replica: recorder}
-	n.mutex.Lock()
-	n.deliverMessage(1, newInbound(1))
-	n.deliverMessage(1, newInbound(2))
+	recorder := &recordingStage{}
+	loop := &stageLoop{stage: recorder, getTime: (&node{}).getTime}
+	loop.mutex.Lock()
+	loop.deliverEntry(inboxEntry{peer: 1, message: newInbound(1)})
+	loop.deliverEntry(inboxEntry{peer: 1, message: newInbound(2)})
+	loop.tryDrainInbox()
 	require.Empty(t, recorder.lengths)
-	n.mutex.Unlock()
-	n.deliverMessage(1, newInbound(3))
+	loop.mutex.Unlock()
+	loop.deliverEntry(inboxEntry{peer: 1, message: newInbound(3)})
+	loop.tryDrainInbox()
 	require.Equal(t, []int{1, 2, 3}, recorder.lengths)
 }
 
 func TestInboxIsBoundedForEachPeer(t *testing.T) {
 	var messages inbox
-	require.False(t, messages.addMessage(1, newInbound(maxInboxBytes/2)))
-	require.False(t, messages.addMessage(2, newInbound(maxInboxBytes/2)))
-	require.True(t, messages.addMessage(1, newInbound(maxInboxBytes/2)))
+	require.False(t, messages.addEntry(inboxEntry{peer: 1, message: newInbound(maxInboxBytes / 2)}))
+	require.False(t, messages.addEntry(inboxEntry{peer: 2, message: newInbound(maxInboxBytes / 2)}))
+	require.True(t, messages.addEntry(inboxEntry{peer: 1, message: newInbound(maxInboxBytes / 2)}))
 	require.Len(t, messages.takeEntries(), 3)
-	require.False(t, messages.addMessage(1, newInbound(1)))
+	require.False(t, messages.addEntry(inboxEntry{peer: 1, message: newInbound(1)}))
 }
 
 func TestInboxBoundsDecodedBytes(t *testing.T) {
@@ -61,7 +63,7 @@ func TestInboxBoundsDecodedBytes(t *testing.T) {
 	} {
 		var messages inbox
 		waitingBytes := 0
-		for !messages.addMessage(1, message) {
+		for !messages.addEntry(inboxEntry{peer: 1, message: message}) {
 			waitingBytes += elementCount * int(elementBytes)
 		}
 		require.LessOrEqual(t, waitingBytes, maxInboxBytes)

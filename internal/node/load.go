@@ -51,7 +51,7 @@ func (n *node) getProvenHeadroom(clientKey string) (headroom uint32, isScarce bo
 	return uint32(n.sessions.divideHeadroom(totalCount, clientKey)), state.AdmissionLimit < min(4*ballotCount, state.ConcurrencyLimit)
 }
 
-// updateLimiter requires n.mutex.
+// updateLimiter requires n.executor.mutex.
 func (n *node) updateLimiter() {
 	state := n.replica.GetLedger()
 	n.limiter.Update(n.getTime(), func(subject claim.Digest) bool { return state.NeedsVote(subject, n.config.Replica) })

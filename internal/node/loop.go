@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -13,41 +13,59 @@ import (
 // maxUndispatchedOutputs bounds the admitted attempts that the node's headroom does not count yet.
 const maxUndispatchedOutputs = 2
 
-// runEventLoop advances the replica and carries out its output. It holds no lock during an
-// fsync, and input that arrives meanwhile shares the next one.
-func (n *node) runEventLoop(ctx context.Context) error {
+// runStages runs the stages of the replica until ctx ends or one of them fails.
+func (n *node) runStages(ctx context.Context) error {
 	outputs := make(chan replica.Output, maxUndispatchedOutputs)
 	var dispatcher sync.WaitGroup
 	dispatcher.Go(func() { n.dispatchOutputs(outputs) })
 	defer dispatcher.Wait()
 	defer close(outputs)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-n.wakeup:
-		case <-timer.C:
+	stages, ctx := errgroup.WithContext(ctx)
+	stages.Go(func() error { return n.orderer.runStage(ctx, n.advanceOrderer, n.sendMessage) })
+	stages.Go(func() error { return n.server.runStage(ctx, n.server.advanceStage, n.sendMessage) })
+	stages.Go(func() error {
+		return n.executor.runStage(ctx, func() (replica.Output, error) { return n.advanceAndPublish(outputs) }, n.sendMessage)
+	})
+	return stages.Wait()
+}
+
+func (n *node) listStageLoops() [replica.StageCount]*stageLoop {
+	return [...]*stageLoop{replica.OrdererStage: n.orderer, replica.ExecutorStage: n.executor, replica.ServerStage: n.server}
+}
+
+func (n *node) advanceOrderer() (replica.Output, error) {
+	if n.takeItems != nil {
+		for _, item := range n.takeItems() {
+			_ = n.submitItem(item)
 		}
-		output, current, err := n.advanceReplica()
-		if err != nil {
-			n.saveConflict(err)
-			return err
-		}
-		n.publishView(current)
-		if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
-			outputs <- output
-		}
-		if err := output.SyncAndSend(n.store, n.sendMessage); err != nil {
-			return err
-		}
-		timer.Reset(output.Deadline - n.getTime())
 	}
+	return n.orderer.advanceStage()
+}
+
+// submitItem leaves item to the next Advance of the orderer, which the caller must request.
+func (n *node) submitItem(item *wire.Item) error {
+	n.orderer.mutex.Lock()
+	defer n.orderer.mutex.Unlock()
+	return n.replica.Submit(item)
+}
+
+// advanceAndPublish advances the executor. It publishes the view before the orderer gets the signatures
+// on its checkpoint, so every signer of a certificate answers reads with the certified records.
+func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output, error) {
+	output, current, err := n.advanceExecutor()
+	if err != nil {
+		n.saveConflict(err)
+		return output, err
+	}
+	n.publishView(current)
+	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
+		outputs <- output
+	}
+	return output, nil
 }
 
 // dispatchOutputs starts and ends the ballots of each output, and then delivers its receipts. A commit can
-// start and wake thousands of goroutines, which would delay the event loop and its messages.
+// start and wake thousands of goroutines, which would delay the executor and its messages.
 func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 	for output := range outputs {
 		for _, attempt := range output.Attempts {
@@ -64,25 +82,20 @@ func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 	}
 }
 
-func (n *node) advanceReplica() (replica.Output, *view, error) {
+func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	n.votesMutex.Lock()
 	votes := n.finishedVotes
 	n.finishedVotes = nil
 	n.votesMutex.Unlock()
 
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	n.drainInbox()
+	n.executor.mutex.Lock()
+	defer n.executor.mutex.Unlock()
+	n.executor.drainInbox()
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
 	}
-	if n.takeItems != nil {
-		for _, item := range n.takeItems() {
-			_ = n.replica.Submit(item)
-		}
-	}
 	n.replica.SetHostState(n.getHostState())
-	output, err := n.replica.Advance(n.getTime())
+	output, err := n.executor.stage.Advance(n.getTime())
 	n.updateLimiter()
 	return output, n.captureView(n.view.Load()), err
 }
@@ -103,25 +116,34 @@ func (n *node) broadcastMessage(content *wire.PeerMessage) {
 	}
 }
 
-func (n *node) wakeLoop() { wakeup.Send(n.wakeup) }
-
 // receiveMessages runs on the peer's own goroutine, so blocks of different peers verify in parallel and
 // a peer that sends too much slows only its own stream.
 func (n *node) receiveMessages(peer int, messages []*wire.PeerMessage) {
+	var hasInput [replica.StageCount]bool
+	loops := n.listStageLoops()
 	for _, message := range messages {
-		if inbound, valid := n.replica.Decode(message); valid {
-			n.deliverMessage(peer, inbound)
+		inbound, isValid := n.replica.Decode(message)
+		for id, loop := range loops {
+			if isValid && loop.stage.AcceptsMessage(inbound) {
+				loop.deliverEntry(inboxEntry{peer: peer, message: inbound})
+				hasInput[id] = true
+			}
 		}
 	}
-	n.wakeLoop()
+	// The orderer verifies acknowledgements on receipt, which can overlap its fsync.
+	n.orderer.tryDrainInbox()
+	for id, loop := range loops {
+		if hasInput[id] {
+			loop.requestAdvance()
+		}
+	}
 }
 
 func (n *node) setConnected(peer int, connected bool) {
-	n.mutex.Lock()
-	n.drainInbox()
-	n.replica.SetConnected(peer, connected)
-	n.mutex.Unlock()
-	n.wakeLoop()
+	for _, loop := range n.listStageLoops() {
+		loop.deliverEntry(inboxEntry{peer: peer, isConnected: connected})
+		loop.requestAdvance()
+	}
 }
 
 func (n *node) deliverVote(vote *wire.Vote) {
@@ -131,6 +153,6 @@ func (n *node) deliverVote(vote *wire.Vote) {
 	isFirst := len(n.finishedVotes) == 1
 	n.votesMutex.Unlock()
 	if isFirst {
-		n.wakeLoop()
+		n.executor.requestAdvance()
 	}
 }

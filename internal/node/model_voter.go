@@ -33,8 +33,8 @@ func (n *node) getTallyProgress(attempt *voter.Attempt) voter.Progress {
 	if isSaturated {
 		return voter.Progress{}
 	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.executor.mutex.Lock()
+	defer n.executor.mutex.Unlock()
 	return voter.Progress{Progress: n.replica.GetLedger().MeasureProgress(attempt.Subject), VoteDelay: voteDelay}
 }
 

@@ -53,6 +53,7 @@ func newMetrics(n *node) *metrics {
 	})
 	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
 	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
+	addGauge("quorate_executor_lag_seconds", "Time for which the last executed commit had waited for the executor.", func(v *view) float64 { return v.executionLag.Seconds() })
 	addGauge("quorate_log_size", "Records executed.", func(v *view) float64 { return float64(v.logSize) })
 	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
 	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })

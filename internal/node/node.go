@@ -66,21 +66,17 @@ type node struct {
 	config        *deployment.NodeConfig
 	logger        *slog.Logger
 	startTime     time.Time
-	store         kv.Store
+	store         kv.LoggedStore
 	dataDirectory string
 	metrics       *metrics
 	takeItems     func() []*wire.Item
 
-	// mutex serializes all calls of replica and its ledger, except Decode, GetMembership,
-	// GetLedger and those that the ledger documents as concurrent.
-	mutex   sync.Mutex
-	replica Replica
-	// wakeup has capacity 1 and asks the event loop for an Advance.
-	wakeup chan struct{}
-	// view is the replica's state as of the last Advance, for readers that must not wait for mutex.
+	// The mutex of each loop guards the methods of replica that belong to its stage.
+	replica                   Replica
+	orderer, executor, server *stageLoop
+	// view is the replica's state as of the executor's last Advance, for readers that must not wait for it.
 	view atomic.Pointer[view]
 
-	inbox         inbox
 	votesMutex    sync.Mutex
 	finishedVotes []*wire.Vote
 
@@ -120,7 +116,8 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	defer listener.Close()
 
-	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, wakeup: make(chan struct{}, 1)}
+	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store}
+	n.orderer, n.executor, n.server = newStageLoop(n.getTime), newStageLoop(n.getTime), newStageLoop(n.getTime)
 	n.dataDirectory = options.DataDirectory
 	n.metrics = newMetrics(n)
 	if err := n.openReplica(options.OpenReplica); err != nil {
@@ -169,9 +166,13 @@ func (n *node) openReplica(open ReplicaOpener) error {
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
-	}, n.store, n.wakeLoop)
+		Wake: func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
+	}, n.store)
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)
+	}
+	for id, stage := range n.replica.GetStages() {
+		n.listStageLoops()[id].stage = stage
 	}
 	current := n.captureView(&view{})
 	n.view.Store(current)
@@ -181,7 +182,7 @@ func (n *node) openReplica(open ReplicaOpener) error {
 	return nil
 }
 
-// serveCommittee connects the node and runs its event loop. All handlers have returned when it returns.
+// serveCommittee connects the node and runs its stages. All handlers have returned when it returns.
 func (n *node) serveCommittee(ctx context.Context, fail func(error), listener net.Listener, options Options) error {
 	hooks := options.Hooks
 	n.takeItems = hooks.TakeItems
@@ -221,7 +222,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	go func() { fail(server.Serve(n.relay.GetListener())) }()
 
 	n.logger.Info("node started", "address", listener.Addr().String())
-	return n.runEventLoop(ctx)
+	return n.runStages(ctx)
 }
 
 func (n *node) connectPeers(membership *cluster.Membership) {

@@ -15,13 +15,11 @@ import (
 // calling rules. The module in bench/ implements it over a leader-based protocol.
 type Replica interface {
 	Decode(content *wire.PeerMessage) (replica.Inbound, bool)
-	Receive(now time.Duration, peer int, message replica.Inbound)
-	SetConnected(peer int, connected bool)
+	GetStages() [replica.StageCount]replica.Stage
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	SetHostState(state replica.HostState)
-	Advance(now time.Duration) (replica.Output, error)
 
 	IsReady() bool
 	HasLostState() bool
@@ -34,12 +32,13 @@ type Replica interface {
 	GetEpochCertificates() [][]byte
 	GetRound() uint64
 	GetQueuedBytes() int
+	GetExecutionLag() time.Duration
 	GetCounters() replica.Counters
 }
 
-// ReplicaOpener opens the Replica of a node. wake requests an Advance, from any goroutine.
-type ReplicaOpener func(config replica.Config, store kv.Store, wake func()) (Replica, error)
+// ReplicaOpener opens the Replica of a node.
+type ReplicaOpener func(config replica.Config, store kv.LoggedStore) (Replica, error)
 
-func (n *node) openDefaultReplica(config replica.Config, store kv.Store, _ func()) (Replica, error) {
+func (n *node) openDefaultReplica(config replica.Config, store kv.LoggedStore) (Replica, error) {
 	return replica.Open(config, store, n.getTime())
 }

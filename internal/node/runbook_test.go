@@ -47,7 +47,7 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	c := &loadedCluster{t: t, ctx: ctx}
 	// Frequent snapshots and early pruning make a node with an old disk need a state transfer.
 	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
-		options.OpenReplica = func(config replica.Config, store kv.Store, _ func()) (node.Replica, error) {
+		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 			config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 			return replica.Open(config, store, 0)
 		}

@@ -83,8 +83,8 @@ func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledge
 	}
 	defer release()
 	n := s.node
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	n.executor.mutex.Lock()
+	defer n.executor.mutex.Unlock()
 	if !n.replica.IsReady() {
 		return errNotReady
 	}
@@ -132,19 +132,20 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 	if batch := item.GetSubmissions(); batch != nil && !s.node.acceptsSubmissions(string(batch.ClientKey)) {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
 	}
-	defer s.node.wakeLoop()
-	return &wire.SubmitResponse{}, s.queryLedger(ctx, func(*ledger.Ledger) error {
-		switch err := s.node.replica.Submit(item); {
-		case err == nil:
-			return nil
-		case errors.Is(err, replica.ErrUnavailable):
-			return status.Error(codes.Unavailable, err.Error())
-		case errors.Is(err, replica.ErrQueueFull):
-			return status.Error(codes.ResourceExhausted, err.Error())
-		default:
-			return status.Error(codes.InvalidArgument, err.Error())
-		}
-	})
+	if err := s.authorizeCaller(ctx); err != nil {
+		return nil, err
+	}
+	defer s.node.orderer.requestAdvance()
+	switch err := s.node.submitItem(item); {
+	case err == nil:
+		return &wire.SubmitResponse{}, nil
+	case errors.Is(err, replica.ErrUnavailable):
+		return nil, status.Error(codes.Unavailable, err.Error())
+	case errors.Is(err, replica.ErrQueueFull):
+		return nil, status.Error(codes.ResourceExhausted, err.Error())
+	default:
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
 }
 
 func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest) (*wire.LookupResponse, error) {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
@@ -27,6 +28,7 @@ type view struct {
 	admissionCount    uint64
 	undecidedCount    int
 	rationaleState    rationale.LedgerState
+	executionLag      time.Duration
 	queuedBytes       int
 	counters          replica.Counters
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
@@ -36,7 +38,7 @@ type view struct {
 	certifiedChanged chan struct{}
 }
 
-// captureView requires n.mutex.
+// captureView requires n.executor.mutex.
 func (n *node) captureView(previous *view) *view {
 	state := n.replica.GetLedger()
 	current := &view{
@@ -54,6 +56,7 @@ func (n *node) captureView(previous *view) *view {
 		certifiedSize:     n.replica.GetCertified().Size,
 		admissionCount:    state.GetAdmissionCount(),
 		undecidedCount:    state.GetUndecidedCount(),
+		executionLag:      n.replica.GetExecutionLag(),
 		queuedBytes:       n.replica.GetQueuedBytes(),
 		counters:          n.replica.GetCounters(),
 		certifiedNote:     n.replica.GetCertified().Note,

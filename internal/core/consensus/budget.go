@@ -60,11 +60,11 @@ func (c *Core) GetConfig() Config { return c.config }
 
 func getLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now)) }
 
-// AddRefunds records the refunds, indexed by author, for the last commit that NextCommit returned.
+// AddRefunds adds the refunds of an executed commit, indexed by author, to the last commit that NextCommit returned.
 func (c *Core) AddRefunds(refunds []int) {
 	state := c.dag.getRound(c.committedRound)
 	for author, refund := range refunds {
-		state.slots[author].refund, state.totalRefund = refund, state.totalRefund+refund
+		state.slots[author].refund, state.totalRefund = state.slots[author].refund+refund, state.totalRefund+refund
 	}
 }
 

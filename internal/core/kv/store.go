@@ -31,3 +31,11 @@ type Batch interface {
 	// Commit applies the writes atomically, without waiting for the disk.
 	Commit() error
 }
+
+// LoggedStore is a Store with a second one beside it, which holds its write-ahead log. No batch of the
+// store becomes durable before the batches that were committed to the log before it. A Sync of the log
+// waits for no write of the store.
+type LoggedStore interface {
+	Store
+	GetLog() Store
+}

@@ -40,11 +40,6 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 	}
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
 	archiveIndex, encoded := l.chainArchiveEntry(entry)
-	l.shared.raiseQuota(delivered.Author, archived.Items)
-	if blockID := block.BuildID(delivered.Epoch, delivered.Reference); l.shared.knownIDs.Contains(string(blockID)) {
-		archived.Items, archived.SharedBlockId = nil, blockID
-		encoded = wire.Encode(entry)
-	}
 	l.writeArchiveEntry(archiveIndex, encoded, entry)
 	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
 	for _, overturn := range l.overturns {

@@ -17,14 +17,15 @@ type localState struct {
 	changedRows  map[string]*wire.ClaimRow
 	queueJournal queueJournal
 	rowCache     *rowCache
-	shared       sharedBlocks
+	// sweptIndex is the first retained archive index for which PruneSharedBlocks has nothing left to do.
+	sweptIndex uint64
 	// earlierPolicies saves compiling a policy for each resolution of a claim that pinned it.
 	earlierPolicies *simplelru.LRU[claim.Digest, *checker.Policy]
 	// overturns holds the locations of the claims that resolutions in the running block have carried.
 	overturns []*wire.Tally
 }
 
-func newLocalState(replicaCount int) localState {
+func newLocalState(int) localState {
 	policies, _ := simplelru.NewLRU[claim.Digest, *checker.Policy](cachedPolicyCount, nil) // It fails only on a size below 1.
-	return localState{changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), shared: newSharedBlocks(replicaCount), earlierPolicies: policies}
+	return localState{changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), earlierPolicies: policies}
 }

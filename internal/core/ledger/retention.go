@@ -118,7 +118,7 @@ func (l *Ledger) dropArchivePrefix(end uint64) {
 // PruneSharedBlocks deletes the shared blocks that only dropped archive entries have referred to. The
 // host must already have deleted its own rows of all blocks before firstRound of epoch.
 func (l *Ledger) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
-	if l.shared.sweptIndex == l.manifest.FirstRetainedIndex {
+	if l.sweptIndex == l.manifest.FirstRetainedIndex {
 		return nil
 	}
 	retainedKeys, end, err := l.listFirstSharedBlocks()
@@ -128,7 +128,7 @@ func (l *Ledger) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
 	if hostEnd := buildSharedRoundKey(epoch, firstRound); end == "" || hostEnd < end {
 		end = hostEnd
 	} else {
-		l.shared.sweptIndex = l.manifest.FirstRetainedIndex
+		l.sweptIndex = l.manifest.FirstRetainedIndex
 	}
 	start := slices.Min(append(slices.Collect(maps.Keys(retainedKeys)), end))
 	batch := l.getBatch()

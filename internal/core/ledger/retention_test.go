@@ -12,16 +12,16 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// decideNarratedClaim decides a claim with a narrative that holdsNarrative finds. It offers the block
-// for sharing, as a replica does.
-func (f *fixture) decideNarratedClaim(claimID string) (isShared bool) {
+// decideNarratedClaim decides a claim with a narrative that holdsNarrative finds. With isShared, it stores
+// the block as format 2 did.
+func (f *fixture) decideNarratedClaim(claimID string, isShared bool) {
 	submitted := newClaim(claimID, 1)
 	submitted.Narrative = strings.Repeat("Narrative of "+claimID+". ", 100)
-	signed, batch := f.signBlock(0, encodeBatch(f.signBatch(clientKey, f.newSubmission(submitted)))), f.store.NewBatch()
-	isShared = f.ShareBlock(batch, signed)
-	require.NoError(f.t, batch.Commit())
+	signed, archiveIndex := f.signBlock(0, encodeBatch(f.signBatch(clientKey, f.newSubmission(submitted)))), f.state.ArchiveSize
 	f.executeRound(listRange(0, replicaCount), encodeVote(f.executeCommit(signed).Admitted[0].Subject, approval))
-	return isShared
+	if isShared {
+		f.shareBlock(archiveIndex, signed)
+	}
 }
 
 func (f *fixture) holdsNarrative(claimID string) bool {
@@ -36,11 +36,11 @@ func (f *fixture) setHorizon(horizon time.Time) (refusal string) {
 func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	f, all := newFixture(t, Options{SnapshotInterval: 1}), listRange(0, replicaCount)
 	f.reportClocks(all, startTime)
-	require.False(t, f.decideNarratedClaim("A"))
-	require.True(t, f.decideNarratedClaim("B"))
+	f.decideNarratedClaim("A", false)
+	f.decideNarratedClaim("B", true)
 	f.decideClaim("C", 1, abstention)
 	f.reportClocks(all, startTime.Add(2*time.Hour))
-	require.True(t, f.decideNarratedClaim("D"))
+	f.decideNarratedClaim("D", true)
 	require.True(t, f.holdsNarrative("A"), "nothing is dropped by default")
 
 	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -11,26 +10,26 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 
-// shareBlocks stores blocks as a host does, and returns the size of those that were shared.
-func (f *fixture) shareBlocks(blocks ...*block.Block) (sharedBytes int) {
-	batch := f.store.NewBatch()
-	for _, accepted := range blocks {
-		if f.ShareBlock(batch, accepted) {
-			sharedBytes += len(accepted.Encoded)
-		}
-	}
+// shareBlock stores the archive entry of delivered as format 2 did.
+func (f *fixture) shareBlock(archiveIndex uint64, delivered *block.Block) {
+	entry, err := f.readStoredEntry(archiveIndex)
+	require.NoError(f.t, err)
+	blockID, batch := block.BuildID(delivered.Epoch, delivered.Reference), f.store.NewBatch()
+	entry.GetBlock().Items, entry.GetBlock().SharedBlockId = nil, blockID
+	batch.Put(buildIndexKey(prefixArchive, archiveIndex), wire.Encode(entry))
+	batch.Put(buildNameKey(prefixSharedBlock, blockID), delivered.Encoded)
 	require.NoError(f.t, batch.Commit())
-	return sharedBytes
 }
 
-func (f *fixture) countRowBytes() (byteCount int) {
-	for _, value := range f.listRows() {
-		byteCount += len(value)
+// executeWithSharedBlocks shares the first block of each commit.
+func (f *fixture) executeWithSharedBlocks(commits [][]*block.Block) {
+	for _, blocks := range commits {
+		archiveIndex := f.state.ArchiveSize
+		f.executeCommit(blocks...)
+		f.shareBlock(archiveIndex, blocks[0])
 	}
-	return byteCount
 }
 
 // decideLargeClaim has replica 0 deliver the claim between two items that have no effect.
@@ -48,13 +47,7 @@ func TestSharedBlocksChangeNoReplicatedByte(t *testing.T) {
 	for index := range claimCount {
 		reference.decideLargeClaim(fmt.Sprint(index))
 	}
-	sharedBytes := 0
-	for _, blocks := range reference.commits {
-		sharedBytes += node.shareBlocks(blocks...)
-		node.executeCommit(blocks...)
-	}
-	require.Greater(t, sharedBytes, reference.countRowBytes()/2)
-	require.InEpsilon(t, reference.countRowBytes(), node.countRowBytes(), 0.02)
+	node.executeWithSharedBlocks(reference.commits)
 
 	for _, f := range []*fixture{reference, node} {
 		_, err := f.SaveSnapshot(nil)
@@ -74,55 +67,11 @@ func TestSharedBlocksChangeNoReplicatedByte(t *testing.T) {
 	require.Equal(t, expected.Entries, served.Entries)
 }
 
-func TestSharedBlocksSurviveACrashAfterEveryBatch(t *testing.T) {
-	reference, store := newFixture(t, Options{SnapshotInterval: 3}), memstore.New()
-	for index := range 4 {
-		reference.decideLargeClaim(fmt.Sprint(index))
-	}
-	node, sharedBytes := newFixtureWithStore(t, reference.options, store), 0
-	for _, blocks := range reference.commits {
-		sharedBytes += node.shareBlocks(blocks...)
-		node.executeCommit(blocks...)
-	}
-	require.Positive(t, sharedBytes)
-	request := &wire.ArchiveRequest{EndIndex: reference.state.ArchiveSize}
-	expected, err := reference.ServeArchive(request)
-	require.NoError(t, err)
-	for batchCount := range store.GetUnsyncedCount() + 1 {
-		crashed := store.Clone()
-		crashed.Crash(batchCount)
-		restarted := newFixtureWithStore(t, reference.options, crashed)
-		restarted.catchUp(reference, reference.GetCommitIndex())
-		require.Equal(t, reference.GetSnapshotInfo(), restarted.GetSnapshotInfo(), batchCount)
-		served, err := restarted.ServeArchive(request)
-		require.NoError(t, err, batchCount)
-		require.Equal(t, expected.Entries, served.Entries, batchCount)
-	}
-}
-
-func TestPaddingCannotFillTheSharedBlocks(t *testing.T) {
-	f := newFixture(t, Options{})
-	padding := bytes.Repeat([]byte{0xff}, 4000)
-	require.Zero(t, f.shareBlocks(f.signBlock(0, padding)))
-	f.decideLargeClaim("A")
-	sharedBytes := 0
-	for range 100 {
-		padded := []*block.Block{f.signBlock(0, padding), f.signBlock(1, padding)}
-		sharedBytes += f.shareBlocks(padded...)
-		f.executeCommit(padded...)
-	}
-	require.Positive(t, sharedBytes)
-	require.Less(t, sharedBytes, 12_500)
-}
-
 func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
 	reference, node := newFixture(t, Options{}), newFixture(t, Options{})
 	reference.decideLargeClaim("A")
 	reference.decideLargeClaim("B")
-	for _, blocks := range reference.commits {
-		node.shareBlocks(blocks...)
-		node.executeCommit(blocks...)
-	}
+	node.executeWithSharedBlocks(reference.commits)
 	batch := node.store.NewBatch()
 	batch.DeleteRange([]byte{prefixSharedBlock}, []byte{prefixSharedBlock + 1})
 	require.NoError(t, batch.Commit())

@@ -8,7 +8,6 @@ import (
 	"math"
 
 	"github.com/lorvane/quorate/internal/core/kv"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -43,8 +42,6 @@ func parseEpochRound(key []byte) epochRound {
 // snapshot, and the source from which peers catch up.
 type blockStore struct {
 	store kv.Store
-	// ledger holds the shared blocks, whose own rows are empty.
-	ledger *ledger.Ledger
 	// highest holds the header of each author's highest block, or nil.
 	highest  []*wire.BlockHeader
 	retained epochRound
@@ -54,8 +51,8 @@ type blockStore struct {
 	certificateCount uint64
 }
 
-func openBlockStore(store kv.Store, state *ledger.Ledger, replicaCount int) (*blockStore, error) {
-	s := &blockStore{store: store, ledger: state, highest: make([]*wire.BlockHeader, replicaCount)}
+func openBlockStore(store kv.Store, replicaCount int) (*blockStore, error) {
+	s := &blockStore{store: store, highest: make([]*wire.BlockHeader, replicaCount)}
 	for author := range s.highest {
 		encoded, err := store.Get([]byte{prefixHeader, byte(author)})
 		if err != nil {
@@ -97,11 +94,7 @@ func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*
 		s.certificateCount++
 	}
 	for _, added := range blocks {
-		value := added.Encoded
-		if s.ledger.ShareBlock(batch, added) {
-			value = nil
-		}
-		batch.Put(buildBlockKey(added.Epoch, added.Reference), value)
+		batch.Put(buildBlockKey(added.Epoch, added.Reference), added.Encoded)
 		if getHeaderRound(s.highest[added.Author]).isBefore(getHeaderRound(added.Header)) {
 			s.highest[added.Author] = added.Header
 			batch.Put([]byte{prefixHeader, byte(added.Author)}, wire.Encode(added.Header))
@@ -111,12 +104,7 @@ func (s *blockStore) addBlocks(certificates []block.RoundCertificate, blocks []*
 }
 
 func (s *blockStore) getBlock(epoch uint32, reference block.Reference) ([]byte, error) {
-	key := buildBlockKey(epoch, reference)
-	value, err := s.store.Get(key)
-	if value == nil || len(value) > 0 {
-		return value, err
-	}
-	return s.ledger.ReadSharedBlock(key[1:])
+	return s.store.Get(buildBlockKey(epoch, reference))
 }
 
 // readCertificate returns all stored acknowledgements of a round, or nil.
@@ -160,7 +148,7 @@ type storedRound struct {
 	blocks      []*block.Block
 }
 
-func (s *blockStore) decodeRow(target *storedRound, key, value []byte) (err error) {
+func (s *blockStore) decodeRow(target *storedRound, key, value []byte) error {
 	if key[epochRoundKeyLength] == certificateMarker {
 		// A DAG is scanned before any row is added to it.
 		s.certificateCount = max(s.certificateCount, binary.BigEndian.Uint64(key[epochRoundKeyLength+1:])+1)
@@ -171,11 +159,6 @@ func (s *blockStore) decodeRow(target *storedRound, key, value []byte) (err erro
 		certificate, err := block.ParseRoundCertificate(&message, len(s.highest))
 		target.certificate = append(target.certificate, certificate...)
 		return err
-	}
-	if len(value) == 0 {
-		if value, err = s.ledger.ReadSharedBlock(key[1:]); err != nil {
-			return err
-		}
 	}
 	decoded, err := block.Decode(value)
 	target.blocks = append(target.blocks, decoded)

@@ -14,7 +14,7 @@ func TestCertificatesAreReadInWriteOrderAcrossRestarts(t *testing.T) {
 	r, _ := openReplica(t)
 	var expected block.RoundCertificate
 	for index := range byte(20) {
-		reopened, err := openBlockStore(r.store, r.ledger, len(r.peers))
+		reopened, err := openBlockStore(r.orderer.store, len(r.orderer.peers))
 		require.NoError(t, err)
 		require.NoError(t, reopened.scanRounds(epochRound{0, 1}, func(block.RoundCertificate, []*block.Block) {}))
 		expected = append(expected, &block.Acknowledgement{Round: 1, Authors: 1, Digests: []byte{31: index}, Signature: make([]byte, 64)})
@@ -29,9 +29,9 @@ func TestRestartedReplicaRequestsNoStoredRound(t *testing.T) {
 	const highestRound = 100
 	f := newOrderingFixture(t)
 	f.completeRounds(highestRound)
-	reopened, err := Open(f.config, f.store, 0)
+	reopened, err := Open(f.orderer.config, f.disk, 0)
 	require.NoError(t, err)
-	reopened.startEpoch()
+	runExecutor(t, reopened)
 	request, expected := reopened.dag.core.BuildSyncRequest(highestRound), slices.Repeat([]uint64{uint64(peerSet)}, highestRound)
 	require.Equal(t, expected, request.CertifiedAuthors)
 	require.Equal(t, expected, request.HeldAuthors)

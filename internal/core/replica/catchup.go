@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
-	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -35,9 +34,10 @@ const (
 type catchUpState int
 
 const (
-	// catchUpPaused fetches nothing while the DAG is stopped or maxBacklogBytes await execution, which
-	// bounds the memory of a replay.
+	// catchUpPaused fetches nothing while the DAG is stopped.
 	catchUpPaused catchUpState = iota
+	// catchUpBacklogged takes no blocks while maxBacklogBytes await execution, which bounds the memory of the DAG.
+	catchUpBacklogged
 	// catchUpFollowing asks a peer only for the missing ancestors of that peer's own blocks.
 	catchUpFollowing
 	// catchUpStalled asks every peer once a tick, because a round that does not complete may have
@@ -52,8 +52,7 @@ const (
 // own, so nothing that one peer sends or withholds can delay a request to another while the
 // replica follows.
 type catchUp struct {
-	ledger             *ledger.Ledger
-	epochs             *epochStore
+	execution          *executionState
 	dag                *dag
 	peers              peerTable
 	transferLagRecords uint64
@@ -83,13 +82,13 @@ type syncChannel struct {
 	minRoundTrip, queueingDelay, responseTime time.Duration
 }
 
-func newCatchUp(config Config, state *ledger.Ledger, epochs *epochStore, dag *dag, peers peerTable) *catchUp {
+func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
 	channels := make([]syncChannel, config.Consensus.ReplicaCount)
 	for peer := range channels {
 		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: toleratedJitter}
 	}
 	return &catchUp{
-		ledger: state, epochs: epochs, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
+		execution: execution, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
 		channels: channels, lastPeer: config.Consensus.Self, deadline: consensus.NoDeadline,
 	}
 }
@@ -141,13 +140,13 @@ func getStatusRound(status *wire.PeerStatus) epochRound {
 
 // isFarBehind reports whether an honest peer is more than maxLagRounds ahead.
 func (c *catchUp) isFarBehind(now time.Duration) bool {
-	limit := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetQuorumRound() + maxLagRounds}
+	limit := epochRound{c.execution.membership.Epoch, c.dag.core.GetQuorumRound() + maxLagRounds}
 	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool { return limit.isBefore(getStatusRound(status)) })
 }
 
 // hasPruned reports whether the peer of status has deleted rounds that the DAG may need.
 func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
-	needed := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetCommittedRound() + 1}
+	needed := epochRound{c.execution.membership.Epoch, c.dag.core.GetCommittedRound() + 1}
 	if c.dag.isStalled(now) {
 		needed.round = c.dag.core.GetGarbageRound() + 1
 	}
@@ -158,8 +157,11 @@ func (c *catchUp) hasPruned(now time.Duration, status *wire.PeerStatus) bool {
 func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent bool) []Message {
 	c.deadline = consensus.NoDeadline
 	switch {
-	case !c.dag.isRunning() || c.dag.core.HasCommit() && c.dag.core.ComputeBacklogBytes() > maxBacklogBytes:
+	case !c.dag.isRunning():
 		c.state = catchUpPaused
+		return nil
+	case c.dag.hasCommit() && c.dag.core.ComputeBacklogBytes() > maxBacklogBytes:
+		c.state = catchUpBacklogged
 		return nil
 	case !hasRecovered || c.isFarBehind(now):
 		c.state = catchUpLagging
@@ -188,9 +190,9 @@ func (c *catchUp) needsTransfer(now time.Duration, allowsOptionalTransfer bool) 
 // prefersSnapshot reports whether the replica is so far behind that a snapshot is faster
 // than the blocks, although peers still hold them.
 func (c *catchUp) prefersSnapshot(now time.Duration) bool {
-	minLogSize := c.ledger.GetLogSize() + c.transferLagRecords
+	minLogSize := c.execution.logSize + c.transferLagRecords
 	return c.isTrueOfHonestPeer(now, func(status *wire.PeerStatus) bool {
-		return status.SnapshotCommitIndex > c.ledger.GetCommitIndex() && status.CertifiedLogSize >= minLogSize
+		return status.SnapshotCommitIndex > c.execution.commitIndex && status.CertifiedLogSize >= minLogSize
 	})
 }
 
@@ -214,7 +216,7 @@ func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 // has been answered can cause no duplicate. A backlog is thus fetched at the speed of the link.
 func (c *catchUp) computeNextRequestTime(now time.Duration) time.Duration {
 	spacing := c.dag.core.ComputeSyncSpacing()
-	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(now, c.epochs.getActiveMembership().GetFaultLimit())
+	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(now, c.execution.membership.GetFaultLimit())
 	for _, channel := range c.channels {
 		if channel.isOutstanding {
 			nextTime = max(nextTime, channel.requestTime+spacing)
@@ -226,7 +228,7 @@ func (c *catchUp) computeNextRequestTime(now time.Duration) time.Duration {
 // findNeededRound returns the last round of the request that is due to peer, or 0.
 func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
 	channel := &c.channels[peer]
-	if !c.peers[peer].connected || channel.isOutstanding {
+	if !c.peers[peer].connected.Load() || channel.isOutstanding {
 		return 0
 	}
 	if channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+tickInterval) {
@@ -248,7 +250,7 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 	for peer := range c.channels {
 		c.channels[peer].hasMore = false
 	}
-	local := epochRound{c.epochs.getActiveMembership().Epoch, c.dag.core.GetQuorumRound()}
+	local := epochRound{c.execution.membership.Epoch, c.dag.core.GetQuorumRound()}
 	peer, found := c.selectPeer(now, func(peer int) bool {
 		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
 		status := c.peers.getStatus(now, peer)
@@ -321,7 +323,7 @@ func (c *catchUp) addCertificate(now time.Duration, peer int, message *wire.Roun
 
 // isTrueOfHonestPeer reports whether more than f recent statuses satisfy predicate.
 func (c *catchUp) isTrueOfHonestPeer(now time.Duration, predicate func(*wire.PeerStatus) bool) bool {
-	return c.peers.countStatuses(now, predicate) > c.epochs.getActiveMembership().GetFaultLimit()
+	return c.peers.countStatuses(now, predicate) > c.execution.membership.GetFaultLimit()
 }
 
 func (c *catchUp) countReceivedBytes(peer, byteCount int) {

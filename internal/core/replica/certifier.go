@@ -113,22 +113,13 @@ func (c *certifier) signPending(now time.Duration) (signed []*pendingCheckpoint)
 	return signed
 }
 
-// countOwnSignatures must follow the sync that makes the results of signPending durable.
-func (c *certifier) countOwnSignatures() {
-	for {
-		index := slices.IndexFunc(c.pending, isUnsynced)
-		if index < 0 {
-			return
-		}
-		pending := c.pending[index]
-		pending.ownState = signatureCounted
-		c.addSignature(pending, c.self, pending.ownSignature.Signature)
+// countOwnSignature must follow the sync that makes a result of signPending durable.
+func (c *certifier) countOwnSignature(signature *wire.CheckpointSignature) {
+	if index := slices.IndexFunc(c.pending, func(pending *pendingCheckpoint) bool { return pending.ownSignature == signature }); index >= 0 {
+		c.pending[index].ownState = signatureCounted
+		c.addSignature(c.pending[index], c.self, signature.Signature)
 	}
 }
-
-func (c *certifier) hasUnsyncedSignature() bool { return slices.ContainsFunc(c.pending, isUnsynced) }
-
-func isUnsynced(pending *pendingCheckpoint) bool { return pending.ownState == signatureUnsynced }
 
 // advanceTick returns the own signatures to send again: those of the newest pending snapshot and
 // of the newest pending checkpoint, once they have waited for a whole tick.
@@ -143,7 +134,7 @@ func (c *certifier) advanceTick(now time.Duration) (overdue []*wire.CheckpointSi
 }
 
 func (p *pendingCheckpoint) isOverdue(now, timeout time.Duration) bool {
-	return p.ownState != signatureAbsent && now-p.signedAt >= timeout
+	return p.ownState == signatureCounted && now-p.signedAt >= timeout
 }
 
 // addPeerSignature verifies at most one signature of each peer on each checkpoint. It keeps a

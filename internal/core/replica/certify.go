@@ -8,35 +8,34 @@ import (
 
 // signCheckpoints signs nothing while the log lacks a checkpoint that is known to be certified,
 // because the log may yet turn out to contradict it.
-func (r *Replica) signCheckpoints() {
-	if !r.maySign() || !r.history.isLogCurrent() {
+func (e *executor) signCheckpoints() {
+	if !e.maySign() || !e.history.isLogCurrent() {
 		return
 	}
-	signed := r.certifier.signPending(r.now)
+	signed := e.certifier.signPending(e.now)
 	if len(signed) == 0 {
 		return
 	}
-	r.history.storeSignedCheckpoint(signed[len(signed)-1].text)
-	r.output.Sync = true
+	e.history.storeSignedCheckpoint(signed[len(signed)-1].text)
 	for _, pending := range signed {
-		r.broadcastSignature(pending.ownSignature)
+		e.work = append(e.work, ordererWork{signature: pending.ownSignature})
 	}
 }
 
-func (r *Replica) broadcastSignature(signature *wire.CheckpointSignature) {
-	r.sendMessage(Broadcast, &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}})
+func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_CheckpointSignature{CheckpointSignature: signature}}
 }
 
 // storeCertified stores the checkpoints that the certifier has adopted, and ends an epoch that
 // one of them closes.
-func (r *Replica) storeCertified() {
-	for _, certified := range r.certifier.takeAdopted() {
+func (e *executor) storeCertified() {
+	for _, certified := range e.certifier.takeAdopted() {
 		if certified.StateLength > 0 {
-			r.store.putValue([]byte{keySnapshotNote}, certified.Note)
-			if encoded := r.epochs.buildNextCertificate(certified); encoded != nil {
-				r.store.checkError(r.extendEpochs(append(slices.Clip(r.GetEpochCertificates()), encoded)))
+			e.store.putValue([]byte{keySnapshotNote}, certified.Note)
+			if encoded := e.epochs.buildNextCertificate(certified); encoded != nil {
+				e.store.checkError(e.history.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}
-		r.history.raiseLargestCertified(certified)
+		e.history.raiseLargestCertified(certified)
 	}
 }

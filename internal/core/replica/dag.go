@@ -19,9 +19,9 @@ const (
 
 // dag owns the consensus core, which each epoch, log generation and state transfer replaces.
 type dag struct {
-	config consensus.Config
-	epochs *epochStore
-	blocks *blockStore
+	config    consensus.Config
+	execution *executionState
+	blocks    *blockStore
 
 	state dagState
 	// core is valid only in dagRunning.
@@ -34,7 +34,7 @@ func (d *dag) isRunning() bool { return d.state == dagRunning }
 
 // startCore starts the DAG of the active epoch after position, with the stored blocks.
 func (d *dag) startCore(now time.Duration, position *wire.ConsensusPosition) error {
-	membership := d.epochs.getActiveMembership()
+	membership := d.execution.membership
 	d.state, d.core = dagRunning, consensus.New(now, d.config, membership, position)
 	first := epochRound{membership.Epoch, d.core.GetGarbageRound() + 1}
 	return d.blocks.scanRounds(first, func(certificate block.RoundCertificate, blocks []*block.Block) {
@@ -82,21 +82,28 @@ func (d *dag) getRoundDelay() time.Duration {
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery
 // relies on it being at least the round before the last own block, also while there is no DAG.
 func (d *dag) getRound() (round uint64) {
-	if own := getHeaderRound(d.blocks.highest[d.config.Self]); own.epoch == d.epochs.getActiveMembership().Epoch && own.round > 0 {
+	if own := getHeaderRound(d.blocks.highest[d.config.Self]); own.epoch == d.execution.membership.Epoch && own.round > 0 {
 		round = own.round - 1
 	}
 	return max(round, d.getQuorumRound())
 }
 
 func (d *dag) isRunningEpoch(epoch uint32) bool {
-	return d.isRunning() && epoch == d.epochs.getActiveMembership().Epoch
+	return d.isRunning() && epoch == d.execution.membership.Epoch
 }
 
 // isOverdue reports whether an event that occurs in every round has not recurred since lastTime,
 // although even an idle committee would have completed a round. Commits are no such event, because
 // Byzantine leaders can defer them by several rounds.
 func (d *dag) isOverdue(now, lastTime time.Duration) bool {
-	return now-lastTime > d.config.HeartbeatInterval+time.Second
+	return now > d.computeDueTime(lastTime)
 }
+
+func (d *dag) computeDueTime(lastTime time.Duration) time.Duration {
+	return lastTime + d.config.HeartbeatInterval + time.Second
+}
+
+// hasCommit reports whether a commit waits for room in the executor's queue.
+func (d *dag) hasCommit() bool { return d.isRunning() && d.core.HasCommit() }
 
 func (d *dag) isStalled(now time.Duration) bool { return d.isOverdue(now, d.core.GetQuorumTime()) }

@@ -1,15 +1,22 @@
-// Package replica is one committee member as a deterministic state machine: consensus, ledger,
-// checkpoints and recovery over a kv.Store. It has no clock or socket, and no result depends on
-// goroutine scheduling, so the node process and the cluster simulation run the same code.
+// Package replica is one committee member as three deterministic state machines, its stages. They have
+// no clock or socket, so the node process and the cluster simulation run the same code.
 //
-// The host feeds it with Receive, Submit, AddVote and SetConnected, calls Advance after any
-// input and at Output.Deadline, and carries out the Output. Only Decode is goroutine-safe; the
-// host serializes all other calls.
+//   - The orderer runs consensus. It owns the DAG, the mempool and the block log.
+//   - The executor owns the ledger, its snapshots, the certifier and the replica's ballots.
+//   - The server reads snapshots, records and the archive for peers that catch up.
+//
+// The host feeds each Stage, calls its Advance after any input, at Output.Deadline and on Config.Wake, and
+// carries out the Output. Submit and GetQueuedBatchBytes belong to the orderer, and Decode and GetMembership
+// are goroutine-safe. The other methods of a Replica belong to the executor.
+//
+// Two bounded queues join the orderer and the executor (handoff.go). Commits go forward; votes, reports,
+// refunds, exclusions and checkpoint signatures go back. Neither stage ever waits for the other.
 //
 // # Invariants
 //
-//   - Nothing that the replica has signed is visible before it is on disk. Every message leaves
-//     through an Output, and the host must complete Output.SyncAndSend before the next Advance.
+//   - Nothing that the replica has signed is visible, to peers or to the executor, before it is on disk.
+//     The orderer sends every signature, after one fsync of the block log.
+//   - The ledger's store is synced only for a snapshot, an epoch or a halt, before the orderer learns of it.
 //   - A stored record never changes. A replay that would change one fails with a *Conflict.
 //   - The replica signs a checkpoint only while its log includes the last checkpoint that it has
 //     signed and the largest certified one that anyone has shown to it (log_guard.go).
@@ -19,23 +26,25 @@
 //
 // # Components
 //
-// Replica only coordinates. Each component owns one part of the state and the rows that persist it. It
-// takes the time as an argument and returns its messages and other effects, which Replica applies.
+// A stage only coordinates. Each of its components owns one part of the state and the rows that persist it,
+// takes the time as an argument, and returns its messages and other effects. The orderer has:
 //
-//   - history compares the log with signed checkpoints, and runs the cold start (coldStartState).
-//   - recovery decides from which round the replica may sign, and when it is ready (recoveryState).
-//   - dag holds the consensus core of the current epoch (dagState).
-//   - catchUp fetches missing rounds (catchUpState), and transfer a certified snapshot (transferState).
-//   - proposer builds blocks from the mempool, and accuser builds evidence from conflicting blocks.
-//   - refundPolicy computes what each commit adds to the ordering budgets of its authors.
-//   - certifier gathers the signatures on checkpoints (signatureState).
-//   - server answers the requests of peers, within the budgets of peerTable.
-//   - snapshotRetention prunes old snapshots and blocks, and archiveBackfill fetches skipped commits.
-//   - epochStore and blockStore hold the certified epochs and the blocks.
+//   - dag, the consensus core of the current epoch (dagState), and blockStore;
+//   - recovery, which decides from which round the replica may sign, and when it is ready (recoveryState);
+//   - catchUp, which fetches missing rounds (catchUpState), and syncServer, which serves them;
+//   - proposer, which builds blocks from the mempool, and accuser, which builds evidence from conflicting blocks.
 //
-// # Stages
+// The executor has:
 //
-// A replica cannot detect a rolled-back disk, and therefore always starts in four stages. In each of
+//   - history, which compares the log with signed checkpoints and runs the cold start (coldStartState);
+//   - certifier, which gathers the signatures on checkpoints (signatureState), and epochStore;
+//   - transfer, which fetches a certified snapshot (transferState), and archiveBackfill for the commits that it skips;
+//   - refundPolicy, which computes what each commit adds to the ordering budgets of its authors;
+//   - snapshotRetention, which selects the snapshots and blocks to prune.
+//
+// # Start
+//
+// A replica cannot detect a rolled-back disk, and therefore always starts in four steps. In each of
 // them it catches up by fetching rounds (catchup.go) or a certified snapshot (transfer.go).
 //
 //  1. In the cold start it learns its peers' checkpoints and reaches them (cold_start.go).

@@ -25,6 +25,8 @@ type epochStore struct {
 	ledger *ledger.Ledger
 	// chain is atomic because Decode reads it without the host's lock.
 	chain atomic.Pointer[epochchain.Chain]
+	// changeCount counts the changes of chain.
+	changeCount uint64
 }
 
 // openEpochStore restores the stored epochs and generation.
@@ -73,6 +75,7 @@ func (e *epochStore) commitChain(batch kv.Batch, next *epochchain.Chain) {
 	}
 	e.store.checkError(batch.Commit())
 	e.chain.Store(next)
+	e.changeCount++
 }
 
 // buildNextCertificate returns the JSON certificate of the record that ended the chain's last epoch,

@@ -7,6 +7,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -23,7 +24,9 @@ const (
 
 // history keeps the committee on one log, whichever disks the operator has restored.
 type history struct {
-	store  *failStopStore
+	store *failStopStore
+	// log is the block log, which is synced far more often than store.
+	log    kv.Store
 	ledger *ledger.Ledger
 	epochs *epochStore
 
@@ -33,7 +36,7 @@ type history struct {
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
-	// needsSync is set once a conflict or a loss acceptance has been stored, until takeSyncRequest.
+	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until takeSyncRequest.
 	needsSync bool
 }
 
@@ -46,9 +49,9 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-func newHistory(coldStartWait time.Duration, store *failStopStore, state *ledger.Ledger, epochs *epochStore) *history {
+func newHistory(coldStartWait time.Duration, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *history {
 	return &history{
-		store: store, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
+		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
 		coldStart: coldStart{wait: coldStartWait}, reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
 	}
 }
@@ -62,19 +65,34 @@ func (h *history) takeSyncRequest() bool {
 
 // storeSignedCheckpoint records the checkpoint text that the replay of the next incarnation must reproduce.
 func (h *history) storeSignedCheckpoint(text []byte) {
-	h.store.putValue([]byte{keySignedCheckpoint}, text)
+	h.putLogValue(keySignedCheckpoint, text)
+}
+
+func (h *history) getLogValue(key byte) []byte {
+	value, err := h.log.Get([]byte{key})
+	h.store.checkError(err)
+	return value
+}
+
+// putLogValue writes nothing after a failure, because value may follow from a write that has failed.
+func (h *history) putLogValue(key byte, value []byte) {
+	if h.store.err == nil {
+		batch := h.log.NewBatch()
+		batch.Put([]byte{key}, value)
+		h.store.checkError(batch.Commit())
+	}
 }
 
 // loadState restores the checkpoints that bind this replica, and a conflict that has halted it.
 func (h *history) loadState() error {
-	if text := h.store.getValue(keySignedCheckpoint); text != nil {
+	if text := h.getLogValue(keySignedCheckpoint); text != nil {
 		signed, err := checkpoint.ParseText(text)
 		if err != nil {
 			return fmt.Errorf("the stored signed checkpoint is corrupt: %w", err)
 		}
 		h.guard.unreplayed = &signed
 	}
-	if certified, isValid := h.epochs.verifyNote(h.store.getValue(keyLargestNote)); isValid {
+	if certified, isValid := h.epochs.verifyNote(h.getLogValue(keyLargestNote)); isValid {
 		h.guard.raiseLargest(certified)
 	}
 	if encoded := h.store.getValue(keyConflict); encoded != nil {
@@ -115,7 +133,7 @@ func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryRepo
 
 func (h *history) raiseLargestCertified(certified Certified) {
 	if h.guard.raiseLargest(certified) {
-		h.store.putValue([]byte{keyLargestNote}, certified.Note)
+		h.putLogValue(keyLargestNote, certified.Note)
 	}
 }
 
@@ -221,6 +239,7 @@ func (h *history) extendChain(encodedCertificates [][]byte) error {
 	next, err := previous.Extend(0, encodedCertificates)
 	if next != previous {
 		h.epochs.commitChain(h.store.NewBatch(), next)
+		h.needsSync = true
 		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
 		_, _ = h.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
 	}

@@ -16,13 +16,10 @@ func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 		r.history.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
 			for peer := 1; peer <= holderCount; peer++ {
-				r.SetConnected(peer, true)
-				status, isValid := r.Decode(&wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: 5}}})
-				require.True(t, isValid)
-				r.Receive(now, peer, status)
+				r.orderer.SetConnected(peer, true)
+				deliverMessage(r, now, peer, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{CertifiedLogSize: 5}}})
 			}
-			_, err := r.Advance(now)
-			require.NoError(t, err)
+			advanceStage(t, r.executor, now)
 		}
 		require.Equal(t, expected, r.GetLogProblem(), "%d holders", holderCount)
 	}

@@ -1,8 +1,11 @@
 package replica
 
-// The replica's rows in the store. The ledger owns the lower-case prefixes.
+// logKeyPrefixes lists the replica's rows in the block log. The others are in the ledger's store.
+const logKeyPrefixes = string(prefixBlock) + string(prefixHeader) + string(keyRetained) + string(keyLargestNote) + string(keySignedCheckpoint)
+
+// The replica's rows. The ledger owns the lower-case prefixes.
 const (
-	// prefixBlock + epoch + reference holds an encoded block, or nothing for a shared block.
+	// prefixBlock + epoch + reference holds an encoded block.
 	prefixBlock = 'B'
 	// prefixEpoch + epoch holds the JSON certificate of the record that began the epoch.
 	prefixEpoch = 'E'

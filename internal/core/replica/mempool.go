@@ -24,8 +24,9 @@ var (
 // mempool holds the items that wait for this replica's next blocks.
 type mempool struct {
 	// urgent holds votes.
-	urgent, admin, accusations itemQueue
-	client                     batchQueue
+	urgent             voteQueue
+	admin, accusations itemQueue
+	client             batchQueue
 }
 
 // itemSource is a queue of encoded items.

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
@@ -20,19 +21,22 @@ const peerSet replicaset.Set = 0b1110
 // orderingFixture is replica 0 with a started DAG, and the keys to play its connected peers.
 type orderingFixture struct {
 	*Replica
+	t         *testing.T
+	disk      *memstore.Store
 	committee *simkeys.Committee
 	// peerItems is the payload of the blocks that signBlock returns.
 	peerItems [][]byte
 }
 
 func newOrderingFixture(t *testing.T) orderingFixture {
-	r, committee := openReplica(t)
-	r.startEpoch()
+	disk := memstore.New()
+	r, committee := openReplicaOnDisk(t, disk)
+	runExecutor(t, r)
 	for peer := range peerSet.All() {
-		r.SetConnected(peer, true)
+		r.orderer.SetConnected(peer, true)
 	}
-	r.output.Messages = nil
-	return orderingFixture{Replica: r, committee: committee}
+	r.orderer.output.Messages = nil
+	return orderingFixture{Replica: r, t: t, disk: disk, committee: committee}
 }
 
 func (f orderingFixture) signBlock(round uint64, author int) *block.Block {
@@ -43,7 +47,21 @@ func (f orderingFixture) signBlock(round uint64, author int) *block.Block {
 // completeRounds lets the peers complete all rounds up to lastRound without replica 0.
 func (f orderingFixture) completeRounds(lastRound uint64) {
 	f.receiveRounds(lastRound)
-	f.advanceConsensus()
+	f.executeAllCommits()
+}
+
+func (f orderingFixture) executeAllCommits() {
+	for f.takeCommits(); len(f.unexecuted) > 0; f.takeCommits() {
+		f.orderer.toExecutor.addWork(f.orderer.buildState(), f.orderer.work, false)
+		f.orderer.work = nil
+		runExecutor(f.t, f.Replica)
+	}
+}
+
+// skipRecovery lets the replica sign and vote.
+func (f orderingFixture) skipRecovery() {
+	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
+	runExecutor(f.t, f.Replica)
 }
 
 func (f orderingFixture) receiveRounds(lastRound uint64) {
@@ -52,23 +70,23 @@ func (f orderingFixture) receiveRounds(lastRound uint64) {
 		for author := range peerSet.All() {
 			signed := f.signBlock(round, author)
 			digests = append(digests, signed.Digest[:]...)
-			f.dag.core.AddBlock(f.now, author, signed)
+			f.dag.core.AddBlock(f.orderer.now, author, signed)
 		}
 		for signer := range peerSet.All() {
 			acknowledgement := &block.Acknowledgement{Round: round, Signer: signer, Authors: peerSet, Digests: digests}
 			acknowledgement.Sign(f.GetMembership(), f.committee.Keys[signer])
-			f.dag.core.AddAcknowledgement(f.now, acknowledgement)
+			f.dag.core.AddAcknowledgement(f.orderer.now, acknowledgement)
 		}
 	}
 }
 
 // takeSyncRequests returns the sync requests of the next step by peer.
 func (f orderingFixture) takeSyncRequests(elapsed time.Duration) map[int]*wire.SyncRequest {
-	f.now, f.output.Messages = f.now+elapsed, nil
+	f.orderer.now, f.orderer.output.Messages = f.orderer.now+elapsed, nil
 	f.advanceCatchUp()
-	f.sendMessages(f.catchUp.probeChannels(f.now))
+	f.orderer.sendMessages(f.catchUp.probeChannels(f.orderer.now))
 	requests := map[int]*wire.SyncRequest{}
-	for _, message := range f.output.Messages {
+	for _, message := range f.orderer.output.Messages {
 		if request := message.Content.GetSyncRequest(); request != nil {
 			requests[message.Peer] = request
 		}
@@ -96,55 +114,26 @@ func TestItemsOfACollectedBlockAreProposedAgain(t *testing.T) {
 	f := newOrderingFixture(t)
 	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
 	f.proposer.undelivered = []*block.Block{{Reference: block.Reference{Round: 1}, Items: [][]byte{item}}}
-	f.completeRounds(f.config.Consensus.GarbageDepth + 1)
+	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 1)
 	require.True(t, f.mempool.isEmpty())
-	f.completeRounds(f.config.Consensus.GarbageDepth + 2)
-	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.config.Consensus, f.config.Consensus.BurstCost))
-}
-
-func TestBlockIsSentBeforeExecutionButCannotStarveIt(t *testing.T) {
-	f := newOrderingFixture(t)
-	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
-	f.mempool.urgent.pushItem([]byte{})
-	f.receiveRounds(2)
-	require.True(t, f.advanceConsensus())
-	require.Zero(t, f.dag.core.GetCommittedRound())
-	require.True(t, f.output.Sync)
-	require.NotNil(t, f.output.Messages[0].Content.GetBlock())
-
-	f.mempool.urgent.pushItem([]byte{})
-	f.receiveRounds(4)
-	require.False(t, f.advanceConsensus())
-	require.EqualValues(t, 3, f.dag.core.GetCommittedRound())
-}
-
-func TestReplicaProposesWhileItsExecutionLags(t *testing.T) {
-	f := newOrderingFixture(t)
-	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
-	f.mempool.urgent.pushItem([]byte{})
-	const lastRound = 20
-	f.peerItems = slices.Repeat([][]byte{{}}, maxItemsPerAdvance/6)
-	f.completeRounds(lastRound)
-	require.Less(t, f.dag.core.GetCommittedRound(), uint64(lastRound-maxUnexecutedRounds))
-	require.False(t, f.mempool.isEmpty(), "the first step must only execute")
-	require.True(t, f.advanceConsensus())
-	require.True(t, f.mempool.isEmpty())
+	f.completeRounds(f.orderer.config.Consensus.GarbageDepth + 2)
+	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.orderer.config.Consensus, f.orderer.config.Consensus.BurstCost))
 }
 
 func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.recovery.state = recoverySettled
-	f.dag.core.AddBlock(f.now, faultyPeer, f.signBlock(2, faultyPeer))
+	f.dag.core.AddBlock(f.orderer.now, faultyPeer, f.signBlock(2, faultyPeer))
 	first := f.takeSyncRequests(consensus.SyncDelay)[faultyPeer]
 	require.Positive(t, first.GetMaxBytes())
 
-	f.dag.core.AddBlock(f.now, 2, f.signBlock(2, 2))
+	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(2, 2))
 	requests := f.takeSyncRequests(consensus.SyncDelay)
 	require.Len(t, requests, 1)
 	require.Positive(t, requests[2].GetMaxBytes())
 
 	require.Zero(t, f.takeSyncRequests(syncTimeout)[faultyPeer].MaxBytes, "an overdue response causes only a probe")
-	f.catchUp.channels[faultyPeer].recordResponse(f.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0)
+	f.catchUp.channels[faultyPeer].recordResponse(f.orderer.now, &wire.SyncResponse{RequestNumber: first.RequestNumber}, 0)
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes(), "the answer to the probe shows a loss")
 }
 
@@ -154,19 +143,19 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 	source, f := newOrderingFixture(t), newOrderingFixture(t)
 	source.completeRounds(lastRound)
 	f.completeRounds(initialRound)
-	f.peers[faultyPeer].status = source.buildStatus().GetStatus()
+	f.orderer.peers.replaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
 	blockCount, requestCount := 0, 0
 	for request := f.takeSyncRequests(0)[faultyPeer]; request != nil; request = f.takeSyncRequests(0)[faultyPeer] {
 		requestCount++
 		request.MaxBytes = minSyncBytes
-		w := &responseWriter{peers: source.peers, peer: faultyPeer}
-		source.server.serveSync(w, request)
+		w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+		source.syncServer.serveSync(w, request)
 		for _, response := range w.messages {
 			if receiveMessage(f.Replica, response.Content); response.Content.GetBlock() != nil {
 				blockCount++
 			}
 		}
-		f.advanceConsensus()
+		f.executeAllCommits()
 	}
 	require.EqualValues(t, lastRound-1, f.dag.core.GetCommittedRound())
 	require.Equal(t, (lastRound-initialRound)*peerSet.Count(), blockCount)
@@ -177,11 +166,11 @@ func TestSyncSendsEachMissingBlockOnce(t *testing.T) {
 func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 	source, f := newOrderingFixture(t), newOrderingFixture(t)
 	source.completeRounds(1)
-	f.dag.core.AddBlock(f.now, 2, f.signBlock(1, 2))
-	f.dag.core.AddBlock(f.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
-	f.peers[faultyPeer].status = source.buildStatus().GetStatus()
-	w := &responseWriter{peers: source.peers, peer: faultyPeer}
-	source.server.serveSync(w, f.takeSyncRequests(0)[faultyPeer])
+	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(1, 2))
+	f.dag.core.AddBlock(f.orderer.now, 3, block.Sign(block.Draft{Round: 1, Author: 3, Incarnation: 1}, f.GetMembership(), f.committee.Keys[3]))
+	f.orderer.peers.replaceStatus(0, faultyPeer, source.buildStatus().GetStatus())
+	w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+	source.syncServer.serveSync(w, f.takeSyncRequests(0)[faultyPeer])
 	for _, response := range w.messages {
 		require.NotEqual(t, f.signBlock(1, 2).Encoded, response.Content.GetBlock())
 		receiveMessage(f.Replica, response.Content)
@@ -192,17 +181,17 @@ func TestOneResponseReplacesASubstitutedBlock(t *testing.T) {
 func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
 	f := newOrderingFixture(t)
 	countServedBlocks := func(firstRound uint64) int {
-		w := &responseWriter{peers: f.peers, peer: faultyPeer, now: f.now}
-		f.server.serveSync(w, &wire.SyncRequest{FirstRound: firstRound, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64})
+		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer, now: f.orderer.now}
+		f.syncServer.serveSync(w, &wire.SyncRequest{FirstRound: firstRound, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64})
 		return len(slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }))
 	}
 	f.completeRounds(10)
-	require.True(t, f.peers[faultyPeer].served.repeatBudget.AllowN(toLimiterTime(f.now), repeatedBurstBytes))
+	require.True(t, f.orderer.peers[faultyPeer].served.repeatBudget.AllowN(toLimiterTime(f.orderer.now), repeatedBurstBytes))
 	require.Equal(t, 30, countServedBlocks(1))
 	require.Zero(t, countServedBlocks(1))
 	f.completeRounds(12)
 	require.Equal(t, 6, countServedBlocks(11))
-	f.now += time.Second
+	f.orderer.now += time.Second
 	require.Equal(t, 36, countServedBlocks(1))
 }
 
@@ -210,7 +199,7 @@ func TestOnlyNewRoundsAreServedBeyondTheBudgetForRepetitions(t *testing.T) {
 func TestMissedRoundsAreFetchedDuringAReplay(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.receiveRounds(10)
-	f.peers[faultyPeer].status = &wire.PeerStatus{HighestRound: 50}
+	f.orderer.peers.replaceStatus(0, faultyPeer, &wire.PeerStatus{HighestRound: 50})
 	require.True(t, f.dag.core.HasCommit())
 	require.Positive(t, f.takeSyncRequests(0)[faultyPeer].GetMaxBytes())
 }
@@ -234,35 +223,33 @@ func TestRepeatedRequestsStayWithinThePeerBudget(t *testing.T) {
 	f.completeRounds(30)
 	info, err := f.ledger.SaveSnapshot(f.dag.core.GetPosition())
 	require.NoError(t, err)
-	f.output.Messages = nil
+	f.orderer.output.Messages = nil
 	request := &wire.SyncRequest{FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: math.MaxUint64}
 	for range requestsPerSecond / 2 {
 		receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}})
 	}
 	roundCount := 0
-	for _, message := range f.output.Messages {
+	for _, message := range f.orderer.output.Messages {
 		if message.Content.GetRoundCertificate() != nil {
 			roundCount++
 		}
 	}
 	require.LessOrEqual(t, roundCount, servedBurstBytes/roundReadBytes)
-	require.True(t, f.output.Messages[len(f.output.Messages)-1].Content.GetSyncResponse().GetIsTruncated(), "the refusal needs no timeout")
+	require.True(t, f.orderer.output.Messages[len(f.orderer.output.Messages)-1].Content.GetSyncResponse().GetIsTruncated(), "the refusal needs no timeout")
 
-	f.output.Messages = nil
+	f.orderer.output.Messages = nil
 	chunkRequest := &wire.SnapshotChunkRequest{CommitIndex: info.CommitIndex}
 	receiveMessage(f.Replica, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: chunkRequest}})
-	require.Empty(t, f.output.Messages)
-	f.now += tickInterval
-	f.tickOrdering()
-	require.True(t, slices.ContainsFunc(f.output.Messages, func(m Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
+	require.Empty(t, advanceStage(t, f.server, 0))
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.server, tickInterval), func(m Message) bool { return len(m.Content.GetSnapshotChunk().GetData()) > 0 }))
 }
 
 func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
 	f := newOrderingFixture(t)
-	f.dag.core.AddBlock(f.now, f.self, f.signBlock(1, f.self))
+	f.dag.core.AddBlock(f.orderer.now, f.orderer.self, f.signBlock(1, f.orderer.self))
 	isRepeated := func() bool {
-		w := &responseWriter{peers: f.peers, peer: faultyPeer}
-		f.server.serveSync(w, &wire.SyncRequest{FirstRound: 1, LastRound: 1, MaxBytes: minSyncBytes})
+		w := &responseWriter{peers: f.orderer.peers, peer: faultyPeer}
+		f.syncServer.serveSync(w, &wire.SyncRequest{FirstRound: 1, LastRound: 1, MaxBytes: minSyncBytes})
 		return w.messages[0].Content.GetBlock() != nil
 	}
 	require.False(t, isRepeated(), "the request may have crossed the broadcast")

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -32,21 +33,44 @@ const (
 
 // openReplica returns replica 0 with an empty store, and the keys of its committee followed by a spare one.
 func openReplica(t *testing.T) (*Replica, *simkeys.Committee) {
+	return openReplicaOnDisk(t, memstore.New())
+}
+
+func openReplicaOnDisk(t *testing.T, disk *memstore.Store) (*Replica, *simkeys.Committee) {
 	committee := simkeys.NewCommittee("", replicaCount+1)
 	replicas := slices.Clone(committee.Membership.Replicas[:replicaCount])
 	for index := range replicas {
 		replicas[index].Family = string(rune('a' + index))
 	}
 	config := &cluster.Config{ID: "test", Committees: []cluster.Committee{{Replicas: replicas}}, Policy: checker.GetDefaultPolicy().GetDocument()}
-	r, err := Open(Config{Cluster: config, Key: committee.Keys[0], Consensus: consensus.NewConfig(replicaCount, 0)}, memstore.New(), 0)
+	r, err := Open(Config{Cluster: config, Key: committee.Keys[0], Consensus: consensus.NewConfig(replicaCount, 0)}, disk, 0)
 	require.NoError(t, err)
 	return r, committee
 }
 
-func receiveMessage(r *Replica, message *wire.PeerMessage) {
-	if inbound, isValid := r.Decode(message); isValid {
-		r.Receive(0, faultyPeer, inbound)
+func receiveMessage(r *Replica, message *wire.PeerMessage) { deliverMessage(r, 0, faultyPeer, message) }
+
+func deliverMessage(r *Replica, now time.Duration, peer int, message *wire.PeerMessage) {
+	inbound, isValid := r.Decode(message)
+	for _, stage := range r.GetStages() {
+		if isValid && stage.AcceptsMessage(inbound) {
+			stage.Receive(now, peer, inbound)
+		}
 	}
+}
+
+// advanceStage carries out one Advance, and returns its messages.
+func advanceStage(t *testing.T, stage Stage, now time.Duration) []Message {
+	output, err := stage.Advance(now)
+	require.NoError(t, err)
+	require.NoError(t, output.SyncAndSend(func(Message) {}))
+	return output.Messages
+}
+
+// runExecutor advances the executor, and applies its results to the orderer.
+func runExecutor(t *testing.T, r *Replica) {
+	advanceStage(t, r.executor, r.orderer.now)
+	r.applyExecution(r.orderer.toOrderer.takeWork())
 }
 
 // The host writes epoch certificates one to a line, reads them at every start and sends them to clients.
@@ -98,20 +122,20 @@ func TestSnapshotIsServedInWholeChunks(t *testing.T) {
 	for offset, expectedLength := range map[uint64]int{0: int(info.Length), info.Length - 1: 0} {
 		request := &wire.SnapshotChunkRequest{CommitIndex: info.CommitIndex, Offset: offset}
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunkRequest{SnapshotChunkRequest: request}})
-		require.Len(t, r.output.Messages[len(r.output.Messages)-1].Content.GetSnapshotChunk().Data, expectedLength)
+		require.Len(t, advanceStage(t, r.server, 0)[0].Content.GetSnapshotChunk().Data, expectedLength)
 	}
 }
 
 func TestAlternatingStatusesStayWithinThePeerBudget(t *testing.T) {
 	r, _ := openReplica(t)
-	r.startEpoch()
-	r.dag.core.AddBlock(0, r.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.config.Key))
-	r.output.Messages = nil
+	runExecutor(t, r)
+	r.dag.core.AddBlock(0, r.orderer.self, block.Sign(block.Draft{Round: 1, Items: [][]byte{make([]byte, block.MaxPayloadBytes)}}, r.GetMembership(), r.orderer.config.Key))
+	r.orderer.output.Messages = nil
 	for index := range uint32(1000) {
 		receiveMessage(r, &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{Epoch: index % 2}}})
 	}
-	require.NotEmpty(t, r.output.Messages)
-	require.LessOrEqual(t, len(r.output.Messages), servedBurstBytes/block.MaxPayloadBytes+1)
+	require.NotEmpty(t, r.orderer.output.Messages)
+	require.LessOrEqual(t, len(r.orderer.output.Messages), servedBurstBytes/block.MaxPayloadBytes+1)
 }
 
 // The ledger skips the rest of a block after too many forged batches, so a flood of them could
@@ -128,5 +152,5 @@ func TestAdminCommandPrecedesQueuedBatches(t *testing.T) {
 	require.Greater(t, r.mempool.client.keys[0].byteCount, maxClientQueueBytes-100)
 	command := &wire.Item{Kind: &wire.Item_Admin{Admin: &wire.SignedAdminCommand{Command: make([]byte, 100)}}}
 	require.NoError(t, r.Submit(command))
-	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.config.Consensus, r.config.Consensus.MaxBlockCost)[0])
+	require.Equal(t, wire.Encode(command), r.mempool.takePayload(r.orderer.config.Consensus, r.orderer.config.Consensus.MaxBlockCost)[0])
 }

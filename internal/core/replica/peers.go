@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -8,14 +9,14 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// peerState is what this replica knows of one peer. None of it is trusted on its own.
+// peerState is what this replica knows of one peer. None of it is trusted on its own. All stages share
+// it, except for answeredOwnRound and served, which belong to the orderer.
 type peerState struct {
-	isSelf        bool
-	connected     bool
-	lastHeardTime time.Duration
-	// status is the peer's last status; nil while it is disconnected or silent.
-	status     *wire.PeerStatus
-	statusTime time.Duration
+	isSelf    bool
+	connected atomic.Bool
+	// lastHeardTime is a time.Duration.
+	lastHeardTime atomic.Int64
+	status        atomic.Pointer[receivedStatus]
 	// answeredOwnRound is the round of the last own block before the last sync response to the peer. The
 	// peer may have sent its next request before a later block arrived, so that block is not repeated.
 	answeredOwnRound uint64
@@ -23,6 +24,11 @@ type peerState struct {
 	budget      *rate.Limiter
 	requestRate *rate.Limiter
 	served      *servedSlots
+}
+
+type receivedStatus struct {
+	message *wire.PeerStatus
+	time    time.Duration
 }
 
 // statusLifetime is how long a status describes a peer that has sent no newer one.
@@ -45,7 +51,9 @@ type peerTable []peerState
 func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
 	peers := make(peerTable, replicaCount)
 	for index := range peers {
-		peers[index].isSelf, peers[index].lastHeardTime = index == self, now
+		peers[index].isSelf = index == self
+		peers[index].status.Store(&receivedStatus{})
+		peers.recordMessage(now, index)
 		peers[index].budget = rate.NewLimiter(servedBytesPerSecond, servedBurstBytes)
 		peers[index].served = newServedSlots()
 		peers[index].requestRate = rate.NewLimiter(requestsPerSecond, requestsPerSecond)
@@ -53,10 +61,19 @@ func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
 	return peers
 }
 
+func (t peerTable) recordMessage(now time.Duration, peer int) {
+	t[peer].lastHeardTime.Store(int64(now))
+}
+
+// replaceStatus returns the previous status of peer, or nil.
+func (t peerTable) replaceStatus(now time.Duration, peer int, status *wire.PeerStatus) *wire.PeerStatus {
+	return t[peer].status.Swap(&receivedStatus{status, now}).message
+}
+
 // getStatus returns the peer's status, or nil if it has sent none recently.
 func (t peerTable) getStatus(now time.Duration, peer int) *wire.PeerStatus {
-	if state := &t[peer]; state.connected && now-state.statusTime <= statusLifetime {
-		return state.status
+	if status := t[peer].status.Load(); t[peer].connected.Load() && now-status.time <= statusLifetime {
+		return status.message
 	}
 	return nil
 }
@@ -76,7 +93,7 @@ func (t peerTable) getSilenceDuration(now time.Duration, peer int) time.Duration
 	if t[peer].isSelf {
 		return 0
 	}
-	return now - t[peer].lastHeardTime
+	return max(0, now-time.Duration(t[peer].lastHeardTime.Load()))
 }
 
 // chargeRequest reports whether the peer's request rate admits one more request.

@@ -1,12 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
-	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -16,26 +15,26 @@ const reservedCost = 512
 
 // proposer builds this incarnation's blocks, and queues again the items of those that are never delivered.
 type proposer struct {
-	config  Config
-	self    int
-	ledger  *ledger.Ledger
-	epochs  *epochStore
-	dag     *dag
-	mempool *mempool
-	voting  *voting.Participant
-	refunds *refundPolicy
+	config    Config
+	self      int
+	execution *executionState
+	dag       *dag
+	mempool   *mempool
 
 	lastBlockTime time.Duration
-	// undelivered holds the blocks with payload that no executed commit has delivered.
-	undelivered       []*block.Block
-	hasDeliveredBlock bool
+	// undelivered holds the blocks with payload that no commit has delivered, in round order.
+	undelivered []*block.Block
+	// hasExecutedBlock is set once the ledger has executed a block of this incarnation in the current DAG.
+	hasExecutedBlock bool
+	// urgentReportCount is that of the executionState whose report the last block holds.
+	urgentReportCount uint64
 }
 
 // signNextBlock returns the next block if consensus calls for one, and otherwise nil.
 func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	// A replica becomes ready by commits, so until then it keeps an idle cluster at the fast pace.
-	isUrgent := !isReady || p.voting.IsReportUrgent()
-	isExcluded := p.ledger.IsExcluded(p.self)
+	isUrgent := !isReady || p.urgentReportCount != p.execution.urgentReportCount
+	isExcluded := p.execution.excluded.Contains(p.self)
 	proposal, found := p.dag.core.NextProposal(now, !isExcluded && (isUrgent || !p.mempool.isEmpty() || len(p.undelivered) > 0))
 	if !found {
 		return nil
@@ -47,13 +46,16 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 			// The ledger ignores an empty item, but it makes the block count as work.
 			draft.Items = append(draft.Items, []byte{})
 		}
-		report, watermark := p.voting.BuildReport(len(p.mempool.urgent.items) == 0)
-		draft.Items, draft.Watermark = append(draft.Items, report), watermark
+		report := p.mempool.urgent.getReport()
+		draft.Items, draft.Watermark = append(draft.Items, report.item), report.expiryWatermark
+		if len(p.mempool.urgent.items) == 0 {
+			p.urgentReportCount = p.execution.urgentReportCount
+		}
 	}
 	if isExcluded {
 		draft.Items, *p.mempool = nil, mempool{}
 	}
-	signed := block.Sign(draft, p.epochs.getActiveMembership(), p.config.Key)
+	signed := block.Sign(draft, p.execution.membership, p.config.Key)
 	p.lastBlockTime = now
 	if consensus.IsWork(signed) {
 		p.undelivered = append(p.undelivered, signed)
@@ -61,29 +63,33 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	return signed
 }
 
-// recordCommit applies the refunds and receipts of commit, and removes the own blocks that it has
-// delivered or made undeliverable.
-func (p *proposer) recordCommit(commit consensus.Commit, effects ledger.Effects) {
-	p.refunds.factor = p.dag.core.GetConfig().RefundFactor
-	p.dag.core.AddRefunds(p.refunds.computeRefunds(effects, p.ledger.GetLogSize()))
-	p.mempool.removeAnsweredBatches(effects.Receipts)
+// hasSigned reports whether b is a block of this incarnation.
+func (p *proposer) hasSigned(b *block.Block) bool {
+	return b.Author == p.self && b.Incarnation == p.config.Incarnation
+}
+
+func (p *proposer) recordCommit(commit consensus.Commit) {
 	for _, delivered := range commit.Blocks {
-		if delivered.Author == p.self && delivered.Incarnation == p.config.Incarnation {
-			p.recordDelivery(delivered)
+		if p.hasSigned(delivered) {
+			p.undelivered = slices.DeleteFunc(p.undelivered, func(own *block.Block) bool { return own.Reference == delivered.Reference })
 		}
 	}
-	p.requeueUndelivered(p.dag.core.GetGarbageRound())
 }
 
-func (p *proposer) recordDelivery(delivered *block.Block) {
-	p.hasDeliveredBlock = true
-	p.undelivered = slices.DeleteFunc(p.undelivered, func(own *block.Block) bool {
-		return own.Reference == delivered.Reference
-	})
+// revokeDeliveries follows the end of a DAG, whose commits with the blocks unexecuted will never be executed.
+func (p *proposer) revokeDeliveries(unexecuted []*block.Block) {
+	for _, own := range unexecuted {
+		if p.hasSigned(own) && consensus.IsWork(own) {
+			p.undelivered = append(p.undelivered, own)
+		}
+	}
+	slices.SortFunc(p.undelivered, func(a, b *block.Block) int { return cmp.Compare(a.Round, b.Round) })
+	p.hasExecutedBlock = false
 }
 
-// requeueBlock queues again the items of an own block that will never be delivered.
-func (p *proposer) requeueBlock(own *block.Block) {
+// requeueBlock queues again the items of an own block that will never be delivered, except for the
+// votes, which it returns.
+func (p *proposer) requeueBlock(own *block.Block) (votes [][]byte) {
 	for _, encoded := range own.Items {
 		var item wire.Item
 		if item.UnmarshalVTUnsafe(encoded) != nil {
@@ -91,7 +97,7 @@ func (p *proposer) requeueBlock(own *block.Block) {
 		}
 		switch content := item.Kind.(type) {
 		case *wire.Item_Vote:
-			p.voting.RequeueVote(content.Vote, slices.Clone(encoded))
+			votes = append(votes, slices.Clone(encoded))
 		case *wire.Item_Accusation:
 			p.mempool.accusations.pushItem(encoded)
 		case *wire.Item_Admin:
@@ -102,12 +108,14 @@ func (p *proposer) requeueBlock(own *block.Block) {
 			p.mempool.queueRevocation(content.Revocation, encoded)
 		}
 	}
+	return votes
 }
 
-// requeueUndelivered queues again the items of the undelivered own blocks up to lastRound.
-func (p *proposer) requeueUndelivered(lastRound uint64) {
+// requeueUndelivered calls requeueBlock for the undelivered own blocks up to lastRound.
+func (p *proposer) requeueUndelivered(lastRound uint64) (votes [][]byte) {
 	for len(p.undelivered) > 0 && p.undelivered[0].Round <= lastRound {
-		p.requeueBlock(p.undelivered[0])
+		votes = append(votes, p.requeueBlock(p.undelivered[0])...)
 		p.undelivered = slices.Delete(p.undelivered, 0, 1)
 	}
+	return votes
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -42,10 +41,10 @@ const (
 // once the local DAG has reached its round, which makes an inflated report worthless and also
 // proves that the replica has caught up.
 type recovery struct {
-	config Config
-	self   int
-	epochs *epochStore
-	peers  peerTable
+	config    Config
+	self      int
+	execution *executionState
+	peers     peerTable
 
 	state   recoveryState
 	reports []peerReport
@@ -128,7 +127,7 @@ func (s *recovery) listReportedPeers() (peers replicaset.Set) {
 }
 
 func (s *recovery) requestReport(peer int) []Message {
-	if peer != s.self && s.peers[peer].connected && !s.hasRecovered() {
+	if peer != s.self && s.peers[peer].connected.Load() && !s.hasRecovered() {
 		request := &wire.RecoveryRequest{Incarnation: s.config.Incarnation}
 		return []Message{{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryRequest{RecoveryRequest: request}}}}
 	}
@@ -153,7 +152,7 @@ func (s *recovery) addReport(now time.Duration, peer int, message *wire.Recovery
 	if err != nil || report.hasShownCertificate {
 		return
 	}
-	if membership := s.epochs.findMembership(certificate[0].Epoch); membership != nil {
+	if membership := s.execution.chain.FindMembership(certificate[0].Epoch); membership != nil {
 		report.hasShownCertificate = true
 		valid := slices.DeleteFunc(certificate, func(a *block.Acknowledgement) bool { return !a.HasValidSignature(membership) })
 		// A certified block proves that honest replicas have completed the round before it.
@@ -174,7 +173,7 @@ func (s *recovery) discardReplacedReports(previous, next *cluster.Membership) {
 }
 
 func (s *recovery) checkReportedHeader(header *wire.BlockHeader) {
-	membership := s.epochs.findMembership(header.GetEpoch())
+	membership := s.execution.chain.FindMembership(header.GetEpoch())
 	if header == nil || membership == nil || int(header.Author) != s.self || !s.ownHighest.isBefore(getHeaderRound(header)) {
 		return
 	}
@@ -189,7 +188,7 @@ func (s *recovery) recordOwnHeader(header *wire.BlockHeader) {
 		return
 	}
 	s.ownHighest = getHeaderRound(header)
-	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isMember(s.epochs.findMembership(header.Epoch)) {
+	if header.Incarnation != s.config.Incarnation && !s.isReady() && s.config.isMember(s.execution.chain.FindMembership(header.Epoch)) {
 		s.hasLostBlocks = true
 	}
 }
@@ -202,7 +201,7 @@ func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 			return
 		}
 	}
-	if s.tryEndCollection(local, s.epochs.getActiveMembership().GetQuorum()) {
+	if s.tryEndCollection(local, s.execution.membership.GetQuorum()) {
 		// A header of an epoch that was unknown when its report arrived can be verified now.
 		for _, report := range s.reports {
 			s.checkReportedHeader(report.ownHeader)
@@ -210,16 +209,14 @@ func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 	}
 }
 
-// tryBecomeReady moves from recoverySettled to recoveryReady, and reports whether it did. The caller has
-// executed a block of this incarnation. The move also waits for the blocks of earlier incarnations that
-// core may still deliver, because the replica would otherwise vote a second time on their subjects.
-func (s *recovery) tryBecomeReady(core *consensus.Core) bool {
-	if s.state != recoverySettled ||
-		slices.ContainsFunc(core.ListOwnBlocks(), func(own *block.Block) bool { return own.Incarnation != s.config.Incarnation && hasVote(own) }) {
-		return false
+// tryBecomeReady moves from recoverySettled to recoveryReady. The ledger has executed a block of this
+// incarnation. The move also waits for the blocks of earlier incarnations among the unexecuted own
+// blocks, because the replica would otherwise vote a second time on their subjects.
+func (s *recovery) tryBecomeReady(unexecuted []*block.Block) {
+	if s.state == recoverySettled &&
+		!slices.ContainsFunc(unexecuted, func(own *block.Block) bool { return own.Incarnation != s.config.Incarnation && hasVote(own) }) {
+		s.state, s.hasLostBlocks = recoveryReady, false
 	}
-	s.state, s.hasLostBlocks = recoveryReady, false
-	return true
 }
 
 func (s *recovery) revokeReadiness() {

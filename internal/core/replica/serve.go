@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/ledger"
@@ -14,19 +15,54 @@ const (
 	maxLogResponsesPerRequest = 4
 )
 
-// server answers the requests of peers that recover or catch up. It only reads the replica's state,
-// and returns the responses, which it has charged to the requester's budget.
+// server is the stage that serves snapshots, records and the archive to peers that catch up. It reads only
+// rows that never change, so its disk reads delay neither ordering nor execution. It answers in every
+// step of the replica's own recovery, so that a full restart cannot deadlock.
 type server struct {
-	self   int
-	store  *failStopStore
-	ledger *ledger.Ledger
-	epochs *epochStore
-	blocks *blockStore
-	dag    *dag
-	peers  peerTable
+	self int
+	// store only records the first failure of a read.
+	store        *failStopStore
+	ledger       *ledger.Ledger
+	peers        peerTable
+	getExecution func() executionState
 
 	// requestedChunks holds each peer's responses, still without data, that wait for its budget.
 	requestedChunks [][]*wire.SnapshotChunk
+	responses       []Message
+}
+
+// AcceptsMessage implements Stage.
+func (*server) AcceptsMessage(message Inbound) bool {
+	switch message.Content.GetKind().(type) {
+	case *wire.PeerMessage_SnapshotOfferRequest, *wire.PeerMessage_SnapshotChunkRequest, *wire.PeerMessage_LogRequest, *wire.PeerMessage_ArchiveRequest:
+		return true
+	}
+	return false
+}
+
+// Receive implements Stage.
+func (s *server) Receive(now time.Duration, peer int, message Inbound) {
+	if peer != s.self && s.store.err == nil && s.peers.chargeRequest(now, peer) {
+		s.responses = append(s.responses, s.serveRequest(now, peer, message.Content)...)
+	}
+}
+
+// SetConnected implements Stage.
+func (*server) SetConnected(int, bool) {}
+
+// Advance implements Stage.
+func (s *server) Advance(now time.Duration) (Output, error) {
+	output := Output{Messages: s.responses, Deadline: now + time.Hour}
+	s.responses = nil
+	for peer := range s.peers {
+		if output.Messages = append(output.Messages, s.serveSnapshotChunks(now, peer)...); len(s.requestedChunks[peer]) > 0 {
+			output.Deadline = now + tickInterval/4
+		}
+	}
+	if s.store.err != nil {
+		return Output{}, fmt.Errorf("storage failed: %w", s.store.err)
+	}
+	return output, nil
 }
 
 // responseWriter collects the responses to one peer, and charges each to that peer's budget.
@@ -43,21 +79,12 @@ func (w *responseWriter) addResponse(response *wire.PeerMessage) {
 
 func (w *responseWriter) hasBudget() bool { return w.peers.hasBudget(w.now, w.peer) }
 
-// serveRequest answers in every stage of the replica's own recovery, so that a full restart cannot
-// deadlock. snapshotNote is the note of the newest certified snapshot, or nil.
-func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage, snapshotNote []byte) []Message {
-	if !s.peers.chargeRequest(now, peer) {
-		return nil
-	}
+func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []Message {
 	w := &responseWriter{peers: s.peers, peer: peer, now: now}
 	switch content := request.GetKind().(type) {
-	case *wire.PeerMessage_RecoveryRequest:
-		w.addResponse(s.buildRecoveryReport(peer, content.RecoveryRequest))
-	case *wire.PeerMessage_SyncRequest:
-		s.serveSync(w, content.SyncRequest)
 	case *wire.PeerMessage_SnapshotOfferRequest:
-		if snapshotNote != nil && w.hasBudget() {
-			offer := &wire.SnapshotOffer{Checkpoint: snapshotNote, EpochCertificates: s.epochs.getChain().EncodedCertificates}
+		if execution := s.getExecution(); execution.snapshot.Note != nil && w.hasBudget() {
+			offer := &wire.SnapshotOffer{Checkpoint: execution.snapshot.Note, EpochCertificates: execution.chain.EncodedCertificates}
 			w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotOffer{SnapshotOffer: offer}})
 		}
 	case *wire.PeerMessage_SnapshotChunkRequest:
@@ -79,7 +106,7 @@ func (s *server) serveRequest(now time.Duration, peer int, request *wire.PeerMes
 }
 
 // serveSnapshotChunks answers with empty data for a snapshot that it lacks, which moves the
-// requester to the next peer without a timeout. Requests over the budget wait for a later tick,
+// requester to the next peer without a timeout. Requests over the budget wait for a later Advance,
 // because the requester may need the whole snapshot from one peer.
 func (s *server) serveSnapshotChunks(now time.Duration, peer int) []Message {
 	w := &responseWriter{peers: s.peers, peer: peer, now: now}
@@ -101,7 +128,7 @@ func (s *server) serveLog(w *responseWriter, request *wire.LogRequest) {
 		response := &wire.LogResponse{TreeSize: treeSize, Range: logRange}
 		w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_LogResponse{LogResponse: response}})
 	}
-	if first >= treeSize || treeSize > s.ledger.GetLogSize() || !w.hasBudget() {
+	if first >= treeSize || treeSize > s.getExecution().logSize || !w.hasBudget() {
 		sendRange(nil)
 		return
 	}
@@ -118,17 +145,4 @@ func (s *server) serveLog(w *responseWriter, request *wire.LogRequest) {
 
 func computeSegmentEnd(recordIndex uint64) uint64 {
 	return (recordIndex/logSegmentRecords + 1) * logSegmentRecords
-}
-
-func (s *server) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
-	report := &wire.RecoveryReport{
-		Incarnation:     request.GetIncarnation(),
-		Epoch:           s.epochs.getActiveMembership().Epoch,
-		HighestRound:    s.dag.getRound(),
-		RequesterHeader: s.blocks.highest[peer],
-	}
-	if certificate, err := s.blocks.readCertificate(getReportRound(report)); s.store.checkError(err) && certificate != nil {
-		report.Certificate = certificate.ToWire()
-	}
-	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}
 }

@@ -17,9 +17,35 @@ const (
 	maxSyncRounds = 128
 )
 
+// syncServer answers the requests for the DAG and the block log. It only reads the orderer's state, and
+// returns the responses, which it has charged to the requester's budget.
+type syncServer struct {
+	self      int
+	store     *failStopStore
+	execution *executionState
+	blocks    *blockStore
+	dag       *dag
+	peers     peerTable
+}
+
+// serveRequest answers in every step of the replica's own recovery, so that a full restart cannot deadlock.
+func (s *syncServer) serveRequest(now time.Duration, peer int, request *wire.PeerMessage) []Message {
+	if !s.peers.chargeRequest(now, peer) {
+		return nil
+	}
+	w := &responseWriter{peers: s.peers, peer: peer, now: now}
+	switch content := request.GetKind().(type) {
+	case *wire.PeerMessage_RecoveryRequest:
+		w.addResponse(s.buildRecoveryReport(peer, content.RecoveryRequest))
+	case *wire.PeerMessage_SyncRequest:
+		s.serveSync(w, content.SyncRequest)
+	}
+	return w.messages
+}
+
 // serveSync sends what the requester lacks in round order, each certificate before its blocks, so
 // that the requester can accept every block on arrival.
-func (s *server) serveSync(w *responseWriter, request *wire.SyncRequest) {
+func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
 	response := &wire.SyncResponse{RequestNumber: request.GetRequestNumber()}
 	if request.GetMaxBytes() > 0 {
 		response.IsTruncated = s.sendCertifiedBlocks(w, request)
@@ -34,7 +60,7 @@ func (s *server) serveSync(w *responseWriter, request *wire.SyncRequest) {
 	w.addResponse(&wire.PeerMessage{Kind: &wire.PeerMessage_SyncResponse{SyncResponse: response}})
 }
 
-func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
+func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
 	remainingBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), s.peers[w.peer].served
 	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage) bool {
 		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
@@ -65,7 +91,7 @@ func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncReques
 		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
 			return false
 		}
-		references, record := certificate.ListCertified(s.epochs.getActiveMembership().GetQuorum()), served.getRound(epochRound{request.Epoch, round})
+		references, record := certificate.ListCertified(s.execution.membership.GetQuorum()), served.getRound(epochRound{request.Epoch, round})
 		var authors replicaset.Set
 		for _, reference := range references {
 			authors.Add(reference.Author)
@@ -89,7 +115,7 @@ func (s *server) sendCertifiedBlocks(w *responseWriter, request *wire.SyncReques
 
 // sendUncertifiedMessages repeats the own blocks and acknowledgements of the slots for which the
 // requester has no certificate, the blocks only up to lastBlockRound. No other replica may hold them.
-func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
+func (s *syncServer) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRequest, lastBlockRound uint64) {
 	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
@@ -108,7 +134,7 @@ func (s *server) sendUncertifiedMessages(w *responseWriter, request *wire.SyncRe
 
 // returnLostBlocks sends the requester its own uncertified blocks that it lacks. It signs no second
 // block in their rounds, so after a restore of more than f disks those rounds could not complete.
-func (s *server) returnLostBlocks(w *responseWriter, request *wire.SyncRequest) {
+func (s *syncServer) returnLostBlocks(w *responseWriter, request *wire.SyncRequest) {
 	if !s.dag.isRunningEpoch(request.Epoch) {
 		return
 	}
@@ -126,12 +152,25 @@ func (w *responseWriter) admitUncertified(b *block.Block) bool {
 }
 
 // repeatUncertifiedMessages is for a peer that could not receive this replica's broadcasts.
-func (s *server) repeatUncertifiedMessages(now time.Duration, peer int) []Message {
+func (s *syncServer) repeatUncertifiedMessages(now time.Duration, peer int) []Message {
 	w := &responseWriter{peers: s.peers, peer: peer, now: now}
-	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.epochs.getActiveMembership().Epoch, LastRound: ^uint64(0)}, ^uint64(0))
+	s.sendUncertifiedMessages(w, &wire.SyncRequest{Epoch: s.execution.membership.Epoch, LastRound: ^uint64(0)}, ^uint64(0))
 	return w.messages
 }
 
 func wrapAcknowledgement(acknowledgement *block.Acknowledgement) *wire.PeerMessage {
 	return &wire.PeerMessage{Kind: &wire.PeerMessage_Acknowledgement{Acknowledgement: acknowledgement.ToWire()}}
+}
+
+func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest) *wire.PeerMessage {
+	report := &wire.RecoveryReport{
+		Incarnation:     request.GetIncarnation(),
+		Epoch:           s.execution.membership.Epoch,
+		HighestRound:    s.dag.getRound(),
+		RequesterHeader: s.blocks.highest[peer],
+	}
+	if certificate, err := s.blocks.readCertificate(getReportRound(report)); s.store.checkError(err) && certificate != nil {
+		report.Certificate = certificate.ToWire()
+	}
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_RecoveryReport{RecoveryReport: report}}
 }

@@ -21,9 +21,10 @@ type snapshotRetention struct {
 	store  *failStopStore
 	ledger *ledger.Ledger
 	epochs *epochStore
-	blocks *blockStore
 
 	retained []retainedSnapshot
+	// firstRetained is the round before which the orderer may prune its blocks.
+	firstRetained epochRound
 }
 
 // registerSnapshot retains the ledger's current snapshot, and returns the checkpoint that covers it.
@@ -63,6 +64,6 @@ func (s *snapshotRetention) dropOldest(dropCount int) {
 	s.retained = s.retained[dropCount:]
 	oldest := s.retained[0]
 	s.store.checkError(s.ledger.PruneSnapshots(oldest.commitIndex))
-	s.store.checkError(s.blocks.pruneRounds(oldest.firstRound))
+	s.firstRetained = oldest.firstRound
 	s.store.checkError(s.ledger.PruneSharedBlocks(oldest.firstRound.epoch, oldest.firstRound.round))
 }

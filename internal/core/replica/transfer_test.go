@@ -14,9 +14,9 @@ import (
 
 // countRoundTrips delivers the requests of r to serve, and the responses to r, until none is left.
 func countRoundTrips(r *Replica, serve func(*wire.PeerMessage) []Message) (roundTripCount int) {
-	for ; len(r.output.Messages) > 0; roundTripCount++ {
-		requests := r.output.Messages
-		r.output.Messages = nil
+	for ; len(r.executor.output.Messages) > 0; roundTripCount++ {
+		requests := r.executor.output.Messages
+		r.executor.output.Messages = nil
 		for _, request := range requests {
 			for _, response := range serve(request.Content) {
 				receiveMessage(r, response.Content)
@@ -35,6 +35,7 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	}
 	source, _ := openReplica(t)
 	require.NoError(t, source.ledger.ImportRecords(records))
+	advanceStage(t, source.executor, 0)
 	r, _ := openReplica(t)
 	require.NoError(t, r.ledger.ImportRecords(records[:initialCount]))
 
@@ -43,12 +44,12 @@ func TestTransferPipelinesRecords(t *testing.T) {
 	r.applyTransferEffects(r.transfer.startTurn(0, initialCount))
 	servedCount := 0
 	roundTripCount := countRoundTrips(r, func(request *wire.PeerMessage) []Message {
-		source.output.Messages = nil
 		receiveMessage(source, request)
-		for _, response := range source.output.Messages {
+		responses := advanceStage(t, source.server, 0)
+		for _, response := range responses {
 			servedCount += len(response.Content.GetLogResponse().Range.Records)
 		}
-		return source.output.Messages
+		return responses
 	})
 	require.Equal(t, target.Root, r.ledger.GetLogRoot())
 	require.Equal(t, recordCount-initialCount, servedCount)

@@ -11,36 +11,29 @@ import (
 type HostState = voting.HostState
 
 // SetHostState sets the state that the next Advance uses.
-func (r *Replica) SetHostState(state HostState) { r.hostState = state }
+func (e *executor) SetHostState(state HostState) { e.hostState = state }
 
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
-func (r *Replica) AddVote(vote *wire.Vote) { r.voting.AddVote(vote) }
+func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
 // GetWindowMargin returns the current margin after the answer window.
-func (r *Replica) GetWindowMargin() time.Duration { return r.voting.GetWindowMargin() }
+func (e *executor) GetWindowMargin() time.Duration { return e.voting.GetWindowMargin() }
 
-func (r *Replica) advanceTimers() {
-	r.voting.AdvanceTimers(r.now, voting.State{
-		HostState: r.hostState, CanOrder: r.recovery.isReady() && r.isOrderingLive(), IsCertificationStalled: r.history.certificationProgress.isStalled,
-		RoundDelay: r.dag.getRoundDelay(), FetchSpacing: r.dag.getFetchSpacing(),
+func (e *executor) advanceTimers() {
+	e.voting.AdvanceTimers(e.now, voting.State{
+		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.history.certificationProgress.isStalled,
+		RoundDelay: e.ordering.roundDelay, FetchSpacing: e.ordering.fetchSpacing,
 	})
 }
 
-// updateReadiness resumes voting if the last commit has made the replica ready.
-func (r *Replica) updateReadiness() {
-	if r.proposer.hasDeliveredBlock && r.recovery.tryBecomeReady(r.dag.core) {
-		r.resumeVoting()
-	}
+func (e *executor) resumeVoting() {
+	requests, err := e.voting.Resume()
+	e.store.checkError(err)
+	e.addBallotRequests(requests)
 }
 
-func (r *Replica) resumeVoting() {
-	requests, err := r.voting.Resume()
-	r.store.checkError(err)
-	r.addBallotRequests(requests)
-}
-
-func (r *Replica) addBallotRequests(requests voting.Requests) {
-	r.output.Attempts = append(r.output.Attempts, requests.Attempts...)
-	r.output.Decided = append(r.output.Decided, requests.Decided...)
-	r.output.Closed = append(r.output.Closed, requests.Closed...)
+func (e *executor) addBallotRequests(requests voting.Requests) {
+	e.output.Attempts = append(e.output.Attempts, requests.Attempts...)
+	e.output.Decided = append(e.output.Decided, requests.Decided...)
+	e.output.Closed = append(e.output.Closed, requests.Closed...)
 }

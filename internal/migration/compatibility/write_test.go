@@ -22,7 +22,7 @@ import (
 
 // useFrequentSnapshots gives a small fixture a snapshot and blocks to replay after it.
 func useFrequentSnapshots(_ int, options *node.Options) {
-	options.OpenReplica = func(config replica.Config, store kv.Store, _ func()) (node.Replica, error) {
+	options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 		config.Ledger.SnapshotInterval = 25
 		return replica.Open(config, store, 0)
 	}

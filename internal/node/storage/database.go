@@ -34,6 +34,8 @@ type DatabaseOptions struct {
 	ValueLogPrefixes string
 	// RepairInstruction tells the operator what to do about corruption. It is appended to such errors.
 	RepairInstruction string
+	// SyncPredecessor, unless it is nil, is called before any batch reaches the disk. It requires the write-ahead log.
+	SyncPredecessor func() error
 }
 
 // Database is the Store that Pebble implements. It is safe for concurrent use.
@@ -59,7 +61,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	values := &valueLog{fileSystem: options.FileSystem, directory: path, heads: map[byte]*valueFileHead{}}
 	database := &Database{path: path, options: options, values: values, rangeDeleted: make(chan struct{}, 1)}
 	engineOptions := &pebble.Options{
-		FS:     valueOrderingFS{markerOrderingFS{options.FileSystem}, values},
+		FS:     valueOrderingFS{markerOrderingFS{options.FileSystem}, values, options.SyncPredecessor},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell

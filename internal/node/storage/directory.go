@@ -22,17 +22,20 @@ const (
 	storeCacheBytes    = 192 << 20
 	storeMemtableBytes = 32 << 20
 
-	// storeValueLogPrefixes selects blocks, archive entries, shared blocks and snapshots.
+	storeRepairInstruction = "move this directory away and restart the node, which then recovers from its peers"
+
+	// storeValueLogPrefixes selects archive entries and snapshots, and the blocks that format 2 kept here.
 	storeValueLogPrefixes = "Babs"
 )
 
 // Directory is a node's locked data directory.
 type Directory struct {
-	Store kv.Store
+	Store kv.LoggedStore
 	// RationalePath is the subdirectory that belongs to the rationale service.
 	RationalePath string
 
 	database *Database
+	log      *blockLog
 	lock     io.Closer
 }
 
@@ -78,11 +81,11 @@ func (e Environment) openDirectory(path string, identity Identity, toleratedErro
 
 func (d *Directory) openContents(environment Environment, path string, identity Identity, toleratedError error) error {
 	fileSystem := environment.FileSystem
-	exists, err := checkIdentity(fileSystem, path, identity)
+	needsIdentity, err := checkIdentity(fileSystem, path, identity)
 	if err != nil && !errors.Is(err, toleratedError) {
 		return err
 	}
-	if !exists {
+	if needsIdentity {
 		if err := writeIdentity(fileSystem, path, identity); err != nil {
 			return fmt.Errorf("initialize data directory %s: %w", path, err)
 		}
@@ -91,19 +94,35 @@ func (d *Directory) openContents(environment Environment, path string, identity 
 	if err := errors.Join(CreateDirectory(fileSystem, storePath), CreateDirectory(fileSystem, d.RationalePath)); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", path, err)
 	}
+	if d.log, err = openBlockLog(environment, storePath); err != nil {
+		return err
+	}
 	d.database, err = OpenDatabase(storePath, DatabaseOptions{
 		Environment:       environment,
 		CacheBytes:        storeCacheBytes,
 		MemtableBytes:     storeMemtableBytes,
 		ValueLogPrefixes:  storeValueLogPrefixes,
-		RepairInstruction: "move this directory away and restart the node, which then recovers from its peers",
+		RepairInstruction: storeRepairInstruction,
+		SyncPredecessor:   d.log.Sync,
 	})
-	d.Store = d.database
-	return err
+	if err != nil {
+		return errors.Join(err, d.log.Close())
+	}
+	d.Store = loggedStore{d.database, d.log}
+	return nil
 }
 
+type loggedStore struct {
+	*Database
+	log *blockLog
+}
+
+func (s loggedStore) GetLog() kv.Store { return s.log }
+
 // Close closes the store and releases the lock.
-func (d *Directory) Close() error { return errors.Join(d.database.Close(), d.lock.Close()) }
+func (d *Directory) Close() error {
+	return errors.Join(d.database.Close(), d.log.Close(), d.lock.Close())
+}
 
 // CreateDirectory creates path and its missing ancestors, and makes their entries durable. It
 // syncs the parent of an existing path too, because a previous process may have crashed first.

@@ -74,8 +74,8 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func TestOpenRefusesInvalidIdentityFile(t *testing.T) {
 	path := createDirectory(t)
 	identityPath := filepath.Join(path, identityName)
-	require.NoError(t, os.WriteFile(identityPath, []byte(`{"version":3}`), 0o600))
-	requireRefusal(t, path, testIdentity, "has format version 3")
+	require.NoError(t, os.WriteFile(identityPath, []byte(`{"version":4}`), 0o600))
+	requireRefusal(t, path, testIdentity, "has format version 4")
 	require.NoError(t, os.WriteFile(identityPath, []byte(`{"vers`), 0o600))
 	requireRefusal(t, path, testIdentity, "has no valid identity.json")
 	require.NoError(t, os.Remove(identityPath))

@@ -17,8 +17,9 @@ import (
 
 const (
 	identityName = "identity.json"
-	// formatVersion covers the layout of the data directory and the rows of its store.
-	formatVersion = 2
+	// formatVersion covers the layout of the data directory and the rows of its store. Version 2 lacks the
+	// block log. It gets the current version before the replica moves its blocks there.
+	formatVersion = 3
 )
 
 // ErrFormat1 means that the data directory belongs to this node but needs the migration to the
@@ -50,18 +51,18 @@ type identityFile struct {
 	Identity
 }
 
-// checkIdentity reports whether the directory path has an identity file, and returns an error
+// checkIdentity reports whether the directory path is unused or of format 2, and returns an error
 // unless the directory is unused or belongs to expected.
-func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (exists bool, err error) {
+func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIdentity bool, err error) {
 	stored, err := readIdentity(fileSystem, filepath.Join(path, identityName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && !containsData(fileSystem, path):
-		return false, nil
+		return true, nil
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt):
 		err = fmt.Errorf("has no valid %s; move the directory away and restart the node, which then recovers from its peers: %w", identityName, err)
 	case err != nil:
 		err = fmt.Errorf("is not readable: %w", err)
-	case stored.Version != formatVersion && stored.Version != 1:
+	case stored.Version < 1 || stored.Version > formatVersion:
 		err = fmt.Errorf("has format version %d; this binary reads version %d", stored.Version, formatVersion)
 	case stored.ClusterID != expected.ClusterID:
 		err = fmt.Errorf("belongs to cluster %s, not cluster %s", stored.ClusterID, expected.ClusterID)
@@ -78,9 +79,9 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (exists bo
 		err = fmt.Errorf("was written under a cluster.json with genesis digest %.16s, but this cluster.json has %.16s; "+
 			"restore the original cluster.json, and change the policy or the keys with `quorate admin`", stored.GenesisDigest, expected.GenesisDigest)
 	default:
-		return true, nil
+		return stored.Version != formatVersion, nil
 	}
-	return true, fmt.Errorf("data directory %s %w", path, err)
+	return false, fmt.Errorf("data directory %s %w", path, err)
 }
 
 func readIdentity(fileSystem vfs.FS, path string) (stored identityFile, err error) {

@@ -149,39 +149,3 @@ func (l *valueLog) readValue(reference valueReference) ([]byte, error) {
 	}
 	return reference.decodeRecord(record)
 }
-
-// valueOrderingFS syncs the value log before each write to Pebble's write-ahead log. Pebble completes
-// that log before it flushes its memtable, so no reference can reach the disk before its record.
-type valueOrderingFS struct {
-	vfs.FS
-	values *valueLog
-}
-
-func (v valueOrderingFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := v.FS.Create(path, category)
-	if err != nil || filepath.Ext(path) != ".log" {
-		return file, err
-	}
-	return writeAheadFile{file, v.values}, nil
-}
-
-// ReuseForWrite is called only for write-ahead logs.
-func (v valueOrderingFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := v.FS.ReuseForWrite(oldPath, newPath, category)
-	if err != nil {
-		return nil, err
-	}
-	return writeAheadFile{file, v.values}, nil
-}
-
-type writeAheadFile struct {
-	vfs.File
-	values *valueLog
-}
-
-func (f writeAheadFile) Write(data []byte) (int, error) {
-	if err := f.values.syncRecords(); err != nil {
-		return 0, err
-	}
-	return f.File.Write(data)
-}

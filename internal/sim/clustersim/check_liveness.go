@@ -95,11 +95,6 @@ func (s *simulation) checkAudits() {
 			s.failCheck(CheckAudit, "record %d of %v: %v", index, m, err)
 		}
 		s.countCoverage(CoverageAudit, 1)
-		// The keys of shared blocks start with "b".
-		_ = m.store.Scan([]byte("b"), []byte("c"), func(_, _ []byte) bool {
-			s.countCoverage(CoverageSharedBlock, 1)
-			return true
-		})
 	}
 }
 

@@ -85,7 +85,7 @@ func (s *simulation) observeProcess(p *process) {
 	if p.observed.isReady != previous.isReady {
 		s.traceEvent("%v ready: %v, at commit %d, round %d", m, p.IsReady(), p.observed.commitIndex, p.GetRound())
 	}
-	if m.isUnrecovered && p.IsReady() && p.hasNewHighestRound && state.NextArchiveRequest() == nil && m.store.GetUnsyncedCount() == 0 {
+	if m.isUnrecovered && p.IsReady() && p.hasNewHighestRound && state.NextArchiveRequest() == nil {
 		s.traceEvent("%v has recovered", m)
 		m.isUnrecovered = false
 	}

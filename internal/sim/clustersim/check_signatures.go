@@ -119,7 +119,7 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 }
 
 func (s *simulation) checkDurability(p *process, kind string) {
-	if count := p.machine.store.GetUnsyncedCount(); count > 0 {
+	if count := p.machine.store.GetUnsyncedLogCount(); count > 0 {
 		s.failCheck(CheckDurability, "%v sends its %s while a crash would lose %d batches", p.machine, kind, count)
 	}
 }

@@ -56,14 +56,7 @@ type process struct {
 	hasTimedOut bool
 	connected   []bool
 
-	// isBusy holds while the event loop computes or syncs an output.
-	isBusy bool
-	// hasInput is set by an input that arrives meanwhile.
-	hasInput bool
-	// inputCost is the CPU time of the inputs and commits since the end of the last Advance.
-	inputCost time.Duration
-	// timerTime is the time of the earliest scheduled Advance, or 0.
-	timerTime time.Duration
+	stages [replica.StageCount]*stageLoop
 	// hasNewHighestRound is set once this process has signed above all earlier ones.
 	hasNewHighestRound bool
 	hasDetectedLoss    bool
@@ -118,10 +111,11 @@ func (s *simulation) startMachine(m *machine) {
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
 		ColdStartWait: s.parameters.coldStartWait,
+		Wake:          func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
 			for _, delivered := range commit.Blocks {
-				p.inputCost += time.Duration(len(delivered.Items)) * executedItemCost
+				p.stages[replica.ExecutorStage].inputCost += time.Duration(len(delivered.Items)) * executedItemCost
 			}
 		},
 		// Replicas with an even index keep the default, which no simulated run reaches.
@@ -135,7 +129,10 @@ func (s *simulation) startMachine(m *machine) {
 		s.countCoverage(CoverageCrashInTransfer, 1)
 	}
 	m.process = p
-	s.advanceProcess(p)
+	for id, stage := range p.GetStages() {
+		p.stages[id] = &stageLoop{Stage: stage, id: replica.StageID(id), process: p}
+		s.scheduleAdvance(p.stages[id], 0)
+	}
 	s.scheduleConnectionUpdate(50 * time.Millisecond)
 }
 
@@ -184,73 +181,6 @@ func (s *simulation) runOnProcess(p *process, run func()) {
 	default:
 		run()
 	}
-}
-
-// scheduleAdvance ensures an Advance within delay.
-func (s *simulation) scheduleAdvance(p *process, delay time.Duration) {
-	timerTime := s.now + max(delay, 10*time.Microsecond)
-	if p.isBusy || p.timerTime != 0 && p.timerTime <= timerTime {
-		return
-	}
-	p.timerTime = timerTime
-	s.scheduleOnProcess(p, timerTime-s.now, func() {
-		if p.timerTime == timerTime {
-			s.advanceProcess(p)
-		}
-	})
-}
-
-// notifyInput schedules the Advance that follows an input. The delay batches some inputs.
-func (s *simulation) notifyInput(p *process) {
-	p.hasInput = p.isBusy
-	s.scheduleAdvance(p, s.drawDuration(0, s.parameters.maxInputDelay))
-}
-
-func (s *simulation) advanceProcess(p *process) {
-	p.timerTime = 0
-	p.SetHostState(s.buildHostState(p))
-	var output replica.Output
-	var err error
-	cost := s.measureSignatures(func() { output, err = p.Advance(s.getClock(p)) })
-	cost += p.inputCost
-	for _, message := range output.Messages {
-		cost += messageCost + time.Duration(message.Content.SizeVT())*byteCost
-	}
-	p.inputCost, p.machine.cpuTime, p.machine.maxStepTime = 0, p.machine.cpuTime+cost, max(p.machine.maxStepTime, cost)
-	if err != nil {
-		s.handleFailure(p.machine, err)
-		return
-	}
-	if p.HasLostState() && !p.hasDetectedLoss {
-		p.hasDetectedLoss = true
-		s.countCoverage(CoverageDetectedLoss, 1)
-		s.traceEvent("%v detects lost state", p.machine)
-	}
-	if output.Sync {
-		cost += s.drawDuration(0, s.parameters.maxSyncDelay)
-		if !s.isHealed && s.drawChance(0.005) {
-			cost += s.drawDuration(0, 500*time.Millisecond)
-		}
-	}
-	p.isBusy = true
-	s.scheduleOnProcess(p, cost, func() {
-		// Messages are delivered by later events, so no peer acts before observeProcess.
-		err := output.SyncAndSend(p.machine.store, func(message replica.Message) {
-			s.observeMessage(p, message.Content)
-			s.sendMessage(p, message)
-		})
-		if err != nil {
-			s.handleFailure(p.machine, err)
-			return
-		}
-		p.isBusy = false
-		s.performOutput(p, output)
-		if p.hasInput {
-			output.Deadline = 0
-		}
-		p.hasInput = false
-		s.scheduleAdvance(p, output.Deadline-s.getClock(p))
-	})
 }
 
 func (s *simulation) handleFailure(m *machine, err error) {

@@ -155,11 +155,16 @@ func (s *simulation) receiveMessage(receiver *process, sender *machine, content 
 	if !isValid {
 		return
 	}
-	receiver.inputCost += messageCost + sizeCost + s.measureSignatures(func() { receiver.Receive(s.getClock(receiver), sender.index, inbound) })
-	if inbound.Block != nil {
-		receiver.inputCost += time.Duration(len(inbound.Block.Items)) * receivedItemCost
+	for _, loop := range receiver.stages {
+		if !loop.AcceptsMessage(inbound) {
+			continue
+		}
+		loop.inputCost += messageCost + sizeCost + s.measureSignatures(func() { loop.Receive(s.getClock(receiver), sender.index, inbound) })
+		if inbound.Block != nil {
+			loop.inputCost += time.Duration(len(inbound.Block.Items)) * receivedItemCost
+		}
+		s.wakeStage(loop, s.parameters.maxInputDelay)
 	}
-	s.notifyInput(receiver)
 }
 
 // scheduleConnectionUpdate tells each process within maxDelay which peers it can reach.
@@ -177,7 +182,9 @@ func (s *simulation) updateConnections(p *process) {
 	}
 	for peer := range connected {
 		if connected[peer] != p.connected[peer] {
-			p.SetConnected(peer, connected[peer])
+			for _, loop := range p.stages {
+				loop.SetConnected(peer, connected[peer])
+			}
 			s.notifyInput(p)
 		}
 	}

@@ -99,19 +99,23 @@ func TestLeaderTimeoutFollowsTheNetworkDelay(t *testing.T) {
 	})
 }
 
-// One replica after another pauses for 100 to 300 ms, as in a garbage collection or a slow fsync.
+// One replica after another pauses for 100 to 300 ms, as in a garbage collection or a slow fsync. A pause
+// in the middle of a broadcast leaves a slot undecided, and only then is a paused leader awaited.
 func TestBriefPausesOfLeadersDoNotPauseOrdering(t *testing.T) {
 	t.Parallel()
-	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
-		r.impaired = allReplicas &^ (1 << 12)
-		timeoutCount := r.countLeaderTimeouts()
-		for index := range 36 {
-			r.machines[index*5%12].process.resumeTime = r.now + r.drawDuration(100*time.Millisecond, 300*time.Millisecond)
-			r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
-		}
-		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
-		require.Less(t, r.maxPause, briefPauseLimit)
-	})
+	const maxTimedOutRounds = 2
+	for firstPaused := range 3 {
+		requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+			r.impaired = allReplicas &^ (1 << 12)
+			timeoutCount := r.countLeaderTimeouts()
+			for index := range 36 {
+				r.machines[(firstPaused+index*5)%12].process.resumeTime = r.now + r.drawDuration(100*time.Millisecond, 300*time.Millisecond)
+				r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
+			}
+			require.LessOrEqual(t, r.countLeaderTimeouts()-timeoutCount, uint64(maxTimedOutRounds*len(r.machines)))
+			require.Less(t, r.maxPause, briefPauseLimit)
+		})
+	}
 }
 
 // Three Byzantine replicas each show their blocks to a third of the honest ones, which cannot certify

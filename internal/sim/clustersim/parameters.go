@@ -24,8 +24,10 @@ type parameters struct {
 
 	maxNetworkDelay time.Duration
 	maxSyncDelay    time.Duration
-	// maxInputDelay is the longest that the event loop takes to wake up for an input.
+	// maxInputDelay is the longest that a stage takes to wake up for an input.
 	maxInputDelay time.Duration
+	// stallsExecutors lets an executor fall behind its orderer at random.
+	stallsExecutors bool
 	// bitsPerSecond is the bandwidth of each machine in each direction; 0 is unlimited.
 	bitsPerSecond int
 	// hasDivergentModel makes the model of replica 0 wrong on every claim.
@@ -58,6 +60,7 @@ func drawParameters(random *rand.Rand, replicaCount int) parameters {
 		maxNetworkDelay:   drawMilliseconds(2, 20, 60),
 		maxSyncDelay:      drawMilliseconds(1, 10, 40),
 		maxInputDelay:     drawMilliseconds(1, 5, 15),
+		stallsExecutors:   true,
 		bitsPerSecond:     drawElement(random, []int{0, 100e6, 1e9}),
 		hasDivergentModel: random.IntN(8) == 0,
 		historyCount:      1 + random.IntN(4),

@@ -54,7 +54,6 @@ const (
 	CoverageReplayedSubmission    CoveragePoint = "replayed-submission"
 	CoverageQuorumRead            CoveragePoint = "quorum-read"
 	CoverageAudit                 CoveragePoint = "audit"
-	CoverageSharedBlock           CoveragePoint = "shared-block"
 	CoverageExclusion             CoveragePoint = "exclusion"
 	CoverageAbstainingHonest      CoveragePoint = "abstaining-honest-replica"
 	CoverageAbstainingByzantine   CoveragePoint = "abstaining-byzantine-replica"

@@ -255,7 +255,7 @@ func measureRetainedBytes(c *coalition, victim *process) (byteCount int) {
 				copied := *template
 				copied.Header = proto.CloneOf(template.Header)
 				copied.Round, copied.Header.Round = round, round
-				victim.Receive(c.getClock(victim), author, replica.Inbound{Content: wrapBlock(&copied), Block: &copied})
+				victim.stages[replica.OrdererStage].Receive(c.getClock(victim), author, replica.Inbound{Content: wrapBlock(&copied), Block: &copied})
 				sent = append(sent, weak.Make(&copied))
 			}
 		}

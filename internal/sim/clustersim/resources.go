@@ -7,15 +7,15 @@ import (
 )
 
 // The CPU model follows the node. Each peer's messages are decoded on a goroutine of their own, so
-// that cost delays only that peer's later messages. Everything else shares the event loop, and
-// delays the next output. Signatures are counted; the other costs are estimated from sizes.
+// that cost delays only that peer's later messages. Everything else delays the next output
+// of its stage. Signatures are counted; the other costs are estimated from sizes.
 const (
-	// The event loop pays messageCost for each message that it receives or builds, receivedItemCost for
+	// A stage pays messageCost for each message that it receives or builds, receivedItemCost for
 	// each item of a received block, and executedItemCost for each item of a delivered one.
 	messageCost      = 5 * time.Microsecond
 	receivedItemCost = 25 * time.Nanosecond
 	executedItemCost = 4 * time.Microsecond
-	// byteCost is charged to the peer's goroutine for hashing, and to the event loop for storing or reading.
+	// byteCost is charged to the peer's goroutine for hashing, and to the stage for storing or reading.
 	byteCost = time.Nanosecond
 	// framingBytes approximates the TCP, TLS and gRPC headers of a message.
 	framingBytes = 100

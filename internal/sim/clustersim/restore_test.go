@@ -150,8 +150,11 @@ func (r *restore) replayDisk(store *memstore.Store, edit func(*replica.Config)) 
 	config.Consensus.GarbageDepth, config.Ledger.SnapshotInterval = r.parameters.garbageDepth, r.parameters.snapshotInterval
 	edit(&config)
 	opened, err := replica.Open(config, store, 0)
-	for step := 0; err == nil && step < 10; step++ {
-		_, err = opened.Advance(0)
+	for step := 0; err == nil && step < 1000; step++ {
+		var output replica.Output
+		if output, err = opened.GetStages()[step%int(replica.StageCount)].Advance(0); err == nil {
+			err = output.SyncAndSend(func(replica.Message) {})
+		}
 	}
 	return opened.GetLedger(), err
 }

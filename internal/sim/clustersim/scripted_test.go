@@ -80,7 +80,7 @@ func TestCatchUpRacesLiveCommit(t *testing.T) {
 					deliver()
 				}
 			}
-			s.advanceProcess(lagging.process)
+			s.runFor(50 * time.Millisecond)
 			state := lagging.process.GetLedger()
 			executedIndex := state.GetCommitIndex()
 			comparisons[cmp.Compare(executedIndex, snapshotIndex)] = true

@@ -96,7 +96,7 @@ func TestSeeds(t *testing.T) {
 			CoverageExclusion, CoverageReinstatement, CoverageEpoch, CoveragePolicyChange, CoverageLostWrites,
 			CoverageStorageFailure, CoverageCrashInTransfer, CoverageFullRestart, CoverageWipe, CoverageRollback,
 			CoverageDetectedLoss, CoverageHonestConflict, CoverageIncarnationConflict, CoverageStateTransfer,
-			CoverageSharedBlock, CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
+			CoverageRejectedResponse, CoverageFalseAccusation, CoverageLeaderTimeout,
 			CoverageAbstainingHonest, CoverageAbstainingByzantine, CoverageSplitSlot, CoverageSecondBallot, CoverageCommitByRevote)
 	}
 }

@@ -48,13 +48,19 @@ type row struct {
 // simulation stores the same blocks.
 const minSharedBytes = 16 << 10
 
-// Store implements kv.Store and is safe for concurrent use.
+// Store implements kv.LoggedStore and is safe for concurrent use.
 type Store struct {
 	mutex sync.Mutex
 	rows  *btree.BTreeG[row]
-	// undoLogs holds, for each unsynced batch, the rows that it replaced.
-	undoLogs [][]row
+	// undoLogs has an element for each unsynced batch of the store or its log.
+	undoLogs []undoLog
 	injector func(Operation) Fault
+}
+
+// undoLog holds the rows that one batch has replaced.
+type undoLog struct {
+	rows    []row
+	isOfLog bool
 }
 
 // New returns an empty store.
@@ -72,6 +78,10 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 
 // Scan implements kv.Store.
 func (s *Store) Scan(lower, upper []byte, visit func(key, value []byte) bool) error {
+	return s.scanRows(slices.MaxFunc([][]byte{lower, logEnd}, bytes.Compare), upper, visit)
+}
+
+func (s *Store) scanRows(lower, upper []byte, visit func(key, value []byte) bool) error {
 	s.mutex.Lock()
 	snapshot := s.rows.Clone()
 	s.mutex.Unlock()
@@ -101,7 +111,7 @@ func (s *Store) Crash(keepUnsynced int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := len(s.undoLogs) - 1; index >= keepUnsynced; index-- {
-		for _, replaced := range slices.Backward(s.undoLogs[index]) {
+		for _, replaced := range slices.Backward(s.undoLogs[index].rows) {
 			s.applyRow(replaced)
 		}
 	}
@@ -113,7 +123,7 @@ func (s *Store) Crash(keepUnsynced int) {
 func (s *Store) Clone() *Store {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return &Store{rows: s.rows.Clone(), undoLogs: append([][]row(nil), s.undoLogs...)}
+	return &Store{rows: s.rows.Clone(), undoLogs: slices.Clone(s.undoLogs)}
 }
 
 // SetInjector makes injector choose the result of each later Commit and Sync. A nil injector
@@ -159,8 +169,9 @@ type write struct {
 }
 
 type batch struct {
-	store  *Store
-	writes []write
+	store   *Store
+	writes  []write
+	isOfLog bool
 }
 
 func (b *batch) Put(key, value []byte) {
@@ -184,21 +195,21 @@ func (b *batch) DeleteRange(lower, upper []byte) {
 func (b *batch) Commit() error {
 	store := b.store
 	return store.runOperation(OperationCommit, func() {
-		undoLog := make([]row, 0, len(b.writes))
+		replaced := make([]row, 0, len(b.writes))
 		for _, next := range b.writes {
 			if !next.isRange {
-				undoLog = append(undoLog, store.applyRow(next.row))
+				replaced = append(replaced, store.applyRow(next.row))
 				continue
 			}
-			firstDeleted := len(undoLog)
+			firstDeleted := len(replaced)
 			store.rows.AscendRange(row{key: next.key}, row{key: next.value}, func(deleted row) bool {
-				undoLog = append(undoLog, deleted)
+				replaced = append(replaced, deleted)
 				return true
 			})
-			for _, deleted := range undoLog[firstDeleted:] {
+			for _, deleted := range replaced[firstDeleted:] {
 				store.rows.Delete(deleted)
 			}
 		}
-		store.undoLogs = append(store.undoLogs, undoLog)
+		store.undoLogs = append(store.undoLogs, undoLog{replaced, b.isOfLog})
 	})
 }

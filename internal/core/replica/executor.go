@@ -1,0 +1,195 @@
+package replica
+
+import (
+	"errors"
+	"time"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// executor is the stage that executes commits. It owns the ledger with its store, the snapshots, the
+// certifier and the replica's ballots, and it decides when a DAG starts and ends.
+type executor struct {
+	stage
+	// ordering is the orderer's state as of the last Advance. Its progress is valid only through getProgress.
+	ordering orderingState
+
+	ledger    *ledger.Ledger
+	epochs    *epochStore
+	history   *history
+	transfer  *transfer
+	backfill  *archiveBackfill
+	certifier *certifier
+	snapshots *snapshotRetention
+	voting    *voting.Participant
+	refunds   *refundPolicy
+
+	// commits holds the commits that await execution, and work the inputs of the orderer that are not handed over yet.
+	commits []*orderedCommit
+	work    []ordererWork
+	// These are the fields of the same names in executionControl.
+	dagNumber, resetCount, urgentReportCount uint64
+	startPosition                            *wire.ConsensusPosition
+
+	// isVoting holds while the ledger is recent enough to vote.
+	isVoting  bool
+	hostState HostState
+	// lag is the time for which the last executed commit had waited.
+	lag time.Duration
+}
+
+// openExecutor loads the last snapshot. log holds the checkpoints that must be durable with their blocks.
+func openExecutor(base stage, log kv.Store) (e *executor, err error) {
+	config := base.config
+	e = &executor{stage: base}
+	if e.ledger, err = config.Ledger.Open(config.Cluster, config.Committee, e.store); err != nil {
+		return nil, err
+	}
+	if e.epochs, err = openEpochStore(config, e.store, e.ledger); err != nil {
+		return nil, err
+	}
+	e.history = newHistory(config.ColdStartWait, e.store, log, e.ledger, e.epochs)
+	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
+	e.backfill = &archiveBackfill{ledger: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
+	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
+	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
+	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
+	e.voting = voting.NewParticipant(voting.Config{
+		Self: e.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
+		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
+	}, e.ledger)
+
+	if err := errors.Join(e.history.loadState(), e.history.extendChain(config.EpochCertificates)); err != nil {
+		return nil, err
+	}
+	if e.ledger.IsImporting() {
+		e.startTransfer()
+	} else {
+		e.adoptSnapshot()
+		if certified, isValid := e.epochs.verifyNote(e.store.getValue(keySnapshotNote)); isValid {
+			e.certifier.adoptCertified(certified)
+		}
+	}
+	e.toOrderer.addWork(e.buildState(), nil, false)
+	return e, e.store.err
+}
+
+// AcceptsMessage implements Stage.
+func (*executor) AcceptsMessage(message Inbound) bool {
+	switch message.Content.GetKind().(type) {
+	case *wire.PeerMessage_CheckpointSignature, *wire.PeerMessage_CertifiedCheckpoint, *wire.PeerMessage_HistoryReport, *wire.PeerMessage_Status,
+		*wire.PeerMessage_SnapshotOffer, *wire.PeerMessage_SnapshotChunk, *wire.PeerMessage_LogResponse, *wire.PeerMessage_ArchiveResponse:
+		return true
+	}
+	return false
+}
+
+// Receive implements Stage.
+func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
+	e.now = now
+	if peer == e.self || e.store.err != nil {
+		return
+	}
+	e.peers.recordMessage(now, peer)
+	switch content := message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Status:
+		if content.Status != nil && e.peers.chargeRequest(now, peer) {
+			for _, note := range e.certifier.listMissingNotes(content.Status) {
+				e.sendResponse(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: note}})
+			}
+		}
+	case *wire.PeerMessage_CheckpointSignature:
+		e.certifier.addPeerSignature(peer, content.CheckpointSignature, e.ledger.GetCommitIndex())
+	case *wire.PeerMessage_CertifiedCheckpoint:
+		if e.peers.chargeRequest(now, peer) {
+			if conflict := e.certifier.addNote(now, content.CertifiedCheckpoint); conflict != nil {
+				e.history.haltOnConflict(conflict)
+			}
+		}
+	case *wire.PeerMessage_HistoryReport:
+		e.handleHistoryReport(peer, message)
+	case *wire.PeerMessage_ArchiveResponse:
+		e.handleArchiveResponse(peer, content.ArchiveResponse)
+	default:
+		e.handleTransferResponse(peer, message)
+	}
+}
+
+func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveResponse) {
+	if !e.isVoting {
+		return
+	}
+	gap := e.ledger.NextArchiveRequest()
+	isRejected, err := e.backfill.addResponse(e.now, peer, response)
+	e.countRejection(e.store.checkError(err) && isRejected)
+	remainingGap := e.ledger.NextArchiveRequest()
+	if gap != nil && remainingGap == nil {
+		// The operator may replace the next disk once this archive is reported as complete.
+		e.requestSync()
+	}
+	if e.voting.IsAwaitingClaims() && !remainingGap.EqualVT(gap) {
+		e.resumeVoting()
+	}
+}
+
+// SetConnected implements Stage.
+func (e *executor) SetConnected(peer int, connected bool) {
+	if connected {
+		e.sendHistoryReport(peer)
+	}
+}
+
+// Advance implements Stage.
+func (e *executor) Advance(now time.Duration) (Output, error) {
+	e.now = now
+	e.applyOrdering(e.toExecutor.takeWork())
+	e.advanceTimers()
+	e.storeCertified()
+	e.enterGeneration()
+	if e.transfer.isRunning() {
+		e.applyTransferEffects(e.transfer.advanceState(now, e.getProgress().isCaughtUp && !e.epochs.isBeforeGeneration()))
+	}
+	e.advanceHistory()
+	e.executeCommits()
+	e.storeCertified()
+	e.enterGeneration()
+	e.startEpoch()
+	e.advanceHistory()
+	e.signCheckpoints()
+	if e.isVoting {
+		e.sendMessages(e.backfill.advanceFetch(now))
+	}
+	if e.tryStartTick() {
+		e.runTick()
+	}
+	if e.store.err != nil {
+		return Output{}, e.history.describeFailure()
+	}
+
+	if e.history.takeSyncRequest() {
+		e.requestSync()
+	}
+	state, output, work := e.buildState(), e.takeOutput(), e.work
+	e.work = nil
+	output.handOver = func() {
+		e.toOrderer.addWork(state, work, state.executionControl != e.toOrderer.getState().executionControl)
+	}
+	if output.Deadline = min(e.nextTick, e.voting.GetReportDeadline()); len(e.commits) > 0 {
+		output.Deadline = now
+	}
+	return output, nil
+}
+
+func (e *executor) runTick() {
+	if e.history.advanceTick(e.now, e.maySign()) {
+		e.sendHistoryReport(Broadcast)
+	}
+	for _, signature := range e.certifier.advanceTick(e.now) {
+		e.sendMessage(Broadcast, wrapSignature(signature))
+	}
+	e.sendMessages(e.transfer.requestOffers())
+}

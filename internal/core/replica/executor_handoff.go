@@ -1,0 +1,94 @@
+package replica
+
+import "github.com/lorvane/quorate/internal/protocol/wire"
+
+// applyOrdering takes what the orderer has handed over.
+func (e *executor) applyOrdering(state orderingState, queue []executorWork) {
+	e.ordering = state
+	for _, work := range queue {
+		switch {
+		case work.commit != nil:
+			if work.commit.dagNumber == e.dagNumber {
+				e.commits = append(e.commits, work.commit)
+			}
+		case work.syncedSignature != nil:
+			e.certifier.countOwnSignature(work.syncedSignature)
+		case work.undeliveredVote != nil:
+			var item wire.Item
+			if item.UnmarshalVTUnsafe(work.undeliveredVote) == nil {
+				e.voting.RequeueVote(item.GetVote(), work.undeliveredVote)
+			}
+		case work.transferRevision == e.getRevision() && !e.transfer.isRunning():
+			e.startTransfer()
+		}
+	}
+	if !e.isVoting && e.getProgress().isReady {
+		e.isVoting = true
+		e.resumeVoting()
+	}
+}
+
+func (e *executor) getRevision() uint64 { return 1 + e.dagNumber + e.resetCount + e.epochs.changeCount }
+
+// getProgress returns the orderer's progress, or none while that has yet to see the current revision.
+func (e *executor) getProgress() orderingProgress {
+	if e.ordering.revision != e.getRevision() {
+		return orderingProgress{}
+	}
+	return e.ordering.orderingProgress
+}
+
+// isOrderingLive reports whether an item that this replica queues now would be ordered without delay.
+func (e *executor) isOrderingLive() bool {
+	return e.startPosition != nil && e.now <= e.ordering.liveUntil
+}
+
+func (e *executor) allowsSigning() bool {
+	return e.history.hasCompletedColdStart() && e.history.getProblem() == nil && !e.epochs.isBeforeGeneration()
+}
+
+func (e *executor) maySign() bool { return e.allowsSigning() && e.getProgress().hasRecovered }
+
+// startEpoch starts the DAG of the ledger's epoch, from the ledger's last snapshot, once that
+// epoch is certified. Waiting for the certificate means that every certificate of the new epoch
+// can be traced to cluster.json.
+func (e *executor) startEpoch() {
+	if e.startPosition == nil && !e.ledger.IsImporting() && e.epochs.isLedgerEpochCertified() {
+		e.dagNumber, e.startPosition = e.dagNumber+1, e.ledger.GetStartPosition()
+	}
+}
+
+// stopOrdering ends the DAG, and discards its remaining commits.
+func (e *executor) stopOrdering() { e.dagNumber, e.startPosition, e.commits = e.dagNumber+1, nil, nil }
+
+// leaveConsensus precedes any change to the ledger that does not come from a commit.
+func (e *executor) leaveConsensus() {
+	e.stopOrdering()
+	e.resetCount, e.isVoting = e.resetCount+1, false
+	e.certifier.discardPending()
+}
+
+// buildState takes the next report, so its result must be handed over.
+func (e *executor) buildState() executionState {
+	if e.voting.IsReportUrgent() {
+		e.urgentReportCount++
+	}
+	state := executionState{
+		executionControl: executionControl{
+			revision: e.getRevision(), chain: e.epochs.getChain(), membership: e.epochs.getActiveMembership(),
+			dagNumber: e.dagNumber, startPosition: e.startPosition, resetCount: e.resetCount,
+			rules: e.ledger.GetRules(), ledgerEpoch: e.ledger.GetMembership().Epoch,
+			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,
+			allowsRecovery: e.history.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
+			isLogCurrent: e.history.isLogCurrent(), isTransferring: e.transfer.isRunning(),
+			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
+		},
+		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
+		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, relayedPeerCount: e.hostState.RelayedPeerCount,
+	}
+	for replica := range e.peers {
+		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))
+	}
+	state.report.item, state.report.expiryWatermark = e.voting.BuildReport(true)
+	return state
+}

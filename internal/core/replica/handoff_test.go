@@ -1,0 +1,66 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func containsBlock(messages []Message) bool {
+	return slices.ContainsFunc(messages, func(m Message) bool { return m.Content.GetBlock() != nil })
+}
+
+func TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded(t *testing.T) {
+	const lastSignedRound = maxUnexecutedCommits + maxBackloggedRounds
+	f := newOrderingFixture(t)
+	f.skipRecovery()
+	for round := uint64(1); round <= lastSignedRound+2; round++ {
+		f.receiveRounds(round)
+		require.Equal(t, round <= lastSignedRound, containsBlock(advanceStage(t, f.orderer, 0)), "round %d", round)
+	}
+	require.Len(t, f.orderer.toExecutor.queue, maxUnexecutedCommits)
+	require.Zero(t, f.ledger.GetCommitIndex())
+
+	advanceStage(t, f.executor, 0)
+	require.EqualValues(t, maxUnexecutedCommits, f.ledger.GetCommitIndex())
+	require.True(t, containsBlock(advanceStage(t, f.orderer, 0)))
+}
+
+func TestReplicaWithAStalledExecutorSendsNoStatus(t *testing.T) {
+	f := newOrderingFixture(t)
+	isStatus := func(m Message) bool { return m.Content.GetStatus() != nil }
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, tickInterval), isStatus))
+	require.False(t, slices.ContainsFunc(advanceStage(t, f.orderer, 6*tickInterval), isStatus))
+	advanceStage(t, f.executor, 6*tickInterval)
+	require.True(t, slices.ContainsFunc(advanceStage(t, f.orderer, 7*tickInterval), isStatus))
+}
+
+func TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain(t *testing.T) {
+	f := newOrderingFixture(t)
+	f.receiveRounds(3)
+	advanceStage(t, f.orderer, 0)
+	item := wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: &wire.SubmissionBatch{Session: 7}}})
+	f.peerItems = [][]byte{item, {}}
+	f.unexecuted[0].Blocks = append(f.unexecuted[0].Blocks, f.signBlock(1, 0))
+	f.stopOrdering()
+	runExecutor(t, f.Replica)
+	require.Zero(t, f.ledger.GetCommitIndex())
+	require.Equal(t, [][]byte{item}, f.mempool.takePayload(f.dag.config, f.dag.config.BurstCost))
+}
+
+func TestReportFollowsTheVotesThatPrecedeIt(t *testing.T) {
+	var queue voteQueue
+	for watermark := range uint64(3) {
+		queue.pushReport(blockReport{expiryWatermark: 10 * watermark})
+		queue.pushReport(blockReport{expiryWatermark: 10*watermark + 1})
+		queue.pushItem([]byte{})
+		queue.pushItem([]byte{})
+	}
+	for _, expected := range []uint64{1, 1, 11, 11, 21, 21} {
+		require.Equal(t, expected, queue.getReport().expiryWatermark)
+		queue.popItem(0)
+	}
+}

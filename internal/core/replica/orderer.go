@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// orderer is the stage that runs consensus. It owns the DAG, the mempool and the block log, and knows
+// the ledger only by the executionState.
+type orderer struct {
+	stage
+	execution executionState
+
+	blocks     *blockStore
+	dag        *dag
+	recovery   *recovery
+	catchUp    *catchUp
+	syncServer *syncServer
+	mempool    *mempool
+	proposer   *proposer
+	accuser    *accuser
+
+	// unexecuted holds the commits that await their result, oldest first.
+	unexecuted []*orderedCommit
+	// work holds the inputs of the executor that are not handed over yet.
+	work           []executorWork
+	lastStatusTime time.Duration
+}
+
+func openOrderer(base stage, execution executionState) (o *orderer, err error) {
+	config, replicaCount := base.config, base.config.Consensus.ReplicaCount
+	o = &orderer{stage: base, execution: execution, mempool: &mempool{}, accuser: &accuser{accusationTimes: map[int]time.Duration{}}}
+	if o.blocks, err = openBlockStore(o.store, replicaCount); err != nil {
+		return nil, err
+	}
+	o.dag = &dag{config: config.Consensus, execution: &o.execution, blocks: o.blocks}
+	o.catchUp = newCatchUp(config, &o.execution, o.dag, o.peers)
+	o.syncServer = &syncServer{self: o.self, store: o.store, execution: &o.execution, blocks: o.blocks, dag: o.dag, peers: o.peers}
+	o.proposer = &proposer{config: config, self: o.self, execution: &o.execution, dag: o.dag, mempool: o.mempool}
+	o.recovery = &recovery{
+		config: config, self: o.self, execution: &o.execution, peers: o.peers, reports: make([]peerReport, replicaCount),
+		ownHighest: getHeaderRound(o.blocks.highest[o.self]),
+	}
+	o.toExecutor.addWork(o.buildState(), nil, false)
+	return o, nil
+}
+
+// AcceptsMessage implements Stage.
+func (*orderer) AcceptsMessage(message Inbound) bool {
+	switch message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Block, *wire.PeerMessage_Acknowledgement, *wire.PeerMessage_RoundCertificate, *wire.PeerMessage_ConflictingHeader,
+		*wire.PeerMessage_SyncRequest, *wire.PeerMessage_SyncResponse, *wire.PeerMessage_RecoveryRequest, *wire.PeerMessage_RecoveryReport,
+		*wire.PeerMessage_Status:
+		return true
+	}
+	return false
+}
+
+// Receive implements Stage.
+func (o *orderer) Receive(now time.Duration, peer int, message Inbound) {
+	o.now = now
+	if peer == o.self || o.store.err != nil {
+		return
+	}
+	o.peers.recordMessage(now, peer)
+	switch content := message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Status:
+		o.handleStatus(peer, content.Status)
+	case *wire.PeerMessage_RecoveryReport:
+		o.recovery.addReport(now, peer, content.RecoveryReport)
+	case *wire.PeerMessage_SyncRequest, *wire.PeerMessage_RecoveryRequest:
+		o.sendMessages(o.syncServer.serveRequest(now, peer, message.Content))
+	default:
+		o.receiveOrderingMessage(peer, message)
+	}
+}
+
+// receiveOrderingMessage passes a message of the current DAG to consensus.
+func (o *orderer) receiveOrderingMessage(peer int, message Inbound) {
+	if !o.dag.isRunning() {
+		return
+	}
+	o.catchUp.countReceivedBytes(peer, message.Content.SizeVT())
+	switch content := message.Content.GetKind().(type) {
+	case *wire.PeerMessage_Block:
+		// The DAG would grow without a bound while the executor is stalled. It fetches the blocks later.
+		if o.catchUp.state != catchUpBacklogged {
+			o.dag.core.AddBlock(o.now, peer, message.Block)
+		}
+	case *wire.PeerMessage_Acknowledgement:
+		if parsed, err := block.ParseAcknowledgement(content.Acknowledgement, len(o.peers)); err == nil && parsed.Signer == peer {
+			o.dag.core.AddAcknowledgement(o.now, parsed)
+		}
+	case *wire.PeerMessage_RoundCertificate:
+		o.countRejection(o.catchUp.addCertificate(o.now, peer, content.RoundCertificate))
+	case *wire.PeerMessage_SyncResponse:
+		o.catchUp.addResponse(o.now, peer, content.SyncResponse)
+	case *wire.PeerMessage_ConflictingHeader:
+		o.dag.core.CompareHeader(content.ConflictingHeader)
+	}
+}
+
+func (o *orderer) handleStatus(peer int, status *wire.PeerStatus) {
+	if status == nil || !o.peers.chargeRequest(o.now, peer) {
+		return
+	}
+	// The peer dropped the blocks of this epoch that arrived before it entered the epoch.
+	if previous := o.peers.replaceStatus(o.now, peer, status); status.Epoch == o.execution.membership.Epoch && previous.GetEpoch() != status.Epoch {
+		o.sendMessages(o.syncServer.repeatUncertifiedMessages(o.now, peer))
+	}
+}
+
+// SetConnected implements Stage.
+func (o *orderer) SetConnected(peer int, connected bool) {
+	o.peers[peer].connected.Store(connected)
+	o.catchUp.cancelRequest(peer)
+	if o.dag.isRunning() {
+		o.dag.core.SetConnected(peer, connected)
+	}
+	if connected {
+		o.sendMessage(peer, o.buildStatus())
+		o.sendMessages(o.recovery.requestReport(peer))
+		o.sendMessages(o.syncServer.repeatUncertifiedMessages(o.now, peer))
+	}
+}
+
+// Submit queues a client's submission batch or admin command. The ledger checks its signature.
+// An admin command precedes all batches, so the host must accept one only from the admin.
+func (o *orderer) Submit(item *wire.Item) error {
+	isAvailable := o.recovery.isReady() && !o.execution.excluded.Contains(o.self) && o.config.isMember(o.execution.chain.GetMembership())
+	return o.mempool.queueClientItem(item, isAvailable)
+}
+
+// GetQueuedBatchBytes returns the size of the batches that wait for a block.
+func (o *orderer) GetQueuedBatchBytes() int {
+	byteCount, _ := o.mempool.client.measureBacklog()
+	return byteCount
+}
+
+// Advance implements Stage.
+func (o *orderer) Advance(now time.Duration) (Output, error) {
+	o.now = now
+	signatures := o.applyExecution(o.toOrderer.takeWork())
+	o.takeCommits()
+	// Every signature so far is durable, so the executor can start while this output is synced.
+	earlyWork := o.work
+	o.work = nil
+	o.advanceRecovery()
+	for o.store.err == nil && o.signNextMessage() {
+		o.takeCommits()
+	}
+	o.sendSignatures(signatures)
+	o.advanceCatchUp()
+	if o.tryStartTick() {
+		o.runTick()
+	}
+	if o.store.err != nil {
+		return Output{}, fmt.Errorf("storage failed: %w", o.store.err)
+	}
+
+	state, output, lateWork := o.buildState(), o.takeOutput(), o.work
+	o.work = nil
+	o.toExecutor.addWork(state, earlyWork, state.orderingProgress != o.toExecutor.getState().orderingProgress)
+	output.handOver = func() { o.toExecutor.addWork(state, lateWork, false) }
+	if output.Deadline = o.nextTick; o.dag.isRunning() {
+		output.Deadline = min(o.nextTick, o.dag.core.GetDeadline(now), o.catchUp.deadline)
+	}
+	return output, nil
+}
+
+// runTick repeats the messages that may have been lost.
+func (o *orderer) runTick() {
+	// While rounds are fast, the status travels with a block. A replica whose executor has stalled casts
+	// no votes, so it must not appear reachable.
+	if (o.now-o.proposer.lastBlockTime >= tickInterval/2 || o.proposer.lastBlockTime == 0) && !o.dag.isOverdue(o.now, o.execution.time) {
+		o.broadcastStatus()
+	}
+	for peer := range o.peers {
+		o.sendMessages(o.recovery.requestReport(peer))
+	}
+	o.sendMessages(o.catchUp.probeChannels(o.now))
+}
+
+func (o *orderer) broadcastStatus() {
+	o.lastStatusTime = o.now
+	o.sendMessage(Broadcast, o.buildStatus())
+}
+
+func (o *orderer) buildStatus() *wire.PeerMessage {
+	return &wire.PeerMessage{Kind: &wire.PeerMessage_Status{Status: &wire.PeerStatus{
+		Epoch:               o.execution.membership.Epoch,
+		HighestRound:        o.dag.getRound(),
+		CertifiedLogSize:    o.execution.certifiedSize,
+		SnapshotCommitIndex: o.execution.snapshot.CommitIndex,
+		RetainedEpoch:       o.blocks.retained.epoch,
+		RetainedRound:       o.blocks.retained.round,
+	}}}
+}
+
+func (o *orderer) advanceCatchUp() {
+	o.sendMessages(o.catchUp.advanceState(o.now, o.recovery.hasRecovered(), o.execution.isLogCurrent))
+	if len(o.unexecuted) == 0 && o.catchUp.needsTransfer(o.now, o.execution.allowsOptionalTransfer) && !o.execution.isTransferring {
+		o.work = append(o.work, executorWork{transferRevision: o.execution.revision})
+	}
+}
+
+func (o *orderer) advanceRecovery() {
+	if o.recovery.hasRecovered() || !o.execution.allowsRecovery || o.dag.hasCommit() {
+		return
+	}
+	// A replica that has executed the last commit of an epoch is past all rounds of that epoch.
+	// It must recover there too, because the next epoch cannot start without its signature.
+	o.recovery.advanceCollection(o.now, epochRound{o.execution.ledgerEpoch, o.dag.getQuorumRound()})
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	// maxUnexecutedCommits bounds the executor's queue. Further rounds wait in the DAG.
+	maxUnexecutedCommits = 8
+	// maxSyncDuration is the duration of one fsync from which ordering counts as interrupted.
+	maxSyncDuration = 3 * tickInterval
+)
+
+// takeCommits stores the accepted blocks, and queues commits for the executor while it has room. The
+// blocks are thus in the log before the ledger rows and signatures that follow from them.
+func (o *orderer) takeCommits() {
+	if !o.dag.isRunning() {
+		return
+	}
+	core := o.dag.core
+	// NextCommit moves the garbage-collection round, which can release buffered blocks.
+	for o.applyConsensusEffects(); len(o.unexecuted) < maxUnexecutedCommits; o.applyConsensusEffects() {
+		isFirstOfDAG := core.GetCommittedRound() == core.GetGarbageRound()
+		commit, found := core.NextCommit(o.now)
+		if !found {
+			return
+		}
+		ordered := &orderedCommit{Commit: commit, dagNumber: o.execution.dagNumber, isFirstOfDAG: isFirstOfDAG, position: core.GetPosition(), commitTime: o.now}
+		o.unexecuted, o.work = append(o.unexecuted, ordered), append(o.work, executorWork{commit: ordered})
+		o.proposer.recordCommit(commit)
+		o.requeueUndelivered(core.GetGarbageRound())
+	}
+}
+
+// requeueUndelivered returns votes to the executor, which knows whether they would still count.
+func (o *orderer) requeueUndelivered(lastRound uint64) {
+	for _, vote := range o.proposer.requeueUndelivered(lastRound) {
+		o.work = append(o.work, executorWork{undeliveredVote: vote})
+	}
+}
+
+// applyExecution takes what the executor has handed over, and returns its signatures.
+func (o *orderer) applyExecution(state executionState, queue []ordererWork) (signatures []*wire.CheckpointSignature) {
+	for _, work := range queue {
+		switch {
+		case work.result != nil:
+			o.applyCommitResult(work.result)
+		case work.signature != nil:
+			signatures = append(signatures, work.signature)
+		default:
+			o.mempool.urgent.pushItem(work.vote)
+		}
+	}
+	o.mempool.urgent.pushReport(state.report)
+
+	previous := o.execution
+	o.execution = state
+	if state.chain.GetGeneration() != previous.chain.GetGeneration() {
+		o.recovery.discardProvenRounds()
+	}
+	if state.chain != previous.chain {
+		o.recovery.discardReplacedReports(previous.chain.GetMembership(), state.chain.GetMembership())
+	}
+	if state.resetCount != previous.resetCount {
+		o.recovery.revokeReadiness()
+	}
+	o.store.checkError(o.blocks.pruneRounds(state.firstRetained))
+	if state.dagNumber != previous.dagNumber {
+		o.replaceDAG()
+	}
+	if o.dag.isRunning() {
+		o.dag.core.SetRelayedPeerCount(state.relayedPeerCount)
+		if state.executionControl != previous.executionControl {
+			o.applyLedgerState()
+		}
+	}
+	return signatures
+}
+
+func (o *orderer) applyCommitResult(result *commitResult) {
+	commit := o.unexecuted[0]
+	o.unexecuted = slices.Delete(o.unexecuted, 0, 1)
+	o.dag.core.AddRefunds(result.refunds)
+	o.mempool.removeAnsweredBatches(result.receipts)
+	o.mempool.queueAccusations(result.accusations)
+	o.recovery.recordCommit(epochRound{o.execution.membership.Epoch, commit.Round})
+	o.proposer.hasExecutedBlock = o.proposer.hasExecutedBlock || slices.ContainsFunc(commit.Blocks, o.proposer.hasSigned)
+	if o.proposer.hasExecutedBlock && !o.recovery.isReady() {
+		o.recovery.tryBecomeReady(append(o.listUnexecutedOwnBlocks(), o.dag.core.ListOwnBlocks()...))
+	}
+}
+
+// listUnexecutedOwnBlocks returns the blocks of all incarnations in the unexecuted commits.
+func (o *orderer) listUnexecutedOwnBlocks() (own []*block.Block) {
+	for _, commit := range o.unexecuted {
+		for _, delivered := range commit.Blocks {
+			if delivered.Author == o.self {
+				own = append(own, delivered)
+			}
+		}
+	}
+	return own
+}
+
+// replaceDAG discards the DAG together with the commits that follow its end, and starts the next one if there is one.
+func (o *orderer) replaceDAG() {
+	o.proposer.revokeDeliveries(o.listUnexecutedOwnBlocks())
+	o.unexecuted = nil
+	o.dag.stopCore()
+	if o.execution.startPosition == nil {
+		return
+	}
+	o.store.checkError(o.dag.startCore(o.now, o.execution.startPosition))
+	for peer := range o.peers {
+		if peer != o.self {
+			o.dag.core.SetConnected(peer, o.peers[peer].connected.Load())
+		}
+	}
+	o.requeueUndelivered(math.MaxUint64)
+	o.broadcastStatus()
+}
+
+// applyLedgerState gives consensus the active rules and the exclusions.
+func (o *orderer) applyLedgerState() {
+	o.dag.core.SetOrdering(o.execution.rules.Ordering)
+	for peer := range o.peers {
+		isExcluded := o.execution.excluded.Contains(peer)
+		o.dag.core.SetExcluded(peer, isExcluded)
+		o.peers.setExcluded(o.now, peer, isExcluded)
+	}
+}
+
+func (o *orderer) buildState() orderingState {
+	state := orderingState{
+		orderingProgress: orderingProgress{
+			revision: o.execution.revision, reportedPeers: o.recovery.listReportedPeers(),
+			hasRecovered: o.recovery.hasRecovered(), isReady: o.recovery.isReady(), hasLostBlocks: o.recovery.hasLostBlocks,
+			isCaughtUp: o.dag.isRunning() && !o.dag.isStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.hasRecovered(),
+		},
+		liveUntil: o.computeLivenessEnd(), roundDelay: o.dag.getRoundDelay(), fetchSpacing: o.dag.getFetchSpacing(),
+		round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
+	}
+	state.isLive = o.now <= state.liveUntil
+	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()
+	return state
+}
+
+// computeLivenessEnd returns the time until which a queued item counts as ordered without delay, unless
+// a further round completes.
+func (o *orderer) computeLivenessEnd() time.Duration {
+	if !o.canAcknowledge() {
+		return math.MinInt64
+	}
+	return min(o.dag.computeDueTime(min(o.dag.core.GetQuorumTime(), o.proposer.lastBlockTime)), o.now+maxSyncDuration)
+}

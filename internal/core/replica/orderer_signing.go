@@ -1,0 +1,83 @@
+package replica
+
+import "github.com/lorvane/quorate/internal/protocol/wire"
+
+// maxBackloggedRounds is the distance from the last commit up to which a replica signs while its executor
+// is behind. A slow replica under load never catches up, and every tally would wait for its votes.
+const maxBackloggedRounds = 32
+
+func (o *orderer) canAcknowledge() bool {
+	return o.dag.isRunning() && o.execution.allowsSigning && o.recovery.hasRecovered() && o.config.isMember(o.execution.membership)
+}
+
+// signNextMessage signs a block or an acknowledgement if one is due, and reports whether it did. A replica
+// that is not ready takes its commits first, which spares it the blocks of the committed rounds.
+func (o *orderer) signNextMessage() bool {
+	if !o.canAcknowledge() ||
+		o.dag.hasCommit() && (!o.recovery.isReady() || o.dag.core.GetQuorumRound() > o.dag.core.GetCommittedRound()+maxBackloggedRounds) {
+		return false
+	}
+	o.dag.core.RestrictSigning(o.recovery.computeSigningLimits(o.execution.membership.Epoch))
+	return o.proposeBlock() || o.acknowledgeBlocks()
+}
+
+// acknowledgeBlocks signs the next acknowledgement if consensus calls for one, and reports whether
+// it did. The stored blocks are the durable record of it.
+func (o *orderer) acknowledgeBlocks() bool {
+	acknowledgement := o.dag.core.NextAcknowledgement(o.now)
+	if acknowledgement == nil {
+		return false
+	}
+	acknowledgement.Sign(o.execution.membership, o.config.Key)
+	o.dag.core.AddAcknowledgement(o.now, acknowledgement)
+	o.applyConsensusEffects()
+	o.requestSync()
+	o.sendMessage(Broadcast, wrapAcknowledgement(acknowledgement))
+	return true
+}
+
+// proposeBlock signs the next block if consensus calls for one, and reports whether it did.
+func (o *orderer) proposeBlock() bool {
+	if o.catchUp.isFarBehind(o.now) {
+		return false
+	}
+	signed := o.proposer.signNextBlock(o.now, o.recovery.isReady())
+	if signed == nil {
+		return false
+	}
+	o.dag.core.AddBlock(o.now, o.self, signed)
+	o.applyConsensusEffects()
+	o.requestSync()
+	o.sendMessage(Broadcast, wrapBlock(signed.Encoded))
+	// A status that shares the block's envelope costs the peers no wakeup of its own.
+	if o.now-o.lastStatusTime >= tickInterval {
+		o.broadcastStatus()
+	}
+	return true
+}
+
+// sendSignatures sends the executor's signatures on checkpoints after the fsync of the blocks from which
+// a replay derives them. They share that fsync with any block or acknowledgement of the same output.
+func (o *orderer) sendSignatures(signatures []*wire.CheckpointSignature) {
+	for _, signature := range signatures {
+		o.requestSync()
+		o.sendMessage(Broadcast, wrapSignature(signature))
+		o.work = append(o.work, executorWork{syncedSignature: signature})
+	}
+}
+
+func (o *orderer) applyConsensusEffects() {
+	effects := o.dag.core.TakeEffects()
+	for _, accepted := range effects.Blocks {
+		if accepted.Author == o.self {
+			o.recovery.recordOwnHeader(accepted.Header)
+		}
+	}
+	o.store.checkError(o.blocks.addBlocks(effects.Certificates, effects.Blocks))
+	for _, mismatch := range effects.Mismatches {
+		o.sendMessage(mismatch.Peer, &wire.PeerMessage{Kind: &wire.PeerMessage_ConflictingHeader{ConflictingHeader: mismatch.Header}})
+	}
+	accusations, incarnationConflictCount := o.accuser.buildAccusations(o.now, effects.Conflicts, o.execution.excluded)
+	o.mempool.queueAccusations(accusations)
+	o.counters.IncarnationConflicts += incarnationConflictCount
+}
