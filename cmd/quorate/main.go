@@ -4,9 +4,12 @@ package main
 import (
 	"fmt"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/internal/concurrency/logqueue"
 	"github.com/lorvane/quorate/internal/localcluster/supervisor"
 )
 
@@ -24,7 +27,13 @@ func newRootCommand() *cobra.Command {
 			if err := level.UnmarshalText([]byte(logLevel)); err != nil {
 				return fmt.Errorf("--log-level %q is not debug, info, warn or error", logLevel)
 			}
-			slog.SetDefault(slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: level})))
+			logOutput := command.ErrOrStderr()
+			if name := command.Name(); name == "node" || name == "gateway" {
+				// A server outlives a log collector that blocks or exits.
+				signal.Ignore(syscall.SIGPIPE)
+				logOutput = logqueue.NewWriter(logOutput)
+			}
+			slog.SetDefault(slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})))
 			return nil
 		},
 	}

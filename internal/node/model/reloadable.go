@@ -8,6 +8,8 @@ import (
 	"reflect"
 	"sync"
 	"time"
+
+	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
 const (
@@ -35,6 +37,7 @@ type reloadable struct {
 func OpenReloadable(path string, allowSimulator bool) (Model, error) {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = defaultMaxConcurrency, defaultMaxConcurrency
+	transport.MaxConnsPerHost = descriptors.GetModelConnectionLimit()
 	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: pingTimeout, PingTimeout: pingTimeout, WriteByteTimeout: 2 * pingTimeout}
 	model := &reloadable{
 		path: path, allowSimulator: allowSimulator,

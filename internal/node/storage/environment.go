@@ -29,7 +29,7 @@ func (e Environment) WithDefaults() Environment {
 	}
 	if e.Abort == nil {
 		e.Abort = func(err error) {
-			e.Logger.Error("stopping after a storage failure", "error", err)
+			e.Logger.Error("stopping after a storage failure", "error", AddRepairInstruction(err))
 			os.Exit(1)
 		}
 	}
@@ -60,5 +60,21 @@ func (l engineLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l engineLogger) Fatalf(format string, arguments ...any) {
-	l.database.options.Abort(fmt.Errorf("%s: %s", l.database.path, fmt.Sprintf(format, arguments...)))
+	failure := fatalEngineError{message: l.database.path + ": " + fmt.Sprintf(format, arguments...)}
+	for _, argument := range arguments {
+		if cause, isError := argument.(error); isError {
+			failure.cause = cause
+		}
+	}
+	l.database.options.Abort(failure)
 }
+
+// fatalEngineError keeps the cause that Pebble has formatted into a message.
+type fatalEngineError struct {
+	message string
+	cause   error
+}
+
+func (e fatalEngineError) Error() string { return e.message }
+
+func (e fatalEngineError) Unwrap() error { return e.cause }

@@ -147,7 +147,9 @@ func TestDiskFailureStopsBeforeSyncSucceeds(t *testing.T) {
 						results <- directory.database.engine.Flush()
 					}
 				}()
-				require.ErrorContains(t, <-results, failure.Err.Error())
+				err = <-results
+				require.ErrorContains(t, err, failure.Err.Error())
+				require.ErrorContains(t, AddRepairInstruction(err), "restart the node")
 				requireBatches(t, disk.CrashClone(vfs.CrashCloneCfg{}), 3)
 			})
 		}
