@@ -2,14 +2,23 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/gateway"
 )
+
+const certificationTimeout = 8 * time.Second
 
 // tokenAction is the body of a subcommand of `quorate token`.
 type tokenAction func(command *cobra.Command, store deployment.TokenStore, arguments []string) error
@@ -43,17 +52,30 @@ func newTokenAddCommand() *cobra.Command {
 		Short: "Create a token and print its secret",
 		Long: `Print the secret of a new token. The gateway stores only its digest, so it cannot be shown again.
 To rotate a token, add it again with --rotate, move its users to the new secret, and then run
-"quorate token revoke NAME --keep-newest".`,
+"quorate token revoke NAME --keep-newest". A rotation without --max-payout keeps the limit.`,
 		Args: cobra.ExactArgs(1),
 	}
 	scopeNames := command.Flags().StringSlice("scope", nil, "comma-separated `scopes`: read, submit, resolve, audit")
 	isRotation := command.Flags().Bool("rotate", false, "add a secret to an existing name; the earlier secrets stay valid")
-	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, arguments []string) error {
-		var scopes []deployment.Scope
-		for _, name := range *scopeNames {
-			scopes = append(scopes, deployment.Scope(name))
+	var token deployment.Token
+	command.Flags().Func("max-payout", "the highest total, in `dollars`, that the token can bring about for one claim", func(text string) error {
+		cents, isValid := claim.ParseDollars(text)
+		if !isValid {
+			return fmt.Errorf("expected an amount such as 5000 or 5,000.00, of at most %d dollars", claim.MaxCents/100)
 		}
-		secret, err := store.AddToken(arguments[0], scopes, *isRotation)
+		token.MaxPayoutCents = &cents
+		return nil
+	})
+	command.Flags().Func("expires", "the `time` from which the token is refused: RFC 3339, a date (midnight UTC) or a duration such as 720h", func(text string) (err error) {
+		token.Expires, err = parseExpiry(text)
+		return err
+	})
+	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, arguments []string) error {
+		token.Name = arguments[0]
+		for _, name := range *scopeNames {
+			token.Scopes = append(token.Scopes, deployment.Scope(name))
+		}
+		secret, err := store.AddToken(token, *isRotation)
 		if err != nil {
 			return err
 		}
@@ -63,8 +85,20 @@ To rotate a token, add it again with --rotate, move its users to the new secret,
 	return command
 }
 
+func parseExpiry(text string) (time.Time, error) {
+	if lifetime, err := time.ParseDuration(text); err == nil {
+		return time.Now().Add(lifetime).UTC(), nil
+	}
+	for _, layout := range []string{time.RFC3339, time.DateOnly} {
+		if expiry, err := time.Parse(layout, text); err == nil && !expiry.IsZero() {
+			return expiry.UTC(), nil
+		}
+	}
+	return time.Time{}, errors.New("expected a time such as 2027-06-30T17:00:00Z, a date such as 2027-06-30, or a duration such as 720h")
+}
+
 func newTokenListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Print the name, scopes and creation time of each token", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "list", Short: "Print the name, scopes, limit and times of each token", Args: cobra.NoArgs}
 	isJSON := command.Flags().Bool("json", false, "print each token as one line of JSON")
 	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, _ []string) error {
 		tokens, err := store.ListTokens()
@@ -83,17 +117,46 @@ func newTokenRevokeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "revoke NAME",
 		Short: "Revoke the tokens that have a name",
-		Long:  `Revoke every token named NAME. The name "default" replaces the secret in the gateway's token file.`,
-		Args:  cobra.ExactArgs(1),
+		Long: `Revoke every token named NAME in this gateway's directory, and have the nodes certify that, so that
+other gateways refuse their copies too. If the nodes cannot be reached, this gateway submits the
+revocation once it reaches them. The name "default" also gets a new secret in the token file.`,
+		Args: cobra.ExactArgs(1),
 	}
 	keepsNewest := command.Flags().Bool("keep-newest", false, "finish a rotation: revoke all but the newest token of that name")
 	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, arguments []string) error {
-		revokedCount, err := store.RevokeTokens(arguments[0], *keepsNewest)
+		revoked, err := store.RevokeTokens(arguments[0], *keepsNewest)
 		if err != nil {
 			return err
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], revokedCount)
-		return err
+		if _, err = fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], len(revoked)); err != nil || len(revoked) == 0 {
+			return err
+		}
+		if err := certifyRevocations(command.Context(), command.Flag("directory").Value.String(), revoked); err != nil {
+			command.PrintErrf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %v\n", err)
+		} else {
+			command.PrintErrln("certified, and in effect on every gateway")
+		}
+		return nil
 	})
 	return command
+}
+
+// certifyRevocations returns nil once no gateway of the cluster accepts any of tokens.
+func certifyRevocations(ctx context.Context, gatewayDirectory string, tokens []deployment.Token) error {
+	clusterClient, err := client.Open(gatewayDirectory, client.Options{})
+	if err != nil {
+		return err
+	}
+	defer clusterClient.Close()
+	ctx, cancel := context.WithTimeout(ctx, certificationTimeout)
+	defer cancel()
+	var submissions errgroup.Group
+	for _, token := range tokens {
+		submissions.Go(func() error { return clusterClient.RevokeToken(ctx, token.Digest, token.Name) })
+	}
+	if err := submissions.Wait(); err != nil {
+		return err
+	}
+	time.Sleep(gateway.RevocationDelay)
+	return nil
 }

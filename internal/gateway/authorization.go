@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -19,14 +21,56 @@ func (h *handler) authenticateCaller(httpRequest *http.Request) (deployment.Toke
 		return deployment.Token{}, api.ErrUnauthorized
 	}
 	token, err := h.tokens.FindToken(strings.TrimSpace(secret))
-	if err == nil {
+	if err == nil && h.revocations.isRevoked(token.Digest) {
+		err = deployment.ErrRevokedToken
+	}
+	switch {
+	case err == nil:
 		return token, nil
+	case errors.Is(err, deployment.ErrUnknownToken):
+		return deployment.Token{}, api.ErrUnauthorized
+	case errors.Is(err, deployment.ErrRevokedToken) || errors.Is(err, deployment.ErrExpiredToken):
+		return deployment.Token{}, newTokenProblem(err)
 	}
 	// The cause names files of the gateway, so it goes to the log and not to an unknown caller.
-	if !errors.Is(err, deployment.ErrUnknownToken) {
-		h.failureLog.Do(func() { h.logger.Error("cannot read the tokens", "error", err) })
+	h.failureLog.Do(func() { h.logger.Error("cannot read the tokens", "error", err) })
+	return deployment.Token{}, errDirectoryUnreadable
+}
+
+var errDirectoryUnreadable = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway cannot read its directory; its log names the file to restore")
+
+func newTokenProblem(cause error) error {
+	return api.NewProblem(http.StatusUnauthorized, api.CodeUnauthorized, cause.Error())
+}
+
+// confirmToken returns nil if a recent quorum read shows no revocation of the caller's token. That read
+// usually exists. Otherwise the request waits for it as long as it would wait for the nodes.
+func (h *handler) confirmToken(r *request, current route) error {
+	maxAge := RevocationDelay
+	if current.isLocal {
+		maxAge = math.MaxInt64
 	}
-	return deployment.Token{}, api.ErrUnauthorized
+	timeout := h.readTimeout
+	if current.method == http.MethodPost && slices.Contains(current.parameters, "wait") {
+		wait, err := r.getWait(api.DefaultWait)
+		if err != nil {
+			return err
+		}
+		timeout = max(timeout, wait)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	defer cancel()
+	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
+		return err
+	}
+	return h.checkRevocation(r)
+}
+
+func (h *handler) checkRevocation(r *request) error {
+	if h.revocations.isRevoked(r.token.Digest) {
+		return newTokenProblem(deployment.ErrRevokedToken)
+	}
+	return nil
 }
 
 // requireScope returns api.ErrForbidden unless the caller's token has scope.

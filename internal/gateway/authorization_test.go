@@ -26,7 +26,7 @@ func TestScopesAndRevocations(t *testing.T) {
 		deployment.ScopeAudit:   {"GET claims/A/audit"},
 	}
 	for scope := range requestsByScope {
-		secret, err := tokens.AddToken(string(scope)+"-only", []deployment.Scope{scope}, false)
+		secret, err := tokens.AddToken(deployment.Token{Name: string(scope) + "-only", Scopes: []deployment.Scope{scope}}, false)
 		require.NoError(t, err)
 		for requiredScope, requests := range requestsByScope {
 			for _, request := range requests {
@@ -49,7 +49,7 @@ func TestScopesAndRevocations(t *testing.T) {
 	f.decideClaim(newClaim("B", 1, payNarrativePrefix+"5000"))
 	f.decideClaim(newClaim("B~1", 1, payNarrativePrefix+"5000"))
 	for name, scopes := range map[string][]deployment.Scope{"writer": {deployment.ScopeSubmit}, "reader": {deployment.ScopeSubmit, deployment.ScopeRead}} {
-		secret, err := tokens.AddToken(name, scopes, false)
+		secret, err := tokens.AddToken(deployment.Token{Name: name, Scopes: scopes}, false)
 		require.NoError(t, err)
 		for _, path := range []string{"/v1/claims", "/v1/amendments"} {
 			received := f.sendWithAuthorization("Bearer "+secret, http.MethodPost, path, bytes.NewReader(newClaim("B~1", 1, "other").Encode()))

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
@@ -64,11 +66,18 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	defer clusterClient.Close()
 	monitor, stopMonitor := console.StartMonitor(clusterClient)
 	defer stopMonitor()
+	revocations, stopRevocations := startRevocationTracker(clusterClient, len(config.Cluster.Committees), tokens, logger)
+	defer stopRevocations()
+	routes := &handler{
+		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, revocations: revocations,
+		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout),
+		logger:      logger, metrics: newMetrics(clusterClient), failureLog: rate.Sometimes{Interval: time.Second},
+	}
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())
 	defer cancelRequests(nil)
 	server := &http.Server{
-		Handler:           newHandler(ctx, config.Cluster, tokens, clusterClient, monitor, logger),
+		Handler:           routes.newMux(),
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -36,6 +37,16 @@ func waitUntil(t *testing.T, condition func() bool) {
 // startSecondGateway directs the fixture's requests to another gateway with options. stop returns
 // once that gateway has shut down.
 func (f *fixture) startSecondGateway(options gateway.Options, httpClient *http.Client) (stop func()) {
+	stop = f.launchGateway(options, httpClient)
+	waitUntil(f.t, func() bool {
+		_, err := f.api.GetStatus(f.t.Context())
+		return err == nil
+	})
+	return stop
+}
+
+// launchGateway is startSecondGateway without the wait for a quorum.
+func (f *fixture) launchGateway(options gateway.Options, httpClient *http.Client) (stop func()) {
 	lease, err := portlease.Acquire(1)
 	require.NoError(f.t, err)
 	f.t.Cleanup(lease.Release)
@@ -49,8 +60,8 @@ func (f *fixture) startSecondGateway(options gateway.Options, httpClient *http.C
 	runErrors := make(chan error, 1)
 	go func() { runErrors <- gateway.Run(ctx, f.Gateway, options) }()
 	waitUntil(f.t, func() bool {
-		_, err := f.api.GetStatus(ctx)
-		return err == nil
+		connection, err := net.Dial("tcp", options.ListenAddress)
+		return err == nil && connection.Close() == nil
 	})
 	return func() {
 		cancel()

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	_ "embed" // For openapi.json.
 	"fmt"
@@ -24,13 +25,16 @@ var openAPIDocument []byte
 // handler holds what the routes share.
 type handler struct {
 	// serving ends when a shutdown begins.
-	serving context.Context
-	config  *cluster.Config
-	client  *client.Client
-	monitor *console.Monitor
-	tokens  deployment.TokenStore
-	logger  *slog.Logger
-	metrics *metrics
+	serving     context.Context
+	config      *cluster.Config
+	client      *client.Client
+	monitor     *console.Monitor
+	tokens      deployment.TokenStore
+	logger      *slog.Logger
+	metrics     *metrics
+	revocations *revocationTracker
+	// readTimeout is that of the client.
+	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
 	failureLog rate.Sometimes
 }
@@ -39,6 +43,8 @@ type handler struct {
 type route struct {
 	method, path string
 	isPublic     bool
+	// isLocal marks a route that is answered from memory, and so keeps working while the nodes are unreachable.
+	isLocal bool
 	// scope is what the token must have. If it is empty, any token may call the route.
 	scope deployment.Scope
 	// parameters names the query parameters. Any other is refused, because a misspelled cursor
@@ -64,27 +70,17 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
-		{method: http.MethodGet, path: "/v1/activity", scope: deployment.ScopeRead, serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
-		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
+		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
+		{method: http.MethodGet, path: "/v1/token", isLocal: true, serve: describeToken},
 		{method: http.MethodGet, path: "/healthz", isPublic: true, serve: checkHealth},
-		{method: http.MethodGet, path: "/readyz", isPublic: true, serve: h.checkReadiness},
+		{method: http.MethodGet, path: "/readyz", isPublic: true, parameters: []string{"for"}, serve: h.checkReadiness},
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
 			return jsontext.Value(openAPIDocument), nil
 		}},
 	}
 }
 
-func newHandler(serving context.Context, config *cluster.Config, tokens deployment.TokenStore, clusterClient *client.Client, monitor *console.Monitor, logger *slog.Logger) http.Handler {
-	h := &handler{
-		serving:    serving,
-		config:     config,
-		client:     clusterClient,
-		monitor:    monitor,
-		tokens:     tokens,
-		logger:     logger,
-		metrics:    newMetrics(clusterClient),
-		failureLog: rate.Sometimes{Interval: time.Second},
-	}
+func (h *handler) newMux() http.Handler {
 	mux := http.NewServeMux()
 	for _, current := range h.listRoutes() {
 		mux.Handle(current.method+" "+current.path, h.serveRoute(current))
@@ -136,8 +132,16 @@ func (h *handler) callRoute(current route, writer http.ResponseWriter, httpReque
 	if err := r.parseQuery(current.parameters); err != nil {
 		return nil, err
 	}
-	r.Request = r.WithContext(client.WithTokenName(r.Context(), r.token.Name))
-	return current.serve(r)
+	if err := h.confirmToken(r, current); err != nil {
+		return nil, err
+	}
+	r.Request = r.WithContext(client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority()))
+	body, err := current.serve(r)
+	if current.method == http.MethodGet {
+		// A long poll must not deliver records to a token that was revoked while it waited.
+		err = cmp.Or(h.checkRevocation(r), err)
+	}
+	return body, err
 }
 
 // limitWait returns a context that ends at deadline, or as soon as a shutdown begins.

@@ -32,7 +32,7 @@ func TestOpenAPIDocumentDescribesExactlyTheRoutes(t *testing.T) {
 	}
 	served := append((&handler{}).listRoutes(), route{method: "GET", path: "/metrics", isPublic: true})
 	for index := range served {
-		served[index].serve = nil
+		served[index].serve, served[index].isLocal = nil, false
 	}
 	require.ElementsMatch(t, served, documented)
 }

@@ -1,15 +1,10 @@
 package gateway
 
 import (
-	"net/http"
-
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
-
-// healthResponse is the body of a successful health or readiness check.
-var healthResponse = map[string]string{"status": "ok"}
 
 func (h *handler) readStatus(r *request) (any, error) {
 	committeeCount := len(h.config.Committees)
@@ -50,16 +45,4 @@ func (h *handler) readPolicy(r *request) (any, error) {
 func (h *handler) listEvidence(r *request) (any, error) {
 	evidence, err := h.client.ListEvidence(r.Context())
 	return api.EvidenceResponse{Evidence: evidence}, err
-}
-
-func checkHealth(*request) (any, error) { return healthResponse, nil }
-
-func (h *handler) checkReadiness(*request) (any, error) {
-	if h.serving.Err() != nil {
-		return nil, api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is shutting down")
-	}
-	if err := h.client.CheckReady(); err != nil {
-		return nil, api.NewProblem(http.StatusServiceUnavailable, api.ConvertError(err).Code, err.Error())
-	}
-	return healthResponse, nil
 }

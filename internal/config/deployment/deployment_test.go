@@ -132,7 +132,7 @@ func TestEveryFileMayStartWithAByteOrderMark(t *testing.T) {
 	directory := initCluster(t, InitOptions{Replicas: listReplicas("abcd")})
 	store, err := OpenTokenStore(GetGatewayDirectory(directory))
 	require.NoError(t, err)
-	secret, err := store.AddToken("intake", []Scope{ScopeSubmit}, false)
+	secret, err := store.AddToken(Token{Name: "intake", Scopes: []Scope{ScopeSubmit}}, false)
 	require.NoError(t, err)
 	require.NoError(t, filepath.WalkDir(directory, func(path string, entry os.DirEntry, err error) error {
 		if err != nil || entry.IsDir() {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -38,6 +39,9 @@ const (
 	// tokenDirectoryName holds one file for each named token. The file's name is the SHA-256 of the
 	// secret, so the directory holds no secret, a lookup is one read, and no change needs a lock.
 	tokenDirectoryName = "tokens"
+	tokenExtension     = ".json"
+	// tombstoneExtension replaces tokenExtension once the token is revoked.
+	tombstoneExtension = ".revoked"
 	// minTokenLength refuses an edited token that is short enough to guess.
 	minTokenLength = 16
 )
@@ -47,6 +51,10 @@ var (
 
 	// ErrUnknownToken means that a gateway has no token with the given secret or name.
 	ErrUnknownToken = errors.New("the gateway has no such token")
+	// ErrRevokedToken means that the secret was revoked, on this gateway or on another.
+	ErrRevokedToken = errors.New("the token is revoked")
+	// ErrExpiredToken means that the token's expiry has passed.
+	ErrExpiredToken = errors.New("the token has expired")
 )
 
 // Token describes a bearer token of a gateway. During a rotation, several tokens share a name.
@@ -54,9 +62,20 @@ type Token struct {
 	Name    string    `json:"name"`
 	Scopes  []Scope   `json:"scopes"`
 	Created time.Time `json:"created,omitzero"`
-
-	path string
+	// Expires, unless zero, is the time from which the token is refused.
+	Expires time.Time `json:"expires,omitzero"`
+	// MaxPayoutCents, unless nil, bounds every total that the token can bring about.
+	MaxPayoutCents *int64 `json:"max_payout_cents,omitzero"`
+	// Digest is the SHA-256 of the secret.
+	Digest claim.Digest `json:"-"`
 }
+
+// GetAuthority returns the restrictions that the committee enforces on the token's requests.
+func (t Token) GetAuthority() claim.Authority {
+	return claim.Authority{MaxPayoutCents: t.MaxPayoutCents, FixedTerms: !slices.Contains(t.Scopes, ScopeSubmit)}
+}
+
+func (t Token) isExpired() bool { return !t.Expires.IsZero() && !time.Now().Before(t.Expires) }
 
 // TokenStore reads and changes the tokens of a gateway directory. It caches nothing, so a change by
 // another process applies to the next request of a running gateway.
@@ -84,56 +103,94 @@ func (s TokenStore) readDefaultSecret() (string, error) {
 	return string(secret), nil
 }
 
-func (s TokenStore) getTokenPath(secret string) string {
-	return filepath.Join(s.directory, tokenDirectoryName, fmt.Sprintf("%x.json", sha256.Sum256([]byte(secret))))
+func (s TokenStore) readDefaultToken() (Token, error) {
+	secret, err := s.readDefaultSecret()
+	return Token{Name: DefaultTokenName, Scopes: allScopes, Digest: sha256.Sum256([]byte(secret))}, err
 }
 
-// FindToken returns the token that has secret, or ErrUnknownToken. It compares only digests, so its
-// duration reveals nothing about a secret.
+func (s TokenStore) getTokenPath(digest claim.Digest, extension string) string {
+	return filepath.Join(s.directory, tokenDirectoryName, digest.String()+extension)
+}
+
+// FindToken returns the token that has secret, or ErrUnknownToken, ErrRevokedToken or ErrExpiredToken.
+// It compares only digests, so its duration reveals nothing about a secret.
 func (s TokenStore) FindToken(secret string) (Token, error) {
-	token, err := readToken(s.getTokenPath(secret))
-	if !errors.Is(err, fs.ErrNotExist) {
-		return token, err
-	}
-	defaultSecret, err := s.readDefaultSecret()
-	if err != nil {
+	digest := claim.Digest(sha256.Sum256([]byte(secret)))
+	if err := s.checkTombstone(digest); err != nil {
 		return Token{}, err
 	}
-	if sha256.Sum256([]byte(secret)) != sha256.Sum256([]byte(defaultSecret)) {
-		return Token{}, ErrUnknownToken
+	token, err := s.readToken(digest, tokenExtension)
+	if errors.Is(err, fs.ErrNotExist) {
+		token, err = s.readDefaultToken()
 	}
-	return Token{Name: DefaultTokenName, Scopes: allScopes}, nil
+	switch {
+	case err != nil:
+		return Token{}, err
+	case token.Digest != digest:
+		return Token{}, ErrUnknownToken
+	case token.isExpired():
+		return Token{}, fmt.Errorf("%w: its expiry was %s", ErrExpiredToken, token.Expires.Format(time.RFC3339))
+	}
+	return token, nil
 }
 
-func readToken(path string) (Token, error) {
+func (s TokenStore) readToken(digest claim.Digest, extension string) (Token, error) {
+	path := s.getTokenPath(digest, extension)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return Token{}, err
 	}
-	token := Token{path: path}
+	token := Token{Digest: digest}
 	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &token); err != nil {
 		return Token{}, fmt.Errorf("token file %s: %w", path, err)
 	}
 	return token, nil
 }
 
-// ListTokens returns the default token, and then the others by name and creation time.
-func (s TokenStore) ListTokens() ([]Token, error) {
+// readTokens returns the readable files that have extension, and an error for each of the others.
+func (s TokenStore) readTokens(extension string, isSkipped func(claim.Digest) bool) (tokens []Token, err error) {
 	entries, err := os.ReadDir(filepath.Join(s.directory, tokenDirectoryName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
 	}
-	tokens := []Token{{Name: DefaultTokenName, Scopes: allScopes}}
 	for _, entry := range entries {
-		if filepath.Ext(entry.Name()) != ".json" {
+		var digest claim.Digest
+		if stem, found := strings.CutSuffix(entry.Name(), extension); !found || digest.UnmarshalText([]byte(stem)) != nil || isSkipped(digest) {
 			continue
 		}
-		token, err := readToken(filepath.Join(s.directory, tokenDirectoryName, entry.Name()))
-		if err != nil {
-			return nil, err
+		// Another process may have revoked the token since the listing.
+		if token, readErr := s.readToken(digest, extension); readErr == nil {
+			tokens = append(tokens, token)
+		} else if !errors.Is(readErr, fs.ErrNotExist) {
+			err = errors.Join(err, readErr)
 		}
-		tokens = append(tokens, token)
 	}
+	return tokens, err
+}
+
+func (s TokenStore) writeToken(token Token, extension string) error {
+	content, err := json.Marshal(token)
+	if err != nil {
+		return err
+	}
+	path := s.getTokenPath(token.Digest, extension)
+	if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(path, append(content, '\n'), secretFileMode); err != nil {
+		return err
+	}
+	return errors.Join(syncDirectory(filepath.Dir(path)), syncDirectory(s.directory))
+}
+
+// ListTokens returns the default token, and then the others that are not revoked, by name and creation time.
+func (s TokenStore) ListTokens() ([]Token, error) {
+	defaultToken, defaultErr := s.readDefaultToken()
+	named, err := s.readTokens(tokenExtension, func(digest claim.Digest) bool { return errors.Is(s.checkTombstone(digest), ErrRevokedToken) })
+	if err := cmp.Or(defaultErr, err); err != nil {
+		return nil, err
+	}
+	tokens := append([]Token{defaultToken}, named...)
 	slices.SortFunc(tokens[1:], func(a, b Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Created.Compare(b.Created)) })
 	return tokens, nil
 }
@@ -143,78 +200,44 @@ func (s TokenStore) listTokensByName(name string) ([]Token, error) {
 	return slices.DeleteFunc(tokens, func(token Token) bool { return token.Name != name }), err
 }
 
-// AddToken creates a token and returns its secret, which is not stored. isRotation must be set
-// exactly if name is in use. The earlier tokens of that name then stay valid until they are revoked.
-func (s TokenStore) AddToken(name string, scopes []Scope, isRotation bool) (secret string, err error) {
-	if err := validateToken(name, scopes); err != nil {
+// AddToken stores token under a new secret and returns that secret, which is not stored. isRotation must
+// be set exactly if the name is in use. The earlier tokens of that name then stay valid until they are revoked.
+func (s TokenStore) AddToken(token Token, isRotation bool) (secret string, err error) {
+	if err := token.validateFields(); err != nil {
 		return "", err
 	}
-	switch existing, err := s.listTokensByName(name); {
+	switch existing, err := s.listTokensByName(token.Name); {
 	case err != nil:
 		return "", err
 	case len(existing) > 0 && !isRotation:
-		return "", fmt.Errorf("token %q exists; pass --rotate to add a second secret with that name", name)
+		return "", fmt.Errorf("token %q exists; pass --rotate to add a second secret with that name", token.Name)
 	case len(existing) == 0 && isRotation:
-		return "", fmt.Errorf("rotate token %q: %w", name, ErrUnknownToken)
-	}
-	content, err := json.Marshal(Token{Name: name, Scopes: scopes, Created: time.Now().UTC()})
-	if err != nil {
-		return "", err
+		return "", fmt.Errorf("rotate token %q: %w", token.Name, ErrUnknownToken)
+	case isRotation:
+		// A rotation that omits the limit must not lift it.
+		token.MaxPayoutCents = cmp.Or(token.MaxPayoutCents, existing[len(existing)-1].MaxPayoutCents)
 	}
 	secret = rand.Text()
-	path := s.getTokenPath(secret)
-	if err := os.MkdirAll(filepath.Dir(path), privateDirectoryMode); err != nil {
-		return "", err
-	}
-	if err := renameio.WriteFile(path, append(content, '\n'), secretFileMode); err != nil {
-		return "", err
-	}
-	return secret, errors.Join(syncDirectory(filepath.Dir(path)), syncDirectory(s.directory))
+	token.Created, token.Digest = time.Now().UTC(), sha256.Sum256([]byte(secret))
+	return secret, s.writeToken(token, tokenExtension)
 }
 
-func validateToken(name string, scopes []Scope) error {
-	if err := claim.ValidateTokenName(name); err != nil {
+func (t Token) validateFields() error {
+	if err := claim.ValidateTokenName(t.Name); err != nil {
 		return err
 	}
 	switch {
-	case name == DefaultTokenName:
-		return fmt.Errorf("token name %q is reserved for the token in the file named %s", name, TokenFileName)
-	case len(scopes) == 0:
-		return fmt.Errorf("token %q needs at least one scope of %q", name, allScopes)
+	case t.Name == DefaultTokenName:
+		return fmt.Errorf("token name %q is reserved for the token in the file named %s", t.Name, TokenFileName)
+	case len(t.Scopes) == 0:
+		return fmt.Errorf("token %q needs at least one scope of %q", t.Name, allScopes)
+	case t.isExpired():
+		return fmt.Errorf("the expiry %s of token %q is in the past", t.Expires.Format(time.RFC3339), t.Name)
 	}
-	for _, scope := range scopes {
+	for _, scope := range t.Scopes {
 		if !slices.Contains(allScopes, scope) {
 			return fmt.Errorf("scope %q is not one of %q", scope, allScopes)
 		}
 	}
 	return nil
-}
-
-// RevokeTokens revokes the tokens that have name, except the newest one if keepsNewest is set, and
-// returns their number. A gateway always has a default token, so that one gets a new secret.
-func (s TokenStore) RevokeTokens(name string, keepsNewest bool) (revokedCount int, err error) {
-	tokens, err := s.listTokensByName(name)
-	if err != nil {
-		return 0, err
-	}
-	if len(tokens) == 0 {
-		return 0, fmt.Errorf("revoke token %q: %w", name, ErrUnknownToken)
-	}
-	if keepsNewest {
-		tokens = tokens[:len(tokens)-1]
-	}
-	for index, token := range tokens {
-		if err := s.revokeToken(token); err != nil {
-			return index, err
-		}
-	}
-	return len(tokens), nil
-}
-
-func (s TokenStore) revokeToken(token Token) error {
-	if token.Name == DefaultTokenName {
-		err := renameio.WriteFile(filepath.Join(s.directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
-		return cmp.Or(err, syncDirectory(s.directory))
-	}
-	return cmp.Or(os.Remove(token.path), syncDirectory(filepath.Dir(token.path)))
 }

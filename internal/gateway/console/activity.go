@@ -35,7 +35,7 @@ type Report struct {
 	Committees []record.Status    `json:"committees"`
 	Decisions  []observedDecision `json:"decisions"`
 	Events     []observedEvent    `json:"events"`
-	// Queue holds the maxQueueRowCount oldest of the QueueLength histories that need a person.
+	// Queue holds the decisions among the maxQueueRowCount oldest of the QueueLength histories that need a person.
 	Queue       []observedDecision `json:"queue"`
 	QueueLength uint64             `json:"queue_length"`
 	// Nodes, by committee, and NotReadyReason are the gateway's current view. They are not sampled.
@@ -80,7 +80,7 @@ type observedEvent struct {
 	Committee        int    `json:"committee"`
 	Kind             string `json:"kind"`
 	Summary          string `json:"summary"`
-	// ClaimID is set for a resolution.
+	// ClaimID is set for a resolution and for late dissent.
 	ClaimID string `json:"claim_id,omitzero"`
 }
 
@@ -135,9 +135,7 @@ func (a *activity) addPage(page client.Page) {
 			TimeMilliseconds: max(0, event.Record.GetTime().UnixMilli()), Committee: getCommittee(&event.Certificate),
 			Kind: event.Record.Kind, Summary: describeEvent(event.Record),
 		}
-		if resolution := event.Record.Resolution; resolution != nil {
-			observed.ClaimID = resolution.ClaimID
-		}
+		observed.ClaimID, _, _ = event.Record.GetHistoryPosition()
 		a.events = append(a.events, observed)
 		if a.eventCounts[observed.Kind]++; a.eventCounts[observed.Kind] > maxEventCount {
 			oldest := slices.IndexFunc(a.events, func(kept observedEvent) bool { return kept.Kind == observed.Kind })
@@ -149,7 +147,9 @@ func (a *activity) addPage(page client.Page) {
 func (a *activity) setQueue(page client.QueuePage) {
 	a.queue, a.queueLength = nil, page.Total
 	for _, item := range page.Items {
-		a.queue = append(a.queue, newObservedDecision(*item.Record.Decision))
+		if decided := item.Record.Decision; decided != nil {
+			a.queue = append(a.queue, newObservedDecision(*decided))
+		}
 	}
 }
 

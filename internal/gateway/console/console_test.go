@@ -352,7 +352,7 @@ func (s *session) checkQueuePages(t *testing.T) {
 func (s *session) checkReadOnlyToken(t *testing.T) {
 	tokens, err := deployment.OpenTokenStore(filepath.Join(s.cluster.Directory, "gateway"))
 	require.NoError(t, err)
-	secret, err := tokens.AddToken("viewer", []deployment.Scope{deployment.ScopeRead}, false)
+	secret, err := tokens.AddToken(deployment.Token{Name: "viewer", Scopes: []deployment.Scope{deployment.ScopeRead}}, false)
 	require.NoError(t, err)
 	s.clickElement("#sign-out")
 	s.submitForm("#sign-in", secret)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 )
 
 const (
@@ -37,9 +38,9 @@ func StartMonitor(source *client.Client) (monitor *Monitor, stop func()) {
 	monitor = &Monitor{source: source, activity: newActivity(time.Now())}
 	ctx, cancel := context.WithCancel(context.Background())
 	var group sync.WaitGroup
-	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.takeSample) })
-	group.Go(func() { repeatUntilDone(ctx, sampleInterval, monitor.readQueue) })
-	group.Go(func() { repeatUntilDone(ctx, feedInterval, monitor.readFeed) })
+	group.Go(func() { delay.Repeat(ctx, sampleInterval, monitor.takeSample) })
+	group.Go(func() { delay.Repeat(ctx, sampleInterval, monitor.readQueue) })
+	group.Go(func() { delay.Repeat(ctx, feedInterval, monitor.readFeed) })
 	return monitor, func() {
 		cancel()
 		group.Wait()
@@ -108,16 +109,4 @@ func (m *Monitor) updateActivity(modify func(*activity)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	modify(m.activity)
-}
-
-func repeatUntilDone(ctx context.Context, interval time.Duration, action func(context.Context)) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for ctx.Err() == nil {
-		action(ctx)
-		select {
-		case <-ticker.C:
-		case <-ctx.Done():
-		}
-	}
 }
