@@ -17,8 +17,10 @@ const (
 	// MaxCents is the maximum of every amount. An amount multiplied by 10,000
 	// basis points fits in an int64, and an amount is exact in a JSON double.
 	MaxCents = 10_000_000_000_000
-	// MaxIDLength is the maximum length of a claim ID in bytes.
+	// MaxIDLength is the maximum length of an original claim ID in bytes.
 	MaxIDLength = 128
+	// MaxAmendmentIDLength is that of an amendment's ID, so that every original can be amended.
+	MaxAmendmentIDLength = 192
 	// MaxAttempt is the maximum attempt number under any policy.
 	MaxAttempt = 100
 	// MaxCoverageTypeLength is the maximum length of Coverage.Type in bytes.

@@ -49,10 +49,11 @@ func (t *Terms) Validate() error {
 }
 
 // ValidateID returns a *FieldError unless id has 1 to MaxIDLength characters of
-// A-Z a-z 0-9 . _ - and at most one ~, and starts with a letter or digit.
+// A-Z a-z 0-9 . _ - and at most one ~, and starts with a letter or digit. With its suffix from the ~ on,
+// it may have MaxAmendmentIDLength characters.
 func ValidateID(id string) error {
-	if id == "" || len(id) > MaxIDLength {
-		return &FieldError{"claim_id", fmt.Sprintf("must have 1 to %d characters, has %d", MaxIDLength, len(id))}
+	if id == "" || len(GetOriginalID(id)) > MaxIDLength || len(id) > MaxAmendmentIDLength {
+		return &FieldError{"claim_id", fmt.Sprintf("must have 1 to %d characters, or up to %d with the suffix of an amendment, has %d", MaxIDLength, MaxAmendmentIDLength, len(id))}
 	}
 	for index, character := range id {
 		switch {

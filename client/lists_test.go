@@ -66,7 +66,7 @@ func TestLiarsCannotChangeTheQueueOrThePayments(t *testing.T) {
 			}
 		}})
 		event, err := writer.Resolve(f.ctx, record.ResolutionRequest{
-			ClaimID: "A~1", ExpectedSequence: 2, Verdict: claim.Approve, PayoutCents: 1000, ReasonCodes: []string{"COVERED_LOSS"},
+			ClaimID: "A~1", ExpectedSequence: 2, Verdict: claim.Approve, PayoutCents: 1000, ReasonCodes: []string{"COVERED_LOSS"}, AllowDecrease: true,
 		}, nil)
 		require.NoError(t, err)
 		require.Equal(t, record.KindResolution, event.Record.Kind)

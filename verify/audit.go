@@ -62,7 +62,35 @@ func (v *Verifier) VerifyAudit(bundle *AuditBundle) error {
 	if explanation := rule.Explain(input, recomputed, policy); decided.RulesVersion != 0 && !reflect.DeepEqual(explanation, decided.Explanation) {
 		return fmt.Errorf("the votes yield the explanation %+v, which differs from the certified one", explanation)
 	}
+	if decided.SupportsHolds() && (!reflect.DeepEqual(decision.ExtractBallots(input, decided), decided.Ballots) ||
+		!reflect.DeepEqual(decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict), decided.SuggestedCents)) {
+		return errors.New("the certified ballots or suggested_cents do not follow from the votes")
+	}
+	if event := bundle.Result.LateDissent; event != nil {
+		lateBallots, err := parseLateBallots(bundle, event.Record.LateDissent.LateVoters)
+		if err != nil {
+			return err
+		}
+		if explanation := rule.ExplainLateDissent(input, lateBallots, policy, &facts); !reflect.DeepEqual(explanation, &event.Record.LateDissent.Explanation) {
+			return fmt.Errorf("the late votes yield the explanation %+v, which differs from that of the certified late dissent", explanation)
+		}
+	}
 	return nil
+}
+
+// parseLateBallots returns the late first ballots of lateVoters, from a bundle whose votes are verified.
+func parseLateBallots(bundle *AuditBundle, lateVoters []int) (map[int]decision.Ballot, error) {
+	ballots := map[int]decision.Ballot{}
+	for _, vote := range bundle.Votes {
+		var item wire.Item
+		if vote.Late && slices.Contains(lateVoters, vote.Replica) && item.UnmarshalVT(vote.Proof.Item) == nil {
+			ballots[vote.Replica] = decision.Ballot{Form: decision.ParseForm(item.GetVote()), Abstention: decision.ParseAbstention(item.GetVote())}
+		}
+	}
+	if len(ballots) != len(lateVoters) {
+		return nil, fmt.Errorf("votes lacks a late vote of the replicas %v, which the late dissent names", lateVoters)
+	}
+	return ballots, nil
 }
 
 // openPolicy compiles document if it has the certified digest.

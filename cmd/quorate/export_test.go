@@ -46,6 +46,7 @@ func TestExportProvesItsPeriodBeforeAndAfterRetention(t *testing.T) {
 	amendment := testcluster.NewClaim(0)
 	amendment.ID += "~fraud"
 	request := record.ResolutionRequest{ClaimID: amendment.ID, ExpectedSequence: 1, Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}, Note: "<é\u2028\"\x01>"}
+	request.AllowDecrease = true
 	_, err := clusterClient.Resolve(t.Context(), request, amendment)
 	require.NoError(t, err)
 	for _, claimID := range []string{testcluster.NewClaim(0).ID, results[3].Decision.ClaimID} {

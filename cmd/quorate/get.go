@@ -23,7 +23,7 @@ unknown or still pending, or if no quorum answers.`,
 	}
 	flags := addGatewayFlags(command)
 	command.Flags().BoolVar(&isLatest, "latest", false, "print the newest commit among the claim and its amendments, or else the newest abort, with any later resolution and the amount owed")
-	command.Flags().BoolVar(&isHistory, "history", false, "print every decision and resolution on the claim and its amendments")
+	command.Flags().BoolVar(&isHistory, "history", false, "print every record on the claim and its amendments")
 	command.Flags().BoolVar(&isJSON, "json", false, "print each result with its certificate as one line of JSON")
 	command.MarkFlagsMutuallyExclusive("latest", "history")
 

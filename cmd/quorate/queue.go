@@ -15,7 +15,7 @@ func newQueueCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "queue",
 		Short: "List the claims that need a person, oldest first",
-		Long: `List every history that ends with an abort, or with an approval that has no amount.
+		Long: `List every history that ends with an abort, an approval that has no amount, a held commit or late dissent.
 Standard error gets the total, and the cursor after the last item.`,
 		Args: cobra.NoArgs,
 	}

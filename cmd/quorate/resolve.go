@@ -17,18 +17,20 @@ import (
 
 func newResolveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "resolve CLAIM_ID --expected-sequence N --verdict approve|deny --reason-codes CODES",
+		Use:   "resolve CLAIM_ID --expected-sequence N (--action accept|keep | --verdict approve|deny --reason-codes CODES)",
 		Short: "Record a person's answer to a claim",
-		Long: `Record a resolution of CLAIM_ID, whose abort or verdict commit is the newest record of its history.
-"quorate queue" prints the ID and the sequence. The answer must pass the policy's checker.
-A resolution sets the total of the whole history: to refuse only an amendment, approve the total that is already owed.
-To overturn a commit, give an unused amendment ID and the claim with that ID in --claim.
+		Long: `Record a resolution of CLAIM_ID. "quorate queue" prints the ID and the sequence.
+--action accept applies a held decision, and --action keep leaves the total that is owed.
+An own answer must pass the policy's checker. It sets the total of the whole history, and lowers it only with --allow-decrease.
+To overturn a commit that is not in the queue, give an unused amendment ID and the claim with that ID in --claim.
 Repeating the command returns the same record.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags, set := addGatewayFlags(command), command.Flags()
 	var request record.ResolutionRequest
 	set.Uint64Var(&request.ExpectedSequence, "expected-sequence", 0, "sequence of the history's newest record; the command fails if the history has moved on")
+	set.StringVar((*string)(&request.Action), "action", "", "accept or keep, instead of an own answer")
+	set.BoolVar(&request.AllowDecrease, "allow-decrease", false, "allow an own answer to lower the total that is owed")
 	verdict := set.String("verdict", "", "approve or deny")
 	// An Int64 flag would read an amount with a leading zero as octal.
 	set.Func("payout-cents", "the total in `cents` that is owed on the history; required for an approval", func(text string) (err error) {
@@ -41,9 +43,11 @@ Repeating the command returns the same record.`,
 	set.StringVar(&request.Note, "note", "", "text for the record")
 	claimPath := set.String("claim", "", "JSON `file` with the claim of a new amendment ID")
 	isJSON := set.Bool("json", false, "print the record with its certificate as one line of JSON")
-	for _, name := range []string{"expected-sequence", "verdict", "reason-codes"} {
-		cobra.CheckErr(command.MarkFlagRequired(name))
-	}
+	cobra.CheckErr(command.MarkFlagRequired("expected-sequence"))
+	command.MarkFlagsOneRequired("action", "verdict")
+	command.MarkFlagsMutuallyExclusive("action", "verdict")
+	command.MarkFlagsMutuallyExclusive("action", "payout-cents")
+	command.MarkFlagsRequiredTogether("verdict", "reason-codes")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		request.ClaimID = arguments[0]
 		if request.Verdict.UnmarshalText([]byte(*verdict)) != nil {

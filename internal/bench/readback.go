@@ -97,7 +97,12 @@ func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 		})
 	})
 	// The feed is last, because it must hold every decision that the reads above have seen.
-	fetch("the feed", func() error { return r.readFeed(ctx, &feedCursor, &final.checked.FeedDecisions) })
+	readFeed := func() error { return r.readFeed(ctx, &feedCursor, &final.checked.FeedDecisions) }
+	fetch("the feed", readFeed)
+	// Late dissent can follow a commit until its attempt expires. A run that has none so far saves this wait.
+	if len(r.recorder.ListLateDissents()) > 0 && r.sleepUntil(ctx, r.Scenario.Duration+history.DecisionDeadline) {
+		fetch("the feed", readFeed)
+	}
 	return final
 }
 

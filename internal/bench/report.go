@@ -25,6 +25,8 @@ type Report struct {
 	SemanticCommits int                       `json:"semantic_commits"`
 	VerdictCommits  int                       `json:"verdict_commits"`
 	Aborts          int                       `json:"aborts"`
+	HeldCommits     int                       `json:"held_commits"`
+	LateDissents    int                       `json:"late_dissents"`
 	Undecided       int                       `json:"undecided"`
 	Refused         map[string]int            `json:"refused"`
 	AbortReasons    map[claim.AbortReason]int `json:"abort_reasons"`
@@ -129,12 +131,12 @@ func (r *run) buildReport(violations []history.Violation, usage usage, recoverie
 	attempts := slices.SortedFunc(maps.Values(r.recorder.GetAttempts()), func(a, b *history.Attempt) int { return cmp.Compare(a.DecidedAt, b.DecidedAt) })
 	decided := attempts[:countDecidedBefore(attempts, history.Never)]
 	report.Submitted, report.Undecided = len(attempts), len(attempts)-len(decided)
-	report.addOutcomes(decided)
+	payableCount := report.addOutcomes(decided, r.recorder.ListLateDissents())
 	claimIDs := map[string]bool{}
 	for _, attempt := range attempts {
 		claimIDs[attempt.Facts.ID] = true
 	}
-	report.PayableFraction = float64(report.SemanticCommits) / float64(max(1, len(claimIDs)))
+	report.PayableFraction = float64(payableCount) / float64(max(1, len(claimIDs)))
 	report.addTimes(decided, r.Scenario.Duration, recoveries)
 	report.addReads(r.recorder.GetReads()[:final.loadReadCount], r.Scenario.Duration)
 	report.addUsage(usage, len(decided))
@@ -151,8 +153,18 @@ func countDecidedBefore(attempts []*history.Attempt, offset time.Duration) int {
 	return count
 }
 
-func (report *Report) addOutcomes(decided []*history.Attempt) {
+// addOutcomes returns the number of semantic commits that need no person.
+func (report *Report) addOutcomes(decided []*history.Attempt, lateDissents map[string][]*record.LateDissent) (payableCount int) {
 	for _, attempt := range decided {
+		isContested := func(dissent *record.LateDissent) bool { return dissent.ContestedSequence == attempt.Decision.Sequence }
+		switch {
+		case attempt.Decision.Hold != "":
+			report.HeldCommits++
+		case slices.ContainsFunc(lateDissents[claim.GetOriginalID(attempt.Facts.ID)], isContested):
+			report.LateDissents++
+		case attempt.Decision.Outcome == claim.SemanticCommit:
+			payableCount++
+		}
 		switch attempt.Decision.Outcome {
 		case claim.SemanticCommit:
 			report.SemanticCommits++
@@ -163,6 +175,7 @@ func (report *Report) addOutcomes(decided []*history.Attempt) {
 			report.AbortReasons[attempt.Decision.AbortReason]++
 		}
 	}
+	return payableCount
 }
 
 func (report *Report) addTimes(decided []*history.Attempt, duration time.Duration, recoveries []*recovery) {

@@ -42,7 +42,8 @@ func (report *Report) WriteText(output io.Writer) error {
 	writeRow("verdict commits", "%s", report.FormatShare(report.VerdictCommits))
 	writeRow("aborts", "%s %s", report.FormatShare(report.Aborts), formatCounts(report.AbortReasons))
 	writeRow("undecided", "%d", report.Undecided)
-	writeRow("payable", "%.2f%% of the claim IDs", 100*report.PayableFraction)
+	writeRow("payable", "%.2f%% of the claim IDs, without %d held commits and %d others with late dissent",
+		100*report.PayableFraction, report.HeldCommits, report.LateDissents)
 	if len(report.Refused) > 0 {
 		writeRow("refused", "%s", formatCounts(report.Refused))
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/record"
 )
 
 // payer follows the recipe of docs/api.md. Its fields are its database, which survives a kill.
@@ -55,6 +56,7 @@ func (p *payer) runUntilKilled(f *fixture, isKilled func() bool) bool {
 // writeRandomHistory submits an original and amendments with random outcomes, and resolves some of
 // them. It returns what is then owed, which it tracks without the product's definition.
 func writeRandomHistory(ctx context.Context, c *client.Client, originalID string, random *rand.Rand) (owedCents int64, err error) {
+	var hasDissent, hasResolution bool
 	for index := range 1 + random.IntN(4) {
 		claimID, cents := originalID, 1000*(1+random.Int64N(3))
 		if index > 0 {
@@ -80,13 +82,28 @@ func writeRandomHistory(ctx context.Context, c *client.Client, originalID string
 		if decision.Outcome != step.expectedOutcome {
 			return 0, fmt.Errorf("%s with narrative %q ended in %s", claimID, step.narrative, decision.Outcome)
 		}
-		owedCents = step.owedCents
-		if decision.Outcome != claim.SemanticCommit && decision.Verdict != claim.Deny && random.IntN(2) == 0 {
-			if _, err := c.Resolve(ctx, newApproval(claimID, decision.Sequence, cents), nil); err != nil {
-				return 0, err
-			}
-			owedCents = cents
+		isHeld := decision.IsCommit() && (hasDissent || step.owedCents < owedCents || hasResolution && step.owedCents != owedCents)
+		if isHeld != (decision.Hold != "") {
+			return 0, fmt.Errorf("%s with narrative %q has the hold %q", claimID, step.narrative, decision.Hold)
+		} else if !isHeld {
+			owedCents = step.owedCents
 		}
+		hasDissent = hasDissent || isHeld || step.narrative == approveVerdictNarrative
+		if !hasDissent && decision.IsCommit() || random.IntN(2) == 0 {
+			continue
+		}
+		request := record.ResolutionRequest{ClaimID: claimID, ExpectedSequence: decision.Sequence, Action: record.KeepTotal}
+		switch choice := random.IntN(3); {
+		case choice == 0 && isHeld && step.narrative != approveVerdictNarrative:
+			request.Action, owedCents = record.AcceptDecision, step.owedCents
+		case choice < 2:
+			request, owedCents = newApproval(claimID, decision.Sequence, cents), cents
+			request.AllowDecrease = true
+		}
+		if _, err := c.Resolve(ctx, request, nil); err != nil {
+			return 0, err
+		}
+		hasDissent, hasResolution = false, true
 	}
 	return owedCents, nil
 }

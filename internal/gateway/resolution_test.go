@@ -59,6 +59,9 @@ func TestResolutionsEmptyTheQueue(t *testing.T) {
 		{`"note"`, `"notes"`, "notes"},
 		{`text`, strings.Repeat("x", record.MaxNoteBytes+1), "note"},
 		{`"note":"text"`, `"claim":` + validClaim, "claim.claim_id"},
+		{`"note":"text"`, `"action":"keep"`, "action"},
+		{`"note":"text"`, `"action":"pay"`, "action"},
+		{`"note":"text"`, `"allow_decrease":1`, "allow_decrease"},
 		{`}`, ``, "body"},
 		{validResolution, `[]`, "body"},
 	} {
@@ -90,7 +93,10 @@ func TestResolutionsEmptyTheQueue(t *testing.T) {
 	require.NoError(t, err)
 	f.requireProblem(postResolution("unpriced", validResolution), http.StatusConflict, client.CodeStaleSequence)
 	f.releaseModels()
-	f.decideClaim(newClaim("unpriced~1", 1, delayNarrative))
+	require.Equal(t, claim.EarlierDissent, f.decideClaim(newClaim("unpriced~1", 1, delayNarrative)).Decision.Hold)
+	require.Equal(t, []string{"unpriced~1"}, f.listQueuedIDs("earlier_dissent"))
+	require.Equal(t, http.StatusOK, postResolution("unpriced~1", `{"expected_sequence":2,"action":"accept"}`).status)
+	f.requireVerifiable("/v1/claims/unpriced~1")
 	require.Empty(t, f.listQueuedIDs())
 
 	appeal, err := f.api.Resolve(t.Context(), newApproval("paid~appeal", 1, 7000), newClaim("paid~appeal", 1, "text"))
@@ -134,7 +140,11 @@ func TestResolutionOfAnAmendmentSetsTheTotalOfItsHistory(t *testing.T) {
 	}
 	requireOwedAfter(newApproval("A~1", 2, 5000), 5000)
 	f.decideClaim(newClaim("A~2", 1, abortNarrative))
+	lowering := f.sendRequest(http.MethodPost, "/v1/claims/A~2/resolution", strings.Replace(validResolution, ":1,", ":4,", 1))
+	f.requireProblem(lowering, http.StatusConflict, client.CodePayoutDecrease)
 	requireOwedAfter(record.ResolutionRequest{
-		ClaimID: "A~2", ExpectedSequence: 4, Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"},
+		ClaimID: "A~2", ExpectedSequence: 4, Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}, AllowDecrease: true,
 	}, 0)
+	require.Equal(t, claim.FollowsResolution, f.decideClaim(newClaim("A~again", 1, payNarrativePrefix+"5000")).Decision.Hold)
+	requireOwedAfter(record.ResolutionRequest{ClaimID: "A~again", ExpectedSequence: 6, Action: record.KeepTotal}, 0)
 }

@@ -7,14 +7,16 @@ import (
 	"sync"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
 )
 
 // claimHistory holds the operations on one original claim ID and its amendments.
 type claimHistory struct {
 	// decisions is sorted by sequence.
-	decisions   []*Decision
-	submissions []*Submission
-	reads       []*Read
+	decisions    []*Decision
+	lateDissents []*record.LateDissent
+	submissions  []*Submission
+	reads        []*Read
 }
 
 // Check returns the violations in the recorded operations, at most 20 of each kind.
@@ -51,17 +53,20 @@ func (r *Recorder) checkHistory(history *claimHistory) {
 	// Order is defined only if the decisions form one sequence.
 	if r.checkSequence(history) {
 		r.checkLinearizability(history)
+		if r.isFeedComplete {
+			r.checkHolds(history)
+		}
 	}
 }
 
 func (r *Recorder) groupHistories() []*claimHistory {
 	var histories []*claimHistory
-	byOriginalID := map[string]*claimHistory{}
+	byOriginalID, lateDissents := map[string]*claimHistory{}, r.ListLateDissents()
 	getHistory := func(claimID string) *claimHistory {
 		originalID := claim.GetOriginalID(claimID)
 		history := byOriginalID[originalID]
 		if history == nil {
-			history = &claimHistory{}
+			history = &claimHistory{lateDissents: lateDissents[originalID]}
 			byOriginalID[originalID] = history
 			histories = append(histories, history)
 		}

@@ -9,7 +9,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
+
+func (f *fixture) completeFeed() {
+	for _, decision := range f.decisions {
+		decision.isInFeed = true
+	}
+	f.RecordFeedEnd()
+}
 
 func TestCheckAcceptsACorrectRun(t *testing.T) {
 	f := newFixture(t)
@@ -51,6 +60,23 @@ func TestCheckReportsEachKindOfViolation(t *testing.T) {
 			result := f.certifyDecision(newClaim("A", 1), 1)
 			result.Decision.PayoutCents = new(int64(1))
 			require.Nil(t, f.RecordResult(result))
+		}},
+		{"decrease without a hold", "2 wrong_hold", func(f *fixture) {
+			f.decideClaim("A", 1, 1, 0)
+			f.decideClaim("A~1", 1, 2, 10, func(d *claim.Decision) { d.RulesVersion, d.PayoutCents = 3, new(int64(1)) })
+			f.completeFeed()
+		}},
+		{"retry of a dispute without a hold", "2 wrong_hold", func(f *fixture) {
+			f.decideClaim("A", 1, 1, 0, setAborted)
+			f.decideClaim("A", 2, 2, 10, func(d *claim.Decision) { d.RulesVersion = 3 })
+			f.completeFeed()
+		}},
+		{"commit after late dissent without a hold", "2 wrong_hold", func(f *fixture) {
+			f.decideClaim("A", 1, 1, 0)
+			entry := record.Entry{LateDissent: &record.LateDissent{ClaimID: "A", Sequence: 2, ContestedClaimID: "A", ContestedSequence: 1}}
+			f.RecordEvent(&verify.Event{Record: entry, Certificate: f.certifyRecord(entry)})
+			f.decideClaim("A~1", 1, 3, 10, func(d *claim.Decision) { d.RulesVersion = 3 })
+			f.completeFeed()
 		}},
 		{"two commits of one attempt", "1 conflicting_decisions", func(f *fixture) {
 			f.decideClaim("A", 1, 1, 0)

@@ -112,7 +112,7 @@ func (r *Recorder) checkSequence(history *claimHistory) bool {
 			reject(1, "conflicting_decisions", "%s does not have a higher attempt than %s", decision, earlier)
 		case decision.Sequence == previous.Sequence || decision.Position.Index < previous.Position.Index:
 			reject(3, "broken_sequence", "%s follows %s", decision, previous)
-		case r.isFeedComplete && decision.Sequence != previous.Sequence+1:
+		case r.isFeedComplete && decision.Sequence != previous.Sequence+1+history.countLateDissents(previous, decision):
 			reject(3, "broken_sequence", "%s has no predecessor in the feed", decision)
 		case earlier != nil && earlier != previous:
 			reject(3, "broken_sequence", "%s was admitted although the history already held %s", decision, previous)

@@ -23,21 +23,35 @@ type ListWriter[Item any] struct {
 // NewQueueWriter returns a writer of a table, or of JSON Lines if isJSON is set.
 func NewQueueWriter(output io.Writer, isJSON bool) *ListWriter[client.QueueItem] {
 	return &ListWriter[client.QueueItem]{output, isJSON, "CLAIM\tSEQUENCE\tTIME\tCAUSE\tDETAIL\n", func(item *client.QueueItem) string {
-		detail := "-"
-		if item.PredatesMigration {
-			detail = "predates the migration; it may be settled already"
-		} else if explanation := item.Record.Decision.Explanation; explanation != nil {
-			detail = formatTally(explanation)
-			// The tally counts verdicts, so it does not show what a verdict commit lacks.
-			if item.Record.Decision.Outcome == claim.VerdictCommit {
-				detail += "; " + describeObstacle(claim.VerdictCommit, explanation)
-			}
-			for _, failure := range explanation.FailedRules {
-				detail += "; failed rule " + escapeText(failure.Rule)
-			}
-		}
-		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", item.ClaimID, item.Sequence, formatTime(item.Record.GetTime()), item.Cause, detail)
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", item.ClaimID, item.Sequence, formatTime(item.Record.GetTime()), item.Cause, describeQueueItem(item))
 	}}
+}
+
+func describeQueueItem(item *client.QueueItem) string {
+	if dissent := item.Record.LateDissent; dissent != nil {
+		return describeLateDissent(dissent)
+	}
+	decided := item.Record.Decision
+	switch cents, isSet := decided.GetProposedCents(); {
+	case item.PredatesMigration:
+		return "predates the migration; it may be settled already"
+	case isSet:
+		return "the held decision would set the total to " + formatDollars(cents)
+	case decided.Explanation == nil:
+		return "-"
+	}
+	detail := formatTally(decided.Explanation)
+	// The tally counts verdicts, so it does not show what a verdict commit lacks.
+	if decided.Outcome == claim.VerdictCommit {
+		detail += "; " + describeObstacle(claim.VerdictCommit, decided.Explanation)
+	}
+	if item.SuggestedCents != nil {
+		detail += "; suggested payout " + formatDollars(*item.SuggestedCents)
+	}
+	for _, failure := range decided.Explanation.FailedRules {
+		detail += "; failed rule " + escapeText(failure.Rule)
+	}
+	return detail
 }
 
 // NewPaymentWriter returns a writer of a table, or of JSON Lines if isJSON is set.

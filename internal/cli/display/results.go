@@ -4,21 +4,32 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
-// WriteResult writes one line for each field of result and of its resolution.
+var holdDescriptions = map[claim.Hold]string{
+	claim.EarlierDissent:    "the history has dissent that no person has resolved",
+	claim.PayoutDecrease:    "the decision would lower the total",
+	claim.FollowsResolution: "the decision would change a total that a person has set",
+	claim.PayoutLimit:       "the payout exceeds the limit of the submitting token",
+}
+
+// WriteResult writes one line for each field of result, of its late dissent and of its resolution.
 func WriteResult(output io.Writer, result *verify.Result) error {
 	table := newTable(output)
 	addResultRows(table, result)
-	if result.Resolution != nil {
-		fmt.Fprintln(table)
-		addResolutionRows(table, result.Resolution)
+	for _, event := range []*verify.Event{result.LateDissent, result.Resolution} {
+		if event != nil {
+			fmt.Fprintln(table)
+			addEventRows(table, event)
+		}
 	}
 	return table.Flush()
 }
@@ -30,11 +41,14 @@ func WriteResolution(output io.Writer, event *verify.Event) error {
 	return table.Flush()
 }
 
-// WriteLatestState writes the result and the resolution of state, and what is owed.
+// WriteLatestState writes the records of state, and what is owed.
 func WriteLatestState(output io.Writer, state *client.LatestState) error {
 	history := &client.History{Results: []verify.Result{state.Result}, OwedCents: state.OwedCents, Sequence: state.Sequence}
 	if state.Resolution != nil {
 		history.Resolutions = []verify.Event{*state.Resolution}
+	}
+	if state.LateDissent != nil {
+		history.LateDissents = []verify.Event{*state.LateDissent}
 	}
 	return WriteHistory(output, history)
 }
@@ -47,7 +61,7 @@ func WriteHistory(output io.Writer, history *client.History) error {
 		case *verify.Result:
 			addResultRows(table, document)
 		case *verify.Event:
-			addResolutionRows(table, document)
+			addEventRows(table, document)
 		}
 		fmt.Fprintln(table)
 	}
@@ -62,11 +76,13 @@ func WriteHistoryJSON(output io.Writer, history *client.History) error {
 
 // mergeHistory returns a *verify.Result or a *verify.Event for each record, in log order.
 func mergeHistory(history *client.History) (documents []any) {
-	for results, resolutions := history.Results, history.Resolutions; len(results)+len(resolutions) > 0; {
-		if len(resolutions) == 0 || len(results) > 0 && results[0].Certificate.Index < resolutions[0].Certificate.Index {
+	events := slices.Concat(history.Resolutions, history.LateDissents)
+	slices.SortFunc(events, func(a, b verify.Event) int { return cmp.Compare(a.Certificate.Index, b.Certificate.Index) })
+	for results := history.Results; len(results)+len(events) > 0; {
+		if len(events) == 0 || len(results) > 0 && results[0].Certificate.Index < events[0].Certificate.Index {
 			documents, results = append(documents, &results[0]), results[1:]
 		} else {
-			documents, resolutions = append(documents, &resolutions[0]), resolutions[1:]
+			documents, events = append(documents, &events[0]), events[1:]
 		}
 	}
 	return documents
@@ -84,6 +100,12 @@ func addResultRows(table io.Writer, result *verify.Result) {
 	case claim.Abort:
 		fmt.Fprintf(table, "abort reason\t%s\n", decision.AbortReason)
 	}
+	if decision.SuggestedCents != nil {
+		fmt.Fprintf(table, "suggested\t%s, the median of the approvals\n", formatDollars(*decision.SuggestedCents))
+	}
+	if decision.Hold != "" {
+		fmt.Fprintf(table, "held\t%s: %s, so what is owed is unchanged\n", decision.Hold, holdDescriptions[decision.Hold])
+	}
 	if decision.Explanation != nil {
 		addExplanationRows(table, decision.Outcome, decision.Explanation)
 	}
@@ -96,11 +118,34 @@ func addResultRows(table io.Writer, result *verify.Result) {
 	addOriginRows(table, decision.Submitter, decision.Time, result.Certificate.Index, decision.Simulated)
 }
 
+func addEventRows(table io.Writer, event *verify.Event) {
+	dissent := event.Record.LateDissent
+	if dissent == nil {
+		addResolutionRows(table, event)
+		return
+	}
+	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", dissent.ClaimID, dissent.Sequence)
+	fmt.Fprintf(table, "outcome\tlate dissent: %s\nvotes\t%s\n", describeLateDissent(dissent), formatTally(&dissent.Explanation))
+	addOriginRows(table, claim.Submitter{}, event.Record.GetTime(), event.Certificate.Index, false)
+}
+
+func describeLateDissent(dissent *record.LateDissent) string {
+	return fmt.Sprintf("the late ballots of replicas %v would have contested the commit of %s", dissent.LateVoters, dissent.ContestedClaimID)
+}
+
 func addResolutionRows(table io.Writer, event *verify.Event) {
 	resolution := event.Record.Resolution
 	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", resolution.ClaimID, resolution.Sequence)
-	fmt.Fprint(table, "outcome\tresolution by a person\n")
-	addFormRows(table, resolution.GetForm())
+	switch resolution.Action {
+	case record.KeepTotal:
+		fmt.Fprintf(table, "outcome\tresolution by a person, who kept the total\ntotal\t%s\n", formatDollars(resolution.PayoutCents))
+	case record.AcceptDecision:
+		fmt.Fprint(table, "outcome\tresolution by a person, who accepted the held decision\n")
+		addFormRows(table, resolution.GetForm())
+	default:
+		fmt.Fprint(table, "outcome\tresolution by a person\n")
+		addFormRows(table, resolution.GetForm())
+	}
 	if resolution.Note != "" {
 		fmt.Fprintf(table, "note\t%s\n", escapeText(resolution.Note))
 	}

@@ -65,4 +65,8 @@ func (l *Ledger) activateRules(version uint32) {
 	l.state.RulesVersion = version
 	l.calibration.SetParameters(&l.GetRules().Calibration)
 	l.appendRecord(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: version}})
+	if l.GetRules().Histories.HasHolds {
+		// As after a change of the policy, a submission that the earlier rules refused must not be replayed.
+		l.state.PolicyLogSize = l.GetLogSize()
+	}
 }

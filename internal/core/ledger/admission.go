@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/lorvane/quorate/claim"
@@ -63,20 +64,19 @@ func (e *execution) executeSubmissions(position itemPosition, batch *wire.Submis
 
 func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, error) {
 	e.state.ReplayMicroseconds += e.GetRules().Ledger.SubmissionMicroseconds
-	if source.TokenName != "" {
-		if err := claim.ValidateTokenName(source.TokenName); err != nil {
-			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err), nil
-		}
+	submitter, err := e.parseSubmitter(source.batch.ClientKey, source.TokenName)
+	if err != nil {
+		return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err), nil
 	}
 	if len(source.Resolution) > 0 {
-		return e.executeResolution(source)
+		return e.executeResolution(source, submitter)
 	}
 	submitted, facts := source.parsed.claim, source.parsed.facts
 	if submitted == nil {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM}, nil
 	}
-	if e.config.FindCommittee(submitted.ID) != e.committee {
-		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}, nil
+	if refusal := e.checkClaimID(submitted.ID); refusal != nil {
+		return refusal, nil
 	}
 	state, err := e.readClaimStateWithHint(submitted.ID, source.parsed.isHistoryUnstored)
 	if err != nil {
@@ -85,6 +85,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	lastWaiting := e.line.extendClaimState(submitted.ID, &state)
 	if refusal := e.judgeAdmission(&facts, source, state); refusal != nil {
 		return e.line.deferRefusal(refusal, &facts, source), nil
+	}
+	if refusal, err := e.checkTerms(submitter.Authority, &facts, state.history); refusal != nil || err != nil {
+		return refusal, err
 	}
 	if lastWaiting != nil {
 		facts.History = deriveHistoryContext(lastWaiting, state)
@@ -121,6 +124,19 @@ func (e *execution) startAttempt(opened *tally, reader *claimReader) error {
 // IsAccepted reports whether the execution that produced receipt has added its submission to the ledger.
 func IsAccepted(receipt *wire.Receipt) bool {
 	return receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED || receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING
+}
+
+// checkClaimID returns nil if this committee takes the valid claimID under the active rules.
+func (l *Ledger) checkClaimID(claimID string) *wire.Receipt {
+	switch maxLength := l.GetRules().Histories.MaxClaimIDLength; {
+	case len(claimID) > maxLength:
+		return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, &claim.FieldError{
+			Field: "claim_id", Problem: fmt.Sprintf("must have at most %d characters under rules version %d, has %d", maxLength, l.GetRules().Version, len(claimID)),
+		})
+	case l.config.FindCommittee(claimID) != l.committee:
+		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}
+	}
+	return nil
 }
 
 // judgeAdmission returns nil if the attempt is admissible. Permanent refusals come before the

@@ -13,14 +13,13 @@ type decisionRecord struct {
 	encoded []byte
 }
 
-// buildRecord returns the record of a decided tally that has sequence in its history. It changes no state.
-func (l *Ledger) buildRecord(open *tally, sequence uint64, ballots *ballotBuffer) *decisionRecord {
-	entry := record.Entry{Kind: record.KindDecision, Decision: l.buildDecision(open, ballots)}
-	entry.Decision.Sequence = sequence
+// buildRecord returns the record of a decided tally that follows prior in its history. It changes no state.
+func (l *Ledger) buildRecord(open *tally, prior priorHistory, ballots *ballotBuffer) *decisionRecord {
+	entry := record.Entry{Kind: record.KindDecision, Decision: l.buildDecision(open, prior, ballots)}
 	return &decisionRecord{entry, record.Encode(entry)}
 }
 
-func (l *Ledger) buildDecision(open *tally, ballots *ballotBuffer) *claim.Decision {
+func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotBuffer) *claim.Decision {
 	var digests [cluster.MaxReplicaCount]decision.BallotDigests
 	for index := range open.votes {
 		if vote := &open.votes[index]; vote.isSecond {
@@ -31,14 +30,14 @@ func (l *Ledger) buildDecision(open *tally, ballots *ballotBuffer) *claim.Decisi
 	}
 	pending, input := open.Pending, l.buildRuleInput(open.Input, open.votes, ballots)
 	decided := &claim.Decision{
-		Kind: record.KindDecision, ClaimID: open.facts.ID, Attempt: open.facts.Attempt,
+		Kind: record.KindDecision, ClaimID: open.facts.ID, Attempt: open.facts.Attempt, Sequence: prior.recordCount + 1,
 		Outcome: claim.Outcome(pending.Outcome), Verdict: claim.Verdict(pending.Verdict),
 		ReasonCodes: pending.ReasonCodes, AbortReason: claim.AbortReason(pending.AbortReason),
 		Supporters:  make([]int, len(pending.Supporters)),
 		ClaimDigest: open.claimDigest, PolicyDigest: open.policy.GetDigest(),
 		VotesDigest: decision.ComputeVotesDigest(input, digests[:]),
 		Simulated:   l.config.Simulated, RulesVersion: open.RulesVersion, Terms: open.facts.GetSummary(),
-		Submitter: claim.Submitter{ClientKey: open.ClientKey, TokenName: open.TokenName}, Time: l.GetTime(),
+		Submitter: open.getSubmitter(), Time: l.GetTime(),
 	}
 	decided.Explanation = l.rule.Explain(input, decision.Result{Outcome: decided.Outcome, AbortReason: decided.AbortReason}, open.policy)
 	if decided.Outcome == claim.SemanticCommit {
@@ -46,6 +45,9 @@ func (l *Ledger) buildDecision(open *tally, ballots *ballotBuffer) *claim.Decisi
 	}
 	for index, replica := range pending.Supporters {
 		decided.Supporters[index] = int(replica)
+	}
+	if open.hasHolds() {
+		l.applyHoldRules(decided, open, input, prior)
 	}
 	return decided
 }
@@ -56,13 +58,13 @@ func (l *Ledger) appendDecision(open *tally) (uint64, error) {
 	built := open.record
 	open.record = nil
 	if built == nil {
-		history, err := l.readRow(open.getOriginalID())
+		prior, err := l.readPriorHistory(open)
 		if err != nil {
 			return 0, err
 		}
-		built = l.buildRecord(open, history.GetDecidedCount()+1, &l.ballots)
+		built = l.buildRecord(open, prior, &l.ballots)
 	}
-	open.ClientKey, open.TokenName = nil, ""
+	open.ClientKey, open.TokenName, open.FollowsDissent = nil, "", built.entry.Decision.FollowsDissent
 	recordIndex := l.appendEncodedRecord(built.encoded)
 	return recordIndex, l.indexRecord(built.entry, recordIndex)
 }

@@ -16,7 +16,7 @@ import (
 // RebuildRows all call it, for each record in order, so the rows follow from the records alone.
 func (l *Ledger) indexRecord(entry record.Entry, recordIndex uint64) error {
 	switch {
-	case entry.Decision != nil || entry.Resolution != nil:
+	case entry.Decision != nil || entry.Resolution != nil || entry.LateDissent != nil:
 		return l.indexHistoryRecord(entry, recordIndex)
 	case entry.Rules != nil:
 		return checkRulesVersion(entry.Rules.Version)
@@ -37,6 +37,9 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	if err != nil {
 		return err
 	}
+	if entry.LateDissent != nil {
+		claimID = entry.LateDissent.ContestedClaimID
+	}
 	row := history
 	if claimID != originalID {
 		if row, err = l.editRow(claimID, entry.Decision != nil && entry.Decision.Attempt == 1); err != nil {
@@ -48,6 +51,14 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	if history.DecidedCount > 0 {
 		l.getBatch().Put(buildSequenceKey(originalID, history.DecidedCount), encodeIndex(getNewestIndex(history)))
 		l.queueJournal.addChange(history.QueueCause, getNewestIndex(history), recordIndex)
+	}
+	history.DecidedCount++
+	history.QueueCause = entry.GetQueueCause()
+	l.queueJournal.addChange(history.QueueCause, recordIndex, recordIndex)
+	if entry.LateDissent != nil {
+		// The head stays, because pending attempts of the history have already extended it.
+		row.LateDissentRecordIndex, history.LatestLateDissentRecordIndex = new(recordIndex), new(recordIndex)
+		return nil
 	}
 	var claimDigest claim.Digest
 	if decided := entry.Decision; decided != nil {
@@ -69,18 +80,15 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 	}
 	head := signing.AdvanceHistoryHead(history.Head, claimDigest)
 	history.Head = head[:]
-	history.DecidedCount++
 	if cents, isSet := entry.GetAwardedCents(); isSet {
 		history.AwardedCents = cents
 	}
-	history.QueueCause = entry.GetQueueCause()
-	l.queueJournal.addChange(history.QueueCause, recordIndex, recordIndex)
 	return nil
 }
 
-// getNewestIndex returns the index of the history's newest decision or resolution.
+// getNewestIndex returns the index of the history's newest record.
 func getNewestIndex(history *wire.ClaimRow) uint64 {
-	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex())
+	return max(history.LatestRecordIndex, history.GetLatestResolutionRecordIndex(), history.GetLatestLateDissentRecordIndex())
 }
 
 // RebuildRows deletes the claim, sequence and queue rows and derives them again from the log. It

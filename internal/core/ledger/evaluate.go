@@ -46,7 +46,7 @@ func (e *evaluation) evaluateTally(open *tally) {
 
 	// This upper bound on the supporters of any form ends most evaluations without reading the votes.
 	maxSupporterCount := max(bits.OnesCount64(open.approvingMask&^open.DiscardedMask), bits.OnesCount64(open.denyingMask&^open.DiscardedMask))
-	if maxSupporterCount >= e.rule.GetThreshold() {
+	if maxSupporterCount >= e.rule.GetThreshold() && !open.isMissingRetryBallots(e.conditions.reachableMask) {
 		awaitedMask := open.getOutstandingMask() & e.conditions.reachableMask
 		if result, _ := e.rule.Evaluate(e.buildCurrentInput(open, awaitedMask), open.policy, &open.facts); result.Outcome == claim.SemanticCommit {
 			e.recordResult(open, awaitedMask, result)
@@ -103,7 +103,7 @@ func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decisi
 	}
 	e.decided = append(e.decided, open)
 	if open.isFirstInHistory {
-		open.record = e.buildRecord(open, 1, &e.ballots)
+		open.record = e.buildRecord(open, priorHistory{}, &e.ballots)
 	}
 }
 

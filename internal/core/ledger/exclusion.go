@@ -18,7 +18,8 @@ func (e *execution) executeAccusation(encoded []byte) {
 		return
 	}
 	accusation := &record.Evidence{}
-	if e.decodeDocument(encoded, accusation) != nil || accusation.Replica < 0 || accusation.Replica >= e.membership.GetSize() || e.IsExcluded(accusation.Replica) {
+	if e.decodeDocument(encoded, accusation) != nil || accusation.Replica < 0 || accusation.Replica >= e.membership.GetSize() || e.IsExcluded(accusation.Replica) ||
+		e.hasUnsupportedContext(encoded) {
 		return
 	}
 	e.state.ReplayMicroseconds += limits.AccusationMicroseconds

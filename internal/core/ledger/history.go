@@ -3,6 +3,7 @@ package ledger
 import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
 )
 
 // pendingHistory is the queue, in admission order, of one history's tallies that have no record.
@@ -58,10 +59,11 @@ func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) 
 		})
 	}
 	if row != nil {
-		state.ResolutionRecordIndex = row.ResolutionRecordIndex
+		state.ResolutionRecordIndex, state.LateDissentRecordIndex = row.ResolutionRecordIndex, row.LateDissentRecordIndex
 	}
 	if history != nil {
 		state.LatestResolutionRecordIndex = history.LatestResolutionRecordIndex
+		state.LatestLateDissentRecordIndex = history.LatestLateDissentRecordIndex
 		state.AdmittedCount, state.DecidedCount = history.DecidedCount, history.DecidedCount
 		state.LatestRecordIndex = new(history.LatestRecordIndex)
 		state.LatestCommitRecordIndex = history.LatestCommitRecordIndex
@@ -80,7 +82,7 @@ func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) 
 	return state, nil
 }
 
-// ListHistory returns the record indexes of up to maxCount decisions and resolutions of a history,
+// ListHistory returns the record indexes of up to maxCount records of a history,
 // from firstSequence. Sequences start at 1.
 func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount int) ([]uint64, error) {
 	history, err := l.readRow(originalID)
@@ -106,14 +108,14 @@ func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount i
 	return indexes, decodeError
 }
 
-// findHistoryRecord returns the index of the record that has sequence in a history, which must exist.
-func (l *Ledger) findHistoryRecord(originalID string, sequence uint64) (uint64, error) {
+// readHistoryEntry returns the record that has sequence in a history, which must exist.
+func (l *Ledger) readHistoryEntry(originalID string, sequence uint64) (record.Entry, error) {
 	if err := l.commitBatch(); err != nil {
-		return 0, err
+		return record.Entry{}, err
 	}
 	indexes, err := l.ListHistory(originalID, sequence, 1)
 	if err != nil {
-		return 0, err
+		return record.Entry{}, err
 	}
-	return indexes[0], nil
+	return l.readEntry(indexes[0])
 }

@@ -1,11 +1,14 @@
 package ledger
 
 import (
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
 	"github.com/lorvane/quorate/claim"
 )
 
-// readHistoryContext returns what the policy's rules see of the history of claimID, whose state
-// is given. The attempts that claimID already has must be the newest entries of the history.
+// readHistoryContext returns what the policy's rules and the models see of the history of claimID, whose state
+// is given. The attempts that claimID already has must be the newest claims of the history.
 //
 // It reads records and pending tallies only, because a node may lack parts of the archive.
 func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned claim.HistoryContext, err error) {
@@ -15,6 +18,13 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 	}
 	history := state.history
 	pinned.OwedCents = history.GetAwardedCents()
+	if index := state.LatestResolutionRecordIndex; index != nil && l.GetRules().Histories.HasHolds {
+		entry, err := l.readEntry(*index)
+		if err != nil {
+			return pinned, err
+		}
+		pinned.Resolution = new(entry.Resolution.GetForm())
+	}
 	if pending := l.pendingByClaimID[originalID]; pending != nil {
 		pinned.Original = pending.facts.GetSummary()
 	} else if pinned.Original, err = l.readTerms(history.Attempts[len(history.Attempts)-1].RecordIndex); err != nil {
@@ -24,22 +34,33 @@ func (l *Ledger) readHistoryContext(claimID string, state claimState) (pinned cl
 		pinned.Previous = queue.last.facts.GetSummary()
 		return pinned, nil
 	}
-	previousIndex, err := l.findHistoryRecord(originalID, history.DecidedCount-uint64(len(state.Attempts)))
-	if err != nil {
-		return pinned, err
+	previousSequence := history.DecidedCount
+	if len(state.Attempts) > 0 {
+		first, err := l.readDecision(state.Attempts[0].GetRecordIndex())
+		if err != nil {
+			return pinned, err
+		}
+		previousSequence = first.Sequence - 1
 	}
-	pinned.Previous, err = l.readTerms(previousIndex)
+	previous, err := l.readHistoryEntry(originalID, previousSequence)
+	pinned.Previous = previous.GetTerms()
 	return pinned, err
 }
 
-// readTerms returns the terms in a decision or a resolution. They are zero under rules version 1.
 func (l *Ledger) readTerms(recordIndex uint64) (claim.Summary, error) {
 	entry, err := l.readEntry(recordIndex)
-	switch {
-	case err != nil:
-		return claim.Summary{}, err
-	case entry.Resolution != nil:
-		return entry.Resolution.Terms, nil
+	return entry.GetTerms(), err
+}
+
+// hasUnsupportedContext reports whether the history context of an accusation has a member that the
+// active rules lack. A node of an earlier release cannot decode that accusation, so all must ignore it.
+func (l *Ledger) hasUnsupportedContext(accusation []byte) bool {
+	var members struct {
+		Facts struct {
+			History struct {
+				Resolution jsontext.Value `json:"resolution"`
+			} `json:"history"`
+		} `json:"facts"`
 	}
-	return entry.Decision.Terms, nil
+	return !l.GetRules().Histories.HasHolds && (json.Unmarshal(accusation, &members) != nil || members.Facts.History.Resolution != nil)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
 )
 
 func TestAmendmentPinsItsHistory(t *testing.T) {
@@ -20,9 +21,10 @@ func TestAmendmentPinsItsHistory(t *testing.T) {
 		f.executeRound(listRange(0, replicaCount), encodeVote(attempt.Subject, form))
 		f.restartLedger()
 	}
+	var expectedResolution *claim.Form
 	requireContext := func(attempt, original, previous *Attempt, owedCents int64) {
 		t.Helper()
-		expected := claim.HistoryContext{Original: original.Claim.GetSummary(), Previous: previous.Claim.GetSummary(), OwedCents: owedCents}
+		expected := claim.HistoryContext{Original: original.Claim.GetSummary(), Previous: previous.Claim.GetSummary(), OwedCents: owedCents, Resolution: expectedResolution}
 		require.Equal(t, expected, attempt.Claim.History)
 	}
 
@@ -40,5 +42,11 @@ func TestAmendmentPinsItsHistory(t *testing.T) {
 	requireContext(retry, original, first, approval.PayoutCents)
 	decide(retry, abstention)
 	f.executeSubmissions(f.newResolution("A~2", 5, denial, nil))
-	requireContext(admit("A~3", 1, 6), original, retry, 0)
+	expectedResolution = &denial
+	third := admit("A~3", 1, 6)
+	requireContext(third, original, retry, 0)
+	decide(third, approval)
+	require.Equal(t, &denial, f.verifyAudit(f.GetLogSize()-1).History.Resolution)
+	f.requireResolution("ADMITTED", record.ResolutionRequest{ClaimID: "A~3", Action: record.KeepTotal})
+	requireContext(admit("A~4", 1, 7), original, third, 0)
 }

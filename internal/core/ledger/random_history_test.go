@@ -14,6 +14,7 @@ import (
 
 // TestRandomHistories interleaves attempts, amendments, resolutions and overturns of two histories
 // with snapshots. No request may cause an error, and the derived rows must agree with the records.
+// Commits must neither lower a total nor change one after a resolution.
 func TestRandomHistories(t *testing.T) {
 	const seedCount, stepCount = 6, 80
 	overturnCount := 0
@@ -39,6 +40,7 @@ func TestRandomHistories(t *testing.T) {
 		}
 
 		entries, histories, isFinal := f.listEntries(), map[string][]uint64{}, map[string]bool{}
+		owedCents, isResolved := map[string]int64{}, map[string]bool{}
 		for index, entry := range entries {
 			claimID, sequence, isInHistory := entry.GetHistoryPosition()
 			if !isInHistory {
@@ -48,7 +50,13 @@ func TestRandomHistories(t *testing.T) {
 			histories[originalID] = append(histories[originalID], uint64(index))
 			require.Len(t, histories[originalID], int(sequence))
 			require.False(t, isFinal[claimID], "seed %d: %s has a record after its final answer", seed, claimID)
-			isFinal[claimID] = entry.Resolution != nil || entry.Decision.Outcome == claim.SemanticCommit
+			isFinal[claimID] = entry.Resolution != nil || entry.Decision.Outcome == claim.SemanticCommit && entry.Decision.Hold == ""
+			if cents, isSet := entry.GetOwedCents(); isSet {
+				previousCents := owedCents[originalID]
+				require.True(t, entry.Resolution != nil || cents == previousCents || cents > previousCents && !isResolved[originalID],
+					"seed %d: the commit of %s changes the total from %d to %d cents", seed, claimID, previousCents, cents)
+				owedCents[originalID], isResolved[originalID] = cents, isResolved[originalID] || entry.Resolution != nil
+			}
 			if entry.Resolution != nil && entry.Resolution.Overturns {
 				overturnCount++
 			}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -25,7 +26,7 @@ type resolutionCandidate struct {
 }
 
 // executeResolution appends a person's answer to the log, unless it refuses it.
-func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, error) {
+func (e *execution) executeResolution(source submissionSource, submitter claim.Submitter) (*wire.Receipt, error) {
 	e.state.ReplayMicroseconds += e.GetRules().Ledger.ResolutionMicroseconds
 	candidate, refusal := e.parseResolution(source.Submission)
 	if refusal != nil {
@@ -62,7 +63,16 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 	if facts.History, err = e.readHistoryContext(candidate.ClaimID, state); err != nil {
 		return nil, err
 	}
-	if refusal := candidate.checkForm(&facts); refusal != nil {
+	if candidate.decided == nil {
+		if refusal, err := e.checkTerms(submitter.Authority, &facts, state.history); refusal != nil || err != nil {
+			return refusal, err
+		}
+	}
+	form, err := e.readResolvedForm(candidate)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := e.checkResolvedForm(candidate, &facts, form, submitter.Authority); refusal != nil {
 		return refusal, nil
 	}
 	// The client must also have seen the newest record. Otherwise a request that was refused because
@@ -70,13 +80,12 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
 		return refusal, nil
 	}
-	form := candidate.GetForm()
 	entry := record.Entry{Kind: record.KindResolution, Resolution: &record.Resolution{
 		ClaimID: candidate.ClaimID, Sequence: state.DecidedCount + 1,
-		Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: candidate.Note,
+		Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: candidate.Note, Action: candidate.Action,
 		Overturns: candidate.decided == nil, ClaimDigest: claimDigest, PolicyDigest: candidate.policy.GetDigest(),
 		Simulated: e.config.Simulated, RulesVersion: e.GetRules().Version, Terms: facts.GetSummary(),
-		Submitter: claim.Submitter{ClientKey: source.batch.ClientKey, TokenName: source.TokenName},
+		Submitter: submitter,
 	}}
 	recordIndex := e.appendRecord(entry)
 	if entry.Resolution.Overturns {
@@ -88,14 +97,15 @@ func (e *execution) executeResolution(source submissionSource) (*wire.Receipt, e
 func (l *Ledger) parseResolution(submission *wire.Submission) (*resolutionCandidate, *wire.Receipt) {
 	candidate := &resolutionCandidate{policy: l.policy}
 	if len(submission.Resolution) > l.GetRules().Ledger.MaxResolutionBytes ||
-		json.Unmarshal(submission.Resolution, &candidate.ResolutionRequest, json.RejectUnknownMembers(true)) != nil {
+		json.Unmarshal(submission.Resolution, &candidate.ResolutionRequest, json.RejectUnknownMembers(true)) != nil ||
+		l.hasUnsupportedMember(submission.Resolution) {
 		return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, &claim.FieldError{Field: "resolution", Problem: "is malformed"})
 	}
 	if err := candidate.Validate(); err != nil {
 		return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION, err)
 	}
-	if l.config.FindCommittee(candidate.ClaimID) != l.committee {
-		return nil, &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WRONG_COMMITTEE}
+	if refusal := l.checkClaimID(candidate.ClaimID); refusal != nil {
+		return nil, refusal
 	}
 	if len(submission.Claim) > 0 {
 		carried, err := claim.Parse(submission.Claim)
@@ -106,6 +116,12 @@ func (l *Ledger) parseResolution(submission *wire.Submission) (*resolutionCandid
 		candidate.carried = new(carried.GetFacts())
 	}
 	return candidate, nil
+}
+
+// hasUnsupportedMember reports whether a request has a member that the active rules lack, with any value.
+func (l *Ledger) hasUnsupportedMember(request []byte) bool {
+	var members map[string]jsontext.Value
+	return !l.GetRules().Histories.HasHolds && (json.Unmarshal(request, &members) != nil || members["action"] != nil || members["allow_decrease"] != nil)
 }
 
 // findRepeatedResolution returns the receipt of a duplicate if the record after the expected
@@ -120,7 +136,8 @@ func (l *Ledger) findRepeatedResolution(candidate *resolutionCandidate) (*wire.R
 		return nil, err
 	}
 	existing := entry.Resolution
-	if existing.Sequence != candidate.ExpectedSequence+1 || !existing.GetForm().Equal(candidate.GetForm()) || existing.Note != candidate.Note ||
+	if existing.Sequence != candidate.ExpectedSequence+1 || existing.Action != candidate.Action || existing.Note != candidate.Note ||
+		candidate.Action == "" && !existing.GetForm().Equal(candidate.GetForm()) ||
 		candidate.carried != nil && candidate.carried.ComputeDigest() != existing.ClaimDigest {
 		return nil, nil
 	}
@@ -151,8 +168,10 @@ func (c *resolutionCandidate) checkTarget() *wire.Receipt {
 	}
 	isOverturn := c.decided == nil
 	switch {
-	case c.state.ResolutionRecordIndex != nil || !isOverturn && c.decided.Outcome == claim.SemanticCommit:
+	case c.state.ResolutionRecordIndex != nil || !isOverturn && c.decided.Outcome == claim.SemanticCommit && !c.isCommitDisputed():
 		return newStaleRefusal("%s has a semantic commit or a resolution; to overturn it, resolve a new amendment ID and include its claim", c.ClaimID)
+	case isOverturn && c.Action != "":
+		return refuseField("action", "needs the claim_id of the history's newest decision")
 	case isOverturn && c.state.LatestCommitRecordIndex == nil && c.state.LatestResolutionRecordIndex == nil:
 		return refuseField("claim_id", "is a new amendment ID, but the history has no commit or resolution to overturn")
 	case isOverturn && c.carried == nil:
@@ -160,14 +179,82 @@ func (c *resolutionCandidate) checkTarget() *wire.Receipt {
 	case isOverturn && c.carried.Attempt != 1:
 		return refuseField("claim.attempt", "must be 1 with a new amendment ID")
 	case isOverturn:
-	case c.decided.Sequence != c.state.DecidedCount:
+	case !c.isNewestClaim():
 		return newStaleRefusal("a later amendment has superseded %s", c.ClaimID)
 	case c.carried != nil && c.carried.ComputeDigest() != c.decided.ClaimDigest:
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CONTENT_CONFLICT, Detail: "claim differs from the claim of the last attempt"}
-	case c.carried == nil && (len(c.policy.GetFacts()) > 0 || c.decided.Terms == claim.Summary{}):
+	case c.Action == record.AcceptDecision && c.decided.Hold == "":
+		return refuseField("action", "cannot be accept, because the newest decision is not held; keep the total or give an answer")
+	case c.Action == record.AcceptDecision && c.decided.Verdict == claim.Approve && c.decided.PayoutCents == nil:
+		return refuseField("action", "cannot be accept, because the held decision has no payout; keep the total or give an answer")
+	case c.Action == "" && c.carried == nil && (len(c.policy.GetFacts()) > 0 || c.decided.Terms == claim.Summary{}):
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED, RecordIndex: c.state.LatestRecordIndex}
 	}
 	return nil
+}
+
+// isNewestClaim reports whether only late dissent follows the last decision of the claim ID.
+func (c *resolutionCandidate) isNewestClaim() bool {
+	return c.state.Attempts[len(c.state.Attempts)-1].GetRecordIndex() == max(c.state.GetLatestRecordIndex(), c.state.GetLatestResolutionRecordIndex())
+}
+
+// isCommitDisputed reports whether the last decision of the claim ID is held or followed by late dissent.
+func (c *resolutionCandidate) isCommitDisputed() bool {
+	return c.decided.Hold != "" || c.state.history.QueueCause == record.KindLateDissent
+}
+
+// readResolvedForm returns the answer that the request's action stands for.
+func (l *Ledger) readResolvedForm(c *resolutionCandidate) (claim.Form, error) {
+	switch c.Action {
+	case record.AcceptDecision:
+		cents, _ := c.decided.GetProposedCents()
+		return claim.Form{Verdict: c.decided.Verdict, PayoutCents: cents, ReasonCodes: c.decided.ReasonCodes}, nil
+	case record.KeepTotal:
+		return l.readKeptForm(c.state.history)
+	default:
+		return c.GetForm(), nil
+	}
+}
+
+// readKeptForm restates the total of history. If a resolution has set that total, the form has its reason
+// codes, so that the models of a later amendment still see them.
+func (l *Ledger) readKeptForm(history *wire.ClaimRow) (claim.Form, error) {
+	if index := history.LatestResolutionRecordIndex; index != nil {
+		entry, err := l.readEntry(*index)
+		if err != nil {
+			return claim.Form{}, err
+		}
+		if cents, _ := entry.GetAwardedCents(); cents == history.AwardedCents {
+			return entry.Resolution.GetForm(), nil
+		}
+	}
+	if history.AwardedCents == 0 {
+		return claim.Form{Verdict: claim.Deny}, nil
+	}
+	return claim.Form{Verdict: claim.Approve, PayoutCents: history.AwardedCents}, nil
+}
+
+// checkResolvedForm returns nil if the request may set the total to that of form.
+func (l *Ledger) checkResolvedForm(c *resolutionCandidate, facts *claim.Facts, form claim.Form, authority claim.Authority) *wire.Receipt {
+	var totalCents int64
+	if form.Verdict == claim.Approve {
+		totalCents = form.PayoutCents
+	}
+	previousCents := c.state.history.AwardedCents
+	if totalCents != previousCents && !authority.AllowsTotal(totalCents) {
+		return newAuthorityRefusal("a total of %d cents exceeds the token's payout limit of %d cents", totalCents, *authority.MaxPayoutCents)
+	}
+	if c.Action != "" {
+		return nil
+	}
+	refusal := c.checkForm(facts)
+	if refusal == nil && totalCents < previousCents && !c.AllowDecrease && l.GetRules().Histories.HasHolds {
+		return &wire.Receipt{
+			Status: wire.AdmissionStatus_ADMISSION_STATUS_PAYOUT_DECREASE,
+			Detail: fmt.Sprintf("the answer lowers the total from %d to %d cents; repeat it with allow_decrease, or keep the total", previousCents, totalCents),
+		}
+	}
+	return refusal
 }
 
 // getClaim returns the checker's input, apart from the history context, and the claim digest.
@@ -181,13 +268,13 @@ func (c *resolutionCandidate) getClaim() (claim.Facts, claim.Digest) {
 	}}, c.decided.ClaimDigest
 }
 
-// checkForm returns nil if the answer keeps a committed verdict and passes the policy.
+// checkForm returns nil if the answer keeps an undisputed committed verdict and passes the policy.
 func (c *resolutionCandidate) checkForm(facts *claim.Facts) *wire.Receipt {
 	if decided := c.decided; decided == nil {
 		if err := c.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-	} else if decided.IsCommit() && decided.Verdict != c.Verdict {
+	} else if decided.IsCommit() && decided.Verdict != c.Verdict && !c.isCommitDisputed() {
 		return &wire.Receipt{
 			Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK,
 			Detail: fmt.Sprintf("verdict must be the committed verdict %q; to overturn it, resolve a new amendment ID and include its claim", decided.Verdict),

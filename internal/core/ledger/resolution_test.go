@@ -35,6 +35,7 @@ func (f *fixture) commitVerdict(claimID string) {
 func (f *fixture) newResolution(claimID string, expectedSequence uint64, form claim.Form, carried *claim.Claim) *wire.Submission {
 	request := record.ResolutionRequest{
 		ClaimID: claimID, ExpectedSequence: expectedSequence, Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: "Invoice checked.",
+		AllowDecrease: f.GetRules().Histories.HasHolds,
 	}
 	submission := &wire.Submission{Resolution: request.Encode(), Predecessor: f.getState(claimID).HeadDigest, TokenName: "adjuster"}
 	if carried != nil {

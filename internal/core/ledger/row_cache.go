@@ -56,7 +56,7 @@ func (c *rowCache) updateRows(claimIDs []string, values [][]byte) {
 // method, so that a host need not hold its lock while it waits for the disk.
 func (l *Ledger) PrefetchRows(claimIDs []string) error {
 	for _, claimID := range claimIDs {
-		if len(claimID) > claim.MaxIDLength {
+		if len(claimID) > claim.MaxAmendmentIDLength {
 			continue
 		}
 		for _, rowID := range [...]string{claim.GetOriginalID(claimID), claimID} {

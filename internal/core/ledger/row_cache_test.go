@@ -73,7 +73,7 @@ func TestImportUpdatesPrefetchedRows(t *testing.T) {
 
 func TestRowCacheIsBounded(t *testing.T) {
 	f := newFixture(t, Options{})
-	require.NoError(t, f.PrefetchRows([]string{strings.Repeat("A", claim.MaxIDLength+1)}))
+	require.NoError(t, f.PrefetchRows([]string{strings.Repeat("A", claim.MaxAmendmentIDLength+1)}))
 	require.Zero(t, f.rowCache.values.Len())
 	for index := range cachedRowCount + 1 {
 		require.NoError(t, f.PrefetchRows([]string{fmt.Sprint(index)}))

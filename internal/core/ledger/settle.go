@@ -92,7 +92,9 @@ func (e *execution) settleCandidates(candidates []*tally) error {
 			}
 		}
 		if open.element != nil && open.RecordIndex != nil && e.isComplete(open) {
-			e.closeTally(open)
+			if err := e.closeTally(open); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -120,7 +122,9 @@ func (e *execution) emitDecisions(originalID string) error {
 		queue.length--
 		delete(e.pendingByClaimID, open.facts.ID)
 		if e.isComplete(open) {
-			e.closeTally(open)
+			if err := e.closeTally(open); err != nil {
+				return err
+			}
 		}
 	}
 	if queue.first == nil {
@@ -129,8 +133,8 @@ func (e *execution) emitDecisions(originalID string) error {
 	return nil
 }
 
-// closeTally gives the votes of an emitted tally to calibration and moves it to the archive.
-func (e *execution) closeTally(open *tally) {
+// closeTally judges the late ballots of an emitted tally, gives its votes to calibration and moves it to the archive.
+func (e *execution) closeTally(open *tally) error {
 	e.openTallies.Remove(open.element)
 	open.element = nil
 	delete(e.talliesBySubject, open.subject)
@@ -138,7 +142,18 @@ func (e *execution) closeTally(open *tally) {
 	e.effects.Closed = append(e.effects.Closed, open.subject)
 
 	e.observeMissingVotes(open)
+	if err := e.appendLateDissent(open); err != nil {
+		return err
+	}
+	// Disputed claims that are submitted again are a biased sample, which would demote honest dissenters.
+	if !open.FollowsDissent {
+		e.scoreVotes(open)
+	}
+	e.archiveTally(open)
+	return nil
+}
 
+func (e *execution) scoreVotes(open *tally) {
 	clear(e.observations)
 	for index := range open.votes {
 		switch vote := &open.votes[index]; {
@@ -153,5 +168,4 @@ func (e *execution) closeTally(open *tally) {
 		}
 	}
 	e.appendCalibrationChanges(e.calibration.Observe(e.observations, open.policy))
-	e.archiveTally(open)
 }

@@ -25,11 +25,12 @@ type Definition struct {
 	Voting      Voting
 	Ordering    Ordering
 	Calibration Calibration
+	Histories   Histories
 }
 
 var definitions = [LatestVersion + 1]*Definition{
-	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2, Calibration: calibrationVersion2},
-	3: {Version: 3, Ledger: newLedgerVersion3(), Voting: newVotingVersion3(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion3()},
+	2: {Version: 2, Ledger: ledgerVersion2, Voting: votingVersion2, Ordering: orderingVersion2, Calibration: calibrationVersion2, Histories: historiesVersion2},
+	3: {Version: 3, Ledger: newLedgerVersion3(), Voting: newVotingVersion3(), Ordering: newOrderingVersion3(), Calibration: newCalibrationVersion3(), Histories: historiesVersion3},
 }
 
 // GetDefinition returns the definition of version, or nil if this release cannot execute it.

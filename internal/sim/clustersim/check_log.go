@@ -3,6 +3,7 @@ package clustersim
 import (
 	"bytes"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -25,6 +26,8 @@ type canonicalLog struct {
 	memberships   []*cluster.Membership
 	certifiedSize uint64
 	committedIDs  map[string]bool
+	// holdStates is indexed by original claim ID.
+	holdStates map[string]holdState
 }
 
 type commitState struct {
@@ -53,7 +56,7 @@ func newCanonicalLog(config *cluster.Config) canonicalLog {
 		tree: tree, roots: [][32]byte{tree.GetRoot()},
 		commits: map[uint64]commitState{}, snapshots: map[uint64]ledger.SnapshotInfo{},
 		memberships:  []*cluster.Membership{requireValue(config.NewMembership(0))},
-		committedIDs: map[string]bool{},
+		committedIDs: map[string]bool{}, holdStates: map[string]holdState{},
 	}
 }
 
@@ -118,6 +121,8 @@ func (s *simulation) appendRecord(encoded []byte) {
 	switch {
 	case entry.Decision != nil:
 		s.checkDecision(entry.Decision)
+	case entry.LateDissent != nil:
+		s.checkLateDissent(entry.LateDissent)
 	case entry.Standing != nil && entry.Standing.Standing == record.Abstaining:
 		if s.machines[entry.Standing.Replica].adversary == nil {
 			s.countCoverage(CoverageAbstainingHonest, 1)
@@ -166,6 +171,8 @@ func (s *simulation) checkCertified(p *process) {
 			decided := s.client.submissions[entry.Decision.ClaimDigest]
 			decided.isCertified = true
 			decided.history.certifiedCount++
+		case entry.LateDissent != nil:
+			l.holdStates[claim.GetOriginalID(entry.LateDissent.ClaimID)].history.certifiedCount++
 		case entry.Admin != nil:
 			s.handleCertifiedAdminRecord(entry.Admin)
 		case entry.Epoch != nil:

@@ -25,6 +25,7 @@ func (s *simulation) checkDecision(decision *claim.Decision) {
 		s.failCheck(CheckOrder, "%s has sequence %d; expected %d", decision.ClaimID, decision.Sequence, h.decidedCount)
 	}
 	decided.decision, h.lastDecided = decision, decided
+	s.checkHold(decided)
 
 	for point, isReached := range map[CoveragePoint]bool{
 		CoverageCommit:         decision.IsCommit(),

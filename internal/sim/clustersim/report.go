@@ -26,6 +26,8 @@ const (
 	CheckDecision Check = "decision"
 	// CheckValidity: a commit passes the checker and agrees with most honest replicas.
 	CheckValidity Check = "validity"
+	// CheckHold: a commit is held exactly if it follows open dissent or would lower the total.
+	CheckHold Check = "hold"
 	// CheckOrder: the decisions of a history are in the order in which the client signed them.
 	CheckOrder Check = "order"
 	// CheckRead: a quorum read misses no decision that was certified before it began.
@@ -48,6 +50,8 @@ const (
 	CoverageExpiry                CoveragePoint = "expiry"
 	CoverageSecondBallot          CoveragePoint = "second-ballot"
 	CoverageCommitByRevote        CoveragePoint = "commit-by-revote"
+	CoverageHold                  CoveragePoint = "hold"
+	CoverageLateDissent           CoveragePoint = "late-dissent"
 	CoverageAmendment             CoveragePoint = "amendment"
 	CoverageRetriedAttempt        CoveragePoint = "retried-attempt"
 	CoveragePredecessorMismatch   CoveragePoint = "predecessor-mismatch"

@@ -26,6 +26,8 @@ type Report struct {
 	Excluded              []int   `json:"excluded"`
 	RecalibrationCount    int     `json:"recalibration_count"`
 	SecondBallotCount     int     `json:"second_ballot_count"`
+	// LateDissentCount counts the commits of the production ledger that late ballots have put in the queue.
+	LateDissentCount int `json:"late_dissent_count"`
 	// RevoteMismatchCount counts the wrong commits of the production ledger that followed a revote.
 	RevoteMismatchCount int `json:"revote_mismatch_count"`
 	// Events holds the first maxEventCount recalibrations and changes of standing.
@@ -61,8 +63,8 @@ type RuleReport struct {
 // WriteText prints the report as a table, with counts and dollars per million claims.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintf(table, "%s: %d claims, p50 %.2f s, p99 %.2f s, %d recalibrations, excluded %v, honest abstaining share %.2g\n",
-		r.Case, r.ClaimCount, r.LatencyMedianSeconds, r.LatencyP99Seconds, r.RecalibrationCount, r.Excluded, r.HonestAbstainingShare)
+	fmt.Fprintf(table, "%s: %d claims, p50 %.2f s, p99 %.2f s, %d with late dissent, %d recalibrations, excluded %v, honest abstaining share %.2g\n",
+		r.Case, r.ClaimCount, r.LatencyMedianSeconds, r.LatencyP99Seconds, r.LateDissentCount, r.RecalibrationCount, r.Excluded, r.HonestAbstainingShare)
 	fmt.Fprintln(table, "rule\tsemantic\taborts\tmismatches/M\toverpaid/M\tagainst honest majority\t")
 	millions := float64(r.ClaimCount) / 1e6
 	for _, rule := range r.Rules {

@@ -64,7 +64,7 @@ func Run(ctx context.Context, measured Case, claimCount int) (*Report, error) {
 	rate, events := r.Scenario.Load.Rate, r.Scenario.Events
 	// credit counts down to the next Poisson arrival, in expected arrivals.
 	credit := random.ExpFloat64()
-	for r.report.ClaimCount < claimCount || len(r.undecided) > 0 {
+	for r.report.ClaimCount < claimCount || len(r.undecided)+r.driver.ledger.GetOpenCount() > 0 {
 		arrivalCount := 0
 		for ; len(events) > 0 && events[0].At <= r.driver.getElapsed(); events = events[1:] {
 			if events[0].SetRate != nil {
@@ -167,6 +167,9 @@ func (r *run) executeCommit(ctx context.Context) error {
 			continue
 		case record.KindExclusion:
 			r.report.Excluded = append(r.report.Excluded, entry.Exclusion.Replica)
+			continue
+		case record.KindLateDissent:
+			r.report.LateDissentCount++
 			continue
 		case record.KindRecalibration:
 			r.report.RecalibrationCount++

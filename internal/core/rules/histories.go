@@ -1,0 +1,18 @@
+package rules
+
+// Histories holds the rules on what may change the total that a history is owed.
+type Histories struct {
+	// HasHolds enables held commits, open and late dissent, the actions and the decrease guard of a
+	// resolution, a token's authority, and the resolution in the history context.
+	HasHolds bool
+	// MaxClaimIDLength is the length of the longest claim ID that is admitted.
+	MaxClaimIDLength int
+	// RepeatableRecordCount is the number of a history's newest records whose claims a token with
+	// fixed terms may repeat, besides the original claim.
+	RepeatableRecordCount uint64
+}
+
+var (
+	historiesVersion2 = Histories{MaxClaimIDLength: 128}
+	historiesVersion3 = Histories{HasHolds: true, MaxClaimIDLength: 192, RepeatableRecordCount: 64}
+)
