@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades a running cluster of 4 nodes to a build that supports one more rules version, and checks that
-# the version takes effect: once when all nodes are upgraded, and once by the admin's override.
+# the version takes effect at the admin's command and not before: once when all nodes are upgraded, and once
+# when one is not.
 # Usage: scripts/check-rules-activation.sh [BASE_PORT]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -50,6 +51,8 @@ submit_claims() {
   done
 }
 
+is_awaiting_activation() { run_quorate status | grep "rules $next_version await activation"; }
+
 has_decided_under() { grep -q "\"rules_version\":$1" "$cluster/results.jsonl"; }
 
 check_activation() {
@@ -66,14 +69,17 @@ check_activation() {
   wait_until has_decided_under "$version"
 
   for index in 0 1 2; do upgrade_node "$index"; done
-  run_quorate sim claims --count 1 --seed 999999 | run_quorate submit - 2>/dev/null | grep "\"rules_version\":$version" >/dev/null
-  if [[ $mode == override ]]; then
-    wait_until run_quorate admin activate-rules "$cluster/admin" "$next_version"
-    wait_until grep "has activated rules version $next_version" "$cluster/node-3.log"
-    wait_until has_decided_under "$next_version"
+  if [[ $mode == unanimous ]]; then
+    upgrade_node 3
+    wait_until is_awaiting_activation
   fi
-  upgrade_node 3
+  run_quorate sim claims --count 1 --seed 999999 | run_quorate submit - 2>/dev/null | grep "\"rules_version\":$version" >/dev/null
+  wait_until run_quorate admin activate-rules "$cluster/admin" "$next_version"
   wait_until has_decided_under "$next_version"
+  if [[ $mode == override ]]; then
+    wait_until grep "has activated rules version $next_version" "$cluster/node-3.log"
+    upgrade_node 3
+  fi
 
   # Every quorum now needs the node that was upgraded last.
   stop_processes 0
