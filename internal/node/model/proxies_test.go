@@ -70,6 +70,7 @@ func TestUnusableStreamAbstains(t *testing.T) {
 		strings.Replace(approvalStream, `"content"`, `"refusal"`, 1):                           model.ErrRefused,
 		strings.Replace(approvalStream, `{`, `{"system_fingerprint":"quorate-simulator",`, 1):  model.ErrSimulator,
 		buildEvents(strings.Repeat(strings.Repeat("x", claim.MaxReplyBytes/2)+" ", 2)):         claim.ErrReplyTooLarge,
+		`data: {"choices":[{}` + strings.Repeat(",{}", 5000) + "]}\n\n" + approvalStream:       model.ErrInvalidResponse,
 		"data: " + strings.Repeat("x", 17*claim.MaxReplyBytes):                                 model.ErrInvalidResponse,
 		strings.Repeat("data: "+strings.Repeat("x", claim.MaxReplyBytes)+"\n", 17) + doneEvent: model.ErrInvalidResponse,
 	} {

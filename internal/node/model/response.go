@@ -14,6 +14,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 )
 
 // SimulatorFingerprint is the system_fingerprint of every reply of `quorate sim serve`.
@@ -135,7 +136,7 @@ func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
 		return nil, ErrInvalidResponse
 	}
 	var decoded completion
-	if json.Unmarshal(content, &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
+	if jsonbound.Unmarshal(content, &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
 		return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
 	}
 	return &decoded, nil

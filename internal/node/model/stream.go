@@ -7,10 +7,10 @@ import (
 	"errors"
 	"io"
 
-	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 )
 
 // maxStreamBytes allows for an event of a few hundred bytes around each token.
@@ -36,7 +36,7 @@ func readStream(body io.Reader) (*completion, error) {
 			return joined.buildCompletion(), nil
 		}
 		var chunk completion
-		if json.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
+		if jsonbound.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
 			return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
 		}
 		if chunk.Error != nil {
