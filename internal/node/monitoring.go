@@ -41,16 +41,21 @@ func newMetrics(n *node) *metrics {
 			return 0
 		})
 	}
-	addFlag("quorate_ready", "1 once the node has recovered and answers clients.", func(v *view) bool { return v.ready })
+	addFlag("quorate_ready", "1 while the node has recovered, executes commits and has a working disk.", func(v *view) bool { return n.describeReplicaProblem(v) == "" })
+	addGauge("quorate_disk_available_ratio", "The share of the data directory's volume that the node can still use.", func(*view) float64 {
+		usage, _ := n.disk.FileSystem.GetDiskUsage(n.dataDirectory)
+		return float64(usage.AvailBytes) / float64(usage.TotalBytes)
+	})
 	addFlag("quorate_halted", "1 while the node's log lacks or contradicts certified records.", func(v *view) bool { return v.logProblem != nil })
 	addGauge("quorate_log_generation", "Losses that the admin has accepted, as of the newest certified checkpoint.", func(v *view) float64 { return float64(v.generation) })
-	addFlag("quorate_archive_incomplete", "1 while the node lacks claims and votes that a snapshot skipped.", func(v *view) bool { return v.hasArchiveGap })
-	addGauge("quorate_shard_rebuild_progress", "The share of lost rationale shards that the node has rebuilt; 1 if it lacks none.", func(*view) float64 {
-		if progress, isRebuilding := n.rationales.GetRebuildProgress(); isRebuilding {
-			return float64(progress)
-		}
-		return 1
-	})
+	addFlag("quorate_archive_incomplete", "1 until the node has verified its claims and votes, and while it lacks any.",
+		func(v *view) bool { return v.hasArchiveGap || !n.isArchiveScrubbed.Load() })
+	addGauge("quorate_shard_rebuild_progress", "The share of its rationale shards that the node has verified or rebuilt; 1 is the all-clear.",
+		func(*view) float64 { return float64(n.rationales.GetHealth().Progress) })
+	addGauge("quorate_lost_segments", "Rationale segments of which too few shards remain to rebuild them.",
+		func(*view) float64 { return float64(n.rationales.GetHealth().LostCount) })
+	addGauge("quorate_at_risk_segments", "Rationale segments of which the reachable nodes hold no spare shard.",
+		func(*view) float64 { return float64(n.rationales.GetHealth().AtRiskCount) })
 	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
 	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
 	addGauge("quorate_executor_lag_seconds", "Time for which the last executed commit had waited for the executor.", func(v *view) float64 { return v.executionLag.Seconds() })
@@ -105,19 +110,4 @@ func (n *node) serveMonitoring(fail func(error)) (stop func(), err error) {
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
 	go func() { fail(httpserver.Serve(server, listener)) }()
 	return func() { _ = server.Close() }, nil
-}
-
-// describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
-func (n *node) describeUnreadiness() string {
-	switch current := n.view.Load(); {
-	case current.logProblem != nil:
-		return "halted: " + current.logProblem.Error()
-	case current.isInColdStartWait:
-		return "waiting for the last nodes to start, for up to " + n.config.ColdStartWait.String()
-	case !current.ready:
-		return "recovering"
-	case !n.voter.getModelState().IsAvailable:
-		return "model endpoint is unavailable"
-	}
-	return ""
 }

@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
@@ -55,6 +56,8 @@ type Hooks struct {
 	WrapSender    func(transport.Sender) transport.Sender
 	WrapReceiver  func(Receiver) Receiver
 	ServerOptions []grpc.ServerOption
+	// FileSystem replaces that of the operating system.
+	FileSystem vfs.FS
 	// TakeItems returns items that the node submits to its own replica before each Advance.
 	TakeItems func() []*wire.Item
 }
@@ -77,6 +80,10 @@ type node struct {
 	// view is the replica's state as of the executor's last Advance, for readers that must not wait for it.
 	view atomic.Pointer[view]
 
+	disk *storage.DiskMonitor
+	// isArchiveScrubbed is set once this process has read every entry of the archive.
+	isArchiveScrubbed atomic.Bool
+
 	votesMutex    sync.Mutex
 	finishedVotes []*wire.Vote
 
@@ -91,32 +98,43 @@ type node struct {
 }
 
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.
-func Run(ctx context.Context, options Options) (err error) {
+func Run(ctx context.Context, options Options) error {
+	for {
+		if err := runIncarnation(ctx, options); !errors.Is(err, errStoreQuarantined) {
+			return storage.AddRepairInstruction(err)
+		}
+	}
+}
+
+func runIncarnation(ctx context.Context, options Options) (err error) {
 	config := options.Config
 	identity, err := storage.NewIdentity(config.Cluster, config.Committee, config.Replica, signing.GetPublicKey(config.Key))
 	if err != nil {
 		return err
 	}
 	logger := cmp.Or(options.Logger, slog.Default()).With("committee", config.Committee, "replica", config.Replica)
-	directory, err := storage.OpenDirectory(options.DataDirectory, identity)
+	disk := storage.NewDiskMonitor(cmp.Or(options.Hooks.FileSystem, vfs.Default), logger)
+	defer disk.Close()
+	environment := storage.Environment{FileSystem: disk.FileSystem, Logger: logger}
+	directory, err := environment.OpenDirectory(options.DataDirectory, identity)
 	if errors.Is(err, storage.ErrFormat1) {
 		config = new(*config)
 		if config.ColdStartWait, err = migration.Run(ctx, config, options.DataDirectory, logger); err != nil {
 			return ignoreAfterStop(ctx, fmt.Errorf("migrate %s from format 1: %w", options.DataDirectory, err))
 		}
-		directory, err = storage.OpenDirectory(options.DataDirectory, identity)
+		directory, err = environment.OpenDirectory(options.DataDirectory, identity)
 	}
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
+	defer func() { err = closeDirectory(directory, logger, err) }()
 	listener, err := net.Listen("tcp", config.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address: %w", err)
 	}
 	defer listener.Close()
 
-	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store}
+	n := &node{config: config, logger: logger, startTime: time.Now(), store: directory.Store, disk: disk}
 	n.orderer, n.executor, n.server = newStageLoop(n.getTime), newStageLoop(n.getTime), newStageLoop(n.getTime)
 	n.dataDirectory = options.DataDirectory
 	n.metrics = newMetrics(n)
@@ -132,13 +150,18 @@ func Run(ctx context.Context, options Options) (err error) {
 	}
 	n.rationales, err = rationale.Open(rationale.Config{
 		Directory: directory.RationalePath, Self: config.Replica, Key: config.Key, Addresses: config.PeerAddresses,
-		Relay: n.relay, DialOptions: n.listDialOptions(),
+		Relay: n.relay, DialOptions: n.listDialOptions(), FileSystem: disk.FileSystem, ListVotedSegments: n.listVotedSegments,
 		SentBytes: n.metrics.sentBytes.WithLabelValues("rationale"), Logger: n.logger, Fail: fail,
 	}, n.replica.GetMembership())
 	if err != nil {
 		return err
 	}
 	defer n.rationales.Close()
+	var maintenance sync.WaitGroup
+	defer maintenance.Wait()
+	defer fail(nil)
+	maintenance.Go(func() { fail(n.runArchiveScrubber(runContext, directory)) })
+	maintenance.Go(func() { fail(n.runEraser(runContext, directory)) })
 
 	return ignoreAfterStop(ctx, n.serveCommittee(runContext, fail, listener, options))
 }

@@ -31,6 +31,9 @@ type view struct {
 	executionLag      time.Duration
 	queuedBytes       int
 	counters          replica.Counters
+	// commitTime is when commitIndex or ready last changed.
+	commitIndex uint64
+	commitTime  time.Time
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
 	certifiedNote     []byte
 	epochCertificates [][]byte
@@ -68,6 +71,9 @@ func (n *node) captureView(previous *view) *view {
 		if state.IsExcluded(index) {
 			current.rationaleState.Excluded.Add(index)
 		}
+	}
+	if current.commitIndex, current.commitTime = state.GetCommitIndex(), previous.commitTime; current.commitIndex != previous.commitIndex || current.ready != previous.ready {
+		current.commitTime = time.Now()
 	}
 	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
 		current.certifiedChanged = make(chan struct{})

@@ -8,11 +8,12 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // ErrNotArchived means that the node skipped the entry in a state transfer and has not yet
-// back-filled it, or that the entry is older than the retention horizon.
+// back-filled it, or that the entry is corrupt or older than the retention horizon.
 var ErrNotArchived = errors.New("this node does not hold the archive entry")
 
 // maxResponseBytes ends a log range or an archive response; its last element may exceed it.
@@ -90,7 +91,10 @@ func (l *Ledger) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 func (l *Ledger) readArchiveEntry(index uint64) (*wire.ArchiveEntry, error) {
 	entry, err := l.readStoredEntry(index)
 	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
-		return entry, l.restoreItems(archived)
+		err = l.restoreItems(archived)
+	}
+	if errors.Is(err, kv.ErrUnreadableValue) {
+		return nil, fmt.Errorf("entry %d: %w, so %w", index, kv.ErrUnreadableValue, ErrNotArchived)
 	}
 	return entry, err
 }

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -102,6 +103,9 @@ func (l *Ledger) isEntryExpired(index uint64) (bool, error) {
 		return l.state.ArchiveTimeMs < l.state.RetentionHorizonMs, nil
 	}
 	entry, err := l.readStoredEntry(next)
+	if errors.Is(err, kv.ErrUnreadableValue) {
+		return false, nil
+	}
 	return err == nil && entry.PreviousTimeMs < l.state.RetentionHorizonMs, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
@@ -51,6 +52,8 @@ type Config struct {
 	// Addresses overrides the addresses of the membership.
 	Addresses   map[int]string
 	DialOptions []grpc.DialOption
+	// FileSystem is nil for that of the operating system.
+	FileSystem vfs.FS
 	// Dialer is nil for TCP.
 	Dialer transport.Dialer
 	// Relay connects to the peers to which the direct path fails. It may be nil.
@@ -181,7 +184,9 @@ type peer struct {
 
 // Open recovers the shards in config.Directory, and starts dispersal and repair.
 func Open(config Config, membership *cluster.Membership) (*Service, error) {
-	return openWithSettings(config, membership, newDefaultSettings())
+	settings := newDefaultSettings()
+	settings.environment.FileSystem = config.FileSystem
+	return openWithSettings(config, membership, settings)
 }
 
 func openWithSettings(config Config, membership *cluster.Membership, settings settings) (*Service, error) {

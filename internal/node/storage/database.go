@@ -8,10 +8,14 @@ import (
 	"io/fs"
 	"math"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
 // ErrCorrupt marks an error caused by stored bytes that fail their checksum or format.
@@ -53,15 +57,21 @@ type Database struct {
 	rangeDeleted      chan struct{}
 	fileCollector     sync.WaitGroup
 	stopFileCollector context.CancelFunc
+	// removalMutex is held while a value file is removed or erased.
+	removalMutex sync.Mutex
+	// isErasing makes Pebble rewrite every blob file that holds a deleted value.
+	isErasing atomic.Bool
+	// valueCorrupted signals a read that failed with kv.ErrUnreadableValue.
+	valueCorrupted chan struct{}
 }
 
 // OpenDatabase opens or creates the database in the directory path.
 func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	options.Environment = options.WithDefaults()
 	values := &valueLog{fileSystem: options.FileSystem, directory: path, heads: map[byte]*valueFileHead{}}
-	database := &Database{path: path, options: options, values: values, rangeDeleted: make(chan struct{}, 1)}
+	database := &Database{path: path, options: options, values: values, rangeDeleted: make(chan struct{}, 1), valueCorrupted: make(chan struct{}, 1)}
 	engineOptions := &pebble.Options{
-		FS:     valueOrderingFS{markerOrderingFS{options.FileSystem}, values, options.SyncPredecessor},
+		FS:     valueOrderingFS{markerOrderingFS{nonRecyclingFS{options.FileSystem}}, values, options.SyncPredecessor},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell
@@ -75,7 +85,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 		LBaseMaxBytes:               8 * int64(options.MemtableBytes),
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 2 },
 		DisableWAL:                  options.DisableLog,
-		MaxOpenFiles:                512,
+		MaxOpenFiles:                descriptors.GetDatabaseFileLimit(),
 		EventListener: &pebble.EventListener{
 			BackgroundError: database.handleBackgroundError,
 			// The read that found the corruption returns it as an error.
@@ -87,8 +97,12 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	engineOptions.Experimental.SpanPolicyFunc = splitByFirstByte
 	engineOptions.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
 		// A flush writes each large value to a blob file, and compactions move only its reference.
-		// A blob file holds one key range, whose rows stay or are deleted in order, so it needs no rewrite.
-		return pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: math.MaxInt16, TargetGarbageRatio: 1}
+		// A blob file holds one key range, whose rows stay or are deleted in order, so only erasure rewrites it.
+		policy := pebble.ValueSeparationPolicy{Enabled: true, MinimumSize: minBlobValueBytes, MaxBlobReferenceDepth: math.MaxInt16, TargetGarbageRatio: 1}
+		if database.isErasing.Load() {
+			policy.TargetGarbageRatio = 0
+		}
+		return policy
 	}
 	engineOptions.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	engine, err := pebble.Open(path, engineOptions)
@@ -131,7 +145,7 @@ func (d *Database) Get(key []byte) (value []byte, err error) {
 	defer d.abortOnBlobCorruption()
 	// The prefix of a key is the whole key.
 	if iterator.SeekPrefixGE(key) {
-		if value, err = iterator.ValueAndErr(); err == nil {
+		if value, err = readRow(iterator); err == nil {
 			value, err = d.resolveRow(key, append([]byte{}, value...))
 		}
 	}
@@ -162,12 +176,21 @@ func (d *Database) scanRows(lower, upper []byte, visit func(key, row []byte) (bo
 	defer d.abortOnBlobCorruption()
 	for proceeds := iterator.First(); proceeds; proceeds = proceeds && iterator.Next() {
 		var row []byte
-		if row, err = iterator.ValueAndErr(); err != nil {
+		if row, err = readRow(iterator); err != nil {
 			break
 		}
 		proceeds, err = visit(iterator.Key(), row)
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// readRow returns the row at iterator. Only a row in a blob file can fail.
+func readRow(iterator *pebble.Iterator) ([]byte, error) {
+	row, err := iterator.ValueAndErr()
+	if pebble.IsCorruptionError(err) {
+		return nil, fmt.Errorf("%w: %w", errCorruptValue, err)
+	}
+	return row, err
 }
 
 // resolveRow returns the value that row refers to, or else row itself.
@@ -197,7 +220,10 @@ func (d *Database) describeError(operation string, err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case pebble.IsCorruptionError(err) || errors.Is(err, errCorruptValue):
+	case errors.Is(err, errCorruptValue):
+		wakeup.Send(d.valueCorrupted)
+		return d.describeCorruption(operation, err)
+	case pebble.IsCorruptionError(err):
 		return d.describeCorruption(operation, err)
 	default:
 		return fmt.Errorf("%s %s: %w", operation, d.path, err)
@@ -209,8 +235,8 @@ func (d *Database) describeCorruption(operation string, err error) error {
 }
 
 // abortOnBlobCorruption, when deferred, names the cause and the repair of the panic with which
-// Pebble 2.1 reports a blob file that it cannot open. Only reads open blob files, because none is
-// ever rewritten. It cannot return an error, because the engine has leaked an iterator.
+// Pebble 2.1 reports a blob file that it cannot open. It cannot return an error,
+// because the engine has leaked an iterator.
 func (d *Database) abortOnBlobCorruption() {
 	switch value := recover(); value {
 	case nil:

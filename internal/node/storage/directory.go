@@ -121,8 +121,10 @@ func (s loggedStore) GetLog() kv.Store { return s.log }
 
 // Close closes the store and releases the lock.
 func (d *Directory) Close() error {
-	return errors.Join(d.database.Close(), d.log.Close(), d.lock.Close())
+	return errors.Join(d.closeStore(), d.lock.Close())
 }
+
+func (d *Directory) closeStore() error { return errors.Join(d.database.Close(), d.log.Close()) }
 
 // CreateDirectory creates path and its missing ancestors, and makes their entries durable. It
 // syncs the parent of an existing path too, because a previous process may have crashed first.
@@ -133,10 +135,15 @@ func CreateDirectory(fileSystem vfs.FS, path string) error {
 			return err
 		}
 	}
+	_, statErr := fileSystem.Stat(path)
 	if err := fileSystem.MkdirAll(path, 0o700); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, parent)
+	err := SyncDirectory(fileSystem, parent)
+	if statErr == nil && errors.Is(err, fs.ErrPermission) {
+		return nil // An administrator has created path, in a parent that this user may only traverse.
+	}
+	return err
 }
 
 // SyncDirectory makes the entries of the directory path durable.

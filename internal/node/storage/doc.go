@@ -7,7 +7,7 @@
 //   - Continuity. The stored batches are a prefix of the committed ones, or the database does not open.
 //   - Write order. A record is durable before any byte of its reference is written, so a crash leaves
 //     no reference without a record.
-//   - Removal order. A value file is removed only after the deletion of all its rows is durable, and
-//     after every read that could see those rows has ended.
+//   - Removal order. A record is removed or erased only after the deletion of its row is durable, and
+//     after every read that could see that row has ended.
 //   - Integrity. A read returns the committed value or an error that wraps ErrCorrupt.
 package storage

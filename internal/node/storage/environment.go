@@ -49,6 +49,16 @@ func (m markerOrderingFS) Create(path string, category vfs.DiskWriteCategory) (v
 	return m.FS.Create(path, category)
 }
 
+// nonRecyclingFS replaces a write-ahead log that Pebble would reuse, whose tail would keep deleted values.
+type nonRecyclingFS struct{ vfs.FS }
+
+func (n nonRecyclingFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := n.Remove(oldPath); err != nil {
+		return nil, err
+	}
+	return n.Create(newPath, category)
+}
+
 type engineLogger struct{ database *Database }
 
 func (l engineLogger) Infof(format string, arguments ...any) {

@@ -18,3 +18,6 @@ func ComputeScrubPause(byteCount int, readDuration time.Duration, isFirstPass bo
 	}
 	return max(scrubPauseFactor*readDuration, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
 }
+
+// GetCorruptionSignal returns a channel that is ready after a read has failed with kv.ErrUnreadableValue.
+func (d *Directory) GetCorruptionSignal() <-chan struct{} { return d.database.valueCorrupted }

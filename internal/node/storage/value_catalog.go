@@ -78,22 +78,28 @@ func (d *Database) runFileCollector(ctx context.Context) {
 }
 
 func (d *Database) removeObsoleteFiles(ctx context.Context, prefix byte) error {
+	d.removalMutex.Lock()
+	defer d.removalMutex.Unlock()
 	for ctx.Err() == nil {
 		obsolete, err := d.uncatalogOldestFile(prefix)
 		if obsolete == nil || err != nil {
 			return err
 		}
-		// Until the deletion is durable, a crash would restore rows that refer to the file.
-		if err := d.Sync(); err != nil {
+		if err := d.waitForDeletions(); err != nil {
 			return err
 		}
-		// A read that began before the deletion still sees those rows.
-		d.reads.waitForEarlierReads()
 		if err := d.options.FileSystem.RemoveAll(d.values.getPath(obsolete.file)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// waitForDeletions returns once neither a crash nor a read in progress can see a row that has been
+// deleted. It requires removalMutex.
+func (d *Database) waitForDeletions() error {
+	defer d.reads.waitForEarlierReads()
+	return d.Sync()
 }
 
 // uncatalogOldestFile deletes and returns the entry of the oldest file of prefix, if that is obsolete.

@@ -3,11 +3,12 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"hash/crc32"
 
 	"github.com/minio/minlz"
+
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 // A value file is a sequence of records, each of which is one value as a MinLZ block. The value's row
@@ -22,7 +23,7 @@ const (
 )
 
 var (
-	errCorruptValue = errors.New("a value is unreadable")
+	errCorruptValue = kv.ErrUnreadableValue
 	checksumTable   = crc32.MakeTable(crc32.Castagnoli)
 )
 

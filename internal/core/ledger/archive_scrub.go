@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const (
+	maxArchivePageEntries = 1024
+	// maxArchiveGaps bounds the manifest, which each response of a back-fill rewrites.
+	maxArchiveGaps = 64
+)
+
+// ArchivePage describes consecutive entries of the archive that were read without an error.
+type ArchivePage struct {
+	// EndIndex follows the last of them.
+	EndIndex  uint64
+	ByteCount int
+	// Segments holds the rationale segments that their votes name.
+	Segments []*wire.ShardSummary
+	// IsLast means that the archive ends at EndIndex.
+	IsLast bool
+	// Gap, unless it is nil, holds the entries from EndIndex that the node is already fetching.
+	Gap *wire.ArchiveGap
+	// Corrupt, unless it is nil, holds the entries from EndIndex that need AddArchiveGap.
+	Corrupt *wire.ArchiveGap
+}
+
+// openStoredArchive returns a Ledger that supports only reads of the archive in store.
+func openStoredArchive(store kv.Store) (*Ledger, error) {
+	l := &Ledger{storageState: storageState{store: store}}
+	return l, l.loadManifest()
+}
+
+// ReadFirstRetainedIndex returns the number of archive entries that retention has deleted from store.
+func ReadFirstRetainedIndex(store kv.Store) (uint64, error) {
+	l, err := openStoredArchive(store)
+	return l.manifest.GetFirstRetainedIndex(), err
+}
+
+// ReadArchivePage reads the retained entries from firstIndex. It needs no lock, so it may run while a
+// Ledger writes to store. If the archive ends before firstIndex, as after a restore, it starts again.
+func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err error) {
+	l, err := openStoredArchive(store)
+	if err != nil {
+		return page, err
+	}
+	if page.EndIndex = l.manifest.FirstRetainedIndex; firstIndex > page.EndIndex {
+		if previous, err := store.Get(buildIndexKey(prefixArchive, firstIndex-1)); previous != nil || err != nil || l.findGap(firstIndex-1) != nil {
+			page.EndIndex = firstIndex
+		}
+	}
+	for count := 0; count < maxArchivePageEntries && page.ByteCount < maxResponseBytes; count++ {
+		if page.Gap = l.findGap(page.EndIndex); page.Gap != nil {
+			break
+		}
+		entry, err := l.readArchiveEntry(page.EndIndex)
+		switch {
+		case errors.Is(err, kv.ErrUnreadableValue):
+			page.Corrupt = l.findCorruptEntries(page.EndIndex)
+			return page, nil
+		case errors.Is(err, ErrNotArchived):
+			// A gap or a deletion may have followed the manifest, so only the absence of later rows proves the end.
+			page.IsLast = true
+			err = store.Scan(buildIndexKey(prefixArchive, page.EndIndex), []byte{prefixArchive + 1}, func(key, _ []byte) bool {
+				page.IsLast = bytes.Equal(key, buildIndexKey(prefixArchive, page.EndIndex))
+				return false
+			})
+			return page, err
+		case err != nil:
+			return page, err
+		}
+		page.EndIndex++
+		page.ByteCount += entry.SizeVT()
+		page.Segments = appendVotedSegments(page.Segments, entry.GetBlock())
+	}
+	return page, nil
+}
+
+func (l *Ledger) findGap(index uint64) *wire.ArchiveGap {
+	for _, gap := range l.manifest.Gaps {
+		if gap.FirstIndex <= index && index < gap.EndIndex {
+			return gap
+		}
+	}
+	return nil
+}
+
+// findCorruptEntries returns the unreadable entries from firstIndex. The result has a digest only if a
+// readable entry follows them.
+func (l *Ledger) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
+	for end := firstIndex + 1; ; end++ {
+		if l.findGap(end) != nil {
+			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end}
+		}
+		if entry, err := l.readArchiveEntry(end); !errors.Is(err, kv.ErrUnreadableValue) {
+			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end, Digest: bytes.Clone(entry.GetPreviousDigest())}
+		}
+	}
+}
+
+// appendVotedSegments skips a segment that the previous vote has named too.
+func appendVotedSegments(segments []*wire.ShardSummary, archived *wire.ArchivedBlock) []*wire.ShardSummary {
+	var decoder itemDecoder
+	var previous *wire.ShardSummary
+	for _, encoded := range archived.GetItems() {
+		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber {
+			continue
+		}
+		vote := decoder.decodeItem(encoded).GetVote()
+		if len(vote.GetRationaleDigest()) > 0 && (previous == nil || previous.Segment != vote.RationaleSegment) {
+			previous = &wire.ShardSummary{Author: archived.Header.Author, Segment: vote.RationaleSegment}
+			segments = append(segments, previous)
+		}
+	}
+	return segments
+}
+
+// AddArchiveGap has the entries of ArchivePage.Corrupt fetched again, and verified against the hash chain.
+// It does nothing if the ledger has since changed around them or has too many gaps. The caller then
+// finds them again on the next page.
+func (l *Ledger) AddArchiveGap(corrupt *wire.ArchiveGap) error {
+	gaps := l.manifest.Gaps
+	if corrupt.FirstIndex < l.manifest.FirstRetainedIndex || corrupt.EndIndex > l.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
+		slices.ContainsFunc(gaps, func(gap *wire.ArchiveGap) bool {
+			return gap.FirstIndex < corrupt.EndIndex && corrupt.FirstIndex < gap.EndIndex
+		}) {
+		return nil
+	}
+	if corrupt.EndIndex == l.state.ArchiveSize {
+		corrupt.Digest = l.state.ArchiveDigest
+	}
+	if following := l.findGap(corrupt.EndIndex); following != nil {
+		following.FirstIndex = corrupt.FirstIndex
+	} else if corrupt.Digest != nil {
+		l.manifest.Gaps = append(l.manifest.Gaps, corrupt)
+		slices.SortFunc(l.manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+	}
+	return l.commitWithManifest()
+}
+
+// CheckLogExtends returns nil if the log of logSize records in store is at least as long as the log in
+// other, and has that log's last record.
+func CheckLogExtends(store kv.Store, logSize uint64, other kv.Store) (err error) {
+	readRecord := func(source kv.Store, index int) []byte {
+		encoded, readErr := source.Get(buildIndexKey(prefixRecord, uint64(index)))
+		err = cmp.Or(err, readErr)
+		return encoded
+	}
+	otherSize := sort.Search(int(logSize)+1, func(index int) bool { return readRecord(other, index) == nil })
+	if otherSize > 0 && !bytes.Equal(readRecord(store, otherSize-1), readRecord(other, otherSize-1)) {
+		return cmp.Or(err, fmt.Errorf("the recovered log lacks its record %d", otherSize-1))
+	}
+	return err
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+)
+
+const corruptValue = "corrupt"
+
+// checksummedStore fails a Get of corruptValue.
+type checksummedStore struct{ kv.Store }
+
+func (s checksummedStore) Get(key []byte) ([]byte, error) {
+	value, err := s.Store.Get(key)
+	if string(value) == corruptValue {
+		return nil, kv.ErrUnreadableValue
+	}
+	return value, err
+}
+
+func TestCorruptArchiveEntriesAreFetchedAgain(t *testing.T) {
+	peer := newFixture(t, Options{})
+	for index := range 3 {
+		peer.decideClaim(fmt.Sprint(index), 1, approval)
+	}
+	f := newFixtureWithStore(t, Options{}, checksummedStore{memstore.New()})
+	for _, blocks := range peer.commits {
+		f.executeCommit(blocks...)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	corruptEntries := func() {
+		batch := f.store.NewBatch()
+		for range 10 {
+			batch.Put(buildIndexKey(prefixArchive, random.Uint64N(f.state.ArchiveSize)), []byte(corruptValue))
+		}
+		require.NoError(t, batch.Commit())
+	}
+	scrubArchive := func() {
+		for page := (ArchivePage{}); !page.IsLast; {
+			var err error
+			page, err = ReadArchivePage(f.store, max(page.EndIndex, page.Gap.GetEndIndex()))
+			require.NoError(t, err)
+			if page.Corrupt != nil {
+				require.NoError(t, f.AddArchiveGap(page.Corrupt))
+			}
+		}
+	}
+	for range 20 {
+		// The second damage lies between, beside and inside the gaps of the first.
+		for range 2 {
+			corruptEntries()
+			scrubArchive()
+		}
+		for request := f.NextArchiveRequest(); request != nil; request = f.NextArchiveRequest() {
+			own, err := f.ServeArchive(request)
+			require.NoError(t, err, "a peer's request for a corrupt entry must not stop the node")
+			require.Empty(t, own.Entries)
+			response, err := peer.ServeArchive(request)
+			require.NoError(t, err)
+			isAccepted, err := f.ImportArchive(response)
+			require.NoError(t, err)
+			require.True(t, isAccepted)
+		}
+		for index := range f.state.ArchiveSize {
+			expected, _ := peer.readArchiveEntry(index)
+			actual, err := f.readArchiveEntry(index)
+			require.NoError(t, err)
+			require.True(t, expected.EqualVT(actual))
+		}
+	}
+}
+
+func TestArchivePageListsTheSegmentsOfVotes(t *testing.T) {
+	f := newFixture(t, Options{})
+	vote := newVote(f.admitClaim("A", 1), approval)
+	vote.RationaleDigest, vote.RationaleSegment = make([]byte, 32), 77
+	f.executeRound([]int{5}, encodeVoteItem(vote))
+	// The second cursor is from a longer archive that a restore has replaced.
+	for _, cursor := range []uint64{0, 1000} {
+		page, err := ReadArchivePage(f.store, cursor)
+		require.NoError(t, err)
+		require.True(t, page.IsLast)
+		require.Equal(t, f.state.ArchiveSize, page.EndIndex)
+		require.Len(t, page.Segments, 1)
+		require.EqualValues(t, []uint64{5, 77}, []uint64{uint64(page.Segments[0].Author), page.Segments[0].Segment})
+	}
+}
+
+func TestLogExtendsOnlyItsPrefixes(t *testing.T) {
+	long, short, forked := newFixture(t, Options{}), newFixture(t, Options{}), newFixture(t, Options{})
+	require.NoError(t, CheckLogExtends(long.store, 0, short.store))
+	long.decideClaim("A", 1, approval)
+	long.decideClaim("B", 1, approval)
+	short.decideClaim("A", 1, approval)
+	forked.decideClaim("C", 1, approval)
+	require.NoError(t, CheckLogExtends(long.store, 2, short.store))
+	require.ErrorContains(t, CheckLogExtends(short.store, 1, long.store), "record 1")
+	require.ErrorContains(t, CheckLogExtends(long.store, 2, forked.store), "record 0")
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"fmt"
+	"time"
+)
+
+// commitTimeout exceeds the heartbeat of an idle committee together with the longest leader timeouts of a few rounds.
+const commitTimeout = 20 * time.Second
+
+// describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
+func (n *node) describeUnreadiness() string {
+	problem := n.describeReplicaProblem(n.view.Load())
+	if problem == "" && !n.voter.getModelState().IsAvailable {
+		return "model endpoint is unavailable"
+	}
+	return problem
+}
+
+// describeReplicaProblem takes no lock, so it answers while any stage is blocked.
+func (n *node) describeReplicaProblem(current *view) string {
+	switch stall := n.disk.CheckStall(); {
+	case current.logProblem != nil:
+		return "halted: " + current.logProblem.Error()
+	case stall != nil:
+		return "stalled disk: " + stall.Error()
+	case current.isInColdStartWait:
+		return "waiting for the last nodes to start, for up to " + n.config.ColdStartWait.String()
+	case !current.ready:
+		return "recovering"
+	case time.Since(current.commitTime) >= commitTimeout:
+		return fmt.Sprintf("no commit for %s; check that this node's disk works, and that it can reach %d other running nodes",
+			time.Since(current.commitTime).Round(time.Second), current.membership.GetQuorum()-1)
+	}
+	return ""
+}
