@@ -28,7 +28,6 @@ func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditB
 	if err != nil {
 		return nil, err
 	}
-	result.Resolution = nil // A bundle covers one attempt.
 	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
 }
 
@@ -40,7 +39,7 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
-	newest, err := c.readNewest(ctx, claimID, selectAttempt(claimID, attempt), selectSuperseding(claimID))
+	newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectAttempt(claimID, attempt))...)
 	if errors.Is(err, ErrNotFound) {
 		return nil, fmt.Errorf("%w, or has no attempt %d", err, attempt)
 	}
@@ -48,12 +47,13 @@ func (c *Client) GetAttemptAudit(ctx context.Context, claimID string, attempt in
 		return nil, err
 	}
 	result := newest[0].buildResult()
-	markSuperseded(result, newest[1])
+	newLaterRecords(newest).annotateResult(result)
 	return c.findCommittee(claimID).fetchFullAudit(ctx, result)
 }
 
 // fetchFullAudit returns the verified bundle of result with its rationales.
 func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
+	result.Resolution = nil // A bundle covers one attempt.
 	bundle, err := c.fetchAuditBundle(ctx, result)
 	if err != nil {
 		return nil, err

@@ -22,26 +22,24 @@ func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
-		newest, err := c.readNewest(ctx, claimID, selectClaim(claimID), selectSuperseding(claimID), selectResolution(claimID), selectLateDissent(claimID))
-		if errors.Is(err, ErrNotFound) && newest[2] != nil && newest[2].entry.Resolution.Overturns {
-			return nil, &OverturnError{new(newest[2].buildEvent())}
+		newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectClaim(claimID))...)
+		if errors.Is(err, ErrNotFound) {
+			if resolved := newLaterRecords(newest).resolution; resolved != nil && resolved.entry.Resolution.Overturns {
+				return nil, &OverturnError{new(resolved.buildEvent())}
+			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		result := newest[0].buildResult()
-		markSuperseded(result, newest[1])
-		if lateDissent := newest[3]; lateDissent != nil {
-			result.LateDissent = new(lateDissent.buildEvent())
-		}
+		result, later := newest[0].buildResult(), newLaterRecords(newest)
+		later.annotateResult(result)
 		// An amendment or a resolution may be newer than the replies, which then may omit a later
 		// record of claimID. A second read covers every record before it, and none follows it.
 		mayOmitRecord := result.SupersededBy != "" && result.Decision.Outcome != claim.SemanticCommit
-		if resolved := newest[2]; resolved != nil {
-			result.Resolution = new(resolved.buildEvent())
-			mayOmitRecord = resolved.entry.Resolution.Sequence != result.Decision.Sequence+1
+		if later.resolution != nil {
+			mayOmitRecord = later.resolution.entry.Resolution.Sequence != result.Decision.Sequence+1
 		}
-		mayOmitRecord = mayOmitRecord || result.LateDissent != nil && !result.Decision.IsCommit()
+		mayOmitRecord = mayOmitRecord || later.lateDissent != nil && result.LateDissent == nil
 		if !isFirstRead || !mayOmitRecord {
 			return result, nil
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -24,6 +25,8 @@ type Pending struct {
 	resolved chan struct{}
 	err      error
 	waiter   *waiter
+	// laterRecords is set before waiter is final, if the attempt was decided before this submission.
+	laterRecords atomic.Pointer[laterRecords]
 }
 
 // Decide submits subject and waits for its verified result.
@@ -116,6 +119,8 @@ func (p *Pending) WaitAdmitted() error {
 // Wait returns the verified result of the submitted attempt. If ctx ends after the admission,
 // the error is ErrPending, and Wait can be called again. If it ends earlier, the submission ends
 // as it would with the context of Enqueue. An accepted loss causes ErrLossAccepted.
+//
+// The result of a repeated submission also has SupersededBy, Resolution and LateDissent, as that of Get does.
 func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:
@@ -138,7 +143,11 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	case !isFinished:
 		return nil, fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
 	}
-	return p.waiter.decision.buildResult(), nil
+	result := p.waiter.decision.buildResult()
+	if later := p.laterRecords.Load(); later != nil {
+		later.annotateResult(result)
+	}
+	return result, nil
 }
 
 func (p *Pending) hasLeftGeneration() bool { return p.committee.logVersion.Load() != p.logVersion }
@@ -227,8 +236,9 @@ func (c *committee) resolveDuplicate(s *submission) {
 	defer context.AfterFunc(s.ctx, resolve)()
 	lifetime := c.client.lifetime
 	for {
-		newest, err := c.readNewest(lifetime, s.key.claimID, selectAttempt(s.key.claimID, s.key.attempt))
+		newest, err := c.readNewest(lifetime, s.key.claimID, selectWithLaterRecords(s.key.claimID, selectAttempt(s.key.claimID, s.key.attempt))...)
 		if err == nil {
+			s.pending.laterRecords.Store(newLaterRecords(newest))
 			c.follower.deliverRecords(newest[0])
 		}
 		if !errors.Is(err, ErrNotFound) || c.client.sleepUnlessClosed(lifetime, minQueryRetryInterval) != nil {

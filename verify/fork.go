@@ -50,9 +50,17 @@ func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entr
 	}
 	if claimID, sequence, ok := entry.GetHistoryPosition(); ok {
 		addValue("the history of claim %s has two different records with sequence %d", claim.GetOriginalID(claimID), sequence, digest)
-		// From rules version 3 a hold or late dissent lets a semantic commit take a resolution.
-		if decided := entry.Decision; entry.Resolution != nil || decided != nil && decided.Outcome == claim.SemanticCommit && !decided.SupportsHolds() {
-			addValue("claim %[1]s has a resolution and another final answer", claimID, 0, digest)
+		const finalityConflict = "claim %[1]s has a resolution and another final answer"
+		switch decided := entry.Decision; {
+		case entry.Resolution != nil:
+			addValue(finalityConflict, claimID, 0, digest)
+			addValue(finalityConflict, claimID, sequence, digest)
+		case decided == nil || decided.Outcome != claim.SemanticCommit || decided.Hold != "":
+		case decided.SupportsHolds():
+			// A resolution of the same claim ID can follow only after late dissent.
+			addValue(finalityConflict, claimID, sequence+1, digest)
+		default:
+			addValue(finalityConflict, claimID, 0, digest)
 		}
 	}
 	addValue("%s has two different records at index %d", signed.Origin, certificate.Index, digest)

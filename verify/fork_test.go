@@ -70,6 +70,21 @@ func TestResolutionAndSemanticCommitOfOneClaimAreAFork(t *testing.T) {
 	require.NoError(t, f.verifyTogether(committed.certifyRecord(0, 2), resolved.certifyRecord(5, 6)))
 }
 
+func TestResolutionOfASemanticCommitNeedsAHoldOrLateDissent(t *testing.T) {
+	log := newFixture(t, 1).newExampleLog(3)
+	committed, resolution := log.entries[0].Decision, &record.Resolution{ClaimID: "CLM-0", Sequence: 2, Verdict: claim.Approve}
+	committed.RulesVersion, log.entries[2] = 3, record.Entry{Kind: record.KindResolution, Resolution: resolution}
+	verifyBoth := func() error { return log.verifyTogether(log.certifyRecord(0, 3), log.certifyRecord(2, 3)) }
+	require.ErrorIs(t, verifyBoth(), ErrFork)
+	committed.Hold = claim.PayoutLimit
+	require.NoError(t, verifyBoth())
+	require.Contains(t, DescribeEntry(log.entries[0]), "HELD for payout_limit")
+	payment := paymentItem{ClaimID: "CLM-0", Sequence: 1, OwedCents: 1000, Event: *log.certifyRecord(0, 3)}
+	require.ErrorContains(t, log.verifyTogether(payment), "does not follow from the certified record")
+	committed.Hold, resolution.Sequence = "", 3
+	require.NoError(t, verifyBoth())
+}
+
 func TestResponsesMustFollowFromTheirRecords(t *testing.T) {
 	log := newFixture(t, 1).newExampleLog(2)
 	log.entries[1].Decision.Outcome, log.entries[1].Decision.PayoutCents = claim.VerdictCommit, nil

@@ -74,6 +74,14 @@ func TestExampleHashesDeclaredFacts(t *testing.T) {
 	require.Equal(t, facts.ComputeDigest().String()+"\n", runScript(t, `console.log(example.computeClaimDigest(`+string(subject.Encode())+`))`))
 }
 
+func TestExampleComputesWhatARecordOwes(t *testing.T) {
+	require.Equal(t, "5,,0,,,,7,,0\n", runScript(t, `console.log([
+		{verdict: "approve", payout_cents: 5}, {verdict: "approve", payout_cents: 5, hold: "earlier_dissent"},
+		{verdict: "deny"}, {verdict: "deny", payout_cents: 0, hold: "payout_decrease"}, {verdict: "approve", suggested_cents: 5}, {outcome: "abort"},
+		{action: "keep", verdict: "approve", payout_cents: 7}, {kind: "late_dissent"}, {verdict: "approve", payout_cents: 5, simulated: true},
+	].map(example.getOwedCents).join())`))
+}
+
 func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
 	skipWithoutNode(t)
 	running := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})

@@ -23,3 +23,4 @@ if (response.status !== 200) throw new Error(`the gateway answered ${response.st
 const decision = verifyCertificate(cluster, (await response.json()).certificate);
 if (decision.claim_digest !== computeClaimDigest(JSON.parse(claimText))) throw new Error("the certificate is for another claim");
 console.log(JSON.stringify(decision, null, 2));
+if (decision.hold) console.error(`The decision is held for ${decision.hold}: pay nothing on it until a person accepts it.`);

@@ -33,11 +33,22 @@ export function verifyCertificate(cluster, certificate) {
   }
 
   const record = openRecord(certificate, origin, epochs.length, keys);
-  if (record.kind === "decision" || record.kind === "resolution") {
+  if (["decision", "resolution", "late_dissent"].includes(record.kind)) {
     const position = computeHash(Buffer.from(record.claim_id.split("~")[0])).readBigUInt64BE();
     if (Number(position * BigInt(cluster.committees.length) >> 64n) !== committee) throw new Error("another committee owns the claim ID");
   }
   return record;
+}
+
+/**
+ * Returns the total that is owed on a history from a verified record on, or undefined if the record leaves it.
+ * @param {{kind: string, verdict?: string, payout_cents?: number, hold?: string, simulated?: boolean}} record
+ * @returns {number | undefined}
+ */
+export function getOwedCents(record) {
+  if (record.simulated) return 0;
+  if (record.hold) return undefined;
+  return record.verdict === "deny" ? 0 : record.payout_cents;
 }
 
 /** @type {(certificate: Certificate, origin: string, epoch: number, keys: string[]) => any} */

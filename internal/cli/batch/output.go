@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"encoding/csv"
 	"io"
 	"strconv"
@@ -28,6 +29,7 @@ func NewJSONWriter(output io.Writer) func(Outcome) error {
 
 var csvHeadings = []string{
 	"source", "claim_id", "error", "attempt", "outcome", "verdict", "payout_cents", "reason_codes", "abort_reason", "superseded_by", "simulated",
+	"hold", "held_payout_cents", "late_dissent", "resolution", "resolution_payout_cents",
 }
 
 // NewCSVWriter returns a function that writes a header and then one record for
@@ -51,13 +53,23 @@ func formatCells(outcome Outcome) []string {
 		copy(cells, []string{outcome.Location, outcome.ClaimID, outcome.Err.Error()})
 		return cells
 	}
-	decision, payoutCents := &outcome.Result.Decision, ""
+	var payoutCents, heldCents, resolvedAs, resolvedCents string
+	decision := &outcome.Result.Decision
 	if decision.PayoutCents != nil {
 		payoutCents = strconv.FormatInt(*decision.PayoutCents, 10)
+	}
+	// A program that knows only the first columns must not pay a held decision.
+	if decision.Hold != "" {
+		payoutCents, heldCents = "", payoutCents
+	}
+	if event := outcome.Result.Resolution; event != nil {
+		resolution := event.Record.Resolution
+		resolvedAs, resolvedCents = cmp.Or(string(resolution.Action), resolution.Verdict.String()), strconv.FormatInt(resolution.PayoutCents, 10)
 	}
 	return []string{
 		outcome.Location, decision.ClaimID, "", strconv.Itoa(decision.Attempt), string(decision.Outcome), decision.Verdict.String(), payoutCents,
 		strings.Join(decision.ReasonCodes, " "), string(decision.AbortReason), outcome.Result.SupersededBy, strconv.FormatBool(decision.Simulated),
+		string(decision.Hold), heldCents, strconv.FormatBool(outcome.Result.LateDissent != nil), resolvedAs, resolvedCents,
 	}
 }
 

@@ -43,9 +43,9 @@ type Progress struct {
 	diagnostics io.Writer
 	bar         *progressbar.ProgressBar
 	// isOutputTerminal means that results would be printed on the line of the bar.
-	isOutputTerminal       bool
-	outcomeCounts          map[claim.Outcome]int
-	rowCount, failureCount int
+	isOutputTerminal                  bool
+	outcomeCounts                     map[claim.Outcome]int
+	rowCount, failureCount, heldCount int
 }
 
 // NewProgress returns a Progress that writes to diagnostics. expectedRowCount is -1 if unknown.
@@ -80,6 +80,9 @@ func (p *Progress) ReportOutcome(outcome Outcome, writeOutcome func(Outcome) err
 		printRowError(p.diagnostics, outcome.Row)
 	} else {
 		p.outcomeCounts[outcome.Result.Decision.Outcome]++
+		if outcome.Result.Decision.Hold != "" {
+			p.heldCount++
+		}
 	}
 	err := writeOutcome(outcome)
 	_ = p.bar.Add(1)
@@ -91,6 +94,9 @@ func (p *Progress) Finish() error {
 	_ = p.bar.Clear()
 	fmt.Fprintf(p.diagnostics, "%d rows: %d semantic commits, %d verdict commits, %d aborts, %d failed\n", p.rowCount,
 		p.outcomeCounts[claim.SemanticCommit], p.outcomeCounts[claim.VerdictCommit], p.outcomeCounts[claim.Abort], p.failureCount)
+	if p.heldCount > 0 {
+		fmt.Fprintf(p.diagnostics, "held commits, which wait for a person and change no total: %d\n", p.heldCount)
+	}
 	return newFailureError(p.failureCount, p.rowCount)
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -245,9 +246,17 @@ func TestCSVOutputHoldsNoFormula(t *testing.T) {
 		require.NoError(t, progress.ReportOutcome(outcome, writeOutcome))
 	}
 	require.Equal(t, strings.Join(csvHeadings, ",")+"\n"+
-		"line 1,A,,1,semantic_commit,approve,5,X Y,,,false\n"+
-		"line 2,'-A1,\"'=1+1,=2\",,,,,,,,\n"+
-		"line 3,,' @SUM(1),,,,,,,,\n", output.String())
+		"line 1,A,,1,semantic_commit,approve,5,X Y,,,false,,,false,,\n"+
+		"line 2,'-A1,\"'=1+1,=2\",,,,,,,,,,,,,\n"+
+		"line 3,,' @SUM(1),,,,,,,,,,,,,\n", output.String())
 	require.EqualError(t, progress.Finish(), "2 of 3 rows failed")
 	require.Contains(t, diagnostics.String(), "3 rows: 1 semantic commits, 0 verdict commits, 0 aborts, 2 failed")
+}
+
+func TestCSVOutputShowsNoPayoutForAHeldDecision(t *testing.T) {
+	result := &verify.Result{
+		Decision:   claim.Decision{Outcome: claim.SemanticCommit, Verdict: claim.Approve, PayoutCents: new(int64(5)), Hold: claim.PayoutDecrease},
+		Resolution: &verify.Event{Record: record.Entry{Resolution: &record.Resolution{Action: record.KeepTotal, Verdict: claim.Approve, PayoutCents: 7}}},
+	}
+	require.Equal(t, ",,,0,semantic_commit,approve,,,,,false,payout_decrease,5,false,keep,7", strings.Join(formatCells(Outcome{Result: result}), ","))
 }

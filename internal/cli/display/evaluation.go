@@ -23,7 +23,7 @@ func WritePolicyReport(output io.Writer, report *evaluation.PolicyReport) error 
 	}
 	transitions := map[string]int{}
 	for _, change := range report.Changes {
-		transitions[fmt.Sprintf("%s to %s", change.Recorded.Outcome, change.Candidate.Outcome)]++
+		transitions[fmt.Sprintf("%s to %s", formatOutcomeType(change.Recorded), formatOutcomeType(change.Candidate))]++
 	}
 	writeCounts(table, "CHANGE", transitions)
 	writeCounts(table, "REFUSED FOR", report.Refusals)
@@ -53,8 +53,15 @@ func writeSkippedCount(output io.Writer, count int) {
 	}
 }
 
+func formatOutcomeType(outcome evaluation.Outcome) string {
+	if outcome.Hold != "" {
+		return fmt.Sprintf("%s (held for %s)", outcome.Outcome, outcome.Hold)
+	}
+	return string(outcome.Outcome)
+}
+
 func formatReplayedOutcome(outcome evaluation.Outcome) string {
-	parts := []string{string(outcome.Outcome), outcome.Verdict.String(), string(outcome.AbortReason)}
+	parts := []string{formatOutcomeType(outcome), outcome.Verdict.String(), string(outcome.AbortReason)}
 	if outcome.Outcome == claim.SemanticCommit {
 		parts = append(append(parts, formatDollars(outcome.PayoutCents)), outcome.ReasonCodes...)
 	}

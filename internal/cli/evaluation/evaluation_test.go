@@ -138,3 +138,45 @@ func TestResolutionsAreTheGroundTruthOfAnEvaluation(t *testing.T) {
 		require.EqualValues(t, 1000, candidate.MedianLatencyMs)
 	})
 }
+
+// newAmendmentLine returns the second decision of the history A, under rules with holds.
+func newAmendmentLine(committed rune, ballots string, hold claim.Hold) verify.ExportLine {
+	line := newDecisionLine("A~1", committed, ballots)
+	line.Audit.History.Original = line.Audit.Claim.GetSummary()
+	decided := &line.Audit.Result.Decision
+	decided.Sequence, decided.RulesVersion, decided.Hold = 2, 3, hold
+	line.Record = record.Encode(record.Entry{Decision: decided})
+	return line
+}
+
+func TestReplayPolicyAppliesHolds(t *testing.T) {
+	listChanges := func(amendment verify.ExportLine) []Change {
+		report, err := ReplayPolicy(checker.GetDefaultPolicy(), encodeExport(t, newDecisionLine("A", 'a', "aaaaaaaaaaaaa"), amendment))
+		require.NoError(t, err)
+		return report.Changes
+	}
+	require.Empty(t, listChanges(newAmendmentLine('l', "lllllllllllll", claim.PayoutDecrease)))
+	changes := listChanges(newAmendmentLine(0, "ddddddddddddd", ""))
+	require.Len(t, changes, 1)
+	require.Equal(t, claim.PayoutDecrease, changes[0].Candidate.Hold)
+}
+
+func TestCommitThatNeedsAPersonIsNoGroundTruth(t *testing.T) {
+	unheld, held := newAmendmentLine('l', "lllllllllllll", "").Audit, newAmendmentLine('l', "lllllllllllll", claim.EarlierDissent).Audit
+	dissent := record.Entry{LateDissent: &record.LateDissent{}}
+	kept := record.Entry{Resolution: &record.Resolution{Action: record.KeepTotal, Verdict: claim.Deny, Terms: held.Claim.GetSummary()}}
+	for index, test := range []struct {
+		audit    *verify.AuditBundle
+		truth    groundTruth
+		expected claim.Verdict
+	}{
+		{unheld, nil, claim.Approve},
+		{held, nil, claim.NoVerdict},
+		{held, groundTruth{{"A", 2}: kept}, claim.NoVerdict},
+		{unheld, groundTruth{{"A", 2}: dissent}, claim.NoVerdict},
+		{unheld, groundTruth{{"A", 2}: dissent, {"A", 3}: kept}, claim.Approve},
+	} {
+		form, _ := test.truth.findAnswer(test.audit)
+		require.Equal(t, test.expected, form.Verdict, "case %d", index)
+	}
+}

@@ -13,8 +13,8 @@ type historyPosition struct {
 	sequence   uint64
 }
 
-// groundTruth holds the resolutions of an export, by the position of the record that each follows.
-type groundTruth map[historyPosition]*record.Resolution
+// groundTruth holds the resolutions and the late dissent of an export, by the position of the record that each follows.
+type groundTruth map[historyPosition]record.Entry
 
 // readGroundTruth also returns the number of claims in export.
 func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err error) {
@@ -26,22 +26,28 @@ func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err e
 		if exported.Audit != nil {
 			claimCount++
 		}
-		if resolution := exported.Entry.Resolution; resolution != nil {
-			truth[historyPosition{claim.GetOriginalID(resolution.ClaimID), resolution.Sequence - 1}] = resolution
+		if claimID, sequence, isInHistory := exported.Entry.GetHistoryPosition(); isInHistory && exported.Entry.Decision == nil {
+			truth[historyPosition{claim.GetOriginalID(claimID), sequence - 1}] = exported.Entry
 		}
 	}
 	return truth, claimCount, nil
 }
 
-// findAnswer returns the right answer to the claim of audit: that of the person who settled or
-// overturned it, or else its semantic commit. It is the zero form if there is neither. An overturn with
-// other terms answers another claim, so it does not count.
+// findAnswer returns the right answer to the claim of audit: that of the person who settled or overturned
+// it, or else its semantic commit unless that needs a person. It is the zero form if there is neither. An
+// overturn with other terms answers another claim, and a kept total answers none, so they do not count.
 func (t groundTruth) findAnswer(audit *verify.AuditBundle) (form claim.Form, isResolution bool) {
 	decided := &audit.Result.Decision
-	if resolution := t[historyPosition{claim.GetOriginalID(decided.ClaimID), decided.Sequence}]; resolution != nil && resolution.Terms == audit.Claim.GetSummary() {
+	position, hasLateDissent := historyPosition{claim.GetOriginalID(decided.ClaimID), decided.Sequence}, false
+	for ; t[position].LateDissent != nil; position.sequence++ {
+		hasLateDissent = true
+	}
+	resolution := t[position].Resolution
+	isKept := resolution != nil && resolution.Action == record.KeepTotal
+	if resolution != nil && !isKept && len(resolution.ReasonCodes) > 0 && resolution.Terms == audit.Claim.GetSummary() {
 		return resolution.GetForm(), true
 	}
-	if decided.Outcome == claim.SemanticCommit {
+	if decided.Outcome == claim.SemanticCommit && decided.Hold == "" && (!hasLateDissent || isKept) {
 		return getDecisionForm(decided), false
 	}
 	return claim.Form{}, false

@@ -72,7 +72,7 @@ func EvaluateModels(ctx context.Context, export io.ReadSeeker, options ModelOpti
 		trial = startTrial(options)
 		report.Candidate = &trial.report
 	}
-	report.SkippedCount, err = visitAudits(export, func(audit *verify.AuditBundle, families []string) (err error) {
+	report.SkippedCount, err = visitAudits(export, nil, func(audit *verify.AuditBundle, families []string) (err error) {
 		digest := audit.Result.Decision.PolicyDigest
 		if policies[digest] == nil {
 			if policies[digest], err = checker.ParseAdoptedPolicy(audit.Policy); err != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -47,6 +48,7 @@ type Outcome struct {
 	Outcome claim.Outcome `json:"outcome"`
 	claim.Form
 	AbortReason claim.AbortReason `json:"abort_reason,omitzero"`
+	Hold        claim.Hold        `json:"hold,omitzero"`
 }
 
 // Change is an attempt that the candidate would decide differently.
@@ -61,16 +63,17 @@ type Change struct {
 // ReplayPolicy applies the checker and the decision rule of candidate to the recorded votes in export.
 func ReplayPolicy(candidate *checker.Policy, export io.Reader) (_ *PolicyReport, err error) {
 	report := &PolicyReport{Failures: map[string]*RuleFailures{}, Refusals: map[string]int{}}
-	report.SkippedCount, err = visitAudits(export, func(audit *verify.AuditBundle, families []string) error {
-		return report.addDecision(candidate, audit, families)
+	histories := historyStates{}
+	report.SkippedCount, err = visitAudits(export, histories, func(audit *verify.AuditBundle, families []string) error {
+		return report.addDecision(candidate, audit, families, histories.getPriorState(audit))
 	})
 	return report, err
 }
 
-func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.AuditBundle, families []string) error {
+func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.AuditBundle, families []string, prior record.HistoryState) error {
 	r.DecisionCount++
 	decided, facts := &audit.Result.Decision, audit.Claim.GetFacts()
-	change := Change{ClaimID: decided.ClaimID, Attempt: decided.Attempt, Recorded: Outcome{decided.Outcome, getDecisionForm(decided), decided.AbortReason}}
+	change := Change{ClaimID: decided.ClaimID, Attempt: decided.Attempt, Recorded: Outcome{decided.Outcome, getDecisionForm(decided), decided.AbortReason, decided.Hold}}
 	if invalid, isRefused := errors.AsType[*claim.FieldError](candidate.ValidateFacts(facts.DeclaredFacts)); isRefused {
 		r.Refusals[invalid.Field]++
 		change.Candidate.Outcome = Refused
@@ -91,8 +94,9 @@ func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.Audi
 		// The ledger would have waited for the votes that were late under the recorded policy.
 		result, _ = rule.Evaluate(buildInput(audit, forms, true), candidate, &facts)
 	}
-	if result.Outcome != decided.Outcome || result.AbortReason != decided.AbortReason || !decision.Agree(&result.Form, &change.Recorded.Form, candidate) {
-		change.Candidate, change.FailedRules = Outcome{result.Outcome, result.Form, result.AbortReason}, failedRules
+	hold := findCandidateHold(prior, decided, result)
+	if result.Outcome != decided.Outcome || hold != decided.Hold || result.AbortReason != decided.AbortReason || !decision.Agree(&result.Form, &change.Recorded.Form, candidate) {
+		change.Candidate, change.FailedRules = Outcome{result.Outcome, result.Form, result.AbortReason, hold}, failedRules
 		r.Changes = append(r.Changes, change)
 	}
 	return nil

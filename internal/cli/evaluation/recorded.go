@@ -13,9 +13,9 @@ import (
 
 var errNoClaims = errors.New(`the export holds no claim with its votes; write it with "quorate export --claims"`)
 
-// visitAudits calls visit for each decision whose claim and votes are in export. It returns the
-// number of the other decisions.
-func visitAudits(export io.Reader, visit func(audit *verify.AuditBundle, families []string) error) (skippedCount int, err error) {
+// visitAudits calls visit for each decision whose claim and votes are in export, and then applies each
+// record to histories unless that is nil. It returns the number of the other decisions.
+func visitAudits(export io.Reader, histories historyStates, visit func(audit *verify.AuditBundle, families []string) error) (skippedCount int, err error) {
 	err = errNoClaims
 	for exported, readErr := range verify.ReadExport(export) {
 		audit := exported.Audit
@@ -33,6 +33,7 @@ func visitAudits(export io.Reader, visit func(audit *verify.AuditBundle, familie
 		case exported.Entry.Decision != nil:
 			skippedCount++
 		}
+		histories.applyEntry(exported.Entry)
 	}
 	return skippedCount, err
 }
