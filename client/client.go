@@ -54,6 +54,8 @@ type Client struct {
 	dialOptions []grpc.DialOption
 	verifier    *verify.Verifier
 	committees  []*committee
+	// reservedItems holds each itemKey that a call of LeaseNext is asking for, so that no other call competes for it.
+	reservedItems sync.Map
 
 	// lifetime ends with Close.
 	lifetime context.Context

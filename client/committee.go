@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 )
@@ -38,6 +39,7 @@ type committee struct {
 	isClosed    bool
 	// saveError is set from a failed write of the witnessed checkpoint until a write succeeds.
 	saveError atomic.Pointer[error]
+	saveGuard stallguard.Guard
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]

@@ -24,6 +24,8 @@ type QueueItem struct {
 	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
 	// PredatesMigration marks a decision of format 1, which a person may have settled outside the log.
 	PredatesMigration bool `json:"predates_migration,omitzero"`
+	// Progress is set by AddProgress and LeaseNext.
+	Progress
 	// Event is the history's newest record: an abort, an approving verdict commit, a held commit or late dissent.
 	verify.Event
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
@@ -22,7 +24,10 @@ type witnessedCheckpoint struct {
 	note string
 }
 
-const saveRetryInterval = time.Second
+const (
+	saveRetryInterval = time.Second
+	saveTimeout       = DefaultReadTimeout
+)
 
 var errInconsistentLog = errors.New("the log does not extend the checkpoint that this client has verified before")
 
@@ -49,6 +54,10 @@ func (c *committee) loadWitness(directory string) error {
 		return fmt.Errorf("%s holds no valid checkpoint of this cluster; copy that directory from another gateway, or delete it: %w",
 			deployment.GetWitnessDirectory(directory, c.index), err)
 	}
+	// Only the start creates the directory, so one that vanishes later is reported instead of replaced.
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return fmt.Errorf("%w: %w", ErrCheckpointNotSaved, err)
+	}
 	// A directory that is not writable is reported before any claim is admitted.
 	return c.writeWitness(c.epochs.Load(), c.witnessed.Load())
 }
@@ -59,7 +68,11 @@ func (c *committee) writeWitness(chain *epochchain.Chain, witnessed *witnessedCh
 		return nil
 	}
 	saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
-	if err := deployment.WriteWitness(directory, c.index, chain.GetGeneration(), witnessed.Size, saved); err != nil {
+	// A write that finishes after its timeout adds an older version at most, which readers ignore.
+	_, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (struct{}, error) {
+		return struct{}{}, deployment.WriteWitness(directory, c.index, chain.GetGeneration(), witnessed.Size, saved)
+	})
+	if err != nil {
 		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetWitnessDirectory(directory, c.index), err)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -145,6 +146,22 @@ func TestClientThatCannotSaveItsWitnessRefusesUntilItCan(t *testing.T) {
 		result := mustGet(pending.Wait(f.ctx))
 		require.Equal(t, result.Certificate.Checkpoint, mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
 		require.NoError(t, c.CheckReady())
+	})
+}
+
+func TestClientRefusesWhileItsDiskIsStalled(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c, released := f.newClient(clientKey, Options{EpochDirectory: t.TempDir()}), make(chan struct{})
+		_, err := stallguard.RunWithTimeout(&c.committees[0].saveGuard, time.Second, func() (struct{}, error) { return <-released, nil })
+		require.ErrorIs(t, err, stallguard.ErrStalled)
+
+		pending := mustGet(c.Submit(f.ctx, newClaim("a")))
+		time.Sleep(2 * saveRetryInterval)
+		require.ErrorIs(t, c.CheckReadable(), stallguard.ErrStalled)
+		close(released)
+		mustGet(pending.Wait(f.ctx))
+		require.NoError(t, c.CheckReadable())
 	})
 }
 

@@ -79,3 +79,24 @@ groups:
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} asks gateways to refuse new claims."}
+      - alert: QuorateRequestsFailing
+        expr: >-
+          sum by (instance) (rate(quorate_gateway_requests_total{route=~"/v1/.*", code=~"5.."}[5m]))
+          / sum by (instance) (rate(quorate_gateway_requests_total{route=~"/v1/.*"}[5m])) > 0.05
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Gateway {{ $labels.instance }} answers more than 5% of requests with 503 or 500."}
+      - alert: QuorateCertificateExpiring
+        expr: quorate_gateway_tls_certificate_expiry_timestamp_seconds - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "The TLS certificate of gateway {{ $labels.instance }} expires within a week."}
+      - alert: QuorateQueueItemOverdue
+        expr: max by (cause) (quorate_queue_oldest_age_seconds) > 3 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "A claim with the cause {{ $labels.cause }} has waited three days for an adjuster."}
+      - alert: QuorateQueueGrowing
+        expr: >-
+          max by (cause) (min_over_time(quorate_queue_depth[1d]))
+          > max by (cause) (min_over_time(quorate_queue_depth[1d] offset 1d)) + 100
+        labels: {severity: ticket}
+        annotations: {summary: "Claims with the cause {{ $labels.cause }} arrive faster than adjusters resolve them."}

@@ -34,7 +34,16 @@ type queueItem struct {
 	Cause             string `json:"cause"`
 	SuggestedCents    *int64 `json:"suggested_cents,omitzero"`
 	PredatesMigration bool   `json:"predates_migration,omitzero"`
+	queueAdvice
 	Event
+}
+
+// queueAdvice holds the members of a queue item that no record proves.
+type queueAdvice struct {
+	LeasedBy    string `json:"leased_by,omitzero"`
+	LeaseExpiry string `json:"lease_expiry,omitzero"`
+	Pending     bool   `json:"pending,omitzero"`
+	Cursor      string `json:"cursor,omitzero"`
 }
 
 func (v documentVerifier) verifyLatestResponse(latest *latestResponse) (string, error) {
@@ -70,6 +79,9 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 		item.ClaimID != claimID || item.Sequence != sequence || !reflect.DeepEqual(item.SuggestedCents, item.Record.GetSuggestedCents()) ||
 		item.PredatesMigration != (decided != nil && decided.RulesVersion == 0) {
 		return "", errors.New("claim_id, sequence, cause, suggested_cents or predates_migration does not follow from the certified record")
+	}
+	if item.queueAdvice != (queueAdvice{}) {
+		description += "; its lease, pending and cursor are not certified"
 	}
 	return description, nil
 }

@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -20,7 +22,7 @@ func (h *handler) authenticateCaller(httpRequest *http.Request) (deployment.Toke
 	if !strings.EqualFold(scheme, "Bearer") {
 		return deployment.Token{}, api.ErrUnauthorized
 	}
-	token, err := h.tokens.FindToken(strings.TrimSpace(secret))
+	token, err := h.findToken(strings.TrimSpace(secret))
 	if err == nil && h.revocations.isRevoked(token.Digest) {
 		err = deployment.ErrRevokedToken
 	}
@@ -32,12 +34,18 @@ func (h *handler) authenticateCaller(httpRequest *http.Request) (deployment.Toke
 	case errors.Is(err, deployment.ErrRevokedToken) || errors.Is(err, deployment.ErrExpiredToken):
 		return deployment.Token{}, newTokenProblem(err)
 	}
-	// The cause names files of the gateway, so it goes to the log and not to an unknown caller.
-	h.failureLog.Do(func() { h.logger.Error("cannot read the tokens", "error", err) })
-	return deployment.Token{}, errDirectoryUnreadable
+	return deployment.Token{}, h.reportDirectoryFailure(err)
 }
 
-var errDirectoryUnreadable = api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway cannot read its directory; its log names the file to restore")
+func (h *handler) findToken(secret string) (deployment.Token, error) {
+	return stallguard.RunWithTimeout(&h.directoryGuard, h.readTimeout, func() (deployment.Token, error) { return h.tokens.FindToken(secret) })
+}
+
+// reportDirectoryFailure logs cause, which names files of the gateway, and returns the error for an unknown caller.
+func (h *handler) reportDirectoryFailure(cause error) error {
+	h.failureLog.Do(func() { h.logger.Error("cannot read the gateway's directory; mount or restore it", "error", cause) })
+	return api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway cannot read its directory; its log names the file to restore")
+}
 
 func newTokenProblem(cause error) error {
 	return api.NewProblem(http.StatusUnauthorized, api.CodeUnauthorized, cause.Error())
@@ -60,9 +68,11 @@ func (h *handler) confirmToken(r *request, current route) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), timeout)
 	defer cancel()
+	start := time.Now()
 	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
 		return err
 	}
+	r.confirmationDelay = time.Since(start)
 	return h.checkRevocation(r)
 }
 

@@ -23,11 +23,11 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := time.Now()
+	start := time.Now().Add(-r.confirmationDelay)
 	h.metrics.waitingSubmissions.Inc()
 	defer h.metrics.waitingSubmissions.Dec()
 
-	admissionContext, cancelAdmission := context.WithTimeout(r.Context(), max(wait, minAdmissionTimeout))
+	admissionContext, cancelAdmission := context.WithDeadline(r.Context(), start.Add(max(wait, minAdmissionTimeout)))
 	defer cancelAdmission()
 	pending, err := h.client.Submit(admissionContext, subject)
 	if err != nil {
@@ -38,13 +38,12 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	waitContext, cancelWait := h.limitWait(r.Context(), start.Add(wait))
 	defer cancelWait()
 	result, err := pending.Wait(waitContext)
+	h.observeSubmission(subject, pending, start, err == nil)
 	if errors.Is(err, client.ErrLossAccepted) {
 		return nil, err
 	} else if err != nil {
 		return newPendingResponse(subject.ID), nil //nolint:nilerr // The admission is proven, whatever ended the wait.
 	}
-	h.metrics.observeDecision(&result.Decision, time.Since(start))
-	h.monitor.ObserveLatency(time.Since(start))
 	return result, nil
 }
 

@@ -15,10 +15,8 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 	if export.Period, err = r.getPeriod(); err != nil {
 		return nil, err
 	}
-	if r.query.Has("claims") {
-		if export.Claims, err = strconv.ParseBool(r.query.Get("claims")); err != nil {
-			return nil, newParameterProblem("claims", "%q is not true or false", r.query.Get("claims"))
-		}
+	if export.Claims, err = r.getBoolean("claims"); err != nil {
+		return nil, err
 	}
 	if export.Claims {
 		if err := r.requireScope(deployment.ScopeAudit); err != nil {

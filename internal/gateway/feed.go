@@ -7,7 +7,6 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/gateway/api"
-	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -82,16 +81,4 @@ func (h *handler) pollLog(r *request, readPage pageReader) error {
 			return nil //nolint:nilerr // The end of the wait returns the empty page.
 		}
 	}
-}
-
-func (h *handler) readQueue(r *request) (any, error) {
-	limit, err := r.getLimit()
-	if err != nil {
-		return nil, err
-	}
-	causes, err := getEnumList(r, "cause", record.ListQueueCauses())
-	if err != nil {
-		return nil, err
-	}
-	return h.client.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
 }

@@ -50,11 +50,11 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	if err != nil {
 		return err
 	}
-	tlsConfig, err := loadTLSConfig(options.TLSCertificateFile, options.TLSKeyFile)
+	certificates, err := openCertificateFiles(options.TLSCertificateFile, options.TLSKeyFile)
 	if err != nil {
 		return err
 	}
-	listener, err := openListener(options.ListenAddress, tlsConfig != nil)
+	listener, err := openListener(options.ListenAddress, certificates != nil)
 	if err != nil {
 		return err
 	}
@@ -78,7 +78,6 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	defer cancelRequests(nil)
 	server := &http.Server{
 		Handler:           routes.newMux(),
-		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    maxHeaderBytes,
@@ -86,9 +85,12 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 		BaseContext:       func(net.Listener) context.Context { return requestContext },
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 	}
+	if certificates != nil {
+		server.TLSConfig = certificates.startServing(requestContext, routes.metrics.registry, logger)
+	}
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpserver.Serve(server, listener) }()
-	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", tlsConfig != nil, "cluster", config.Cluster.ID)
+	logger.Info("gateway listening", "address", listener.Addr().String(), "tls", certificates != nil, "cluster", config.Cluster.ID)
 	if err := waitForShutdown(ctx, serveErrors, clusterClient); err != nil {
 		return errors.Join(err, server.Close())
 	}

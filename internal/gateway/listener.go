@@ -1,27 +1,11 @@
 package gateway
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"syscall"
 )
-
-// loadTLSConfig returns nil if neither file is given.
-func loadTLSConfig(certificateFile, keyFile string) (*tls.Config, error) {
-	if certificateFile == "" && keyFile == "" {
-		return nil, nil
-	}
-	if certificateFile == "" || keyFile == "" {
-		return nil, errors.New("TLS requires both a certificate file and a key file")
-	}
-	certificate, err := tls.LoadX509KeyPair(certificateFile, keyFile)
-	if err != nil {
-		return nil, fmt.Errorf("load TLS certificate %s with key %s: %w", certificateFile, keyFile, err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
-}
 
 func openListener(address string, hasTLS bool) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)

@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"github.com/go-json-experiment/json"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 )
 
@@ -32,6 +32,7 @@ type metrics struct {
 	decisionDuration   prometheus.Histogram
 	admissionDuration  prometheus.Histogram
 	waitingSubmissions prometheus.Gauge
+	observedAttempts   *lru.Cache[attemptKey, struct{}]
 }
 
 func newMetrics(clusterClient *client.Client) *metrics {
@@ -40,6 +41,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		&statusCollector{client: clusterClient},
+		&queueCollector{client: clusterClient},
 	)
 	factory := promauto.With(registry)
 	m := &metrics{
@@ -51,7 +53,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 			Name: "quorate_gateway_request_duration_seconds", Help: "Duration of HTTP requests by route.", Buckets: durationBuckets,
 		}, []string{"route"}),
 		decisions: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "quorate_gateway_decisions_total", Help: "Submissions answered with a result, by outcome.",
+			Name: "quorate_gateway_decisions_total", Help: "Decided attempts that this gateway has submitted, by outcome. A held commit counts as held.",
 		}, []string{"outcome"}),
 		decisionDuration: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quorate_gateway_decision_duration_seconds", Help: "Time from a submission to its verified result.", Buckets: durationBuckets,
@@ -63,6 +65,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 			Name: "quorate_gateway_waiting_submissions", Help: "Submission requests that wait for an admission or a decision.",
 		}),
 	}
+	m.observedAttempts, _ = lru.New[attemptKey, struct{}](observedAttemptCount) // It fails only on a size below 1.
 	m.initializeSeries()
 	return m
 }
@@ -70,6 +73,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 // initializeSeries creates every series at zero, because a rate over a counter would otherwise miss
 // its first increment. The OpenAPI document lists the status codes of each route.
 func (m *metrics) initializeSeries() {
+	m.decisions.WithLabelValues(heldOutcome)
 	for _, outcome := range allOutcomes {
 		m.decisions.WithLabelValues(string(outcome))
 	}
@@ -103,9 +107,4 @@ func (m *metrics) newHandler() http.Handler {
 func (m *metrics) observeRequest(route string, status int, duration time.Duration) {
 	m.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()
 	m.requestDuration.WithLabelValues(route).Observe(duration.Seconds())
-}
-
-func (m *metrics) observeDecision(decision *claim.Decision, duration time.Duration) {
-	m.decisions.WithLabelValues(string(decision.Outcome)).Inc()
-	m.decisionDuration.Observe(duration.Seconds())
 }

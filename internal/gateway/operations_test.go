@@ -97,6 +97,7 @@ func TestOverloadOutageShutdownAndLogs(t *testing.T) {
 	waitUntil(t, func() bool {
 		return f.sendRequest(http.MethodGet, "/readyz", "").status == http.StatusServiceUnavailable
 	})
+	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodGet, "/readyz?for=reads", "").status)
 	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/healthz", "").status)
 	// The gateway holds the certificate of PRIVATE-1, and still cannot prove that it is the latest.
 	for _, target := range []string{"/v1/claims/PRIVATE-1/latest", "/v1/decisions", "/v1/status"} {
@@ -199,6 +200,7 @@ func TestModelOutageRefusesOnlyNewClaims(t *testing.T) {
 		require.Contains(t, f.requireProblem(received, http.StatusServiceUnavailable, api.CodeUnavailable).Detail, "2 of the 4 replicas of committee 0 can answer")
 	}
 	f.requireProblem(f.sendRequest(http.MethodGet, "/v1/claims/A", ""), http.StatusNotFound, api.CodeNotFound)
+	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/readyz?for=reads", "").status)
 	status, err := f.api.GetCommitteeStatus(t.Context(), 0)
 	require.NoError(t, err)
 	require.Equal(t, record.FaultBudget{Limit: 1, Unavailable: 2, Remaining: -1}, status.FaultBudget)

@@ -2,9 +2,11 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
@@ -37,6 +39,10 @@ func (h *handler) checkReadiness(r *request) (any, error) {
 func (h *handler) checkReads(ctx context.Context) error {
 	if h.serving.Err() != nil {
 		return api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, "the gateway is shutting down")
+	}
+	// The lookup of a secret that no token has reads everything that a request needs.
+	if _, err := h.findToken(""); !errors.Is(err, deployment.ErrUnknownToken) {
+		return h.reportDirectoryFailure(err)
 	}
 	if err := h.client.CheckReadable(); err != nil {
 		return err

@@ -26,6 +26,8 @@ type request struct {
 	writer http.ResponseWriter
 	query  url.Values
 	token  deployment.Token
+	// confirmationDelay is how long the request has waited for a read of the revocations.
+	confirmationDelay time.Duration
 }
 
 func newParameterProblem(name, format string, arguments ...any) error {
@@ -69,6 +71,14 @@ func (r *request) getInteger(name string, defaultValue, minimum, maximum int) (i
 	value, err := strconv.Atoi(text)
 	if err != nil || value < minimum || value > maximum {
 		return 0, newParameterProblem(name, "%q is not an integer from %d to %d", text, minimum, maximum)
+	}
+	return value, nil
+}
+
+func (r *request) getBoolean(name string) (bool, error) {
+	value, err := strconv.ParseBool(r.query.Get(name))
+	if err != nil && r.query.Has(name) {
+		return false, newParameterProblem(name, "%q is not true or false", r.query.Get(name))
 	}
 	return value, nil
 }

@@ -11,9 +11,16 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
+// noContent is the body of a 204 response.
+type noContent struct{}
+
 // writeResponse writes the problem for err, or else body, and returns the status.
 func writeResponse(writer http.ResponseWriter, body any, err error) int {
 	header := writer.Header()
+	if _, isEmpty := body.(noContent); isEmpty {
+		writer.WriteHeader(http.StatusNoContent)
+		return http.StatusNoContent
+	}
 	status, contentType := http.StatusOK, "application/json"
 	if pending, isPending := body.(*api.PendingResponse); isPending {
 		status = http.StatusAccepted

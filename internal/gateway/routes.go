@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
@@ -25,14 +26,15 @@ var openAPIDocument []byte
 // handler holds what the routes share.
 type handler struct {
 	// serving ends when a shutdown begins.
-	serving     context.Context
-	config      *cluster.Config
-	client      *client.Client
-	monitor     *console.Monitor
-	tokens      deployment.TokenStore
-	logger      *slog.Logger
-	metrics     *metrics
-	revocations *revocationTracker
+	serving        context.Context
+	config         *cluster.Config
+	client         *client.Client
+	monitor        *console.Monitor
+	tokens         deployment.TokenStore
+	directoryGuard stallguard.Guard
+	logger         *slog.Logger
+	metrics        *metrics
+	revocations    *revocationTracker
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
@@ -50,7 +52,7 @@ type route struct {
 	// parameters names the query parameters. Any other is refused, because a misspelled cursor
 	// would otherwise replay the feed.
 	parameters []string
-	// serve returns the body of a 200 response, a *api.PendingResponse or an error.
+	// serve returns the body of a 200 response, a *api.PendingResponse, noContent or an error.
 	serve func(*request) (any, error)
 }
 
@@ -61,11 +63,13 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.readClaimRecord)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
+		{method: http.MethodGet, path: "/v1/claims/{id}/progress", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetProgress)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, parameters: []string{"attempt"}, serve: h.readAudit},
 		{method: http.MethodPost, path: "/v1/claims/{id}/resolution", scope: deployment.ScopeResolve, serve: h.resolveClaim},
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
-		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "cause"}, serve: h.readQueue},
+		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "cause", "progress"}, serve: h.readQueue},
+		{method: http.MethodPost, path: "/v1/queue/next", scope: deployment.ScopeResolve, parameters: []string{"after", "cause"}, serve: h.leaseNextItem},
 		{method: http.MethodGet, path: "/v1/export", scope: deployment.ScopeRead, parameters: []string{"after", "since", "until", "claims", "extends"}, serve: h.readExport},
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},

@@ -43,6 +43,7 @@ var (
 // clientService implements rpc.ClientServiceServer.
 type clientService struct {
 	rpc.UnimplementedClientServiceServer
+	leases     leaseTable
 	node       *node
 	queries    *transport.FairSemaphore
 	storeReads *transport.FairSemaphore

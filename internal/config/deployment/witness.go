@@ -70,7 +70,7 @@ func WriteWitness(directory string, committee int, generation uint32, logSize ui
 		return err
 	}
 	witnessDirectory := GetWitnessDirectory(directory, committee)
-	if err := os.MkdirAll(witnessDirectory, privateDirectoryMode); err != nil {
+	if err := os.Mkdir(witnessDirectory, privateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	path := filepath.Join(witnessDirectory, fmt.Sprintf("%04d-%020d.json", generation, logSize))

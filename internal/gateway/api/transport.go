@@ -108,10 +108,17 @@ func decodeProblem(response *http.Response, content []byte) error {
 	var problem Problem
 	if json.Unmarshal(content, &problem) != nil || problem.Code == "" {
 		err := fmt.Errorf("%s answered %q without a problem object", response.Request.URL.Host, response.Status)
-		if response.StatusCode >= http.StatusInternalServerError {
+		// A proxy before the gateway reports transient failures in a format of its own.
+		switch status := response.StatusCode; {
+		case status == http.StatusTooManyRequests:
+			problem = *NewProblem(status, CodeOverloaded, err.Error())
+		case status == http.StatusRequestTimeout || status >= http.StatusBadGateway && status <= http.StatusGatewayTimeout:
+			problem = *NewProblem(status, CodeUnavailable, err.Error())
+		case status >= http.StatusInternalServerError:
 			return unreachableError{err}
+		default:
+			return err
 		}
-		return err
 	}
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {
 		problem.RetryAfter = time.Duration(seconds) * time.Second

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Progress is the work on a history that has no record yet, as f+1 nodes report it. It is not certified.
+type Progress struct {
+	// LeasedBy is the token name that holds the lease of LeaseNext on the history's item.
+	LeasedBy string `json:"leased_by,omitzero"`
+	// Pending means that a later submission, such as a retry, is admitted, so a resolution would be stale.
+	Pending bool `json:"pending,omitzero"`
+}
+
+// HistoryProgress is the Progress after the history's newest record, which has Sequence.
+type HistoryProgress struct {
+	Sequence uint64 `json:"sequence"`
+	Progress
+}
+
+// GetProgress returns who or what currently works on the history of claimID.
+func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryProgress, err error) {
+	defer c.guardGeneration()(&err)
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
+	if err != nil {
+		return nil, err
+	}
+	committee := c.findCommittee(claimID)
+	holders, err := committee.readLeases(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	progress := &HistoryProgress{Progress: Progress{LeasedBy: holders[newest[0].certificate.Index]}}
+	_, progress.Sequence = newest[0].getHistoryPosition()
+	if progress.Pending, err = committee.hasLaterAdmission(ctx, claimID, progress.Sequence); err != nil {
+		return nil, err
+	}
+	return progress, nil
+}
+
+// AddProgress sets the Progress of the items of a QueuePage. That costs the nodes one lookup for each item.
+func (c *Client) AddProgress(ctx context.Context, items []QueueItem) error {
+	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	defer cancel()
+	leases, err := c.readLeases(ctx, "")
+	if err != nil {
+		return err
+	}
+	return c.setProgress(ctx, items, leases)
+}
+
+func (c *Client) setProgress(ctx context.Context, items []QueueItem, leases []leaseHolders) error {
+	// Concurrent lookups share one call to each node.
+	var lookups errgroup.Group
+	for index := range items {
+		item, committee := &items[index], c.findCommittee(items[index].ClaimID)
+		item.LeasedBy = leases[committee.index][item.Certificate.Index]
+		lookups.Go(func() (err error) {
+			item.Pending, err = committee.hasLaterAdmission(ctx, item.ClaimID, item.Sequence)
+			return err
+		})
+	}
+	return lookups.Wait()
+}
+
+// hasLaterAdmission reports whether f+1 nodes have admitted something to the history of claimID after sequence.
+func (c *committee) hasLaterAdmission(ctx context.Context, claimID string, sequence uint64) (bool, error) {
+	reportCount := 0
+	err := c.runQuery(ctx, claimID, func(_ *query, received queryProgress) bool {
+		for _, state := range received.states {
+			if state.GetAdmittedCount() > sequence {
+				reportCount++
+			}
+		}
+		return true
+	})
+	return reportCount >= c.witnessCount, err
+}
