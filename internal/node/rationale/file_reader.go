@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -54,8 +55,8 @@ func (r *fileReader) readSpan(first entry, following []entry) error {
 		}
 		end = max(end, next.getEnd())
 	}
-	r.spanStart = first.offset &^ (blockBytes - 1)
-	blocks := allocateBlocks(int(end - r.spanStart))
+	r.spanStart = first.offset &^ (storage.PageBytes - 1)
+	blocks := storage.AllocatePages(int(end - r.spanStart))
 	byteCount, err := r.file.ReadAt(blocks, int64(r.spanStart))
 	if r.span = blocks[:byteCount]; r.spanStart+uint32(byteCount) < first.getEnd() {
 		return cmp.Or(err, io.ErrUnexpectedEOF)

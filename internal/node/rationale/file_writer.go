@@ -6,7 +6,6 @@ import (
 	"errors"
 	"hash/crc32"
 	"time"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,18 +13,16 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// blockBytes is the alignment of the address, offset and length of a direct read or write.
-const blockBytes = 4096
-
 // fileWriter appends to one file. It bypasses the page cache, because shards are rarely read, and
 // allocating pages for them costs more CPU time than all other work of a holder.
 type fileWriter struct {
-	file   vfs.File
-	marker [markerBytes]byte
+	file     vfs.File
+	appender storage.Appender
+	marker   [markerBytes]byte
 	// end is the position after the buffered records.
 	end position
-	// buffer holds the file's content from a multiple of blockBytes to end. Its address and
-	// capacity are multiples of blockBytes.
+	// buffer holds the file's content from a multiple of storage.PageBytes to end. Its address and
+	// capacity are multiples of storage.PageBytes.
 	buffer []byte
 }
 
@@ -47,21 +44,11 @@ func (f shardFiles) createFile(lastNumber uint64) (*fileWriter, error) {
 	return writer, nil
 }
 
-func roundUpToBlock(byteCount int) int { return (byteCount + blockBytes - 1) &^ (blockBytes - 1) }
-
-// allocateBlocks returns at least byteCount bytes whose address, length and capacity are multiples of blockBytes.
-func allocateBlocks(byteCount int) []byte {
-	length := roundUpToBlock(byteCount)
-	memory := make([]byte, length+blockBytes)
-	offset := int(-uintptr(unsafe.Pointer(&memory[0])) % blockBytes)
-	return memory[offset : offset+length : offset+length]
-}
-
 // extendBuffer appends byteCount bytes of undefined content to w.buffer, and returns them.
 func (w *fileWriter) extendBuffer(byteCount int) []byte {
 	start, end := len(w.buffer), len(w.buffer)+byteCount
 	if end > cap(w.buffer) {
-		w.buffer = append(allocateBlocks(2 * end)[:0], w.buffer...)
+		w.buffer = append(storage.AllocatePages(2 * end)[:0], w.buffer...)
 	}
 	w.buffer = w.buffer[:end]
 	return w.buffer[start:]
@@ -87,11 +74,11 @@ func (w *fileWriter) addRecord(shard *wire.Shard) entry {
 // with the same bytes for these records, so tearing that write cannot change them.
 func (w *fileWriter) syncRecords() error {
 	length := len(w.buffer)
-	blocks := w.buffer[:roundUpToBlock(length)]
+	blocks := w.buffer[:storage.RoundUpToPage(length)]
 	clear(blocks[length:])
-	if _, err := w.file.WriteAt(blocks, int64(w.end.offset)-int64(length)); err != nil {
+	if err := w.appender.WritePages(w.file, blocks, int64(w.end.offset)-int64(length)); err != nil {
 		return err
 	}
-	w.buffer = append(w.buffer[:0], w.buffer[length-length%blockBytes:]...)
-	return w.file.SyncData()
+	w.buffer = append(w.buffer[:0], w.buffer[length-length%storage.PageBytes:]...)
+	return nil
 }

@@ -27,7 +27,7 @@ import (
 // The marker is random and never leaves the node. A replay searches for it to continue after a
 // corrupt record, and a peer cannot plant a record inside its shard data.
 //
-// Zeros pad the file to a multiple of blockBytes. A process never writes to the files of an earlier
+// Zeros may follow the last record. A process never writes to the files of an earlier
 // one, so a torn tail needs no repair.
 const (
 	fileMagic         = "QRTSHARD"

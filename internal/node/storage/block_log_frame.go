@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A frame starts at a multiple of frameAlignment in its segment, so that no write touches a page of an
+// A frame starts at a multiple of PageBytes in its segment, so that no write touches a page of an
 // earlier frame. Its integers are big-endian:
 //
 //	CRC-32C of the rest (4) | length (4) | sequence (8) | sequence of the oldest frame that the log needs (8) | operations
@@ -14,7 +14,6 @@ import (
 // An operation is kind (1) | key length (4) | value length (4) | key | value. The value of a range
 // deletion is its upper bound.
 const (
-	frameAlignment       = 4 << 10
 	frameHeaderBytes     = 24
 	operationHeaderBytes = 9
 
@@ -37,8 +36,6 @@ type logOperation struct {
 	logRow
 	upperBound string
 }
-
-func alignUp(value, alignment int) int { return (value + alignment - 1) / alignment * alignment }
 
 func appendOperation(encoded []byte, kind byte, key, value []byte) []byte {
 	encoded = append(slices.Grow(encoded, operationHeaderBytes+len(key)+len(value)), kind)

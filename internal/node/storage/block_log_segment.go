@@ -16,9 +16,6 @@ const (
 	// A segment ends at maxSegmentBytes or with a deletion. Files are removed whole, so a deleted value
 	// leaves the disk at the latest with the values that were written before the next deletion.
 	maxSegmentBytes = 64 << 20
-	// A file grows by zeros to a multiple of segmentGrowthBytes. The following frames overwrite them, and
-	// their fdatasync then needs no commit of the file system's journal, which triples its cost.
-	segmentGrowthBytes = 256 << 10
 )
 
 // logSegment is one file of a blockLog. A process never appends to the files of an earlier one, so a
@@ -29,7 +26,7 @@ type logSegment struct {
 	salt uint32
 	// file is nil before the first frame.
 	file      vfs.File
-	fileBytes int
+	appender  Appender
 	liveBytes int
 }
 
@@ -55,21 +52,13 @@ func (l *blockLog) getPath(segment *logSegment) string {
 func (l *blockLog) writeFrame(frame *logFrame, oldestSequence uint64) (buffer []byte, err error) {
 	segment, buffer := frame.segment, frame.data
 	sealFrame(buffer, segment.salt, frame.sequence, oldestSequence)
-	end := alignUp(frame.offset+len(buffer), frameAlignment)
-	if end > segment.fileBytes {
-		end = alignUp(end, segmentGrowthBytes)
-		segment.fileBytes = end
-	}
-	buffer = append(buffer, make([]byte, end-frame.offset-len(buffer))...)
+	buffer = append(buffer, make([]byte, RoundUpToPage(len(buffer))-len(buffer))...)
 	if segment.file == nil {
 		if segment.file, err = l.environment.FileSystem.Create(l.getPath(segment), vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
 		}
 	}
-	if _, err := segment.file.WriteAt(buffer, int64(frame.offset)); err != nil {
-		return nil, err
-	}
-	if err := segment.file.SyncData(); err != nil || frame.offset > 0 {
+	if err := segment.appender.WritePages(segment.file, buffer, int64(frame.offset)); err != nil || frame.offset > 0 {
 		return buffer, err
 	}
 	return buffer, SyncDirectory(l.environment.FileSystem, l.directory)
@@ -172,7 +161,7 @@ func (l *blockLog) readSegment(segment *logSegment) (frames []storedFrame, err e
 			frame := &logFrame{segment: segment, sequence: sequence, offset: offset}
 			frames = append(frames, storedFrame{sequence, oldestSequence, parseOperations(frame, data, frameHeaderBytes)})
 		}
-		offset += alignUp(max(len(data), 1), frameAlignment)
+		offset += RoundUpToPage(max(len(data), 1))
 	}
 	return frames, nil
 }
