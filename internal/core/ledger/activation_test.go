@@ -32,7 +32,7 @@ func TestTimeFollowsTheHonestClocksAndNeverDecreases(t *testing.T) {
 	f.reportClocks(listRange(8, 13), startTime)
 	require.Equal(t, startTime, f.GetTime())
 
-	later := startTime.Add(time.Hour)
+	later := startTime.Add(time.Minute)
 	f.reportClocks(listRange(0, 4), startTime.AddDate(-50, 0, 0))
 	f.reportClocks(listRange(4, 9), later)
 	f.reportClocks(listRange(0, 13), startTime)

@@ -33,6 +33,13 @@ func (l *Ledger) advanceTime() {
 		return
 	}
 	slices.Sort(clocks)
-	l.state.TimeMs = max(l.state.TimeMs, clocks[len(clocks)-1-l.membership.GetFaultLimit()])
+	if maxStep := l.GetRules().Ledger.MaxClockStepMilliseconds; maxStep > 0 && l.state.TimeMs > 0 {
+		// Only a quorum of clocks can prove an outage. Fewer that are far ahead are wrong, and do not count.
+		l.state.TimeMs = max(l.state.TimeMs, clocks[len(clocks)-l.membership.GetQuorum()])
+		clocks = slices.DeleteFunc(clocks, func(clock int64) bool { return clock > l.state.TimeMs+maxStep })
+	}
+	if index := len(clocks) - 1 - l.membership.GetFaultLimit(); index >= 0 {
+		l.state.TimeMs = max(l.state.TimeMs, clocks[index])
+	}
 	l.state.FirstTimeMs = cmp.Or(l.state.FirstTimeMs, l.state.TimeMs)
 }

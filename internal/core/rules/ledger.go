@@ -20,6 +20,10 @@ type Ledger struct {
 	// the log has no revocation records.
 	MaxRevocationsPerClient int
 
+	// MaxClockStepMilliseconds is how far a reported clock may be ahead of the record time and still count,
+	// unless a quorum of clocks are further ahead. 0 is no limit.
+	MaxClockStepMilliseconds int64
+
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
 	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
@@ -76,5 +80,6 @@ func newLedgerVersion3() Ledger {
 	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = 20_000, 100
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
+	version3.MaxClockStepMilliseconds = 60_000
 	return version3
 }
