@@ -137,10 +137,14 @@ func (c *Client) FindTimeIndex(ctx context.Context, committee int, instant time.
 	return searched.searchTime(ctx, instant, searched.getCertifiedSize())
 }
 
+// maxRecordTimeLead is how far the time of a record may be ahead of the client's clock and still bound a period.
+const maxRecordTimeLead = 5 * time.Minute
+
 // searchTime returns how many of the first size records precede instant. Times never decrease along
 // the log, so a binary search over certified records proves the answer. The steps are powers of two,
 // which do not depend on size, so a repeated search finds its records in the cache.
 func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint64) (count uint64, err error) {
+	var followingTime time.Time
 	for step := uint64(1) << bits.Len64(size); step > 0; step /= 2 {
 		if count+step > size {
 			continue
@@ -151,7 +155,14 @@ func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint
 		}
 		if proven.entry.GetTime().Before(instant) {
 			count += step
+		} else {
+			followingTime = proven.entry.GetTime()
 		}
+	}
+	// Such a record may well have been made before instant, so it proves no bound of a period.
+	if !instant.IsZero() && time.Until(followingTime) > maxRecordTimeLead {
+		return 0, newUnavailableError(fmt.Errorf("record %d of committee %d has the future time %s, so this clock or the nodes' clocks "+
+			"have been wrong; select the records without this bound", count, c.index, followingTime.Format(time.RFC3339)))
 	}
 	return count, nil
 }
