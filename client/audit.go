@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math/bits"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +21,7 @@ import (
 )
 
 // GetAudit returns the verified audit bundle of the result that Get returns. A rationale is absent
-// only if a quorum of nodes report it as withheld or dropped; see verify.AuditBundle.ListMissingRationales.
+// only if a quorum of nodes cannot rebuild it; see verify.AuditBundle.ListMissingRationales.
 func (c *Client) GetAudit(ctx context.Context, claimID string) (_ *verify.AuditBundle, err error) {
 	defer c.guardGeneration()(&err)
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
@@ -99,6 +101,9 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 	}
 	result.Certificate = records[0].certificate
 	bundle.Result = result
+	for _, vote := range bundle.ListBallots() {
+		vote.RationaleUnreachable = false
+	}
 	if err := n.committee.client.verifier.VerifyAudit(&bundle); err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
@@ -111,14 +116,20 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	if request == nil {
 		return nil
 	}
+	// An answer that unreachable holders leave open counts towards the quorum, because a Byzantine author
+	// could otherwise block every audit. absentMask holds the nodes that have proved the absence instead.
+	var absentMask atomic.Uint64
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
 		ranking: c.rationaleRanking, isSpread: true, finalCode: codes.NotFound, finalCount: c.quorum,
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)
-			if status.Code(err) == codes.OutOfRange {
-				return nil, status.Error(codes.NotFound, "the rationale was dropped at the retention horizon")
+			if code := status.Code(err); code == codes.NotFound || code == codes.OutOfRange || code == codes.Aborted {
+				if code != codes.Aborted {
+					absentMask.Or(1 << n.index)
+				}
+				return nil, status.Error(codes.NotFound, "the node cannot rebuild the rationale")
 			}
 			if err != nil {
 				return nil, err
@@ -135,5 +146,6 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	} else if status.Code(err) != codes.NotFound {
 		return err
 	}
+	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.witnessCount
 	return nil
 }

@@ -32,6 +32,24 @@ func TestWithheldRationaleIsRequestedOnceFromEachNodeInTwoRoundTrips(t *testing.
 	})
 }
 
+func TestAbsenceOfARationaleNeedsAnHonestProof(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		failWith := func(code codes.Code) script {
+			return interceptMethod("GetRationale", func(scriptedCall) (any, error) { return nil, status.Error(code, "too few shards") })
+		}
+		for proofCount, isUnreachable := range map[int]bool{faultLimit: true, replicaCount - faultLimit: false} {
+			f.setScript(0, proofCount, failWith(codes.NotFound))
+			f.setScript(proofCount, replicaCount, failWith(codes.Aborted))
+			bundle, err := c.GetAudit(f.ctx, "A")
+			require.NoError(t, err)
+			require.Equal(t, isUnreachable, bundle.Votes[0].RationaleUnreachable, "%d proofs", proofCount)
+		}
+	})
+}
+
 func TestAuditIsRefusedWhenRationalesAreUnreachable(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		f := newFixture(t)

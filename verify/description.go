@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/record"
@@ -94,6 +95,9 @@ func describeAudit(bundle *AuditBundle) string {
 	}
 	if missing := bundle.ListMissingRationales(); len(missing) > 0 {
 		text += fmt.Sprintf("; the rationales of replicas %v are missing", missing)
+	}
+	if slices.ContainsFunc(bundle.ListBallots(), func(vote *AuditVote) bool { return vote.RationaleUnreachable }) {
+		text += "; unreachable nodes may hold some of them"
 	}
 	return text
 }
