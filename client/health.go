@@ -44,9 +44,13 @@ type NodeHealth struct {
 	// Stalled means that CertifiedSize does not advance although the committee's log is longer.
 	Stalled        bool `json:"stalled"`
 	ModelAvailable bool `json:"model_available"`
-	// ShardRebuildProgress runs from 0 to 1 while the node lacks rationale shards, which reduces the
-	// redundancy of the rationales. It is nil otherwise.
+	// ShardRebuildProgress runs from 0 to 1 until the node has verified and rebuilt its rationale shards.
+	// It is nil otherwise.
 	ShardRebuildProgress *float32 `json:"shard_rebuild_progress,omitzero"`
+	// LostSegments counts the rationale segments of which too few shards remain, and AtRiskSegments those
+	// of which the reachable nodes hold no spare shard. A node counts those whose shards it lacks.
+	LostSegments   uint64 `json:"lost_segments,omitzero"`
+	AtRiskSegments uint64 `json:"at_risk_segments,omitzero"`
 }
 
 func (n *node) storeReport(notification *wire.Notification) {
@@ -113,6 +117,7 @@ func (n *node) getHealth() NodeHealth {
 	}
 	health := NodeHealth{
 		Index: n.index, Reachable: true, CertifiedSize: report.CertifiedLogSize,
+		LostSegments: report.LostSegmentCount, AtRiskSegments: report.AtRiskSegmentCount,
 		Stalled: report.receiveTime.Sub(report.progressTime) >= stallTimeout, ModelAvailable: !report.ModelUnavailable,
 	}
 	// The comparison also drops NaN, which JSON cannot hold.

@@ -116,7 +116,7 @@ func TestNodesCountTheSegmentsThatARestoreHasLost(t *testing.T) {
 	c.startAllNodes()
 	c.waitForAllClear(1)
 	require.Eventually(t, func() bool {
-		return c.readMetric(1, "quorate_lost_segments") > 0
+		return c.readMetric(1, "quorate_lost_segments") > 0 && c.client.ListNodeHealth()[0][1].LostSegments > 0
 	}, runbookTimeout, 20*time.Millisecond)
 }
 

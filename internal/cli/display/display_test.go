@@ -68,8 +68,10 @@ func TestStatusNamesEachImpairedNode(t *testing.T) {
 			{Index: 0, Reachable: true, ModelAvailable: true},
 			{Index: 1, Reachable: true, ModelAvailable: true, ShardRebuildProgress: new(float32(0.25))},
 			{Index: 2, Reachable: true, Stalled: true, CertifiedSize: 7},
+			{Index: 3, Reachable: true, ModelAvailable: true, LostSegments: 2, AtRiskSegments: 5},
 		},
 	}))
 	require.Regexp(t, `gateway\nnode 1 .*25% done\)\nnode 2 +is stalled at 7 certified records; has a model that does not answer\n`, output.String())
+	require.Regexp(t, `node 3 +finds 2 rationale segments lost, and 5 one disk from loss`, output.String())
 	require.Contains(t, output.String(), "v2.0.1")
 }

@@ -76,7 +76,10 @@ func describeNodeProblems(node client.NodeHealth) string {
 		problems = append(problems, "has a model that does not answer")
 	}
 	if progress := node.ShardRebuildProgress; progress != nil {
-		problems = append(problems, fmt.Sprintf("reduces the redundancy of the rationales until its shards are rebuilt (%d%% done)", int(100**progress)))
+		problems = append(problems, fmt.Sprintf("is verifying or rebuilding its rationale shards (%d%% done)", int(100**progress)))
+	}
+	if node.LostSegments > 0 || node.AtRiskSegments > 0 {
+		problems = append(problems, fmt.Sprintf("finds %d rationale segments lost, and %d one disk from loss", node.LostSegments, node.AtRiskSegments))
 	}
 	return strings.Join(problems, "; ")
 }
