@@ -239,6 +239,8 @@ func (s *clientService) GetRationale(ctx context.Context, request *wire.Rational
 		return &wire.RationaleResponse{Text: text}, nil
 	case errors.Is(err, rationale.ErrDropped):
 		return nil, status.Error(codes.OutOfRange, err.Error())
+	case errors.Is(err, rationale.ErrHoldersUnreachable):
+		return nil, status.Error(codes.Aborted, err.Error())
 	case errors.Is(err, rationale.ErrUnavailable) && !errors.Is(err, rationale.ErrNoQuorum):
 		return nil, status.Error(codes.NotFound, err.Error())
 	default:
