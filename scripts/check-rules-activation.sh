@@ -57,7 +57,7 @@ has_decided_under() { grep -q "\"rules_version\":$1" "$cluster/results.jsonl"; }
 
 check_activation() {
   local -r mode=$1 cluster=$work_directory/$1
-  run_quorate init "$cluster" --scenario scenarios/scale/replicas-4.yaml --base-port "$base_port" >/dev/null 2>&1
+  "$work_directory/current" init "$cluster" --scenario scenarios/scale/replicas-4.yaml --base-port "$base_port" >/dev/null 2>&1
   for index in 0 1 2 3; do start_node "$index" current; done
   "$work_directory/next" gateway "$cluster/gateway" --listen "127.0.0.1:$((base_port + 8))" 2>"$cluster/gateway.log" &
   process_ids[gateway]=$!
