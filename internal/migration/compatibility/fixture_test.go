@@ -90,6 +90,10 @@ func startNodes(c *testcluster.Cluster, indexes ...int) {
 
 // loadStoredCluster returns a stopped copy of the fixture's deployment on the ports of a test cluster.
 func loadStoredCluster(t *testing.T, fixture string) *testcluster.Cluster {
+	return loadStoredClusterWithOptions(t, fixture, testcluster.Options{ConfigureNode: useFrequentSnapshots})
+}
+
+func loadStoredClusterWithOptions(t *testing.T, fixture string, options testcluster.Options) *testcluster.Cluster {
 	directory := filepath.Join(t.TempDir(), deploymentName)
 	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join(fixture, deploymentName))))
 	// Git does not keep the mode of the key files.
@@ -104,7 +108,7 @@ func loadStoredCluster(t *testing.T, fixture string) *testcluster.Cluster {
 	gateway, err := deployment.LoadGateway(deployment.GetGatewayDirectory(directory))
 	require.NoError(t, err)
 
-	c := testcluster.Start(t, testcluster.Options{ConfigureNode: useFrequentSnapshots})
+	c := testcluster.Start(t, options)
 	c.StopGateway()
 	addresses := map[int]string{}
 	for index, replica := range c.Config.Committees[0].Replicas {
