@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,10 +52,13 @@ func (serve endpointFunc) RoundTrip(request *http.Request) (*http.Response, erro
 
 // serveInOrder repeats the last of responses.
 func serveInOrder(responses ...response) endpointFunc {
+	var mutex sync.Mutex
 	return func(_ *http.Request, body string) response {
 		if strings.Contains(body, "PROBE") {
 			return buildReply(approval)
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
 		next := responses[0]
 		responses = responses[min(1, len(responses)-1):]
 		return next
