@@ -29,7 +29,7 @@ const DefaultReadTimeout = 8 * time.Second
 // Options adjusts a Client. The zero value of each field selects its default. The limits apply
 // to each committee; a submission that would exceed one gets ErrOverloaded.
 type Options struct {
-	// MaxUnadmittedCount limits the claims whose admission is not yet proven. Default 20,000.
+	// MaxUnadmittedCount limits the claims whose admission is not yet proven. Default 100,000.
 	MaxUnadmittedCount int
 	// MaxUnadmittedBytes limits the encoded size of those claims. Default 128 MiB.
 	MaxUnadmittedBytes int
@@ -78,7 +78,7 @@ func connectClient(config *cluster.Config, key ed25519.PrivateKey, options Optio
 	if err != nil {
 		return nil, err
 	}
-	options.MaxUnadmittedCount = cmp.Or(options.MaxUnadmittedCount, 20_000)
+	options.MaxUnadmittedCount = cmp.Or(options.MaxUnadmittedCount, 100_000)
 	options.MaxUnadmittedBytes = cmp.Or(options.MaxUnadmittedBytes, 128<<20)
 	options.MaxInFlightCount = cmp.Or(options.MaxInFlightCount, 200_000)
 	options.ReadTimeout = cmp.Or(options.ReadTimeout, DefaultReadTimeout)

@@ -3,9 +3,11 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -34,18 +36,20 @@ const (
 	// After maxQueuedTimeouts without a stall a delivery is resent in any case, so that an entry node
 	// cannot delay it by admitting older ones slowly.
 	maxQueuedTimeouts = 4
+	// waitingResendTimeout exceeds the default wait timeout of the nodes. The resend replaces lost receipts.
+	waitingResendTimeout = 10 * time.Second
+	// The delay after a refusal doubles up to maxBackOff.
+	maxBackOff = 2 * time.Second
 )
 
 // delivery is a sequence of batches that one entry node at a time receives in order.
 type delivery struct {
-	batches    []*batch
-	byteCount  int
-	claimCount int
-	sendCount  int
-	// These are the submitter's admittedCount and admissionLatency at the creation.
-	startAdmittedCount int
-	usualLatency       time.Duration
-	// wake is signalled when a batch is resolved.
+	batches                 []*batch
+	byteCount               int
+	sendCount, refusalCount int
+	// unorderedCount is the number of links that lack isOrdered.
+	unorderedCount int
+	// wake is signalled when a batch is resolved, and when unorderedCount reaches 0.
 	wake chan struct{}
 }
 
@@ -76,7 +80,7 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 	l.batch.unresolvedCount++
 	l.batch.byteCount += size
 	d.byteCount += size
-	d.claimCount++
+	d.unorderedCount++
 }
 
 func (b *submitter) signBatch(unsigned *batch) {
@@ -118,14 +122,60 @@ func (b *submitter) deliverBatch(d *delivery) {
 		}
 		tried.Add(entry.index)
 		sendTime := time.Now()
-		isResolved := b.sendAndWait(d, unresolved, entry)
+		isOrdered := b.sendAndWait(d, unresolved, entry)
 		entry.entryBytes.Add(-int64(d.byteCount))
-		if isResolved {
+		if isOrdered {
 			b.recordAdmission(start, sendTime)
-			b.resizeWindow(d, time.Since(start))
+			b.waitInLine(d)
+			start, tried = time.Now(), 0
+		}
+	}
+}
+
+// waitInLine returns once d is resolved, or must be sent again.
+func (b *submitter) waitInLine(d *delivery) {
+	timeout := time.After(waitingResendTimeout)
+	for {
+		if unresolved, _ := b.inspectDelivery(d); len(unresolved) == 0 {
+			return
+		}
+		select {
+		case <-d.wake:
+		case <-b.committee.client.lifetime.Done():
+			return
+		case <-timeout:
+			b.forgetWaitingReceipts(d)
 			return
 		}
 	}
+}
+
+func (b *submitter) forgetWaitingReceipts(d *delivery) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, sent := range d.batches {
+		for _, l := range sent.links {
+			if !l.isResolved {
+				l.isOrdered, l.tally.waiting = false, 0
+				d.unorderedCount++
+			}
+		}
+	}
+}
+
+func (b *submitter) markOrderedLocked(l *link) {
+	if d := l.batch.delivery; !l.isOrdered {
+		l.isOrdered = true
+		if d.unorderedCount--; d.unorderedCount == 0 {
+			wakeup.Send(d.wake)
+		}
+	}
+}
+
+// computeBackOff returns the randomized delay after refusalCount earlier refusals.
+func computeBackOff(initialDelay time.Duration, refusalCount int) time.Duration {
+	backOff := min(initialDelay<<min(refusalCount, 16), maxBackOff)
+	return backOff - rand.N(backOff/4)
 }
 
 // chooseEntryNode returns a node and adds d to its entryBytes, or returns nil if too few nodes respond.
@@ -152,8 +202,8 @@ func (b *submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *node {
 	return entry
 }
 
-// sendAndWait gives batches to entry, updates its rank, and reports whether d was resolved within
-// the resend timeout.
+// sendAndWait gives batches to entry, updates its rank, and reports whether all submissions of d
+// were resolved or in the waiting line within the resend timeout.
 func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool {
 	c := b.committee
 	b.mutex.Lock()
@@ -183,17 +233,19 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 	for {
 		select {
 		case <-d.wake:
-			unresolved, isOrdered := b.inspectDelivery(d)
-			if len(unresolved) > 0 {
+			b.mutex.Lock()
+			unorderedCount := d.unorderedCount
+			b.mutex.Unlock()
+			if unorderedCount > 0 {
 				continue
 			}
 			// After a resend, the admission may be the work of an earlier entry node.
-			if isOrdered && d.sendCount == 1 {
+			if _, isOrdered := b.inspectDelivery(d); isOrdered && d.sendCount == 1 {
 				c.entryRanking.recordLatency(entry, time.Since(start))
 			}
 			return true
 		case <-timer.C:
-			if !b.claimResend(start, timeout) {
+			if !b.tryReserveResend(start, timeout) {
 				timer.Reset(timeout / 4)
 				continue
 			}
@@ -203,17 +255,18 @@ func (b *submitter) sendAndWait(d *delivery, batches []*batch, entry *node) bool
 			}
 		case <-refused:
 			c.entryRanking.demoteNode(entry)
-			_ = c.client.sleepUnlessClosed(c.client.lifetime, minDispatchInterval)
+			_ = c.client.sleepUnlessClosed(c.client.lifetime, computeBackOff(minDispatchInterval, d.refusalCount))
+			d.refusalCount++
 		case <-c.client.lifetime.Done():
 		}
 		return false
 	}
 }
 
-// claimResend reports whether an overdue delivery, last sent at sendTime, should be sent again. That
+// tryReserveResend reports whether an overdue delivery, last sent at sendTime, should be sent again. That
 // requires the admission of one that was sent clearly later. If nothing at all is admitted, one
 // delivery per timeout probes another node. Resending the others would only lengthen the queue.
-func (b *submitter) claimResend(sendTime time.Time, timeout time.Duration) bool {
+func (b *submitter) tryReserveResend(sendTime time.Time, timeout time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	queuedTime := min(time.Since(sendTime), time.Since(b.lastProbeTime))

@@ -14,8 +14,8 @@ var (
 	ErrNotFound = errors.New("the claim is unknown")
 	// ErrPending means that the claim is admitted and has no decision yet.
 	ErrPending = errors.New("the claim is admitted and not yet decided")
-	// ErrOverloaded means that the submission was refused before it was signed, so this call
-	// cannot lead to an admission.
+	// ErrOverloaded means that the submission was refused before it was signed, or was returned from the
+	// waiting line, so this call cannot lead to an admission.
 	ErrOverloaded = errors.New("the cluster is overloaded and this submission was not admitted")
 	// ErrUnavailable means that no proof arrived in time. The outcome of a submission is then
 	// unknown, and a retry is safe.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"path"
@@ -26,6 +27,9 @@ type script struct {
 	// editNotification may change a notification before it is sent.
 	editNotification func(*wire.Notification)
 	isWatchSilent    bool
+	getHeadroom      func(clientKey ed25519.PublicKey) uint32
+	// notificationInterval has a default of 50 ms.
+	notificationInterval time.Duration
 }
 
 type scriptedCall struct {
@@ -129,6 +133,9 @@ func (n *fakeNode) Watch(request *wire.WatchRequest, stream grpc.ServerStreaming
 		notification.CertifiedLogSize, notification.Epoch = c.ledger.GetLogSize(), c.ledger.GetMembership().Epoch
 		c.mutex.Unlock()
 		behavior := n.getScript()
+		if behavior.getHeadroom != nil {
+			notification.Headroom = new(behavior.getHeadroom(transport.GetCallerKey(stream.Context())))
+		}
 		if behavior.editNotification != nil {
 			behavior.editNotification(notification)
 		}
@@ -141,7 +148,7 @@ func (n *fakeNode) Watch(request *wire.WatchRequest, stream grpc.ServerStreaming
 		select {
 		case receipt := <-receipts:
 			notification.Receipts = []*wire.BatchReceipt{copyMessage(receipt)}
-		case <-time.After(50 * time.Millisecond):
+		case <-time.After(cmp.Or(behavior.notificationInterval, 50*time.Millisecond)):
 		case <-stream.Context().Done():
 			return nil
 		}

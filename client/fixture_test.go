@@ -127,6 +127,10 @@ func runInVirtualTime(t *testing.T, test func(*testing.T)) {
 func newFixture(t testing.TB) *fixture { return newCustomFixture(t, 1, ledger.Options{}) }
 
 func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) *fixture {
+	return newConfiguredFixture(t, committeeCount, replicaCount, options, func(*cluster.Config) {})
+}
+
+func newConfiguredFixture(t testing.TB, committeeCount, replicaCount int, options ledger.Options, configure func(*cluster.Config)) *fixture {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	f := &fixture{t: t, ctx: ctx, config: &cluster.Config{
@@ -134,6 +138,7 @@ func newCustomFixture(t testing.TB, committeeCount int, options ledger.Options) 
 		Version:      cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 	}}
+	configure(f.config)
 	for committee := range committeeCount {
 		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
 		var replicas []cluster.Replica
@@ -285,10 +290,19 @@ func (c *fakeCommittee) castVotesLocked() {
 
 // commitLocked executes and certifies one block for each payload, by the author of its index.
 func (c *fakeCommittee) commitLocked(payloads [][][]byte) {
+	var drafts []block.Draft
+	for author, items := range payloads {
+		drafts = append(drafts, block.Draft{Author: author, Items: items})
+	}
+	c.commitDraftsLocked(drafts)
+}
+
+func (c *fakeCommittee) commitDraftsLocked(drafts []block.Draft) ledger.Effects {
 	membership := c.ledger.GetMembership()
 	var blocks []*block.Block
-	for author, items := range payloads {
-		blocks = append(blocks, block.Sign(block.Draft{Round: c.round, Author: author, Items: items}, membership, c.keys[author]))
+	for _, draft := range drafts {
+		draft.Round = c.round
+		blocks = append(blocks, block.Sign(draft, membership, c.keys[draft.Author]))
 	}
 	c.round++
 	effects := mustGet(c.ledger.Execute(blocks))
@@ -300,7 +314,7 @@ func (c *fakeCommittee) commitLocked(payloads [][][]byte) {
 		Origin: membership.Origin, Size: c.ledger.GetLogSize(), Root: c.ledger.GetLogRoot(), Epoch: membership.Epoch, CommitIndex: c.ledger.GetCommitIndex(),
 	}
 	signatures := map[int][]byte{}
-	for replica := range quorum {
+	for replica := range membership.GetQuorum() {
 		signatures[replica] = ed25519.Sign(c.keys[replica], certified.FormatText())
 	}
 	c.signedNote = checkpoint.Assemble(certified, membership, signatures)
@@ -329,6 +343,7 @@ func (c *fakeCommittee) commitLocked(payloads [][][]byte) {
 			n.queueReceiptLocked(receipt.BatchReceipt)
 		}
 	}
+	return effects
 }
 
 func (n *fakeNode) startServer() {

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -41,7 +40,7 @@ type submission struct {
 	// isAttemptTaken is set when the attempt is known to be admitted, or impossible, already.
 	isAttemptTaken bool
 	// wasChained is set once the submission has been signed with a predecessor.
-	wasChained bool
+	wasSigned, wasChained bool
 	// isFinished is set once the caller's answer is fixed. The submission is never signed again.
 	isFinished bool
 	// hasFailed is set if that answer is an error, which dependent then gets too.
@@ -49,8 +48,10 @@ type submission struct {
 	// dependent must not be admitted unless this submission is. It has hasDependency set.
 	dependent     *submission
 	hasDependency bool
-	// holdTime is when the submission first exceeded the send budget.
-	holdTime time.Time
+	// followsReturn is set if an earlier submission of the history was returned while this one was queued.
+	followsReturn bool
+	// deferralCount is the number of times that the ledger has asked for the submission to be signed again later.
+	deferralCount int
 	// link is the submission's part in the run that is in flight, or nil.
 	link *link
 }
@@ -87,7 +88,8 @@ type link struct {
 	batch     *batch
 	tally     receiptTally
 
-	isResolved bool
+	// isOrdered is set once the link is resolved or in the waiting line, and so needs no entry node.
+	isOrdered, isResolved bool
 	// provenHead is the head that the resolution implies, if hasProvenHead is set.
 	provenHead    []byte
 	hasProvenHead bool
@@ -115,11 +117,10 @@ func (h *history) removeFinished() {
 	})
 }
 
-// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes. If
-// spendBudget refuses one that the ledger could admit, startRun returns the queue from that one on.
-func (h *history) startRun(spendBudget func(*submission) bool) (held []*submission) {
+// startRun chains the prepared submissions at the front of the queue, up to maxRunBytes.
+func (h *history) startRun() {
 	head, byteCount, isChainComplete := h.head, 0, true
-	for index, s := range h.queue {
+	for _, s := range h.queue {
 		if !s.isPrepared || byteCount >= maxRunBytes {
 			break
 		}
@@ -129,14 +130,10 @@ func (h *history) startRun(spendBudget func(*submission) bool) (held []*submissi
 		if !s.isAttemptTaken && s.hasDependency && !isChainComplete {
 			break
 		}
-		if expectsAdmission && !spendBudget(s) {
-			held = h.queue[index:]
-			break
-		}
 		isChainComplete = isChainComplete && expectsAdmission
 		byteCount += s.getByteCount()
 		s.link = &link{submission: s, predecessor: head}
-		s.wasChained = s.wasChained || len(head) > 0
+		s.wasSigned, s.wasChained = true, s.wasChained || len(head) > 0
 		if expectsAdmission {
 			successor := signing.AdvanceHistoryHead(head, s.digest)
 			head = successor[:]
@@ -145,7 +142,6 @@ func (h *history) startRun(spendBudget func(*submission) bool) (held []*submissi
 		h.run = append(h.run, s.link)
 	}
 	h.unresolvedCount = len(h.run)
-	return held
 }
 
 // expectsAdmission reports whether the ledger can admit s as a new attempt after head. Leaving

@@ -35,12 +35,9 @@ type node struct {
 	failureCode        atomic.Uint32
 	// certifiedSize is that of the last report, and outlives the stream.
 	certifiedSize atomic.Uint64
-	// unprovenCount counts the claims that this node has admitted, and so has left out of its
+	// unprovenCount counts the claims that this node has admitted or keeps waiting, and so has left out of its
 	// headroom, while their admission still lacks a quorum.
 	unprovenCount atomic.Int64
-	// provenHeadroom is stored before the receipts of its notification release their claims from
-	// the send budget, which would otherwise be spent twice.
-	provenHeadroom atomic.Pointer[uint32]
 
 	// hasConfirmedLog holds from the success of confirmLog until the Watch stream ends. unconfirmed is
 	// the checkpoint that the node has seen and not yet reached.
@@ -120,7 +117,6 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if notification.Epoch > c.getEpoch() {
 			n.fetchEpochs()
 		}
-		n.provenHeadroom.Store(notification.ProvenHeadroom)
 		for _, receipt := range notification.Receipts {
 			c.submitter.countReceipt(n, receipt)
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -11,7 +12,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// ledgerFullDelay is the wait before a submission that found the ledger full is sent again.
+// ledgerFullDelay is the first wait before a submission that the ledger has deferred is sent again.
 const ledgerFullDelay = 250 * time.Millisecond
 
 var conflictCodes = map[wire.AdmissionStatus]string{
@@ -34,6 +35,9 @@ type receiptTally struct {
 	// admitted holds the nodes that report an admission or a duplicate. undecided holds those of
 	// them that report no decision.
 	admitted, undecided replicaset.Set
+	// waiting holds the nodes that report the claim in the waiting line, and accepted all that have
+	// reported either state.
+	waiting, accepted replicaset.Set
 	// answers holds, by replica, each node's last receipt of the kinds that f+1 nodes prove.
 	answers []*wire.Receipt
 }
@@ -42,13 +46,22 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	sent := b.batches[receipt.BatchNumber]
-	if sent == nil || receipt.Session != b.committee.session || len(receipt.Receipts) != len(sent.links) {
+	if sent == nil || receipt.Session != b.committee.session {
+		return
+	}
+	links := sent.selectLinks(receipt.SubmissionIndexes)
+	if len(receipt.Receipts) != len(links) {
 		return
 	}
 	sent.executors.Add(n.index)
-	for position, l := range sent.links {
+	for position, l := range links {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:
+		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING || current.Status == wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING:
+			l.tally.addAcceptance(n)
+			if l.tally.waiting.Add(n.index); l.tally.waiting.Count() >= b.committee.witnessCount {
+				b.markOrderedLocked(l)
+			}
 		case current.Status != wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && current.Status != wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
 			if b.addEqualReceiptLocked(n, l, current) {
 				b.applyRefusalLocked(l, current)
@@ -61,10 +74,28 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	}
 }
 
-func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
-	if !l.tally.admitted.Contains(n.index) {
+// selectLinks returns the links at the valid ones of indexes, or all links if indexes is empty.
+func (sent *batch) selectLinks(indexes []uint32) (links []*link) {
+	if len(indexes) == 0 {
+		return sent.links
+	}
+	for _, index := range indexes {
+		if int(index) < len(sent.links) {
+			links = append(links, sent.links[index])
+		}
+	}
+	return links
+}
+
+func (t *receiptTally) addAcceptance(n *node) {
+	if !t.accepted.Contains(n.index) {
+		t.accepted.Add(n.index)
 		n.unprovenCount.Add(1)
 	}
+}
+
+func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt) {
+	l.tally.addAcceptance(n)
 	l.tally.admitted.Add(n.index)
 	if receipt.RecordIndex == nil {
 		l.tally.undecided.Add(n.index)
@@ -119,16 +150,18 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	s := l.submission
 	code, isConflict := conflictCodes[receipt.Status]
 	switch {
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_RETURNED:
+		b.returnSubmissionLocked(s)
 	case code == CodeUnknownOriginal && s.resolution != nil && !s.wasChained:
 		b.failLocked(s, ErrNotFound)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_PREDECESSOR_MISMATCH,
 		code == CodeUnknownOriginal && len(l.predecessor) > 0:
 		// In the second case a node may have dropped the batch that holds the original.
 		l.provenHead, l.hasProvenHead = receipt.HeadDigest, true
-		b.resolveLinkLocked(l)
+		b.signAgainLocked(l)
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL:
 		b.delayLocked(s)
-		b.resolveLinkLocked(l)
+		b.signAgainLocked(l)
 	case code == CodeUnknownOriginal && s.wasChained:
 		b.failLocked(s, newUnavailableError(errors.New("the original claim is not admitted, and its signed submission may still be")))
 	case receipt.Field == "token_name", receipt.Field == "resolution":
@@ -155,9 +188,40 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	}
 }
 
-// delayLocked keeps s, and with it the rest of its history, out of runs for ledgerFullDelay.
+// returnSubmissionLocked refuses s. The later submissions of its history are not signed any more, so that
+// none overtakes s. Those that are signed already get their own receipts.
+func (b *submitter) returnSubmissionLocked(s *submission) {
+	if queue := s.history.queue; !s.followsReturn {
+		for _, later := range queue[slices.Index(queue, s)+1:] {
+			if later.followsReturn = true; later.link == nil || later.link.isResolved {
+				b.failSuccessorLocked(later)
+			}
+		}
+	}
+	b.failLocked(s, ErrOverloaded)
+}
+
+// failSuccessorLocked ends a submission that has followsReturn set, and no receipt that voids it.
+func (b *submitter) failSuccessorLocked(s *submission) {
+	if s.wasSigned || s.isAttemptTaken {
+		b.failLocked(s, newUnavailableError(errors.New("an earlier submission of this history was refused because of overload")))
+	} else {
+		b.failLocked(s, ErrOverloaded)
+	}
+}
+
+// signAgainLocked puts the submission of l in a later run.
+func (b *submitter) signAgainLocked(l *link) {
+	if l.submission.followsReturn {
+		b.failSuccessorLocked(l.submission)
+	}
+	b.resolveLinkLocked(l)
+}
+
+// delayLocked keeps s, and with it the rest of its history, out of runs for a back-off.
 func (b *submitter) delayLocked(s *submission) {
 	s.isPrepared = false
 	hint := historyHint{isAttemptTaken: s.isAttemptTaken}
-	time.AfterFunc(ledgerFullDelay, func() { b.finishPreparation(s, hint, nil) })
+	time.AfterFunc(computeBackOff(ledgerFullDelay, s.deferralCount), func() { b.finishPreparation(s, hint, nil) })
+	s.deferralCount++
 }

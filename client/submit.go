@@ -56,7 +56,7 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
 // one history are admitted in the order of their Enqueue calls, so one goroutine can pipeline
 // amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
-// Both halves can return ErrOverloaded, because a burst is held briefly for the models' first replies.
+// Both halves can return ErrOverloaded, because a claim that waits too long for room is returned.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
 	s, err := c.enqueueAfter(ctx, subject, nil)
 	if err != nil {

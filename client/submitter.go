@@ -6,11 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
-	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
@@ -25,16 +22,11 @@ type submitter struct {
 	batches                          map[uint64]*batch
 	lastBatchNumber                  uint64
 	unadmittedCount, unadmittedBytes int
-	// admissionLatency is a moving average over deliveries.
+	// admissionLatency is a moving average of the time in which a delivery is ordered.
 	admissionLatency time.Duration
 	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
-	// lastStallTime restarts the holdTimeout of every held submission.
-	lastStallTime      time.Time
-	window             sendWindow
-	announcements      []*wire.Submission
-	announcementBudget *rate.Limiter
 }
 
 func newSubmitter(committee *committee) *submitter {
@@ -43,8 +35,6 @@ func newSubmitter(committee *committee) *submitter {
 		wake:      make(chan struct{}, 1),
 		histories: map[string]*history{},
 		batches:   map[uint64]*batch{},
-
-		announcementBudget: newAnnouncementBudget(),
 	}
 }
 
@@ -128,9 +118,6 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 	if s.hasFailed && s.dependent != nil {
 		defer b.failLocked(s.dependent, errDependencyFailed)
 	}
-	if isAdmitted {
-		b.window.admittedCount++
-	}
 	s.stopWatchingContext()
 	b.unadmittedCount--
 	b.unadmittedBytes -= s.getByteCount()
@@ -156,9 +143,10 @@ func (b *submitter) resolveLinkLocked(l *link) {
 		return
 	}
 	l.isResolved = true
-	for index := range l.tally.admitted.All() {
+	for index := range l.tally.accepted.All() {
 		b.committee.nodes[index].unprovenCount.Add(-1)
 	}
+	b.markOrderedLocked(l)
 	if l.batch.unresolvedCount--; l.batch.unresolvedCount == 0 {
 		delete(b.batches, l.batch.number)
 		wakeup.Send(l.batch.delivery.wake)
@@ -208,11 +196,6 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 	var deliveries []*delivery
 	scheduled := b.scheduled
 	b.scheduled = nil
-	budget := b.getSendBudgetLocked(canSend)
-	spendBudget := func(s *submission) bool {
-		budget--
-		return budget >= 0 || !b.isNewClaim(s)
-	}
 	for _, h := range scheduled {
 		h.isScheduled = false
 		h.removeFinished()
@@ -224,12 +207,10 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.scheduleLocked(h)
 			continue
 		}
-		if held := h.startRun(spendBudget); len(held) > 0 {
-			b.holdSubmissionsLocked(held)
-		}
+		h.startRun()
 		// A run stays in one delivery, so that one node orders all of it.
 		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {
-			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1), startAdmittedCount: b.window.admittedCount, usualLatency: b.admissionLatency})
+			deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
 		}
 		for _, l := range h.run {
 			if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {
@@ -238,7 +219,6 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
 		}
 	}
-	b.sendAnnouncementsLocked()
 	return deliveries
 }
 

@@ -88,9 +88,7 @@ func (e *executor) executeCommit(now time.Duration, blocks []*block.Block, outpu
 	if err != nil {
 		return err
 	}
-	output.Attempts = append(output.Attempts, requests.Attempts...)
-	output.Decided = append(output.Decided, requests.Decided...)
-	output.Closed = append(output.Closed, requests.Closed...)
+	output.AddRequests(requests)
 	output.Receipts = append(output.Receipts, effects.Receipts...)
 	if e.ledger.GetLogSize() > logSize {
 		output.UnsyncedStore = e.orderer.store
@@ -152,7 +150,6 @@ func (e *executor) GetMembership() *cluster.Membership { return e.orderer.member
 func (e *executor) GetCertified() replica.Certified    { return e.certifier.latest }
 func (e *executor) GetEpochCertificates() [][]byte     { return nil }
 func (e *executor) GetRound() uint64                   { return e.orderer.sequence.Load() }
-func (e *executor) GetQueuedBytes() int                { return e.proposer.queuedBytes }
 
 // GetCounters reports each view change as a leader timeout.
 func (e *executor) GetCounters() replica.Counters {

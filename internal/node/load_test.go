@@ -1,10 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -65,38 +66,22 @@ func enqueueClaims(ctx context.Context, submitter *client.Client, first, end int
 	return pendings, err
 }
 
-func TestCongestedClusterRefusesEarlyAndDecidesWhatItAccepted(t *testing.T) {
+func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	cluster, unblocked := startBlockedCluster(t, nil)
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
 	submitter := cluster.NewClient()
 
-	enqueued, err := enqueueClaims(ctx, submitter, 0, 2000)
-	require.NoError(t, err, "a burst of 2,000 is never refused at once")
-	// On a slow machine, the first refusal is that of a held claim.
-	var pendings []*client.Pending
-	refusedIndex := -1
-	for nextIndex := 0; refusedIndex < 0; {
-		require.Less(t, nextIndex, 10_000, "the limit did not follow the vote rate")
-		if nextIndex > 0 {
-			time.Sleep(50 * time.Millisecond)
-			if enqueued, err = enqueueClaims(ctx, submitter, nextIndex, nextIndex+50); err != nil {
-				require.ErrorIs(t, err, client.ErrOverloaded)
-				refusedIndex = nextIndex + len(enqueued)
-			}
-		}
-		for _, pending := range enqueued {
-			if err := pending.WaitAdmitted(); err != nil {
-				require.ErrorIs(t, err, client.ErrOverloaded)
-				refusedIndex = nextIndex
-			} else {
-				pendings = append(pendings, pending)
-			}
-			nextIndex++
-		}
+	pendings, err := enqueueClaims(ctx, submitter, 0, 2000)
+	require.NoError(t, err)
+	for _, pending := range pendings {
+		require.NoError(t, pending.WaitAdmitted(), "a burst of 2,000 is never refused")
 	}
-	require.NotEmpty(t, pendings)
-	refused := testcluster.NewClaim(refusedIndex)
+	// No vote is executed, so the nodes have room only for what any machine completes within overloadTimeout.
+	more, err := enqueueClaims(ctx, submitter, 2000, 2500)
+	require.NoError(t, err)
+	pendings = append(pendings, more...)
+	waitForWaitingClaims(t, cluster, 100)
 
 	close(unblocked)
 	for _, pending := range pendings {
@@ -104,13 +89,18 @@ func TestCongestedClusterRefusesEarlyAndDecidesWhatItAccepted(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)
 	}
-	_, err = submitter.Get(ctx, refused.ID)
-	require.ErrorIs(t, err, client.ErrNotFound)
+}
+
+func waitForWaitingClaims(t *testing.T, cluster *testcluster.Cluster, expectedCount int) {
 	require.Eventually(t, func() bool {
-		_, err = submitter.Decide(ctx, refused)
-		return !errors.Is(err, client.ErrOverloaded)
+		response, err := http.Get("http://" + cluster.Nodes[0].MetricsAddress + "/metrics")
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		return bytes.Contains(body, fmt.Appendf(nil, "\nquorate_waiting_claims %d\n", expectedCount))
 	}, overloadTimeout, 50*time.Millisecond)
-	require.NoError(t, err)
 }
 
 // constantModel shares one reply among all calls, so that a large backlog takes no memory.
@@ -143,7 +133,7 @@ func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
 	require.Eventually(t, func() bool { return submitBatch() == codes.ResourceExhausted }, overloadTimeout, 20*time.Millisecond)
 }
 
-func TestClusterRefusesClaimsThatWouldQueueForTheModel(t *testing.T) {
+func TestClaimsThatWouldQueueForTheModelWaitAndAreUnknownToReads(t *testing.T) {
 	const maxConcurrency = 3
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
@@ -160,53 +150,27 @@ func TestClusterRefusesClaimsThatWouldQueueForTheModel(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "model.json")
 	settings := fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","max_concurrency":%d}`, server.URL, maxConcurrency)
 	require.NoError(t, os.WriteFile(path, settings, 0o600))
-	submitter := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
+	cluster := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(_ int, options *node.Options) {
 		var err error
 		options.Model, err = model.OpenReloadable(path, false)
 		require.NoError(t, err)
-	}}).NewClient()
+	}})
+	submitter := cluster.NewClient()
 
-	// The first admission proves that the client has received the headroom of a quorum.
-	pendings, err := enqueueClaims(ctx, submitter, 0, 1)
+	pendings, err := enqueueClaims(ctx, submitter, 0, 100)
 	require.NoError(t, err)
-	require.NoError(t, pendings[0].WaitAdmitted())
-	more, err := enqueueClaims(ctx, submitter, 1, 100)
-	require.ErrorIs(t, err, client.ErrOverloaded)
+	admittedCount := model.NewCallSettings(maxConcurrency).InitialAdmissionLimit
+	waitForWaitingClaims(t, cluster, 100-admittedCount)
+	last, err := enqueueClaims(ctx, submitter, 100, 101)
+	require.NoError(t, err)
+	waitForWaitingClaims(t, cluster, 101-admittedCount)
+	_, err = submitter.Get(ctx, testcluster.NewClaim(100).ID)
+	require.ErrorIs(t, err, client.ErrNotFound)
 
 	close(unblocked)
-	for _, pending := range append(pendings, more...) {
+	for _, pending := range append(pendings, last...) {
 		result, err := pending.Wait(ctx)
 		require.NoError(t, err)
 		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)
-	}
-	require.Eventually(t, func() bool {
-		_, err = submitter.Decide(ctx, testcluster.NewClaim(100))
-		return !errors.Is(err, client.ErrOverloaded)
-	}, overloadTimeout, 50*time.Millisecond)
-	require.NoError(t, err)
-}
-
-// blockedModel replies to no call, so its node never proves more than the initial admission limit.
-type blockedModel struct{ settings model.CallSettings }
-
-func (m blockedModel) GetCallSettings() model.CallSettings { return m.settings }
-
-func (blockedModel) Ask(ctx context.Context, _ model.Call) (model.Reply, error) {
-	<-ctx.Done()
-	return model.Reply{}, ctx.Err()
-}
-
-func TestSessionsShareTheProvenHeadroom(t *testing.T) {
-	source := blockedModel{model.NewCallSettings(model.HighestMaxConcurrency)}
-	source.settings.InitialAdmissionLimit = 120
-	cluster, _ := startBlockedCluster(t, source)
-	service := dialAsGateway(t, cluster)
-	// The cluster's own client may or may not have connected to this node yet.
-	for session := range uint32(4) {
-		stream, err := service.Watch(t.Context(), &wire.WatchRequest{Session: uint64(session)})
-		require.NoError(t, err)
-		notification, err := stream.Recv()
-		require.NoError(t, err)
-		require.Contains(t, []uint32{120 / (session + 1), 120 / (session + 2)}, notification.GetProvenHeadroom())
 	}
 }

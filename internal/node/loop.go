@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// maxUndispatchedOutputs bounds the admitted attempts that the node's headroom does not count yet.
+// maxUndispatchedOutputs bounds the outputs by which the executor can be ahead of the voter.
 const maxUndispatchedOutputs = 2
 
 // runStages runs the stages of the replica until ctx ends or one of them fails.
@@ -58,6 +58,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 		return output, err
 	}
 	n.publishView(current)
+	// Every change of the waiting line has a receipt.
 	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
 		outputs <- output
 	}
@@ -68,16 +69,7 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 // start and wake thousands of goroutines, which would delay the executor and its messages.
 func (n *node) dispatchOutputs(outputs <-chan replica.Output) {
 	for output := range outputs {
-		for _, attempt := range output.Attempts {
-			n.voter.startBallot(attempt)
-		}
-		for _, subject := range output.Decided {
-			n.voter.MarkDecided(subject)
-		}
-		for _, subject := range output.Closed {
-			n.voter.Cancel(subject)
-		}
-		n.recordAdmissions(output.Receipts)
+		n.voter.ApplyRequests(output.Requests)
 		n.sessions.deliverReceipts(output.Receipts)
 	}
 }
@@ -94,9 +86,10 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 	for _, vote := range votes {
 		n.replica.AddVote(vote)
 	}
-	n.replica.SetHostState(n.getHostState())
+	hostState := n.getHostState()
+	hostState.Room = &n.voter.UpdateAdmission(n.replica.GetLedger(), n.config.Replica).Report
+	n.replica.SetHostState(hostState)
 	output, err := n.executor.stage.Advance(n.getTime())
-	n.updateLimiter()
 	return output, n.captureView(n.view.Load()), err
 }
 

@@ -62,10 +62,11 @@ func newMetrics(n *node) *metrics {
 	addGauge("quorate_log_size", "Records executed.", func(v *view) float64 { return float64(v.logSize) })
 	addGauge("quorate_certified_log_size", "Records under a certified checkpoint.", func(v *view) float64 { return float64(v.certifiedSize) })
 	addGauge("quorate_undecided_attempts", "Admitted attempts without a decision.", func(v *view) float64 { return float64(v.undecidedCount) })
-	addGauge("quorate_load", "The fullest queue as a fraction of its limit; clients refuse new claims from 1.", func(*view) float64 { return n.getLoad() })
-	addGauge("quorate_headroom", "Further claims that the node asks clients to stay within.", func(*view) float64 { return float64(n.getHeadroom()) })
-	addGauge("quorate_vote_delay_seconds", "Age of the oldest model reply whose vote the ledger has not executed.",
-		func(*view) float64 { return n.limiter.GetVoteDelay().Seconds() })
+	addGauge("quorate_load", "Replies that await dispersal, as a fraction of their memory bound.", func(*view) float64 { return n.voter.GetAdmission().MemoryLoad })
+	addGauge("quorate_headroom", "Further attempts for which the node reports room.", func(*view) float64 { return float64(n.voter.GetAdmission().Room) })
+	addGauge("quorate_waiting_claims", "Ordered claims for which no quorum has room yet.", func(*view) float64 { return float64(n.voter.GetAdmission().WaitingCount) })
+	addGauge("quorate_vote_delay_seconds", "Time from a model's reply to the execution of its vote.",
+		func(*view) float64 { return n.voter.GetAdmission().VoteDelay.Seconds() })
 	addCounter("quorate_leader_timeouts_total", "Rounds in which the leader timeout expired.", func(v *view) uint64 { return v.counters.LeaderTimeouts })
 	addCounter("quorate_skipped_slots_total", "Blocks that were missing or too late to commit in their own round.", func(v *view) uint64 { return v.counters.SkippedSlots })
 	addCounter("quorate_incarnation_conflicts_total", "Conflicting blocks or votes from different process starts of one replica.",

@@ -26,7 +26,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/migration"
-	"github.com/lorvane/quorate/internal/node/backpressure"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -93,8 +92,6 @@ type node struct {
 	rationales *rationale.Service
 	voter      *modelVoter
 	sessions   sessions
-	limiter    backpressure.Limiter
-	shares     backpressure.Shares
 }
 
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.

@@ -31,7 +31,6 @@ type Replica interface {
 	GetCertified() replica.Certified
 	GetEpochCertificates() [][]byte
 	GetRound() uint64
-	GetQueuedBytes() int
 	GetExecutionLag() time.Duration
 	GetCounters() replica.Counters
 }

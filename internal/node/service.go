@@ -130,7 +130,7 @@ func (s *clientService) Submit(ctx context.Context, item *wire.Item) (*wire.Subm
 	if (item.GetSubmissions() != nil || item.GetRevocation() != nil) && !bytes.Equal(item.GetClientKey(), transport.GetCallerKey(ctx)) {
 		return nil, status.Error(codes.InvalidArgument, "client_key of the item is not the TLS key of the caller")
 	}
-	if batch := item.GetSubmissions(); batch != nil && !s.node.acceptsSubmissions(string(batch.ClientKey)) {
+	if item.GetSubmissions() != nil && s.node.voter.GetAdmission().MemoryLoad >= 1 {
 		return nil, status.Error(codes.ResourceExhausted, "the node is overloaded")
 	}
 	if err := s.authorizeCaller(ctx); err != nil {

@@ -29,7 +29,6 @@ type view struct {
 	undecidedCount    int
 	rationaleState    rationale.LedgerState
 	executionLag      time.Duration
-	queuedBytes       int
 	counters          replica.Counters
 	// commitTime is when commitIndex or ready last changed.
 	commitIndex uint64
@@ -60,7 +59,6 @@ func (n *node) captureView(previous *view) *view {
 		admissionCount:    state.GetAdmissionCount(),
 		undecidedCount:    state.GetUndecidedCount(),
 		executionLag:      n.replica.GetExecutionLag(),
-		queuedBytes:       n.replica.GetQueuedBytes(),
 		counters:          n.replica.GetCounters(),
 		certifiedNote:     n.replica.GetCertified().Note,
 		epochCertificates: n.replica.GetEpochCertificates(),
@@ -83,9 +81,6 @@ func (n *node) captureView(previous *view) *view {
 
 // publishView makes current visible and reacts to what changed since the previous view.
 func (n *node) publishView(current *view) {
-	if current.ready && !n.view.Load().ready && current.admissionCount > 0 {
-		n.limiter.SuspendColdStartLimit(n.getTime())
-	}
 	previous := n.view.Load()
 	// The evidence must exist before /readyz names it.
 	if !errors.Is(current.logProblem, previous.logProblem) {

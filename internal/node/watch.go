@@ -17,9 +17,7 @@ import (
 
 const (
 	notificationInterval = 200 * time.Millisecond
-	// scarceNotificationInterval applies while clients may wait for the proven headroom to rise.
-	scarceNotificationInterval = 20 * time.Millisecond
-	maxSessionsPerKey          = 256
+	maxSessionsPerKey    = 256
 	// maxQueuedReceipts bounds the batch receipts of a session that reads slowly. A client that
 	// misses a receipt sends the batch again.
 	maxQueuedReceipts = 1024
@@ -84,27 +82,6 @@ func (s *sessions) registerSession(clientKey string, session uint64) (queue *rec
 	}, nil
 }
 
-// divideHeadroom returns the share of totalCount for one session of clientKey, rounded up. Each connected
-// key has an equal share, so a key cannot reduce that of another by opening more sessions.
-func (s *sessions) divideHeadroom(totalCount int, clientKey string) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	keyCount := 1
-	for otherKey, queues := range s.queues {
-		if otherKey != clientKey && len(queues) > 0 {
-			keyCount++
-		}
-	}
-	divisor := keyCount * max(1, len(s.queues[clientKey]))
-	return (totalCount + divisor - 1) / divisor
-}
-
-func (s *sessions) countKeySessions(clientKey string) int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.queues[clientKey])
-}
-
 func (s *sessions) deliverReceipts(receipts []ledger.ClientReceipt) {
 	if len(receipts) == 0 {
 		return
@@ -140,12 +117,10 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 	var receipts []*wire.BatchReceipt
 	for {
 		current := s.node.view.Load()
-		provenHeadroom, isScarce := s.node.getProvenHeadroom(clientKey)
-		reservedHeadroom := s.node.getReservedHeadroom(clientKey)
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
-			Headroom: new(max(s.node.getHeadroom(), reservedHeadroom)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
-			ExcludedReplicas: uint64(current.rationaleState.Excluded), ProvenHeadroom: new(max(provenHeadroom, reservedHeadroom)),
+			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
+			ExcludedReplicas: uint64(current.rationaleState.Excluded),
 		}
 		shards := s.node.rationales.GetHealth()
 		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount
@@ -156,12 +131,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 			return err
 		}
 		receipts = nil
-		var refresh <-chan time.Time
-		if isScarce {
-			refresh = time.After(scarceNotificationInterval)
-		}
 		select {
-		case <-refresh:
 		case <-ctx.Done():
 			return status.FromContextError(ctx.Err()).Err()
 		case <-timer.C:

@@ -39,20 +39,3 @@ func TestUnreadReceiptsAreBoundedForEachKey(t *testing.T) {
 	deliverBatches("A", 2)
 	require.Equal(t, maxUnreadResults/batchSize, len(sameKey.receipts))
 }
-
-func TestSessionsOfOneKeyDoNotReduceTheHeadroomOfAnother(t *testing.T) {
-	var s sessions
-	for clientKey, sessionCount := range map[string]uint64{"A": maxSessionsPerKey, "B": 1} {
-		for session := range sessionCount {
-			_, _, err := s.registerSession(clientKey, session)
-			require.NoError(t, err)
-		}
-	}
-	_, unregister, err := s.registerSession("disconnected", 0)
-	require.NoError(t, err)
-	unregister()
-	require.Equal(t, 512, s.divideHeadroom(1024, "B"))
-	require.Equal(t, 2, s.divideHeadroom(1024, "A"))
-	require.Equal(t, 1, s.divideHeadroom(1, "A"))
-	require.Zero(t, s.divideHeadroom(0, "B"))
-}

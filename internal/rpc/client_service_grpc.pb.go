@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ClientService_Submit_FullMethodName          = "/quorate.v1.ClientService/Submit"
-	ClientService_Announce_FullMethodName        = "/quorate.v1.ClientService/Announce"
 	ClientService_Watch_FullMethodName           = "/quorate.v1.ClientService/Watch"
 	ClientService_Lookup_FullMethodName          = "/quorate.v1.ClientService/Lookup"
 	ClientService_ListHistory_FullMethodName     = "/quorate.v1.ClientService/ListHistory"
@@ -46,9 +45,6 @@ const (
 type ClientServiceClient interface {
 	// Submit queues an item for the node's next block, or answers RESOURCE_EXHAUSTED.
 	Submit(ctx context.Context, in *wire.Item, opts ...grpc.CallOption) (*wire.SubmitResponse, error)
-	// Announce names the claims that a client holds for lack of proven headroom, so that the node may
-	// call its model early. The batch has only the claims, and no signature.
-	Announce(ctx context.Context, in *wire.SubmissionBatch, opts ...grpc.CallOption) (*wire.SubmitResponse, error)
 	// Watch streams the receipts of one session, and the node's state several times a second.
 	// The first notification confirms that the session is registered.
 	Watch(ctx context.Context, in *wire.WatchRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[wire.Notification], error)
@@ -94,16 +90,6 @@ func (c *clientServiceClient) Submit(ctx context.Context, in *wire.Item, opts ..
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(wire.SubmitResponse)
 	err := c.cc.Invoke(ctx, ClientService_Submit_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *clientServiceClient) Announce(ctx context.Context, in *wire.SubmissionBatch, opts ...grpc.CallOption) (*wire.SubmitResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(wire.SubmitResponse)
-	err := c.cc.Invoke(ctx, ClientService_Announce_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -258,9 +244,6 @@ func (c *clientServiceClient) GetRationale(ctx context.Context, in *wire.Rationa
 type ClientServiceServer interface {
 	// Submit queues an item for the node's next block, or answers RESOURCE_EXHAUSTED.
 	Submit(context.Context, *wire.Item) (*wire.SubmitResponse, error)
-	// Announce names the claims that a client holds for lack of proven headroom, so that the node may
-	// call its model early. The batch has only the claims, and no signature.
-	Announce(context.Context, *wire.SubmissionBatch) (*wire.SubmitResponse, error)
 	// Watch streams the receipts of one session, and the node's state several times a second.
 	// The first notification confirms that the session is registered.
 	Watch(*wire.WatchRequest, grpc.ServerStreamingServer[wire.Notification]) error
@@ -304,9 +287,6 @@ type UnimplementedClientServiceServer struct{}
 
 func (UnimplementedClientServiceServer) Submit(context.Context, *wire.Item) (*wire.SubmitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Submit not implemented")
-}
-func (UnimplementedClientServiceServer) Announce(context.Context, *wire.SubmissionBatch) (*wire.SubmitResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Announce not implemented")
 }
 func (UnimplementedClientServiceServer) Watch(*wire.WatchRequest, grpc.ServerStreamingServer[wire.Notification]) error {
 	return status.Error(codes.Unimplemented, "method Watch not implemented")
@@ -382,24 +362,6 @@ func _ClientService_Submit_Handler(srv interface{}, ctx context.Context, dec fun
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(ClientServiceServer).Submit(ctx, req.(*wire.Item))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _ClientService_Announce_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(wire.SubmissionBatch)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ClientServiceServer).Announce(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ClientService_Announce_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ClientServiceServer).Announce(ctx, req.(*wire.SubmissionBatch))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -641,10 +603,6 @@ var ClientService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Submit",
 			Handler:    _ClientService_Submit_Handler,
-		},
-		{
-			MethodName: "Announce",
-			Handler:    _ClientService_Announce_Handler,
 		},
 		{
 			MethodName: "Lookup",

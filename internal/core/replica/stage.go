@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -41,12 +41,8 @@ type Output struct {
 	// UnsyncedStore, unless it is nil, must be synced before Messages are sent.
 	UnsyncedStore kv.Store
 	Messages      []Message
-	// Attempts need one AddVote each. An incarnation lists an attempt at most once.
-	Attempts []*ledger.Attempt
-	// Closed lists the subjects that no longer need a vote.
-	Closed []claim.Digest
-	// Decided lists the subjects that have an outcome, and so need no further model calls.
-	Decided  []claim.Digest
+	// An incarnation lists an attempt at most once in Requests.Attempts.
+	voting.Requests
 	Receipts []ledger.ClientReceipt
 	// Deadline is the latest time for the next Advance.
 	Deadline time.Duration

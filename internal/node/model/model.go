@@ -113,8 +113,8 @@ type CallSettings struct {
 	StopAtDecision bool `json:"stop_at_decision,omitzero" yaml:"stop_at_decision"`
 }
 
-// defaultInitialAdmissionLimit is what 64 slots serve in 14 s at a mean latency of 2.4 s.
-const defaultInitialAdmissionLimit = 384
+// defaultInitialAdmissionLimit is what one slot serves in 14 s at a mean latency of 2.4 s.
+const defaultInitialAdmissionLimit = 6
 
 // NewCallSettings returns the default settings with the given ceiling.
 func NewCallSettings(maxConcurrency int) CallSettings {

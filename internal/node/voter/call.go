@@ -15,12 +15,11 @@ import (
 type callKind string
 
 const (
-	firstCall    callKind = "first"
-	prefetchCall callKind = "prefetch"
-	retryCall    callKind = "retry"
-	hedgeCall    callKind = "hedge"
-	revoteCall   callKind = "revote"
-	probeCall    callKind = "probe"
+	firstCall  callKind = "first"
+	retryCall  callKind = "retry"
+	hedgeCall  callKind = "hedge"
+	revoteCall callKind = "revote"
+	probeCall  callKind = "probe"
 	// The model makes a contextProbeCall by itself, to detect a truncated prompt.
 	contextProbeCall callKind = "context_probe"
 )
@@ -42,16 +41,10 @@ func (r *race) callWithRetries() Evaluation {
 		kind = revoteCall
 	}
 	for ; ; kind = retryCall {
-		var reply model.Reply
-		var err error
-		if kind == firstCall && r.prefetch != nil {
-			reply, err = r.prefetch.waitForReply(r.ctx)
-		} else {
-			if reason := r.waitForSlot(); reason != "" {
-				return Evaluation{AbstentionReason: reason}
-			}
-			reply, err = e.callInSlot(r.ctx, kind, call)
+		if reason := r.waitForSlot(); reason != "" {
+			return Evaluation{AbstentionReason: reason}
 		}
+		reply, err := e.callInSlot(r.ctx, kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
 			return EvaluateReply(call, reply, err)
@@ -114,8 +107,7 @@ func (r *race) waitForSlot() (abstentionReason string) {
 func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
-	start := callStart{time: e.now, inFlightCount: e.limiter.inFlightCount, servedCount: e.limiter.servedCount}
-	suspicion := e.outage.suspicion
+	startTime, suspicion := e.now, e.outage.suspicion
 	suspicion.addNewCalls(1)
 	if kind == firstCall {
 		e.hedging.latency.addSample(sample)
@@ -133,13 +125,11 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	suspicion.addNewCalls(-1)
 	switch {
 	case isServed:
-		e.limiter.recordReply(e.now, start)
-		e.recordThroughput(start)
-		e.recordEndpointSuccess(start.time)
+		e.limiter.recordReply(e.now, startTime)
+		e.recordEndpointSuccess(startTime)
 	case !isFailure:
-		e.limiter.recordCancellation(e.now, start)
-	case failure.IsRateLimited && e.limiter.inFlightCount > 1:
-		e.limiter.recordRejection(e.now)
+		e.limiter.canceledCount++
+	case failure.IsRateLimited && e.limiter.recordRejection(e.now, kind != firstCall):
 		err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
 	}
 	return reply, err

@@ -1,6 +1,8 @@
 package voter
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -9,19 +11,18 @@ import (
 const (
 	// A call is late once it has used lateTimeoutShare of the time between the base latency and the timeout.
 	lateTimeoutShare = 0.4
-	// The endpoint has a standing queue once every call has been late for minLateDuration.
-	minLateDuration = 2 * time.Second
-	minLateCount    = 3
-	// A shorter queue shows when minQueuedCount calls in a row exceed the base latency by minQueueDelay.
-	// It counts for queueMemory, so that the last calls in it are served by then.
-	minQueueDelay  = 1500 * time.Millisecond
-	minQueuedCount = 32
-	queueMemory    = 10 * time.Second
-	// limitIncrease is the growth of a limit in use for each prompt reply: a quarter per round trip.
+	// A queue at the endpoint shows when minQueuedCount calls in a row exceed the base latency by minQueueDelay.
+	// It counts for queueHoldDuration, so that the last calls in it are served by then.
+	minQueueDelay     = 1500 * time.Millisecond
+	minQueuedCount    = 32
+	queueHoldDuration = 10 * time.Second
+	// Rate-limit responses show a limit once minRejectedBallotCount more ballots have had one than have been
+	// served. Fewer may be caused by the claims themselves.
+	minRejectedBallotCount = 4
+	// limitIncrease is the growth of the limit for each reply: a quarter per round trip.
 	limitIncrease = 0.25
-	// A limit that has not been in use for limitLifetime is forgotten, because the endpoint may
-	// have grown, and nothing else would show that.
-	limitLifetime = 10 * time.Minute
+	// limitLifetime is the time without a rate-limit response after which the limit is forgotten.
+	limitLifetime = 10 * time.Second
 )
 
 // slotRequest is a primary call that waits for the limit. The earliest priorityTime is served first.
@@ -30,23 +31,21 @@ type slotRequest struct {
 	granted      chan struct{}
 }
 
-// concurrencyLimiter adapts the number of calls in flight to the endpoint, as TCP adapts its window
-// to a link. It starts at the ceiling, because a burst must not wait for an endpoint that could
-// serve it at once. An endpoint shows its capacity in one of two ways:
-//
-//   - It rejects a call. The limit becomes the number of calls that it has accepted.
-//   - It queues calls, so that all of them are late or time out. By Little's law, the limit becomes
-//     the rate of replies times the latency to aim for.
-//
-// The limit grows again while it is in use and replies are prompt.
+// concurrencyLimiter keeps the calls in flight within the configured ceiling, and within the number that a
+// rate-limiting endpoint accepts. It refuses no claim: the calls beyond the limit wait in order, and the
+// admission controller sees only the resulting rate of replies.
 type concurrencyLimiter struct {
 	timeout time.Duration
 	ceiling int
 	// learnedLimit is 0 while only the ceiling applies.
-	learnedLimit float64
-	lastUseTime  time.Duration
+	learnedLimit        float64
+	lastRejectionTime   time.Duration
+	rejectedBallotCount int
 
 	inFlightCount int
+	// canceledCount estimates the canceled calls on which a server that ignores cancellation still works.
+	canceledCount  float64
+	lastUpdateTime time.Duration
 	// ballotCount is the number of ballots that are queued, in flight or in a back-off.
 	ballotCount int
 	// requests is sorted by priorityTime.
@@ -55,31 +54,16 @@ type concurrencyLimiter struct {
 	servedCount int
 	// lastProgressTime is the time of the last reply, or of the first call after an idle period.
 	lastProgressTime time.Duration
-
-	// baseLatency is the latency without queuing. isBaseVerified is false until a call that
-	// started after reductionTime, and therefore met no long queue, has been served.
-	baseLatency    time.Duration
-	isBaseVerified bool
-	reductionTime  time.Duration
-	// The last lateCount calls were all late, the first of them at firstLateTime.
-	lateCount, firstLateServedCount int
-	firstLateTime                   time.Duration
+	// baseLatency is the lowest latency so far.
+	baseLatency      time.Duration
+	wasLastReplyLate bool
 	// queuedCount calls that started after unqueuedStartTime have all had a delay.
 	queuedCount                     int
 	unqueuedStartTime, queueEndTime time.Duration
-	wasLastReplyLate                bool
 }
 
 func (l *concurrencyLimiter) getLimit() int {
-	if l.learnedLimit == 0 {
-		return l.ceiling
-	}
-	return min(l.ceiling, int(l.learnedLimit))
-}
-
-// hasSpareSlot reports whether an extra call would take a slot that no primary call needs.
-func (l *concurrencyLimiter) hasSpareSlot() bool {
-	return max(l.inFlightCount, l.ballotCount) < l.getLimit()
+	return min(l.ceiling, cmp.Or(int(l.learnedLimit), l.ceiling))
 }
 
 func (l *concurrencyLimiter) takeSlot(now time.Duration) {
@@ -123,48 +107,33 @@ func (l *concurrencyLimiter) grantRequests(now time.Duration) {
 	}
 }
 
-// recordRejection takes a rate-limit response to a call that still holds its slot.
-func (l *concurrencyLimiter) recordRejection(now time.Duration) {
-	l.learnedLimit, l.lastUseTime = float64(min(l.getLimit(), l.inFlightCount-1)), now
-}
-
-// getAllowance returns the time beyond the base latency after which a call is late.
-func (l *concurrencyLimiter) getAllowance() time.Duration {
-	return time.Duration(lateTimeoutShare * float64(max(l.timeout-l.baseLatency, l.timeout/8)))
-}
-
-func (l *concurrencyLimiter) isLate(latency time.Duration) bool {
-	return latency > l.baseLatency+l.getAllowance()
-}
-
-func (l *concurrencyLimiter) getTargetLatency() time.Duration {
-	return l.baseLatency + l.getAllowance()/2
+// recordRejection takes a rate-limit response to a call that still holds its slot, and reports whether
+// the node's other calls are the likely cause. The limit then becomes the number of those calls. A further
+// call for the same claim never establishes a limit, and lowers it only if it took the last slot.
+func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bool) (isLimited bool) {
+	if !isFurtherCall {
+		l.rejectedBallotCount = min(l.rejectedBallotCount+1, minRejectedBallotCount)
+	}
+	isAtLimit := l.learnedLimit != 0 && l.inFlightCount >= l.getLimit()
+	if l.inFlightCount == 1 || !isAtLimit && (isFurtherCall || l.rejectedBallotCount < minRejectedBallotCount) {
+		return l.learnedLimit != 0
+	}
+	l.learnedLimit, l.lastRejectionTime = float64(min(l.getLimit(), l.inFlightCount-1)), now
+	return true
 }
 
 // recordReply takes a served call that still holds its slot.
-func (l *concurrencyLimiter) recordReply(now time.Duration, start callStart) {
-	l.servedCount++
-	l.lastProgressTime = now
-	latency := now - start.time
-	if !l.isBaseVerified && start.time >= l.reductionTime {
-		l.isBaseVerified = true
-		// A reply that is late even under the reduced limit shows a slower model, and not a queue.
-		if l.servedCount == 1 {
-			l.baseLatency = latency
-		} else if l.isLate(latency) {
-			l.baseLatency, l.learnedLimit = latency, 0
-		}
+func (l *concurrencyLimiter) recordReply(now, startTime time.Duration) {
+	latency := now - startTime
+	if l.servedCount++; l.servedCount == 1 || latency < l.baseLatency {
+		l.baseLatency = latency
 	}
-	l.baseLatency = min(l.baseLatency, latency)
-	l.detectQueue(now, start.time)
-	if l.wasLastReplyLate = l.isLate(latency); l.wasLastReplyLate {
-		l.recordLateCall(now, start)
-		return
-	}
-	l.lateCount = 0
-	if latency < l.getTargetLatency() && l.isLimitInUse() {
+	l.lastProgressTime, l.rejectedBallotCount = now, max(0, l.rejectedBallotCount-1)
+	l.wasLastReplyLate = float64(latency-l.baseLatency) > lateTimeoutShare*float64(max(l.timeout-l.baseLatency, l.timeout/8))
+	if l.learnedLimit != 0 {
 		l.learnedLimit += limitIncrease
 	}
+	l.detectQueue(now, startTime)
 }
 
 // detectQueue takes the replies in the order of their starts, because the last replies to a burst are
@@ -178,60 +147,21 @@ func (l *concurrencyLimiter) detectQueue(now, startTime time.Duration) {
 		l.queuedCount++
 	}
 	if l.queuedCount >= minQueuedCount || len(l.requests) > 0 {
-		l.queueEndTime = now + queueMemory
+		l.queueEndTime = now + queueHoldDuration
 	}
 }
 
 func (l *concurrencyLimiter) isQueuing(now time.Duration) bool { return now < l.queueEndTime }
 
-// recordCancellation takes a call that the node has ended. A queue can be so long that calls only
-// time out, and the limit must then fall too, once for each such queue. Without any reply in the
-// call's lifetime, the endpoint hangs.
-func (l *concurrencyLimiter) recordCancellation(now time.Duration, start callStart) {
-	if start.time >= l.reductionTime && l.servedCount > start.servedCount && l.isLate(now-start.time) {
-		l.recordLateCall(now, start)
-	}
-}
+// recordRecovery forgets the limit, because the rejections of an outage do not describe the endpoint's capacity.
+func (l *concurrencyLimiter) recordRecovery() { l.learnedLimit, l.rejectedBallotCount = 0, 0 }
 
-// recordRecovery forgets the limit, because the rejections and timeouts of an outage do not describe
-// the endpoint's capacity.
-func (l *concurrencyLimiter) recordRecovery(now time.Duration) {
-	l.learnedLimit, l.lateCount, l.reductionTime = 0, 0, now
-}
-
-// recordLateCall refines the limit with every call for as long as all calls are late.
-func (l *concurrencyLimiter) recordLateCall(now time.Duration, start callStart) {
-	if l.lateCount++; l.lateCount == 1 {
-		l.firstLateTime, l.firstLateServedCount = now, l.servedCount
-	}
-	if l.lateCount < minLateCount || now-l.firstLateTime < minLateDuration {
-		return
-	}
-	// The first rate is too low while calls time out, and the second just after the model has slowed.
-	replyRate := max(
-		float64(l.servedCount-l.firstLateServedCount)/(now-l.firstLateTime).Seconds(),
-		float64(l.servedCount-start.servedCount)/(now-start.time).Seconds(),
-	)
-	limit := max(1, replyRate*l.getTargetLatency().Seconds())
-	// The last replies to a burst are also all late, but few calls remain behind them.
-	if l.learnedLimit != 0 || float64(l.ballotCount) > 2*limit {
-		if l.isBaseVerified {
-			l.isBaseVerified, l.reductionTime = false, now
-		}
-		l.learnedLimit, l.lastUseTime = limit, now
-	}
-}
-
-func (l *concurrencyLimiter) isLimitInUse() bool {
-	return l.learnedLimit != 0 && float64(l.inFlightCount) >= l.learnedLimit/2
-}
-
-// updateLimit applies the configured ceiling and the passage of time.
+// updateLimit applies the configured ceiling and the passage of time. A canceled call is assumed to run for
+// another fifth of the timeout.
 func (l *concurrencyLimiter) updateLimit(now time.Duration, ceiling int) {
-	l.ceiling = ceiling
-	if l.isLimitInUse() {
-		l.lastUseTime = now
-	} else if now-l.lastUseTime > limitLifetime {
+	l.canceledCount *= math.Exp(-5 * float64(now-l.lastUpdateTime) / float64(l.timeout))
+	l.ceiling, l.lastUpdateTime = ceiling, now
+	if now-l.lastRejectionTime > limitLifetime {
 		l.learnedLimit = 0
 	}
 	l.grantRequests(now)
@@ -240,4 +170,21 @@ func (l *concurrencyLimiter) updateLimit(now time.Duration, ceiling int) {
 // isSilent reports whether calls have been in flight for half the timeout without any reply.
 func (l *concurrencyLimiter) isSilent(now time.Duration) bool {
 	return l.inFlightCount > 0 && now-l.lastProgressTime > l.timeout/2
+}
+
+// hasSpareCapacity reports whether an extra call may start. Extra calls use only half of the slots, because
+// new claims arrive while they run. Canceled calls count, because some servers finish them. It requires e.mutex.
+func (e *ModelEvaluator) hasSpareCapacity() bool {
+	l := &e.limiter
+	limit := (l.getLimit() + 1) / 2
+	if e.config.GetAdmission != nil {
+		limit = min(limit, e.config.GetAdmission().ExtraCallLimit)
+	}
+	callCount := max(l.inFlightCount, l.ballotCount) + int(math.Round(l.canceledCount))
+	return callCount < limit && l.queuedCount < minQueuedCount && !e.outage.isConfirmed()
+}
+
+// isEndpointScarce reports whether a call for a decided attempt would delay an undecided one. It requires e.mutex.
+func (e *ModelEvaluator) isEndpointScarce() bool {
+	return e.limiter.ballotCount > e.limiter.getLimit() || e.config.GetAdmission != nil && e.config.GetAdmission().IsOverloaded
 }

@@ -10,9 +10,10 @@
 //     model never sees another replica's answer.
 //   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
 //     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.
-//   - A call that starts before the admission serves only a ballot on the same claim and policy.
+//   - The model reads only claims that a client has signed and consensus has ordered. The reply on a waiting
+//     claim stays in memory until the admission, so a returned claim leaves no vote and no rationale.
 //   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.
-//   - The admission limit exceeds its initial value only as far as replies have shown the throughput.
+//   - The room exceeds its initial value only as far as replies and votes have shown the throughput.
 //   - A slow or overloaded endpoint never stops a timer. Only an outage does, for at most maxHoldDuration.
 //   - Time in which the process is paused counts toward no timeout and no latency.
 package voter

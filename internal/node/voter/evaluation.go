@@ -46,6 +46,9 @@ type Evaluation struct {
 	Reply []byte
 }
 
+// hasReply reports whether the model has served a call for the ballot.
+func (e *Evaluation) hasReply() bool { return e.AbstentionReason == "" || len(e.Reply) > 0 }
+
 // EvaluateReply converts the results of Model.Ask to a form that passes the checker, or an abstention.
 func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluation {
 	evaluation := Evaluation{PromptVersion: reply.PromptVersion, ModelName: reply.ModelName, PromptDigest: reply.PromptDigest, Reply: reply.Text}

@@ -36,7 +36,9 @@ type EvaluatorConfig struct {
 	// HasModelQuorum reports whether a quorum of the committee has an available model. It must not block.
 	// It is nil outside a committee, where no ballot waits for the end of an outage.
 	HasModelQuorum func() bool
-	Logger         *slog.Logger
+	// GetAdmission is Voter.GetAdmission, or nil outside a committee.
+	GetAdmission func() *Admission
+	Logger       *slog.Logger
 	// Registerer receives the metrics; it may be nil.
 	Registerer prometheus.Registerer
 }
@@ -56,11 +58,8 @@ type ModelEvaluator struct {
 	now, timeoutTime time.Duration
 	lastReadTime     time.Time
 	limiter          concurrencyLimiter
-	throughput       throughputEstimator
 	hedging          hedgingState
 	outage           outageDetector
-	// prefetches holds those that no ballot has adopted, by claim ID. It is nil after Close.
-	prefetches map[string]*prefetch
 }
 
 // NewModelEvaluator returns an evaluator, which the caller must Close.
@@ -68,7 +67,7 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &ModelEvaluator{
 		config: config, logSamplers: map[string]*rate.Sometimes{}, stopWorkers: cancel,
-		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout}, prefetches: map[string]*prefetch{},
+		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
 	}
 	for _, reason := range ListAbstentionReasons() {
 		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}
@@ -85,10 +84,6 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 
 // Close waits for the evaluator's goroutines. Every call of EvaluateAttempt must have returned.
 func (e *ModelEvaluator) Close() {
-	e.mutex.Lock()
-	e.cancelPrefetches(0)
-	e.prefetches = nil
-	e.mutex.Unlock()
 	e.stopWorkers()
 	e.workers.Wait()
 }
@@ -117,8 +112,6 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	e.settings = &settings
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
-	e.throughput.checkEstimate(e.now, e.limiter.ballotCount, &e.hedging.latency)
-	e.cancelPrefetches(prefetchTimeout)
 	e.updateOutage()
 	if e.outage.startProbe(e.now) {
 		e.workers.Go(func() { e.probeEndpoint(ctx) })
@@ -145,21 +138,18 @@ type ModelState struct {
 	IsHoldingBallots bool
 	// IsQueuing is true while calls wait for a slot, in the node or at the endpoint.
 	IsQueuing bool
-	// Headroom is the number of further first ballots whose calls would start without queuing.
-	Headroom int
-	// AdmissionLimit is the number of first ballots that the endpoint has been shown to serve in time.
-	AdmissionLimit   int
-	ConcurrencyLimit int
-	MedianLatency    time.Duration
+	// InitialAdmissionLimit is the value of the settings.
+	InitialAdmissionLimit int
+	ConcurrencyLimit      int
+	MedianLatency         time.Duration
 }
 
 // GetState returns the current state.
 func (e *ModelEvaluator) GetState() ModelState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	limit := e.limiter.getLimit()
 	return ModelState{
-		IsAvailable: !e.outage.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), AdmissionLimit: e.getAdmissionLimit(),
-		IsQueuing: e.limiter.isQueuing(e.now), Headroom: max(0, limit-e.limiter.ballotCount), ConcurrencyLimit: limit, MedianLatency: e.hedging.latency.median,
+		IsAvailable: !e.outage.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), IsQueuing: e.limiter.isQueuing(e.now),
+		InitialAdmissionLimit: e.settings.InitialAdmissionLimit, ConcurrencyLimit: e.limiter.getLimit(), MedianLatency: e.hedging.latency.median,
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/node/backpressure"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/scenario"
@@ -35,6 +37,11 @@ type loadFixture struct {
 	// intercept may replace a call with an error.
 	intercept func(ctx context.Context, call model.Call) error
 
+	startTime       time.Time
+	controllerMutex sync.Mutex
+	controller      *backpressure.Controller
+	unansweredCount atomic.Int64
+
 	ballots                                                sync.WaitGroup
 	startedCount, answeredCount, extraCount, inFlightCount atomic.Int64
 	lacksModelQuorum, isHanging                            atomic.Bool
@@ -47,12 +54,14 @@ func runWithLoadFixture(t *testing.T, document string, test func(t *testing.T, f
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		f := &loadFixture{source: simmodel.NewSampler(parsed).NewModel(0, func() time.Duration { return time.Since(start) })}
+		f.startTime, f.controller = start, backpressure.NewController(testTimeout)
 		f.Configured = f.source.(model.Configured)
 		f.ModelEvaluator = NewModelEvaluator(EvaluatorConfig{
 			Model: f, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
 			GetProgress: func(*Attempt) Progress {
 				return Progress{Progress: decision.Progress{ReplicaCount: 13, MissingCount: 3}}
 			},
+			GetAdmission:   func() *Admission { return &Admission{Limits: f.computeLimits()} },
 			HasModelQuorum: func() bool { return !f.lacksModelQuorum.Load() },
 		})
 		defer f.Close()
@@ -81,20 +90,49 @@ func (f *loadFixture) Ask(ctx context.Context, call model.Call) (model.Reply, er
 }
 
 func (f *loadFixture) evaluateBallot(ordinal int) Evaluation {
-	index := f.startedCount.Add(1)
+	index, callCount, start := f.startedCount.Add(1), f.unansweredCount.Add(1), time.Now()
+	defer f.unansweredCount.Add(-1)
 	evaluation := f.EvaluateAttempt(context.Background(), &Attempt{
 		Subject: claim.Digest{byte(index)}, Ordinal: ordinal, Claim: simmodel.GenerateClaim(1, uint64(index), 0), Policy: checker.GetDefaultPolicy(),
 	})
 	if evaluation.AbstentionReason == "" {
 		f.answeredCount.Add(1)
+		f.controllerMutex.Lock()
+		defer f.controllerMutex.Unlock()
+		f.controller.RecordReply(time.Since(f.startTime), time.Since(start), int(callCount), 0)
 	}
 	return evaluation
 }
 
-// hasHeadroom reports whether a client would send another claim.
+func (f *loadFixture) computeLimits() backpressure.Limits {
+	f.controllerMutex.Lock()
+	defer f.controllerMutex.Unlock()
+	bounds := backpressure.ModelBounds{InitialWindow: f.GetCallSettings().InitialAdmissionLimit, MaxWindow: math.MaxInt}
+	return f.controller.ComputeLimits(time.Since(f.startTime), backpressure.Backlog{UnansweredCount: int(f.unansweredCount.Load())}, bounds)
+}
+
+// hasHeadroom reports whether another claim would be admitted, and counts it as returned otherwise.
 func (f *loadFixture) hasHeadroom() bool {
-	state := f.GetState()
-	return state.Headroom > 0 && state.ConcurrencyLimit-state.Headroom < state.AdmissionLimit
+	if f.computeLimits().Room > 0 {
+		return true
+	}
+	f.controllerMutex.Lock()
+	defer f.controllerMutex.Unlock()
+	f.controller.RecordReturn(time.Since(f.startTime))
+	return false
+}
+
+// admitBurst starts 2,000 ballots as the controller has room, and returns the time until the last has started.
+func (f *loadFixture) admitBurst() time.Duration {
+	start := time.Now()
+	for range 2000 {
+		for !f.hasHeadroom() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
+		time.Sleep(time.Microsecond)
+	}
+	return time.Since(start)
 }
 
 // offerLoad offers one ballot every interval. As a client does, it drops those beyond the headroom.
@@ -128,8 +166,9 @@ func TestBurstOnAQueuingEndpointIsAnswered(t *testing.T) {
 	for _, warmUp := range []time.Duration{0, 30 * time.Second} {
 		runWithLoadFixture(t, "models: {defaults: {slots: 64}}", func(t *testing.T, f *loadFixture) {
 			f.offerLoad(peakInterval, warmUp)
-			require.Less(t, f.admitBurst(t), 80*time.Second, "64 slots serve 2,000 calls in 74 s")
-			require.InDelta(t, 160, f.GetState().ConcurrencyLimit, 96, "the limit fills the slots, and a further burst is refused")
+			require.Less(t, f.admitBurst(), 80*time.Second, "64 slots serve 2,000 calls in 74 s")
+			require.InDelta(t, 160, f.computeLimits().Window, 96, "the window fills the slots, and a further burst is refused")
+			f.requireAnsweredShare(t, 0.995)
 		})
 	}
 }
@@ -143,7 +182,8 @@ func TestBurstOnARejectingEndpointIsAnswered(t *testing.T) {
 			}
 			return nil
 		}
-		f.admitBurst(t)
+		f.admitBurst()
+		f.requireAnsweredShare(t, 0.995)
 		answeredCount := f.answeredCount.Load()
 		f.forceBurst(t, 2000)
 		time.Sleep(testTimeout / 2)
@@ -226,13 +266,11 @@ func TestSlowModelIsNeitherLimitedNorUnavailable(t *testing.T) {
 
 func TestCeilingQueuesPrimaryCallsAndRefusesExtraOnes(t *testing.T) {
 	runWithLoadFixture(t, "models: {settings: {max_concurrency: 3}}", func(t *testing.T, f *loadFixture) {
-		require.Equal(t, 3, f.GetState().Headroom)
 		for range 5 {
 			f.ballots.Go(func() { f.evaluateBallot(firstOrdinal) })
 		}
 		synctest.Wait()
 		require.EqualValues(t, 3, f.inFlightCount.Load())
-		require.Zero(t, f.GetState().Headroom)
 		f.ballots.Go(func() { f.evaluateBallot(secondOrdinal) })
 		for f.answeredCount.Load() == 0 {
 			time.Sleep(time.Millisecond)
@@ -241,7 +279,6 @@ func TestCeilingQueuesPrimaryCallsAndRefusesExtraOnes(t *testing.T) {
 		require.EqualValues(t, 1, f.extraCount.Load(), "the second ballot takes the first free slot")
 		f.ballots.Wait()
 		require.EqualValues(t, 6, f.answeredCount.Load())
-		require.Equal(t, 3, f.GetState().Headroom)
 	})
 }
 

@@ -87,9 +87,6 @@ type hedgingState struct {
 	latency latencyEstimator
 	// spentCount is baseBudget less the extra calls that may start now, so the budget starts full.
 	spentCount float64
-	// prefetchDebt counts the prefetches that no ballot has adopted. Only the surplus of a full budget
-	// repays it, so announced claims take no hedge and no call of a second ballot from admitted ones.
-	prefetchDebt float64
 	// lostRaceCount is the number of races since a hedge last won, up to maxLostRaceCount. The last
 	// of them ended at lostRaceTime.
 	lostRaceCount int
@@ -129,8 +126,6 @@ func (h *hedgingState) shouldHedge(now time.Duration, subject claim.Digest) bool
 func (h *hedgingState) addBudget(callCount float64, ballotCount int) {
 	if h.spentCount > -callCount*float64(ballotCount) {
 		h.spentCount -= callCount
-	} else {
-		h.prefetchDebt = max(0, h.prefetchDebt-callCount)
 	}
 }
 

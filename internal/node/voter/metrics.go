@@ -41,7 +41,7 @@ func newMetrics(e *ModelEvaluator) *metrics {
 		hedgeWins: addCounter("quorate_model_hedge_wins_total", "Ballots that a hedge answered before the first call."),
 		revotes:   addCounter("quorate_revotes_total", "Second ballots for which the model was called."),
 	}
-	for _, kind := range []callKind{firstCall, prefetchCall, retryCall, hedgeCall, revoteCall, probeCall, contextProbeCall} {
+	for _, kind := range []callKind{firstCall, retryCall, hedgeCall, revoteCall, probeCall, contextProbeCall} {
 		m.calls[kind] = calls.WithLabelValues(string(kind))
 	}
 	return m

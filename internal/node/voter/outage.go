@@ -158,7 +158,7 @@ func (e *ModelEvaluator) recordEndpointSuccess(startTime time.Duration) {
 	}
 	if o.isConfirmed() {
 		e.config.Logger.Info("model endpoint has recovered")
-		e.limiter.recordRecovery(e.now)
+		e.limiter.recordRecovery()
 	}
 	o.suspicion = nil
 }

@@ -28,8 +28,6 @@ type race struct {
 	startTime, deadline time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
 	minServedCount int
-	// prefetch is the primary call if that started before the admission, and nil otherwise.
-	prefetch *prefetch
 	// ctx ends with the race.
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -74,16 +72,11 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 		e.hedging.spentCount++
 	} else {
 		e.hedging.addBudget(hedgeSchedules[e.settings.Hedging].extraCallsPerBallot, e.limiter.ballotCount)
-		r.prefetch = e.adoptPrefetch(attempt)
 	}
 	r.settings, r.startTime, r.deadline = e.settings, e.now, e.timeoutTime+e.config.Timeout
-	if r.prefetch != nil {
-		r.startTime = r.prefetch.startTime
-	}
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	firstDelay := r.getNextDelay()
-	// Before any reply is due, only what is known of the endpoint indicates that a hedge would queue.
-	mayHedge := e.limiter.learnedLimit == 0 && !e.throughput.isOverestimated && e.hedging.shouldHedge(e.now, attempt.Subject)
+	mayHedge := e.hedging.shouldHedge(e.now, attempt.Subject)
 	e.mutex.Unlock()
 
 	r.mutex.Lock()
@@ -213,7 +206,7 @@ func (r *race) startExtraCalls(kind callKind, totalCount int) {
 func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if e.outage.isConfirmed() || !e.limiter.hasSpareSlot() || !e.hedging.spendBudget(kind) {
+	if !e.hasSpareCapacity() || !e.hedging.spendBudget(kind) {
 		return false
 	}
 	e.limiter.takeSlot(e.now)
@@ -225,7 +218,7 @@ func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 func (r *race) handleDecision() {
 	e := r.evaluator
 	e.mutex.Lock()
-	isEndpointScarce := e.limiter.ballotCount > e.limiter.getLimit() || e.throughput.isOverestimated
+	isEndpointScarce := e.isEndpointScarce()
 	e.mutex.Unlock()
 	if isEndpointScarce || r.attempt.isSecondBallot() || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast {
 		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision}, 0)

@@ -10,6 +10,9 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/node/backpressure"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -21,7 +24,7 @@ const (
 	maxRuleErrorBytes = 256
 )
 
-// Attempt asks for one ballot of this replica on an admitted attempt.
+// Attempt asks for one ballot of this replica on an admitted attempt or a waiting claim.
 type Attempt struct {
 	Subject claim.Digest
 	// Ordinal is 1 for the first ballot and 2 for the second.
@@ -68,22 +71,35 @@ type Disperser interface {
 type Config struct {
 	Evaluator Evaluator
 	Disperser Disperser
+	// Timeout is the time after which an attempt expires.
+	Timeout       time.Duration
+	GetModelState func() ModelState
 	// Deliver receives each finished vote, from many goroutines.
 	Deliver func(*wire.Vote)
+	// RequestUpdate asks for a call of UpdateAdmission, after a reply that leads to no vote yet. It must not block.
+	RequestUpdate func()
 }
 
-// Voter runs one goroutine for each ballot that the ledger has requested.
+// Voter runs one goroutine for each ballot that the ledger has requested, and measures how many more it can take.
 type Voter struct {
-	config Config
-	group  sync.WaitGroup
+	config     Config
+	startTime  time.Time
+	group      sync.WaitGroup
+	replyBytes atomic.Int64
+	admission  atomic.Pointer[Admission]
 
 	mutex sync.Mutex
 	// tasks is nil after Close.
 	tasks map[taskKey]*task
-
-	claimBytes       atomic.Int64
-	replyBytes       atomic.Int64
-	firstBallotCount atomic.Int64
+	// unstarted holds the tasks of waiting claims, in line order, from the first that has not started.
+	unstarted    []*task
+	unexecuted   []unexecutedVote
+	controller   *backpressure.Controller
+	backlog      backpressure.Backlog
+	requestCount uint64
+	// These are current as of the last UpdateAdmission.
+	hasWaitingLine bool
+	modelState     ModelState
 }
 
 type taskKey struct {
@@ -91,105 +107,220 @@ type taskKey struct {
 	ordinal int
 }
 
+// task is one ballot. The voter's mutex guards its mutable fields.
 type task struct {
+	ctx     context.Context
 	cancel  context.CancelFunc
 	attempt *Attempt
+	// admitted is closed when isAdmitted is set. Until then the claim is in the waiting line, or isReturned.
+	admitted               chan struct{}
+	isAdmitted, isReturned bool
+	isStarted, isCalling   bool
+	// requestTime is when the claim was admitted, or else when it joined the line.
+	requestTime time.Duration
 }
 
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
-	return &Voter{config: config, tasks: map[taskKey]*task{}}
+	v := &Voter{config: config, startTime: time.Now(), tasks: map[taskKey]*task{}, controller: backpressure.NewController(config.Timeout)}
+	v.admission.Store(&Admission{})
+	return v
 }
 
-// Start begins a ballot, unless it is already under way.
-func (v *Voter) Start(attempt *Attempt) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	key := taskKey{attempt.Subject, attempt.Ordinal}
-	if v.tasks == nil || v.tasks[key] != nil {
-		return
+func (v *Voter) getTime() time.Duration { return time.Since(v.startTime) }
+
+// ApplyRequests starts and ends ballots. A decision ends only the extra calls of a first ballot, because
+// the audit and the calibration use that ballot.
+func (v *Voter) ApplyRequests(requests voting.Requests) {
+	for _, attempt := range requests.Waiting {
+		v.addTask(attempt, false)
 	}
-	// The contexts share no parent, because every task would contend for the parent's mutex.
-	ctx, cancel := context.WithCancel(context.Background())
-	started := &task{cancel: cancel, attempt: attempt}
-	v.tasks[key] = started
-	if !attempt.isSecondBallot() {
-		v.firstBallotCount.Add(1)
+	for _, attempt := range requests.Attempts {
+		v.addTask(attempt, true)
 	}
-	v.group.Go(func() {
-		defer func() {
-			v.mutex.Lock()
-			defer v.mutex.Unlock()
-			if v.tasks[key] == started {
-				v.removeTask(key)
-			}
-		}()
-		dueTime := attempt.computeDueTime(time.Now())
-		evaluation := v.requestEvaluation(ctx, attempt)
-		if !attempt.isSecondBallot() {
-			v.firstBallotCount.Add(-1)
-		}
-		if ctx.Err() == nil {
-			if vote := v.buildVote(rationale.WithDueTime(ctx, dueTime), attempt, evaluation); ctx.Err() == nil {
-				v.config.Deliver(vote)
-			}
+	v.visitTasks(requests.Returned, v.returnTask)
+	v.visitTasks(requests.Decided, func(running *task) {
+		if running.attempt.isSecondBallot() {
+			v.removeTask(running)
+		} else {
+			running.attempt.markDecided()
 		}
 	})
-}
-
-// MarkDecided ends the extra calls for subject. The first ballot continues, because the audit and
-// the calibration use it.
-func (v *Voter) MarkDecided(subject claim.Digest) {
+	v.visitTasks(requests.Closed, v.removeTask)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.removeTask(taskKey{subject, secondOrdinal})
-	if running := v.tasks[taskKey{subject, firstOrdinal}]; running != nil {
-		running.attempt.markDecided()
+	v.startEarlyCalls()
+}
+
+// visitTasks calls visit under v.mutex for each task of subjects.
+func (v *Voter) visitTasks(subjects []claim.Digest, visit func(*task)) {
+	for _, subject := range subjects {
+		v.mutex.Lock()
+		for ordinal := firstOrdinal; ordinal <= secondOrdinal; ordinal++ {
+			if running := v.tasks[taskKey{subject, ordinal}]; running != nil {
+				visit(running)
+			}
+		}
+		v.mutex.Unlock()
 	}
 }
 
-// Cancel abandons the ballots on subject that are under way.
-func (v *Voter) Cancel(subject claim.Digest) {
+func (v *Voter) addTask(attempt *ledger.Attempt, isAdmitted bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	v.removeTask(taskKey{subject, firstOrdinal})
-	v.removeTask(taskKey{subject, secondOrdinal})
+	if v.tasks == nil {
+		return
+	}
+	key := taskKey{attempt.Subject, int(attempt.Ordinal)}
+	added := v.tasks[key]
+	if added == nil {
+		added = &task{admitted: make(chan struct{}), attempt: &Attempt{Subject: key.subject, Ordinal: key.ordinal, Claim: attempt.Claim, Policy: attempt.Policy}}
+		// The contexts share no parent, because every task would contend for the parent's mutex.
+		added.ctx, added.cancel = context.WithCancel(context.Background())
+		v.tasks[key] = added
+	}
+	if isAdmitted {
+		v.requestCount++
+	}
+	if added.isAdmitted {
+		return
+	}
+	added.isReturned, added.requestTime = false, v.getTime()
+	if !isAdmitted {
+		v.unstarted = append(v.unstarted, added)
+		return
+	}
+	v.updateTask(added, func() { added.isAdmitted = true })
+	close(added.admitted)
+	if !added.isStarted {
+		v.startTask(added)
+	}
+}
+
+// updateTask applies change to the flags of a task, and keeps v.backlog consistent. It requires v.mutex.
+func (v *Voter) updateTask(changed *task, change func()) {
+	countTask := func(sign int) {
+		if !changed.isStarted || changed.attempt.isSecondBallot() {
+			return
+		}
+		if changed.isCalling {
+			v.backlog.CallCount += sign
+		}
+		if changed.isCalling && changed.isAdmitted {
+			v.backlog.UnansweredCount += sign
+		}
+		if changed.isAdmitted {
+			v.backlog.UnexecutedCount += sign
+		} else {
+			v.backlog.EarlyCount += sign
+		}
+	}
+	countTask(-1)
+	change()
+	countTask(1)
+}
+
+// returnTask ends the ballot on a returned claim. Its call continues if the model has not replied yet,
+// because nothing else would tell a slow model from a small one. It requires v.mutex.
+func (v *Voter) returnTask(returned *task) {
+	now := v.getTime()
+	v.controller.RecordReturn(now)
+	if returned.isReturned = !returned.isAdmitted; returned.isReturned && (!returned.isCalling || v.controller.HasMeasuredModel(now)) {
+		v.removeTask(returned)
+	}
 }
 
 // removeTask requires v.mutex.
-func (v *Voter) removeTask(key taskKey) {
-	if running := v.tasks[key]; running != nil {
-		running.cancel()
-		delete(v.tasks, key)
+func (v *Voter) removeTask(removed *task) {
+	if removed.ctx.Err() == nil {
+		removed.cancel()
+		v.updateTask(removed, func() { removed.isStarted = false })
+		delete(v.tasks, taskKey{removed.attempt.Subject, removed.attempt.Ordinal})
 	}
 }
-
-// GetBacklog returns the bytes of the narratives that await a model, and of the replies that
-// await dispersal.
-func (v *Voter) GetBacklog() (claimBytes, replyBytes int64) {
-	return v.claimBytes.Load(), v.replyBytes.Load()
-}
-
-// GetFirstBallotCount returns the number of first ballots that await the model. It includes a ballot
-// as soon as Start returns, and so before the node sends the receipt of its admission.
-func (v *Voter) GetFirstBallotCount() int { return int(v.firstBallotCount.Load()) }
 
 // Close abandons all votes and waits for their goroutines.
 func (v *Voter) Close() {
 	v.mutex.Lock()
-	for key := range v.tasks {
-		v.removeTask(key)
+	for _, running := range v.tasks {
+		v.removeTask(running)
 	}
 	v.tasks = nil
 	v.mutex.Unlock()
 	v.group.Wait()
 }
 
-func (v *Voter) requestEvaluation(ctx context.Context, attempt *Attempt) Evaluation {
-	size := int64(len(attempt.Claim.Narrative))
-	v.claimBytes.Add(size)
-	defer v.claimBytes.Add(-size)
-	return v.config.Evaluator.EvaluateAttempt(ctx, attempt)
+// startTask requires v.mutex.
+func (v *Voter) startTask(started *task) {
+	v.updateTask(started, func() { started.isStarted, started.isCalling = true, true })
+	isEarly, callCount := !started.isAdmitted, v.backlog.CallCount
+	v.group.Go(func() {
+		evaluation := v.requestEvaluation(started, callCount)
+		if isEarly {
+			v.waitForAdmission(started)
+		}
+		switch {
+		case started.ctx.Err() != nil:
+		case isEarly && !evaluation.hasReply() && !started.attempt.isDecided.Load():
+			// The timeout and the retries of a ballot count from its admission.
+			v.mutex.Lock()
+			defer v.mutex.Unlock()
+			if started.ctx.Err() == nil {
+				v.startTask(started)
+			}
+		default:
+			v.castVote(started, evaluation)
+		}
+	})
+}
+
+func (v *Voter) requestEvaluation(running *task, callCount int) Evaluation {
+	startTime := v.getTime()
+	evaluation := v.config.Evaluator.EvaluateAttempt(running.ctx, running.attempt)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.updateTask(running, func() { running.isCalling = false })
+	if now := v.getTime(); evaluation.hasReply() && !running.attempt.isSecondBallot() {
+		v.controller.RecordReply(now, now-startTime, callCount, len(evaluation.Reply))
+	}
+	if running.isReturned {
+		v.removeTask(running)
+	}
+	v.startEarlyCalls()
+	return evaluation
+}
+
+// waitForAdmission returns once early is admitted or removed. It removes the task itself after the timeout,
+// because a snapshot can skip the return of its claim.
+func (v *Voter) waitForAdmission(early *task) {
+	v.config.RequestUpdate()
+	select {
+	case <-early.admitted:
+	case <-early.ctx.Done():
+	case <-time.After(v.config.Timeout):
+		v.mutex.Lock()
+		defer v.mutex.Unlock()
+		if !early.isAdmitted {
+			v.removeTask(early)
+		}
+	}
+}
+
+func (v *Voter) castVote(admitted *task, evaluation Evaluation) {
+	attempt, startTime := admitted.attempt, v.getTime()
+	dueTime := attempt.computeDueTime(v.startTime.Add(admitted.requestTime))
+	vote := v.buildVote(rationale.WithDueTime(admitted.ctx, dueTime), attempt, evaluation)
+	v.mutex.Lock()
+	isRequested := admitted.ctx.Err() == nil
+	v.removeTask(admitted)
+	if isRequested && !attempt.isSecondBallot() {
+		v.unexecuted = append(v.unexecuted, unexecutedVote{attempt.Subject, startTime})
+		v.backlog.UnexecutedCount++
+	}
+	v.mutex.Unlock()
+	if isRequested {
+		v.config.Deliver(vote)
+	}
 }
 
 func (v *Voter) buildVote(ctx context.Context, attempt *Attempt, evaluation Evaluation) *wire.Vote {

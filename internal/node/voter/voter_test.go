@@ -15,6 +15,8 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -61,17 +63,21 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 	evaluator := NewModelEvaluator(EvaluatorConfig{Model: f, Timeout: modelTimeout, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
 	t.Cleanup(evaluator.Close)
 	f.voter = New(Config{
-		Evaluator: evaluator, Disperser: f,
+		Evaluator: evaluator, Disperser: f, Timeout: modelTimeout, GetModelState: evaluator.GetState,
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
 	return f
 }
 
+func (f *fixture) startBallot(attempt *Attempt) {
+	f.voter.ApplyRequests(voting.Requests{Attempts: []*ledger.Attempt{{Ordinal: uint32(attempt.Ordinal), Claim: attempt.Claim, Policy: attempt.Policy}}})
+}
+
 func TestVoteFollowsDispersal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, validReply, time.Minute)
-		f.voter.Start(f.attempt)
+		f.startBallot(f.attempt)
 		vote := <-f.votes
 		require.Equal(t, validReply, f.dispersedText.Load())
 		require.Empty(t, vote.AbstentionReason)
@@ -88,7 +94,7 @@ func TestDispersalIsDueWithinTheAnswerWindow(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f, start := newFixture(t, validReply, time.Minute), time.Now()
 			f.attempt.Ordinal = ordinal
-			f.voter.Start(f.attempt)
+			f.startBallot(f.attempt)
 			<-f.votes
 			require.Equal(t, start.Add(expectedDelay), f.dueTime.Load())
 		})
@@ -110,7 +116,7 @@ func TestDoubtfulAnswersBecomeAbstentions(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, test.reply, test.modelTimeout)
 			f.modelError = test.modelError
-			f.voter.Start(f.attempt)
+			f.startBallot(f.attempt)
 			vote := <-f.votes
 			require.Equal(t, test.expectedReason, vote.AbstentionReason)
 			require.Contains(t, f.log.String(), "reason="+test.expectedReason)
@@ -128,7 +134,7 @@ func TestFailedCheckNamesTheRuleAndTheError(t *testing.T) {
 			var err error
 			f.attempt.Policy, err = checker.ParsePolicy(document)
 			require.NoError(t, err)
-			f.voter.Start(f.attempt)
+			f.startBallot(f.attempt)
 			vote := <-f.votes
 			require.Equal(t, []string{ReasonFailedCheck, "local_rule", expectedError}, []string{vote.AbstentionReason, vote.FailedRule, vote.FailedRuleError})
 			require.Regexp(t, "rule local_rule.*"+expectedError, f.log.String())
@@ -142,14 +148,14 @@ func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
 		newSecondAttempt := func() *Attempt {
 			return &Attempt{Ordinal: secondOrdinal, Claim: f.attempt.Claim, Policy: f.attempt.Policy}
 		}
-		f.voter.Start(newSecondAttempt())
+		f.startBallot(newSecondAttempt())
 		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
 		require.EqualValues(t, revoteCallCount, f.callCount.Load())
 		synctest.Wait()
 
-		f.voter.Start(f.attempt)
-		f.voter.Start(newSecondAttempt())
-		f.voter.MarkDecided(f.attempt.Subject)
+		f.startBallot(f.attempt)
+		f.startBallot(newSecondAttempt())
+		f.voter.ApplyRequests(voting.Requests{Decided: []claim.Digest{f.attempt.Subject}})
 		time.Sleep(time.Minute)
 		require.Len(t, f.votes, 1)
 		vote := <-f.votes
@@ -160,12 +166,15 @@ func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
 
 func TestAbandonedAttemptsEndAtOnceWithoutVote(t *testing.T) {
 	for _, abandon := range []func(*fixture){
-		func(f *fixture) { f.voter.Cancel(f.attempt.Subject); f.voter.group.Wait() },
-		func(f *fixture) { f.voter.Close(); f.voter.Start(f.attempt) },
+		func(f *fixture) {
+			f.voter.ApplyRequests(voting.Requests{Closed: []claim.Digest{f.attempt.Subject}})
+			f.voter.group.Wait()
+		},
+		func(f *fixture) { f.voter.Close(); f.startBallot(f.attempt) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, start := newFixture(t, validReply, time.Minute), time.Now()
-			f.voter.Start(f.attempt)
+			f.startBallot(f.attempt)
 			synctest.Wait()
 			abandon(f)
 			require.Zero(t, time.Since(start))

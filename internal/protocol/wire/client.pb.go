@@ -231,7 +231,7 @@ type Notification struct {
 	Receipts         []*BatchReceipt        `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
 	CertifiedLogSize uint64                 `protobuf:"varint,2,opt,name=certified_log_size,json=certifiedLogSize,proto3" json:"certified_log_size,omitempty"`
 	Epoch            uint32                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	// How many claims the node can accept beyond those that it has admitted. Absent: no limit.
+	// How many claims of the caller's key the node can accept beyond those that it has executed. Absent: no limit.
 	Headroom *uint32 `protobuf:"varint,4,opt,name=headroom,proto3,oneof" json:"headroom,omitempty"`
 	// From 0 to 1 while the node verifies or rebuilds its rationale shards; absent otherwise.
 	ShardRebuildProgress *float32 `protobuf:"fixed32,5,opt,name=shard_rebuild_progress,json=shardRebuildProgress,proto3,oneof" json:"shard_rebuild_progress,omitempty"`
@@ -243,11 +243,8 @@ type Notification struct {
 	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
 	// Bit i is set if the node's ledger has excluded replica i.
 	ExcludedReplicas uint64 `protobuf:"varint,7,opt,name=excluded_replicas,json=excludedReplicas,proto3" json:"excluded_replicas,omitempty"`
-	// How many further claims the node's model has been shown to serve in time. A client briefly holds
-	// the claims between this and headroom, because the next replies may raise it. Absent: no limit.
-	ProvenHeadroom *uint32 `protobuf:"varint,8,opt,name=proven_headroom,json=provenHeadroom,proto3,oneof" json:"proven_headroom,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -339,13 +336,6 @@ func (x *Notification) GetModelUnavailable() bool {
 func (x *Notification) GetExcludedReplicas() uint64 {
 	if x != nil {
 		return x.ExcludedReplicas
-	}
-	return 0
-}
-
-func (x *Notification) GetProvenHeadroom() uint32 {
-	if x != nil && x.ProvenHeadroom != nil {
-		return *x.ProvenHeadroom
 	}
 	return 0
 }
@@ -1547,7 +1537,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\x9d\x04\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\xe1\x03\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1557,11 +1547,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x12lost_segment_count\x18\x14 \x01(\x04R\x10lostSegmentCount\x121\n" +
 	"\x15at_risk_segment_count\x18\x15 \x01(\x04R\x12atRiskSegmentCount\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
-	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12,\n" +
-	"\x0fproven_headroom\x18\b \x01(\rH\x02R\x0eprovenHeadroom\x88\x01\x01B\v\n" +
+	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicasB\v\n" +
 	"\t_headroomB\x19\n" +
-	"\x17_shard_rebuild_progressB\x12\n" +
-	"\x10_proven_headroom\"\xde\x01\n" +
+	"\x17_shard_rebuild_progressJ\x04\b\b\x10\t\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12!\n" +
 	"\fbatch_number\x18\x02 \x01(\x04R\vbatchNumber\x12!\n" +

@@ -98,9 +98,6 @@ func (this *Notification) EqualVT(that *Notification) bool {
 	if this.ExcludedReplicas != that.ExcludedReplicas {
 		return false
 	}
-	if p, q := this.ProvenHeadroom, that.ProvenHeadroom; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
 	if this.LostSegmentCount != that.LostSegmentCount {
 		return false
 	}
@@ -819,11 +816,6 @@ func (m *Notification) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
-	}
-	if m.ProvenHeadroom != nil {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.ProvenHeadroom))
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.ExcludedReplicas != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcludedReplicas))
@@ -2008,9 +2000,6 @@ func (m *Notification) SizeVT() (n int) {
 	if m.ExcludedReplicas != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExcludedReplicas))
 	}
-	if m.ProvenHeadroom != nil {
-		n += 1 + protohelpers.SizeOfVarint(uint64(*m.ProvenHeadroom))
-	}
 	if m.LostSegmentCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LostSegmentCount))
 	}
@@ -2717,26 +2706,6 @@ func (m *Notification) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProvenHeadroom", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProvenHeadroom = &v
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostSegmentCount", wireType)
@@ -5613,26 +5582,6 @@ func (m *Notification) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProvenHeadroom", wireType)
-			}
-			var v uint32
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProvenHeadroom = &v
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LostSegmentCount", wireType)

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+var (
+	simulationSeed        = flag.Uint64("overload-seed", 1, "seed of the simulated overloads")
+	simulatedReplicaCount = flag.Int("overload-replicas", 4, "committee size in the simulated overloads, up to 13")
+	simulatedDivergence   = flag.Float64("overload-divergence", 0, "share of divergent answers in the simulated overloads")
+	isFullSimulation      = flag.Bool("overload-full", false, "give the bursts on small endpoints 2,000 claims")
+)
+
+const burstCount = 2000
+
+var errRateLimited = &model.EndpointError{Cause: errors.New("HTTP 429"), IsTransient: true, IsRateLimited: true}
+
+// rejectCalls returns a provider that answers 429 if a predicate holds. newPredicate runs once for each replica.
+func rejectCalls(newPredicate func() func(model.Call) bool) func(askFunction) askFunction {
+	return func(ask askFunction) askFunction {
+		isRejected := newPredicate()
+		return func(ctx context.Context, call model.Call) (model.Reply, error) {
+			if isRejected(call) {
+				return model.Reply{}, errRateLimited
+			}
+			return ask(ctx, call)
+		}
+	}
+}
+
+func limitCallRate(callsPerSecond int) func(askFunction) askFunction {
+	return rejectCalls(func() func(model.Call) bool {
+		limiter := rate.NewLimiter(rate.Limit(callsPerSecond), callsPerSecond)
+		return func(model.Call) bool { return !limiter.Allow() }
+	})
+}
+
+func formatConstantLatency(seconds int) string {
+	return fmt.Sprintf("latency: {min: %[1]ds, median: %[1]ds, p99: %[1]ds, max: %[1]ds}", seconds)
+}
+
+func TestOverloadOfOneClaimOrOneMomentEndsWithIt(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		rejectedID := simmodel.GenerateClaim(*simulationSeed, 50, 1).ID
+		var isRejecting atomic.Bool
+		s := startSimulation(t, simulationOptions{wrapModel: rejectCalls(func() func(model.Call) bool {
+			return func(call model.Call) bool { return call.Claim.ID == rejectedID || isRejecting.Load() }
+		})})
+		var steady, burst claimGroup
+		s.submitLoad(&steady, peakRate, 15*time.Second)
+		for _, duration := range []time.Duration{150 * time.Millisecond, time.Second} {
+			isRejecting.Store(true)
+			s.submitLoad(&steady, peakRate, duration)
+			isRejecting.Store(false)
+			s.submitLoad(&steady, peakRate, 5*time.Second)
+		}
+		s.submitLoad(&steady, peakRate, 15*time.Second)
+		s.submitBurst(&burst, burstCount)
+		s.waitForClaims(&steady, &burst)
+		require.Zero(t, steady.refusedCount+burst.refusedCount)
+		require.Equal(t, 1, steady.weakCount+burst.weakCount)
+		require.Less(t, burst.getWait(99), 8*time.Second)
+	})
+}
+
+func TestOverloadIsNotAssumedForAFirstBurstAcrossSites(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{roundInterval: 300 * time.Millisecond})
+		var burst claimGroup
+		s.submitBurst(&burst, burstCount)
+		s.waitForClaims(&burst)
+		require.Zero(t, burst.refusedCount+burst.weakCount)
+		require.Less(t, burst.getWait(99), 9*time.Second)
+	})
+}
+
+func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
+	for name, test := range map[string]struct {
+		simulationOptions
+		claimCount     int
+		callsPerSecond float64
+	}{
+		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"}, 40, 0.5},
+		"1 uneven slot":     {simulationOptions{scenario: "models: {defaults: {slots: 1}}"}, 40, 0.42},
+		"16 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 16}}"}, 300, 6.7},
+		"64 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 64}}"}, 800, 27},
+		"16 slots, f dead":  {simulationOptions{scenario: "models: {defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
+		"25 calls a second": {simulationOptions{wrapModel: limitCallRate(25)}, 800, 25},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				if *isFullSimulation {
+					test.claimCount = burstCount
+				}
+				s, burst := startSimulation(t, test.simulationOptions), claimGroup{isRetried: true}
+				s.submitBurst(&burst, test.claimCount)
+				s.waitForClaims(&burst)
+				require.LessOrEqual(t, burst.weakCount, test.claimCount/200)
+				require.Less(t, burst.lastDecisionTime.Seconds(), 20+1.15*float64(test.claimCount)/test.callsPerSecond)
+			})
+		})
+	}
+}
+
+func TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{voteRate: 100})
+		var claims claimGroup
+		s.submitLoad(&claims, peakRate, 10*time.Second)
+		s.submitBurst(&claims, burstCount)
+		s.submitLoad(&claims, peakRate, 25*time.Second)
+		s.waitForClaims(&claims)
+		require.Zero(t, claims.refusedCount+claims.weakCount)
+	})
+}
+
+func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const voteRate = 40
+		s := startSimulation(t, simulationOptions{voteRate: voteRate})
+		flood, light := claimGroup{clientIndexes: []int{0}}, claimGroup{clientIndexes: []int{1}}
+		for range 40 {
+			s.submitBurst(&flood, 5*voteRate)
+			s.submitLoad(&light, peakRate, time.Second)
+		}
+		s.waitForClaims(&flood, &light)
+		require.Positive(t, flood.refusedCount)
+		require.Zero(t, light.refusedCount+light.weakCount+flood.weakCount)
+		require.Greater(t, float64(len(flood.waits)+len(light.waits)), 0.9*voteRate*flood.lastDecisionTime.Seconds())
+	})
+}
+
+func TestOverloadEndsSoonAfterItsCause(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		var isLimited atomic.Bool
+		s := startSimulation(t, simulationOptions{wrapModel: rejectCalls(func() func(model.Call) bool {
+			limiter := rate.NewLimiter(3, 3)
+			return func(model.Call) bool { return isLimited.Load() && !limiter.Allow() }
+		})})
+		var during, after claimGroup
+		s.submitLoad(&during, peakRate, 5*time.Second)
+		isLimited.Store(true)
+		s.submitLoad(&during, peakRate, 40*time.Second)
+		isLimited.Store(false)
+		s.submitLoad(&during, peakRate, 25*time.Second)
+		s.submitBurst(&after, burstCount/2)
+		s.waitForClaims(&during, &after)
+		require.Positive(t, during.refusedCount)
+		require.Zero(t, after.refusedCount+after.weakCount)
+	})
+}
+
+func TestOverloadIsNotAssumedForSlowModels(t *testing.T) {
+	for name, document := range map[string]string{
+		"12 s":          "models: {defaults: {" + formatConstantLatency(12) + "}}",
+		"long tail":     "models: {defaults: {latency: {min: 2s, median: 7s, p99: 17s, max: 18s}}}",
+		"slows to 12 s": "events: [" + formatSlowdown(12) + "]",
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				s := startSimulation(t, simulationOptions{scenario: document})
+				var onset, later claimGroup
+				s.submitLoad(&onset, peakRate/2, 25*time.Second)
+				s.submitLoad(&later, peakRate/2, 35*time.Second)
+				s.waitForClaims(&onset, &later)
+				require.Zero(t, later.refusedCount+later.weakCount+onset.weakCount)
+			})
+		})
+	}
+}
+
+func formatSlowdown(seconds int) (events string) {
+	for _, family := range "abcd" {
+		events += fmt.Sprintf("{at: 12s, set_family: {name: %c, %s}},", family, formatConstantLatency(seconds))
+	}
+	return events
+}
+
+// finishCanceledCalls returns a server that ignores cancellation.
+func finishCanceledCalls(calls *sync.WaitGroup) func(askFunction) askFunction {
+	return func(ask askFunction) askFunction {
+		return func(ctx context.Context, call model.Call) (model.Reply, error) {
+			replies := make(chan model.Reply, 1)
+			calls.Go(func() { replies <- mustGet(ask(context.WithoutCancel(ctx), call)) })
+			select {
+			case reply := <-replies:
+				return reply, nil
+			case <-ctx.Done():
+				return model.Reply{}, ctx.Err()
+			}
+		}
+	}
+}
+
+func TestOverloadIsNotCausedByHedgesThatAServerFinishes(t *testing.T) {
+	for _, settings := range []string{"max_concurrency: 8", "max_concurrency: 8, hedging: off", "", "hedging: off"} {
+		t.Run(settings, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				var calls sync.WaitGroup
+				t.Cleanup(calls.Wait)
+				s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 8}, settings: {" + settings + "}}", wrapModel: finishCanceledCalls(&calls)})
+				var claims claimGroup
+				s.submitLoad(&claims, 0.75*8/2.37, 100*time.Second)
+				s.waitForClaims(&claims)
+				require.Zero(t, claims.refusedCount+claims.weakCount)
+			})
+		})
+	}
+}
+
+func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{rulesVersion: 2, scenario: "models: {defaults: {slots: 64}}"})
+		steady, burst := claimGroup{}, claimGroup{isRetried: true, clientIndexes: []int{0}}
+		s.submitLoad(&steady, peakRate, 15*time.Second)
+		s.submitBurst(&burst, 800)
+		s.waitForClaims(&steady, &burst)
+		require.Positive(t, burst.refusedCount)
+		require.Zero(t, steady.refusedCount+steady.weakCount+burst.weakCount)
+	})
+}

@@ -1,0 +1,282 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
+)
+
+const (
+	simulatedExpiry = 20 * time.Second
+	peakRate        = 11.1
+)
+
+var secondClientKey = simkeys.DeriveKey("second client")
+
+// simulationOptions describes a committee. Each zero value selects the default of the product.
+type simulationOptions struct {
+	// scenario is a scenario document, of which the models and their events apply.
+	scenario string
+	// wrapModel puts a provider in front of each simulated model.
+	wrapModel func(askFunction) askFunction
+	// roundInterval is the time of one round. A block is executed two rounds after it is proposed. Default 200 ms.
+	roundInterval time.Duration
+	// voteRate is the number of rationales that each node disperses in a second.
+	voteRate     rate.Limit
+	rulesVersion uint32
+	// The models of the last deadCount replicas never run, and their nodes report no room.
+	deadCount int
+}
+
+type askFunction func(context.Context, model.Call) (model.Reply, error)
+
+// simulation runs production clients against the production ledger, and the production participant, voter,
+// evaluator and admission controller of each replica, on the virtual clock. Fixed rounds replace consensus,
+// and a rate limit replaces dispersal. The seed determines the arrivals, the claims and the models.
+type simulation struct {
+	*fixture
+	startTime time.Time
+	replicas  []*simulatedReplica
+	clients   [2]*Client
+	random    *rand.Rand
+	callCount atomic.Int64
+
+	claimCount uint64
+	claims     sync.WaitGroup
+}
+
+type simulatedReplica struct {
+	*voter.Voter
+	model.Configured
+	ask         askFunction
+	evaluator   *voter.ModelEvaluator
+	participant *voting.Participant
+	dispersals  *rate.Limiter
+	// The committee's mutex guards items, which are those of the next block.
+	items [][]byte
+}
+
+func (r *simulatedReplica) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	return r.ask(ctx, call)
+}
+
+func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
+	return rationale.Locator{Digest: sha256.Sum256(text), Segment: 1}, r.dispersals.Wait(ctx)
+}
+
+func startSimulation(t *testing.T, options simulationOptions) *simulation {
+	s := &simulation{startTime: time.Now(), random: rand.New(rand.NewPCG(*simulationSeed, 0))}
+	s.fixture = newConfiguredFixture(t, 1, *simulatedReplicaCount, ledger.Options{}, func(config *cluster.Config) {
+		config.RulesVersion = cmp.Or(options.rulesVersion, config.RulesVersion)
+		config.ClientKeys = append(config.ClientKeys, cluster.ClientKey{Name: "second", PublicKey: signing.GetPublicKey(secondClientKey)})
+	})
+	parsed := mustGet(scenario.Parse([]byte(options.scenario)))
+	// Models that always agree make every outcome but a semantic commit the result of overload.
+	parsed.Seed, parsed.Models.RationaleBytes, parsed.Models.Defaults.Divergence = *simulationSeed, 0, *simulatedDivergence
+	parsed.Models.Defaults.MalformedRate, parsed.Models.SharedDivergence = 0, 0
+	sampler := simmodel.NewSampler(parsed)
+	for index, n := range s.nodes[:len(s.nodes)-options.deadCount] {
+		replica := s.startReplica(t, index, sampler.NewModel(index, s.getTime), options)
+		s.replicas = append(s.replicas, replica)
+		behavior := interceptMethod("Submit", func(call scriptedCall) (any, error) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			replica.items = append(replica.items, wire.Encode(call.request.(*wire.Item)))
+			return &wire.SubmitResponse{}, nil
+		})
+		behavior.getHeadroom = func(key ed25519.PublicKey) uint32 { return replica.GetAdmission().GetHeadroom(string(key)) }
+		behavior.notificationInterval = 500 * time.Millisecond
+		n.script.Store(&behavior)
+	}
+	for _, n := range s.nodes[len(s.replicas):] {
+		n.stopServer()
+	}
+	var rounds sync.WaitGroup
+	rounds.Go(func() { s.runRounds(t.Context(), cmp.Or(options.roundInterval, 200*time.Millisecond)) })
+	t.Cleanup(rounds.Wait)
+	time.Sleep(2 * time.Second)
+	s.clients = [...]*Client{s.newClient(clientKey, Options{}), s.newClient(secondClientKey, Options{})}
+	return s
+}
+
+func (s *simulation) getTime() time.Duration { return time.Since(s.startTime) }
+
+func (s *simulation) startReplica(t *testing.T, index int, source model.Model, options simulationOptions) *simulatedReplica {
+	r := &simulatedReplica{Configured: source.(model.Configured), dispersals: rate.NewLimiter(cmp.Or(options.voteRate, rate.Inf), 1)}
+	r.ask = func(ctx context.Context, call model.Call) (model.Reply, error) {
+		s.callCount.Add(1)
+		return source.Ask(ctx, call)
+	}
+	if options.wrapModel != nil {
+		r.ask = options.wrapModel(r.ask)
+	}
+	r.participant = voting.NewParticipant(voting.Config{
+		Self: index, Expiry: simulatedExpiry, QueueItem: func(item []byte) { r.items = append(r.items, item) },
+		GetSilenceDuration: func(peer int) time.Duration {
+			if peer < len(s.replicas) {
+				return 0
+			}
+			return s.getTime()
+		},
+	}, s.ledger)
+	r.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{
+		Model: r, Timeout: simulatedExpiry, Logger: slog.New(slog.DiscardHandler), HasModelQuorum: func() bool { return false },
+		GetAdmission: func() *voter.Admission { return r.GetAdmission() },
+		GetProgress: func(attempt *voter.Attempt) voter.Progress {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			return voter.Progress{Progress: s.ledger.MeasureProgress(attempt.Subject), VoteDelay: r.GetAdmission().VoteDelay}
+		},
+	})
+	t.Cleanup(r.evaluator.Close)
+	r.Voter = voter.New(voter.Config{
+		Evaluator: r.evaluator, Disperser: r, Timeout: simulatedExpiry, GetModelState: r.evaluator.GetState, RequestUpdate: func() {},
+		Deliver: func(vote *wire.Vote) {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			r.participant.AddVote(vote)
+		},
+	})
+	t.Cleanup(r.Close)
+	return r
+}
+
+func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
+	proposed := make([][]block.Draft, 2)
+	for delay.Sleep(ctx, interval) {
+		s.mutex.Lock()
+		effects := s.commitDraftsLocked(proposed[0])
+		var drafts []block.Draft
+		var requests []voting.Requests
+		for index, r := range s.replicas {
+			requests = append(requests, mustGet(r.participant.ApplyEffects(effects, true)))
+			state := r.evaluator.GetState()
+			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
+				Room:               &r.UpdateAdmission(s.ledger, index).Report,
+				IsModelUnavailable: !state.IsAvailable, IsHoldingBallots: state.IsHoldingBallots, IsModelQueuing: state.IsQueuing,
+			}})
+			report, watermark := r.participant.BuildReport(true)
+			drafts, r.items = append(drafts, block.Draft{Author: index, Items: append(r.items, report), Watermark: watermark}), nil
+		}
+		proposed, s.unvoted = append(proposed[1:], drafts), nil
+		s.mutex.Unlock()
+		for index, r := range s.replicas {
+			r.ApplyRequests(requests[index])
+		}
+	}
+}
+
+// claimGroup collects the results of some claims. Its settings are isRetried and clientIndexes.
+type claimGroup struct {
+	// With isRetried, a refused claim is submitted again, as quorate submit does.
+	isRetried bool
+	// The claims take turns among clientIndexes. The default is both clients.
+	clientIndexes []int
+
+	mutex sync.Mutex
+	// refusedCount counts the claims that were refused at least once, and weakCount those whose outcome is no semantic commit.
+	claimCount, refusedCount, weakCount int
+	// waits holds the time from the accepted submission of each claim to its decision.
+	waits            []time.Duration
+	lastDecisionTime time.Duration
+}
+
+func (g *claimGroup) getWait(percentile int) time.Duration {
+	if slices.Sort(g.waits); len(g.waits) == 0 {
+		return 0
+	}
+	return g.waits[(len(g.waits)-1)*percentile/100]
+}
+
+func (g *claimGroup) String() string {
+	return fmt.Sprintf("%d claims, %d refused, %d weak; wait p50 %.1f s, p99 %.1f s, max %.1f s; last decision at %.0f s", g.claimCount, g.refusedCount,
+		g.weakCount, g.getWait(50).Seconds(), g.getWait(99).Seconds(), g.getWait(100).Seconds(), g.lastDecisionTime.Seconds())
+}
+
+// submitBurst starts claimCount claims at once, and does not wait for them.
+func (s *simulation) submitBurst(group *claimGroup, claimCount int) {
+	for range claimCount {
+		subject, submitter := simmodel.GenerateClaim(*simulationSeed, s.claimCount, 1), s.clients[s.claimCount%2]
+		if group.clientIndexes != nil {
+			submitter = s.clients[group.clientIndexes[group.claimCount%len(group.clientIndexes)]]
+		}
+		s.claimCount++
+		group.claimCount++
+		retryDelay := time.Second + time.Duration(s.random.Int64N(int64(4*time.Second)))
+		s.claims.Go(func() { s.decideInGroup(group, submitter, subject, retryDelay) })
+	}
+}
+
+func (s *simulation) decideInGroup(group *claimGroup, submitter *Client, subject *claim.Claim, retryDelay time.Duration) {
+	submitTime := s.getTime()
+	result, err := submitter.Decide(s.t.Context(), subject)
+	isRefused := errors.Is(err, ErrOverloaded)
+	for group.isRetried && errors.Is(err, ErrOverloaded) {
+		time.Sleep(retryDelay)
+		submitTime = s.getTime()
+		result, err = submitter.Decide(s.t.Context(), subject)
+	}
+	group.mutex.Lock()
+	defer group.mutex.Unlock()
+	if isRefused {
+		group.refusedCount++
+	}
+	if errors.Is(err, ErrOverloaded) || !assert.NoError(s.t, err) {
+		return
+	}
+	if result.Decision.Outcome != claim.SemanticCommit {
+		group.weakCount++
+	}
+	group.lastDecisionTime = s.getTime()
+	group.waits = append(group.waits, group.lastDecisionTime-submitTime)
+	assert.Less(s.t, group.lastDecisionTime-submitTime, 30*time.Second)
+}
+
+// submitLoad starts claims at random times, and returns after duration.
+func (s *simulation) submitLoad(group *claimGroup, claimsPerSecond float64, duration time.Duration) {
+	for endTime := s.getTime() + duration; s.getTime() < endTime; {
+		s.submitBurst(group, 1)
+		time.Sleep(time.Duration(s.random.ExpFloat64() / claimsPerSecond * float64(time.Second)))
+	}
+}
+
+// waitForClaims returns once every claim is decided or refused, and logs groups. It checks that the
+// ledger has admitted no claim whose client was told of a refusal.
+func (s *simulation) waitForClaims(groups ...*claimGroup) {
+	s.claims.Wait()
+	decidedCount := 0
+	for _, group := range groups {
+		decidedCount += len(group.waits)
+		s.t.Log(group)
+	}
+	s.t.Logf("%.2f calls of each replica for each decision", float64(s.callCount.Load())/float64(decidedCount*len(s.replicas)))
+	assert.Len(s.t, s.listAdmittedIDs(), decidedCount)
+}

@@ -1,0 +1,126 @@
+// Package backpressure decides how many attempts a node has room for.
+//
+// The measure is the time that the node needs to finish the ballots that it holds, at the rate at which it
+// has been finishing them. A ballot passes two stages. The model produces a reply, and then the processors,
+// disks and links turn that reply into an executed vote. Each stage has a window, and the room is what the
+// fuller one has left. The ledger starts the claims of its waiting line as a quorum reports room.
+//
+// A rate shows only under load, and an admission cannot be undone. A node therefore calls its model for
+// waiting claims too. A large endpoint proves itself with those early calls before any decision is due, and
+// on a small one the claims are returned to their clients instead of expiring.
+package backpressure
+
+import (
+	"time"
+)
+
+const (
+	// assumedVoteRate is the number of votes a second that any node completes, even on links of 10 Mbit/s.
+	assumedVoteRate = 20
+	// peakBallotCount is the number of claims in flight at peak load.
+	peakBallotCount = 2000
+	// The calls in flight may reach earlyCallFactor windows. At peak load that covers a whole burst.
+	earlyCallFactor = 32
+	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
+	maxEarlyReplyBytes = 256 << 20
+	// Votes that take saturatedVoteLatency under more than the peak load show that the processors are the limit.
+	saturatedVoteLatency = 400 * time.Millisecond
+)
+
+// Backlog counts a node's first ballots.
+type Backlog struct {
+	// UnansweredCount admitted ballots await the model. UnexecutedCount adds those whose votes are under way.
+	UnansweredCount, UnexecutedCount int
+	// CallCount ballots await the model, admitted or not. EarlyCount have started and are not admitted.
+	CallCount, EarlyCount int
+}
+
+// ModelBounds is what is known about the model's window apart from its rate of replies.
+type ModelBounds struct {
+	// InitialWindow is assumed to be served in time, unless claims are being returned.
+	InitialWindow int
+	// MaxWindow follows from a limit on concurrent calls, which shows sooner than the lower rate does.
+	MaxWindow int
+}
+
+// Limits is what a Controller allows for a Backlog.
+type Limits struct {
+	// Room is the number of further attempts, and Window the total in the stage that limits them.
+	Room, Window int
+	// EarlyCallRoom is the number of further calls for waiting claims.
+	EarlyCallRoom int
+	// IsOverloaded holds from the return of a claim until the waiting line has stayed empty for a while.
+	IsOverloaded bool
+	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
+	ExtraCallLimit int
+}
+
+// Controller is not safe for concurrent use. All times are monotonic.
+type Controller struct {
+	timeout         time.Duration
+	replies, votes  windowEstimator
+	base            baseLatencyEstimator
+	meanReplyBytes  int
+	overloadEndTime time.Duration
+}
+
+// NewController takes the time after which an attempt expires.
+func NewController(timeout time.Duration) *Controller {
+	return &Controller{timeout: timeout, replies: windowEstimator{timeout: timeout}, votes: windowEstimator{timeout: timeout}}
+}
+
+// RecordReply takes a first ballot that the model has answered, and the Backlog.CallCount at its start.
+func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyBytes int) {
+	c.replies.recordCompletion(now, latency)
+	c.base.recordReply(latency, c.getReplyTarget(), callCount)
+	c.meanReplyBytes += (replyBytes - c.meanReplyBytes) / min(c.replies.completedCount, meanSampleCount)
+}
+
+// RecordVote takes a first ballot that the ledger has executed, latency after it had both its reply and its admission.
+func (c *Controller) RecordVote(now, latency time.Duration) { c.votes.recordCompletion(now, latency) }
+
+// RecordReturn takes a claim that has left the waiting line without an admission.
+func (c *Controller) RecordReturn(now time.Duration) { c.overloadEndTime = now + c.timeout/4 }
+
+// RecordWaitingClaims takes a time at which the waiting line is not empty.
+func (c *Controller) RecordWaitingClaims(now time.Duration) {
+	if now < c.overloadEndTime {
+		c.RecordReturn(now)
+	}
+}
+
+// HasMeasuredModel reports whether the model has replied recently.
+func (c *Controller) HasMeasuredModel(now time.Duration) bool { return c.replies.hasEstimate(now) }
+
+// GetVoteLatency returns the usual time from a reply to the execution of its vote, or 0 on an idle node.
+func (c *Controller) GetVoteLatency(now time.Duration) time.Duration {
+	if !c.votes.hasEstimate(now) {
+		return 0
+	}
+	return c.votes.meanLatency
+}
+
+// getReplyTarget leaves most of the timeout for a slow call and for a second ballot.
+func (c *Controller) getReplyTarget() time.Duration {
+	return c.base.latency + (c.timeout-c.base.latency)*2/5
+}
+
+// ComputeLimits returns what the measurements allow at the time now.
+func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
+	limits := Limits{IsOverloaded: now < c.overloadEndTime}
+	replyWindow := max(1, min(c.replies.computeWindow(now, c.getReplyTarget()), bounds.MaxWindow))
+	// Votes may queue for a fifth of the timeout.
+	voteWindow := max(c.votes.computeWindow(now, c.replies.meanLatency+c.timeout/5), int(assumedVoteRate*c.timeout.Seconds()), 1)
+	if !limits.IsOverloaded {
+		replyWindow = max(replyWindow, bounds.InitialWindow)
+		// One burst at peak load may queue for longer, so that a slow machine takes it whole.
+		voteWindow = max(voteWindow, bounds.InitialWindow, min(c.votes.computeWindow(now, c.timeout*13/20), peakBallotCount))
+		limits.EarlyCallRoom = max(0, min(earlyCallFactor*replyWindow-backlog.CallCount, maxEarlyReplyBytes/max(1, c.meanReplyBytes)-backlog.EarlyCount))
+		if backlog.UnexecutedCount+backlog.EarlyCount <= peakBallotCount*3/2 || c.votes.meanLatency < saturatedVoteLatency {
+			limits.ExtraCallLimit = replyWindow
+		}
+	}
+	limits.Window = min(replyWindow, voteWindow)
+	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount))
+	return limits
+}

@@ -1,0 +1,212 @@
+package backpressure
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	step        = 50 * time.Millisecond
+	timeout     = 20 * time.Second
+	waitTimeout = 8 * time.Second
+)
+
+var defaultBounds = ModelBounds{InitialWindow: 6, MaxWindow: math.MaxInt}
+
+// workload describes one node behind a waiting line, at rates that the client's simulation cannot reach. The
+// node has a model with a log-normal latency, and then one queue that executes capacity votes per second.
+type workload struct {
+	capacity                func(now time.Duration) float64
+	arrivalRate             float64
+	medianLatency, duration time.Duration
+	// consensusLatency delays each vote and each report.
+	consensusLatency time.Duration
+	replyBytes       int
+	// Votes and their delays are counted from measureFrom.
+	measureFrom time.Duration
+}
+
+type outcome struct {
+	refusedCount   int
+	votesPerSecond float64
+	// meanDelay runs from the admission to the executed vote. maxDelay omits the model, and covers the whole run.
+	maxDelay, meanDelay time.Duration
+}
+
+type ballot struct {
+	arrivalTime, admissionTime, callTime, voteTime time.Duration
+	callCount                                      int
+	isAnswered, isReturned                         bool
+}
+
+func newConstant(value float64) func(time.Duration) float64 {
+	return func(time.Duration) float64 { return value }
+}
+
+type simulatedNode struct {
+	workload
+	*Controller
+	random           *rand.Rand
+	now              time.Duration
+	backlog          Backlog
+	callsByReplyTime map[time.Duration][]*ballot
+	line, votes      []*ballot
+	admissionCount   int
+	admissionLimits  map[time.Duration]int
+}
+
+func (n *simulatedNode) startCall(b *ballot) {
+	n.backlog.CallCount++
+	b.callTime, b.callCount = n.now, n.backlog.CallCount
+	latency := time.Duration(float64(n.medianLatency) * min(math.Exp(0.6*n.random.NormFloat64()), 4, 16/n.medianLatency.Seconds()))
+	replyTime := n.now + latency.Truncate(step) + step
+	n.callsByReplyTime[replyTime] = append(n.callsByReplyTime[replyTime], b)
+}
+
+func (n *simulatedNode) queueVote(b *ballot) { b.voteTime, n.votes = n.now, append(n.votes, b) }
+
+func (n *simulatedNode) finishCalls() {
+	for _, b := range n.callsByReplyTime[n.now] {
+		if b.isReturned {
+			continue
+		}
+		n.backlog.CallCount--
+		n.RecordReply(n.now, n.now-b.callTime, b.callCount, cmp.Or(n.replyBytes, 20_000))
+		if b.isAnswered = true; b.admissionTime != 0 {
+			n.backlog.UnansweredCount--
+			n.queueVote(b)
+		}
+	}
+	delete(n.callsByReplyTime, n.now)
+}
+
+// advanceLine admits and returns claims, and returns the number of the latter.
+func (n *simulatedNode) advanceLine() (returnedCount int) {
+	for ; len(n.line) > 0; n.line = n.line[1:] {
+		b := n.line[0]
+		hasRoom := n.admissionCount < n.admissionLimits[n.now-n.consensusLatency]
+		if !hasRoom && n.now-b.arrivalTime < waitTimeout+n.consensusLatency {
+			break
+		}
+		n.backlog.EarlyCount = max(0, n.backlog.EarlyCount-1)
+		if b.isReturned = !hasRoom; b.isReturned {
+			returnedCount++
+			if n.RecordReturn(n.now); b.callTime != 0 && !b.isAnswered {
+				n.backlog.CallCount--
+			}
+			continue
+		}
+		n.admissionCount++
+		n.backlog.UnexecutedCount++
+		if b.admissionTime = n.now; b.isAnswered {
+			n.queueVote(b)
+			continue
+		}
+		if n.backlog.UnansweredCount++; b.callTime == 0 {
+			n.startCall(b)
+		}
+	}
+	return returnedCount
+}
+
+func (w workload) simulateLoad() (result outcome) {
+	w.consensusLatency, w.medianLatency = cmp.Or(w.consensusLatency, 200*time.Millisecond), cmp.Or(w.medianLatency, 2*time.Second)
+	n := &simulatedNode{
+		workload: w, Controller: NewController(timeout), random: rand.New(rand.NewPCG(1, 2)),
+		callsByReplyTime: map[time.Duration][]*ballot{}, admissionLimits: map[time.Duration]int{},
+	}
+	var limits Limits
+	measuredCount := 0
+	for n.now = step; n.now < w.duration; n.now += step {
+		for range int(w.arrivalRate * step.Seconds()) {
+			if limits.IsOverloaded && len(n.line) >= limits.Room+limits.Window/2 {
+				result.refusedCount++
+			} else {
+				n.line = append(n.line, &ballot{arrivalTime: n.now})
+			}
+		}
+		n.finishCalls()
+		if result.refusedCount += n.advanceLine(); len(n.line) > 0 {
+			n.RecordWaitingClaims(n.now)
+		}
+		for budget := int(w.capacity(n.now) * step.Seconds()); budget > 0 && len(n.votes) > 0 && n.now-n.votes[0].voteTime >= w.consensusLatency; budget-- {
+			n.RecordVote(n.now, n.now-n.votes[0].voteTime)
+			n.backlog.UnexecutedCount--
+			delay := n.now - n.votes[0].admissionTime
+			if n.votes, result.maxDelay = n.votes[1:], max(result.maxDelay, n.now-n.votes[0].voteTime); n.now >= w.measureFrom {
+				measuredCount++
+				result.meanDelay += delay
+			}
+		}
+		limits = n.ComputeLimits(n.now, n.backlog, defaultBounds)
+		n.admissionLimits[n.now] = n.admissionCount + limits.Room
+		for range min(limits.EarlyCallRoom, len(n.line)-n.backlog.EarlyCount) {
+			n.startCall(n.line[n.backlog.EarlyCount])
+			n.backlog.EarlyCount++
+		}
+	}
+	result.votesPerSecond = float64(measuredCount) / (w.duration - w.measureFrom).Seconds()
+	result.meanDelay /= time.Duration(measuredCount)
+	return result
+}
+
+func TestOverloadKeepsGoodputAndBoundsDelay(t *testing.T) {
+	for _, capacity := range []float64{40, 100, 300, 1000, 5000} {
+		t.Run(fmt.Sprint(capacity), func(t *testing.T) {
+			result := workload{capacity: newConstant(capacity), arrivalRate: 5 * capacity, measureFrom: 30 * time.Second, duration: time.Minute}.simulateLoad()
+			require.Positive(t, result.refusedCount)
+			require.Greater(t, result.votesPerSecond, 0.95*capacity)
+			require.Less(t, result.maxDelay, 15*time.Second)
+			require.Less(t, result.meanDelay.Seconds(), max(7.5, 1.05*assumedVoteRate*timeout.Seconds()/capacity))
+		})
+	}
+}
+
+// A busy node executes votes in bursts, at twice its mean rate while a queue drains.
+func TestUnevenExecutionDoesNotInflateTheWindow(t *testing.T) {
+	const meanCapacity = 3000
+	result := workload{
+		capacity:    func(now time.Duration) float64 { return float64(2 * meanCapacity * (now / time.Second % 2)) },
+		arrivalRate: 5 * meanCapacity, consensusLatency: time.Second, measureFrom: 20 * time.Second, duration: 50 * time.Second,
+	}.simulateLoad()
+	require.Greater(t, result.votesPerSecond, 0.95*meanCapacity)
+	require.Less(t, result.meanDelay, 9*time.Second)
+}
+
+func TestWindowFollowsAChangeOfCapacity(t *testing.T) {
+	for _, capacities := range [][2]float64{{500, 4000}, {4000, 500}} {
+		result := workload{
+			capacity:    func(now time.Duration) float64 { return capacities[min(1, now/(20*time.Second))] },
+			arrivalRate: 6000, measureFrom: 130 * time.Second, duration: 140 * time.Second,
+		}.simulateLoad()
+		require.Greater(t, result.votesPerSecond, 0.95*capacities[1])
+		require.Less(t, result.meanDelay, 8*time.Second)
+	}
+}
+
+func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
+	// The queue of each stall drains before the next one.
+	newStalls := func(now time.Duration) float64 {
+		if now%(10*time.Second) > 8500*time.Millisecond {
+			return 0
+		}
+		return 5200
+	}
+	for name, load := range map[string]workload{
+		"cold start near capacity":      {capacity: newConstant(5000), arrivalRate: 4800},
+		"cold start with short replies": {capacity: newConstant(10_500), arrivalRate: 10_000, replyBytes: 200, consensusLatency: 800 * time.Millisecond},
+		"cold start with slow rounds":   {capacity: newConstant(4200), arrivalRate: 4000, consensusLatency: 800 * time.Millisecond},
+		"60,000 in flight":              {capacity: newConstant(10_500), arrivalRate: 10_000, replyBytes: 200, medianLatency: 5 * time.Second},
+		"stalls near capacity":          {capacity: newStalls, arrivalRate: 4000, consensusLatency: 500 * time.Millisecond},
+		"slow models":                   {capacity: newConstant(5000), arrivalRate: 1500, medianLatency: 8 * time.Second},
+	} {
+		load.duration = 40 * time.Second
+		t.Run(name, func(t *testing.T) { require.Zero(t, load.simulateLoad().refusedCount) })
+	}
+}
