@@ -56,6 +56,12 @@ func newMetrics(n *node) *metrics {
 		func(*view) float64 { return float64(n.rationales.GetHealth().LostCount) })
 	addGauge("quorate_at_risk_segments", "Rationale segments of which the reachable nodes hold no spare shard.",
 		func(*view) float64 { return float64(n.rationales.GetHealth().AtRiskCount) })
+	addGauge("quorate_clock_offset_seconds", "The node's clock minus the time of new records; 0 while the node is not ready.", func(v *view) float64 {
+		if n.describeReplicaProblem(v) != "" {
+			return 0
+		}
+		return n.clock.getOffset().Seconds()
+	})
 	addGauge("quorate_epoch", "The newest certified epoch.", func(v *view) float64 { return float64(v.membership.Epoch) })
 	addGauge("quorate_round", "The highest stored DAG round.", func(v *view) float64 { return float64(v.round) })
 	addGauge("quorate_executor_lag_seconds", "Time for which the last executed commit had waited for the executor.", func(v *view) float64 { return v.executionLag.Seconds() })

@@ -79,7 +79,8 @@ type node struct {
 	// view is the replica's state as of the executor's last Advance, for readers that must not wait for it.
 	view atomic.Pointer[view]
 
-	disk *storage.DiskMonitor
+	clock clockFilter
+	disk  *storage.DiskMonitor
 	// isArchiveScrubbed is set once this process has read every entry of the archive.
 	isArchiveScrubbed atomic.Bool
 
