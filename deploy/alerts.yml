@@ -65,6 +65,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} has found rationales that one more lost disk may destroy."}
+      - alert: QuorateDiskFilling
+        expr: quorate_disk_available_ratio < 0.15
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "The data volume of {{ $labels.instance }} is nearly full. All nodes fill at the same rate."}
       - alert: QuorateClockOffset
         expr: abs(quorate_clock_offset_seconds) > 30
         for: 30s
