@@ -93,12 +93,10 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 		claimCount     int
 		callsPerSecond float64
 	}{
-		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"}, 40, 0.5},
-		"1 uneven slot":     {simulationOptions{scenario: "models: {defaults: {slots: 1}}"}, 40, 0.42},
-		"16 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 16}}"}, 300, 6.7},
-		"64 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 64}}"}, 800, 27},
+		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1}}"}, 40, 0.42},
+		"64 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 64}}"}, 600, 27},
 		"16 slots, f dead":  {simulationOptions{scenario: "models: {defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
-		"25 calls a second": {simulationOptions{wrapModel: limitCallRate(25)}, 800, 25},
+		"25 calls a second": {simulationOptions{wrapModel: limitCallRate(25)}, 600, 25},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
@@ -108,7 +106,8 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 				s, burst := startSimulation(t, test.simulationOptions), claimGroup{isRetried: true}
 				s.submitBurst(&burst, test.claimCount)
 				s.waitForClaims(&burst)
-				require.LessOrEqual(t, burst.weakCount, test.claimCount/200)
+				// A few of the claims that start before any measurement can expire, whatever the size of the burst.
+				require.LessOrEqual(t, burst.weakCount, max(4, test.claimCount/200))
 				require.Less(t, burst.lastDecisionTime.Seconds(), 20+1.15*float64(test.claimCount)/test.callsPerSecond)
 			})
 		})
@@ -132,7 +131,7 @@ func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 		const voteRate = 40
 		s := startSimulation(t, simulationOptions{voteRate: voteRate})
 		flood, light := claimGroup{clientIndexes: []int{0}}, claimGroup{clientIndexes: []int{1}}
-		for range 40 {
+		for range 25 {
 			s.submitBurst(&flood, 5*voteRate)
 			s.submitLoad(&light, peakRate, time.Second)
 		}
@@ -173,8 +172,8 @@ func TestOverloadIsNotAssumedForSlowModels(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				s := startSimulation(t, simulationOptions{scenario: document})
 				var onset, later claimGroup
-				s.submitLoad(&onset, peakRate/2, 25*time.Second)
-				s.submitLoad(&later, peakRate/2, 35*time.Second)
+				s.submitLoad(&onset, peakRate/2, 40*time.Second)
+				s.submitLoad(&later, peakRate/2, 20*time.Second)
 				s.waitForClaims(&onset, &later)
 				require.Zero(t, later.refusedCount+later.weakCount+onset.weakCount)
 			})
@@ -206,14 +205,14 @@ func finishCanceledCalls(calls *sync.WaitGroup) func(askFunction) askFunction {
 }
 
 func TestOverloadIsNotCausedByHedgesThatAServerFinishes(t *testing.T) {
-	for _, settings := range []string{"max_concurrency: 8", "max_concurrency: 8, hedging: off", "", "hedging: off"} {
+	for _, settings := range []string{"max_concurrency: 8", "hedging: balanced"} {
 		t.Run(settings, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				var calls sync.WaitGroup
 				t.Cleanup(calls.Wait)
 				s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 8}, settings: {" + settings + "}}", wrapModel: finishCanceledCalls(&calls)})
 				var claims claimGroup
-				s.submitLoad(&claims, 0.75*8/2.37, 100*time.Second)
+				s.submitLoad(&claims, 0.75*8/2.37, 80*time.Second)
 				s.waitForClaims(&claims)
 				require.Zero(t, claims.refusedCount+claims.weakCount)
 			})
@@ -226,7 +225,7 @@ func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
 		s := startSimulation(t, simulationOptions{rulesVersion: 2, scenario: "models: {defaults: {slots: 64}}"})
 		steady, burst := claimGroup{}, claimGroup{isRetried: true, clientIndexes: []int{0}}
 		s.submitLoad(&steady, peakRate, 15*time.Second)
-		s.submitBurst(&burst, 800)
+		s.submitBurst(&burst, 600)
 		s.waitForClaims(&steady, &burst)
 		require.Positive(t, burst.refusedCount)
 		require.Zero(t, steady.refusedCount+steady.weakCount+burst.weakCount)

@@ -11,6 +11,7 @@
 package backpressure
 
 import (
+	"math"
 	"time"
 )
 
@@ -37,7 +38,7 @@ type Backlog struct {
 
 // ModelBounds is what is known about the model's window apart from its rate of replies.
 type ModelBounds struct {
-	// InitialWindow is assumed to be served in time, unless claims are being returned.
+	// InitialWindow is assumed to be served in time, unless replies under a higher load show otherwise.
 	InitialWindow int
 	// MaxWindow follows from a limit on concurrent calls, which shows sooner than the lower rate does.
 	MaxWindow int
@@ -105,14 +106,26 @@ func (c *Controller) getReplyTarget() time.Duration {
 	return c.base.latency + (c.timeout-c.base.latency)*2/5
 }
 
+// computeReplyWindow deducts half a standard deviation if the latencies vary, because the estimate is the
+// highest of many samples.
+func (c *Controller) computeReplyWindow(now time.Duration) int {
+	window := c.replies.computeWindow(now, c.getReplyTarget())
+	if c.replies.meanLatency > c.base.latency*5/4 {
+		window -= int(math.Round(math.Sqrt(float64(window)) / 2))
+	}
+	return window
+}
+
 // ComputeLimits returns what the measurements allow at the time now.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}
-	replyWindow := max(1, min(c.replies.computeWindow(now, c.getReplyTarget()), bounds.MaxWindow))
+	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
 	// Votes may queue for a fifth of the timeout.
 	voteWindow := max(c.votes.computeWindow(now, c.replies.meanLatency+c.timeout/5), int(assumedVoteRate*c.timeout.Seconds()), 1)
 	if !limits.IsOverloaded {
-		replyWindow = max(replyWindow, bounds.InitialWindow)
+		if !c.HasMeasuredModel(now) || backlog.CallCount <= bounds.InitialWindow {
+			replyWindow = max(replyWindow, bounds.InitialWindow)
+		}
 		// One burst at peak load may queue for longer, so that a slow machine takes it whole.
 		voteWindow = max(voteWindow, bounds.InitialWindow, min(c.votes.computeWindow(now, c.timeout*13/20), peakBallotCount))
 		limits.EarlyCallRoom = max(0, min(earlyCallFactor*replyWindow-backlog.CallCount, maxEarlyReplyBytes/max(1, c.meanReplyBytes)-backlog.EarlyCount))
