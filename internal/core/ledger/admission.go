@@ -173,7 +173,7 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 		if err := l.policy.ValidateFacts(facts.DeclaredFacts); err != nil {
 			return newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, err)
 		}
-		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || !l.isFull() {
+		if refusal := l.checkPredecessor(source, state, 0); refusal != nil || !l.isFull(source.batch.ClientKey) {
 			return refusal
 		}
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
@@ -182,7 +182,10 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 }
 
 // isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals.
-func (l *Ledger) isFull() bool {
+func (l *Ledger) isFull(clientKey []byte) bool {
+	if own := l.line.byKey[string(clientKey)]; own != nil && own.waitingCount >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies)/4 {
+		return true
+	}
 	return l.openTallies.Len()+l.GetWaitingCount() >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies) ||
 		l.state.OpenClaimBytes >= cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
 }
