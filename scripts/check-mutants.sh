@@ -106,7 +106,7 @@ expect_failure no-memory-bound "$simulation_package" TestUnreferencedBlocksUseBo
 replace_text internal/core/consensus/propose.go 'return parents[:length]' 'return parents[:min(length, 1)]'
 expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplicasStillCount
 
-replace_text internal/core/voting/timers.go 'canVote && step <= pauseThreshold' 'true'
+replace_text internal/core/voting/timers.go 'canVote && !wasPaused' '!wasPaused'
 expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutageAbortsNothing
 
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'

@@ -13,6 +13,5 @@ func (n *node) getHostState() replica.HostState {
 	return replica.HostState{
 		WallClock: time.Now(), SoftwareVersion: buildinfo.GetVersion(), IsDispersalStalled: !n.rationales.CanDisperse(),
 		IsModelUnavailable: !modelState.IsAvailable, IsHoldingBallots: modelState.IsHoldingBallots, IsModelQueuing: modelState.IsQueuing,
-		RelayedPeerCount: n.relay.CountRelayedPeers(),
 	}
 }

@@ -3,12 +3,9 @@ package consensus
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
-
-// acknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
-// that one signature, one fsync and one broadcast usually cover all of them.
-const acknowledgementDelay = 10 * time.Millisecond
 
 // RestrictSigning keeps NextProposal above ownRound, and NextAcknowledgement at or above
 // firstAcknowledgedRound. Recovery supplies both.
@@ -39,7 +36,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		if authors == 0 {
 			continue
 		}
-		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+acknowledgementDelay)
+		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+timing.AcknowledgementDelay)
 		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
 		// An undecided slot holds back every commit, and its author can also cause this wait in each round.
 		if awaited != 0 && c.countUndecidedRounds() <= anchorDistance && now < state.acknowledgementDeadline {

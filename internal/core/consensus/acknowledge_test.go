@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -21,6 +22,6 @@ func TestAcknowledgementAwaitsNoBlockWhileASlotIsUndecided(t *testing.T) {
 			f.AddBlock(f.now, author, f.signBlock(4, author, []replicaset.Set{f.all}))
 		}
 		require.Equal(t, isImmediate, f.NextAcknowledgement(f.now) != nil)
-		require.NotNil(t, f.NextAcknowledgement(f.now+acknowledgementDelay))
+		require.NotNil(t, f.NextAcknowledgement(f.now+timing.AcknowledgementDelay))
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
@@ -14,9 +15,10 @@ import (
 // only if the budget covers it, and charges the cost when it accepts the block. Bytes without an
 // effect are thus bounded by the bucket, whether the author sends them steadily or withholds them
 // and releases them at once, while the budget of an author with real work doubles with each commit.
+// A second bucket, the ceiling, limits that sum. It bounds what Byzantine authors can make a replica
+// fetch even if clients give them real work.
 const (
-	// Whatever its refunds, an author's blocks may cost as much as maxUnacceptedBlocks full blocks while
-	// they are held without a certificate, and as much while they are acknowledged and not accepted.
+	// An author's blocks may cost as much as maxUnacceptedBlocks full blocks while they have no certificate.
 	maxUnacceptedBlocks = 2
 	// maxBufferedBlocks also counts certified blocks that lack a parent. A replica that fetches missed
 	// rounds keeps the blocks that arrive meanwhile, and so need not fetch those too.
@@ -35,15 +37,28 @@ func (c *Config) computePayloadCost(items [][]byte) (cost int) {
 	return cost
 }
 
+func (c *Core) createBuckets() {
+	c.buckets = newBuckets(c.config, c.config.CostPerSecond, c.config.BurstCost)
+	c.ceilings = newBuckets(c.config, c.config.CeilingCostPerSecond, c.config.CeilingBurstCost)
+}
+
 // newBuckets returns a token bucket for each author. The own bucket is smaller and slower, so that an
 // honest block finds tokens at its receivers in spite of jitter.
-func newBuckets(config Config) []*rate.Limiter {
+func newBuckets(config Config, costPerSecond, burstCost int) []*rate.Limiter {
 	buckets := make([]*rate.Limiter, config.ReplicaCount)
 	for author := range buckets {
-		buckets[author] = rate.NewLimiter(rate.Limit(config.CostPerSecond), config.BurstCost*5/4)
+		buckets[author] = rate.NewLimiter(rate.Limit(costPerSecond), burstCost*5/4)
 	}
-	buckets[config.Self] = rate.NewLimiter(rate.Limit(config.CostPerSecond)*0.95, config.BurstCost)
+	buckets[config.Self] = rate.NewLimiter(rate.Limit(costPerSecond)*0.95, burstCost)
 	return buckets
+}
+
+func countTokens(now time.Duration, bucket *rate.Limiter) int {
+	return int(bucket.TokensAt(getLimiterTime(now)))
+}
+
+func takeTokens(now time.Duration, bucket *rate.Limiter, cost int) {
+	bucket.ReserveN(getLimiterTime(now), min(cost, countTokens(now, bucket)))
 }
 
 // SetOrdering adopts the costs and budgets of the active rules version. They determine only when a block is
@@ -51,7 +66,7 @@ func newBuckets(config Config) []*rate.Limiter {
 func (c *Core) SetOrdering(ordering rules.Ordering) {
 	if ordering.GarbageDepth = c.config.GarbageDepth; ordering != c.config.Ordering {
 		c.config.Ordering = ordering
-		c.buckets = newBuckets(c.config)
+		c.createBuckets()
 	}
 }
 
@@ -64,7 +79,7 @@ func getLimiterTime(now time.Duration) time.Time { return time.Unix(0, int64(now
 func (c *Core) AddRefunds(refunds []int) {
 	state := c.dag.getRound(c.committedRound)
 	for author, refund := range refunds {
-		state.slots[author].refund, state.totalRefund = state.slots[author].refund+refund, state.totalRefund+refund
+		state.slots[author].refund += refund
 	}
 }
 
@@ -78,26 +93,25 @@ func (c *Core) listRefundRounds(author int) []*roundState {
 }
 
 func (c *Core) computeBudget(now time.Duration, author int) int {
-	budget := int(c.buckets[author].TokensAt(getLimiterTime(now)))
+	budget := countTokens(now, c.buckets[author])
 	for _, state := range c.listRefundRounds(author) {
 		budget += state.slots[author].refund
 	}
-	unaccepted := c.sumUnacceptedCosts(author)
+	budget, unaccepted := min(budget, countTokens(now, c.ceilings[author])), c.sumUnacceptedCosts(author)
 	if author == c.config.Self {
-		// One block is left unused, for receivers that are slightly behind.
-		return min(budget, (maxUnacceptedBlocks-1)*c.config.MaxBlockCost) - unaccepted.total
+		return budget - unaccepted.total
 	}
-	return min(budget, maxUnacceptedBlocks*c.config.MaxBlockCost) - unaccepted.acknowledged
+	return budget - unaccepted.acknowledged
 }
 
 // chargeBudget leaves no debt, because a replica that catches up accepts the blocks of many seconds at once.
 func (c *Core) chargeBudget(now time.Duration, author, cost int) {
+	takeTokens(now, c.ceilings[author], cost)
 	for _, state := range c.listRefundRounds(author) {
 		used := min(cost, state.slots[author].refund)
 		cost, state.slots[author].refund = cost-used, state.slots[author].refund-used
 	}
-	bucket := c.buckets[author]
-	bucket.ReserveN(getLimiterTime(now), min(cost, int(bucket.TokensAt(getLimiterTime(now)))))
+	takeTokens(now, c.buckets[author], cost)
 }
 
 // computeBudgetTime returns the earliest time at which the budget of author can cover its held block.
@@ -111,15 +125,15 @@ func (c *Core) computeBudgetTime(now time.Duration, state *roundState, author in
 		return now
 	}
 	deficit := state.slots[author].cost - c.computeBudget(now, author)
-	delay := time.Duration(max(0, deficit)) * time.Second / time.Duration(c.config.CostPerSecond)
+	if deficit <= 0 {
+		return now
+	}
+	// The deficit can persist while the buckets are full, so a small one must not cause a busy loop.
+	retryTime := now + max(time.Duration(deficit)*time.Second/time.Duration(c.config.CeilingCostPerSecond), timing.AcknowledgementDelay)
 	if state.round > c.quorumRound {
-		return state.openTime + delay
+		return min(retryTime, state.openTime+time.Duration(deficit)*time.Second/time.Duration(c.config.CostPerSecond))
 	}
-	if deficit > 0 {
-		// The deficit can persist while the bucket is full, so a small one must not cause a busy loop.
-		return now + max(delay, acknowledgementDelay)
-	}
-	return now
+	return retryTime
 }
 
 // mayHoldUncertified reports whether b, which has no certificate, is within the memory of its author.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -38,10 +39,10 @@ func TestCertifiedBlocksAreBufferedDuringAFetch(t *testing.T) {
 	require.EqualValues(t, maxBufferedBlocks*f.config.MaxBlockCost/f.config.ComputeItemCost(large), round-2)
 }
 
-// certifyAcknowledged certifies the blocks that replica 0 acknowledges by f.now+acknowledgementDelay,
+// certifyAcknowledged certifies the blocks that replica 0 acknowledges by f.now+timing.AcknowledgementDelay,
 // and returns their total cost by author.
 func (f *fixture) certifyAcknowledged() (costs [7]int) {
-	for _, f.now = range []time.Duration{f.now, f.now + acknowledgementDelay} {
+	for _, f.now = range []time.Duration{f.now, f.now + timing.AcknowledgementDelay} {
 		for signed := f.NextAcknowledgement(f.now); signed != nil; signed = f.NextAcknowledgement(f.now) {
 			f.AddAcknowledgement(f.now, signed)
 			for author := range signed.Authors.All() {
@@ -58,7 +59,7 @@ func (f *fixture) certifyAcknowledged() (costs [7]int) {
 func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
 	for _, hasEffect := range []bool{false, true} {
 		f := newFixture(7, nil)
-		var junkCost, honestCost, lastBudget int
+		var junkCost, honestCost int
 		for range 25 {
 			f.now += f.config.MinRoundInterval
 			proposal, found := f.NextProposal(f.now, true)
@@ -70,7 +71,7 @@ func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
 			f.addRound(proposal.Round, 0b1111000, proposal.Parents...)
 			costs := f.certifyAcknowledged()
 			require.Equal(t, proposal.Budget, costs[2], "round %d", proposal.Round)
-			junkCost, honestCost, lastBudget = junkCost+costs[1], honestCost+costs[2], proposal.Budget
+			junkCost, honestCost = junkCost+costs[1], honestCost+costs[2]
 			if commit, found := f.NextCommit(f.now); found && hasEffect {
 				refund := f.config.RefundFactor * f.config.computePayloadCost(commit.Blocks[len(commit.Blocks)-f.dag.getRound(commit.Round).delivered.Count()].Items)
 				f.AddRefunds([]int{refund, 0, refund})
@@ -79,7 +80,9 @@ func TestAcknowledgementsFollowTheBudgetOfEachAuthor(t *testing.T) {
 		sustainedCost := int(float64(f.config.CostPerSecond) * f.now.Seconds())
 		require.InDelta(t, sustainedCost, junkCost, float64(f.config.BurstCost*5/4))
 		require.Greater(t, honestCost, sustainedCost)
-		require.Equal(t, hasEffect, lastBudget == f.config.MaxBlockCost)
+		ceilingCost := int(float64(f.config.CeilingCostPerSecond) * f.now.Seconds())
+		require.Equal(t, hasEffect, honestCost > ceilingCost*9/10)
+		require.LessOrEqual(t, honestCost, ceilingCost+f.config.CeilingBurstCost)
 	}
 }
 
@@ -105,9 +108,27 @@ func TestIncompleteRoundOutlastsAnyDeficit(t *testing.T) {
 	f.addRound(1, 0b0101)
 	f.AddBlock(0, 1, f.signBlock(1, 1, nil, make([]byte, block.MaxPayloadBytes)))
 	require.Zero(t, f.certifyAcknowledged()[1])
-	f.now = f.GetDeadline(f.now)
-	require.InDelta(t, 2.75, f.now.Seconds(), 0.01)
-	require.Positive(t, f.certifyAcknowledged()[1])
+	for f.certifyAcknowledged()[1] == 0 && f.now < time.Minute {
+		f.now = min(f.GetDeadline(f.now), time.Minute)
+	}
+	require.InDelta(t, 2.755, f.now.Seconds(), 0.01)
+}
+
+// Replica 1 has unlimited refunds, and sends 400 KiB in every round.
+func TestRefundsDoNotRaiseABudgetAboveTheCeiling(t *testing.T) {
+	const others replicaset.Set = 0b1101
+	f := newFixture(4, nil)
+	f.addRound(1, others)
+	acknowledgedCost := 0
+	for round := uint64(2); round <= 51; round++ {
+		f.now += f.config.MinRoundInterval
+		f.addRound(round, others, others)
+		f.takeCommits()
+		f.AddRefunds([]int{0, 1 << 30})
+		f.AddBlock(f.now, 1, f.signBlock(round, 1, []replicaset.Set{others}, make([]byte, 400<<10)))
+		acknowledgedCost += f.certifyAcknowledged()[1]
+	}
+	require.InDelta(t, float64(f.config.CeilingCostPerSecond)*f.now.Seconds(), acknowledgedCost, float64(f.config.CeilingBurstCost*5/4))
 }
 
 func TestSignatureChecksCountAgainstTheBudget(t *testing.T) {
@@ -127,7 +148,7 @@ func TestExcludedReplicaCostsNothing(t *testing.T) {
 	f.SetExcluded(1, true)
 	require.False(t, f.offerPayload(exclusionDelayRounds+1, 1, []byte{}))
 	require.True(t, f.offerPayload(exclusionDelayRounds+1, 1))
-	blockedRound, _ := f.FindBlockedRound(SyncDelay, 1)
+	blockedRound, _ := f.FindBlockedRound(timing.FetchDelay, 1)
 	require.Zero(t, blockedRound)
 
 	f.NextProposal(0, false)

@@ -45,8 +45,8 @@ type Core struct {
 	dag       dag
 	pacemaker pacemaker
 	effects   Effects
-	// buckets is indexed by author.
-	buckets []*rate.Limiter
+	// buckets and ceilings are indexed by author.
+	buckets, ceilings []*rate.Limiter
 
 	genesisRound uint64
 	// committedRound is the round of the last commit that NextCommit returned.
@@ -61,8 +61,6 @@ type Core struct {
 	// needsDecision is set when a block was accepted after the last call of decideSlots.
 	needsDecision    bool
 	skippedSlotCount uint64
-
-	extraSyncDelay time.Duration
 
 	disconnected, excluded replicaset.Set
 	// exclusionRounds holds, for each excluded author, the last round in which it has a budget.
@@ -79,9 +77,10 @@ func New(now time.Duration, config Config, membership *cluster.Membership, posit
 		config: config, membership: membership, quorum: membership.GetQuorum(),
 		dag:          dag{replicaCount: config.ReplicaCount, garbageRound: ComputeGarbageRound(config, position)},
 		genesisRound: position.GetGenesisRound(), committedRound: committedRound, quorumRound: committedRound, quorumTime: now,
-		buckets: newBuckets(config), exclusionRounds: make([]uint64, config.ReplicaCount),
+		exclusionRounds:  make([]uint64, config.ReplicaCount),
 		proposalDeadline: NoDeadline, acknowledgementDeadline: NoDeadline,
 	}
+	c.createBuckets()
 	// No later commit reads a delivered block, so a replica that installs a snapshot need not fetch it.
 	for index, authors := range position.GetDeliveredAuthors() {
 		if round := committedRound - uint64(index); round > c.dag.garbageRound {

@@ -36,8 +36,6 @@ type roundState struct {
 	conflicting replicaset.Set
 	// A slot that is decided and not committed is skipped.
 	decided, committed replicaset.Set
-	// totalRefund is what the commit of this round has added to the budgets of all authors.
-	totalRefund int
 
 	acknowledgements []*heldAcknowledgement
 	// acknowledged is indexed by signer, and holds the authors in the acknowledgements that it sent.

@@ -3,13 +3,13 @@ package consensus
 import (
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
 const (
-	// gracePeriod is how long after the quorum of a round a proposal waits for the blocks of that
-	// round that are held but not yet accepted. A block that only some replicas reference delays
-	// the commit by two rounds.
-	gracePeriod           = 20 * time.Millisecond
+	// leaderTimeoutSlack is added to the median round delay, for jitter.
+	leaderTimeoutSlack    = 20 * time.Millisecond
 	roundDelaySampleCount = 15
 )
 
@@ -44,7 +44,7 @@ func (p *pacemaker) recordQuorum(now time.Duration, round uint64) {
 // rounds, so a longer delay shows that an honest leader was missed, and the timeout then doubles
 // every two rounds. It depends on rounds and not on time, so an outage does not raise it.
 func (c *Core) computeLeaderTimeout() time.Duration {
-	timeout := max(c.config.MinLeaderTimeout, c.pacemaker.medianRoundDelay+SyncDelay)
+	timeout := max(c.config.MinLeaderTimeout, c.pacemaker.medianRoundDelay+leaderTimeoutSlack)
 	if roundCount, limit := c.countUndecidedRounds(), 2*uint64(c.membership.GetFaultLimit())+4; roundCount > limit {
 		timeout <<= min((roundCount-limit+1)/2, 10)
 	}
@@ -79,7 +79,7 @@ func (c *Core) computeWaitEnd() time.Duration {
 	case c.isLeaderAwaited():
 		return c.quorumTime + c.computeLeaderTimeout()
 	case state.held&^state.accepted&^c.excluded != 0 && !c.hasFailedAnchor():
-		return c.quorumTime + gracePeriod
+		return c.quorumTime + timing.GracePeriod
 	default:
 		return 0
 	}
@@ -118,6 +118,3 @@ func (c *Core) GetRoundStartTime() time.Duration {
 	}
 	return c.quorumTime + c.config.HeartbeatInterval
 }
-
-// GetMedianRoundDelay returns the recent median time from an own proposal to the quorum of its round.
-func (c *Core) GetMedianRoundDelay() time.Duration { return c.pacemaker.medianRoundDelay }

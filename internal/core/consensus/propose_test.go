@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -24,7 +25,7 @@ func TestProposalTime(t *testing.T) {
 		"work of a peer":      {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil, nil)) }, false, config.MinRoundInterval},
 		"report of a peer":    {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil)) }, false, quorumTime + config.HeartbeatInterval},
 		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},
-		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + gracePeriod},
+		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + timing.GracePeriod},
 		"missing leader":      {0b1101, func(*fixture) {}, true, config.MinRoundInterval},
 	} {
 		f := newFixture(4, nil)
@@ -163,9 +164,9 @@ func TestOnlyTheAuthorOfABlockedBlockIsAsked(t *testing.T) {
 	f.offerPayload(2, 2)
 	round, deadline := f.FindBlockedRound(0, 2)
 	require.Zero(t, round)
-	require.Equal(t, minSyncDelay, deadline)
+	require.Equal(t, timing.FetchDelay, deadline)
 	for author, expectedRound := range []uint64{0, 0, 2, 0} {
-		round, _ := f.FindBlockedRound(SyncDelay, author)
+		round, _ := f.FindBlockedRound(timing.FetchDelay, author)
 		require.Equal(t, expectedRound, round)
 	}
 }
@@ -184,7 +185,7 @@ func TestLeaderTimeoutFollowsTheMedianRoundAndIgnoresAnOutage(t *testing.T) {
 		}
 		return f.computeLeaderTimeout()
 	}
-	require.Equal(t, slowDelay+SyncDelay, completeRounds(roundDelaySampleCount, slowDelay))
+	require.Equal(t, slowDelay+leaderTimeoutSlack, completeRounds(roundDelaySampleCount, slowDelay))
 	require.Equal(t, f.config.MinLeaderTimeout, completeRounds(roundDelaySampleCount, time.Millisecond))
 	require.Equal(t, f.config.MinLeaderTimeout, completeRounds(1, time.Hour))
 }

@@ -5,16 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-)
-
-// A block may lack a parent for minSyncDelay plus the transfer time of a recent commit, and at most for
-// SyncDelay, before its author is asked. The parent or its acknowledgements are usually in flight.
-const (
-	minSyncDelay = 5 * time.Millisecond
-	SyncDelay    = 20 * time.Millisecond
 )
 
 const (
@@ -22,24 +16,7 @@ const (
 	maxUncertifiedDigests = 1024
 	// slotBytes covers an empty block and an acknowledgement.
 	slotBytes = 2 << 10
-
-	spacingRounds  = 32
-	maxSyncSpacing = 50 * time.Millisecond
-	// syncTimePerByte corresponds to 250 Mbit/s.
-	syncTimePerByte = 32 * time.Nanosecond
 )
-
-// ComputeSyncSpacing returns the least time between requests to different authors: about as long as
-// the largest recent commit takes to arrive. The blocks of several authors usually lack the same
-// parents, and without spacing each author would send a copy of them. Only items with an effect count,
-// so Byzantine authors cannot lengthen the spacing.
-func (c *Core) ComputeSyncSpacing() time.Duration {
-	maxRefund := 0
-	for depth := range uint64(spacingRounds) {
-		maxRefund = max(maxRefund, c.dag.getRound(c.committedRound-depth).totalRefund)
-	}
-	return min(time.Duration(maxRefund/c.config.RefundFactor)*syncTimePerByte, maxSyncSpacing)
-}
 
 // ComputeBacklogBytes estimates the memory of the rounds above the last commit.
 func (c *Core) ComputeBacklogBytes() (byteCount int) {
@@ -51,19 +28,8 @@ func (c *Core) ComputeBacklogBytes() (byteCount int) {
 	return byteCount
 }
 
-// relayedSyncDelay covers the further hop of a relayed acknowledgement, which direct blocks overtake.
-const relayedSyncDelay = 60 * time.Millisecond
-
-// SetRelayedPeerCount delays the requests for missing parents while more than f peers are relayed, which
-// Byzantine replicas cannot cause. The intermediate node would otherwise be asked for most certificates.
-func (c *Core) SetRelayedPeerCount(peerCount int) {
-	if c.extraSyncDelay = 0; peerCount > c.membership.GetFaultLimit() {
-		c.extraSyncDelay = relayedSyncDelay
-	}
-}
-
 // FindBlockedRound returns the highest round in which a block of author has lacked a parent for
-// too long, or 0, and the next time at which the result can rise without an input. An honest
+// timing.FetchDelay, or 0, and the next time at which the result can rise without an input. An honest
 // author holds the whole history of its blocks, so the caller asks that author and no one else.
 func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, deadline time.Duration) {
 	deadline = NoDeadline
@@ -71,16 +37,37 @@ func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, de
 		return 0, deadline
 	}
 	for _, state := range c.dag.rounds {
-		if !(state.held &^ state.accepted).Contains(author) || c.dag.hasParents(state.slots[author].block) {
+		if !c.isBlocked(state, author) {
 			continue
 		}
-		if dueTime := state.slots[author].arrivalTime + min(minSyncDelay+c.ComputeSyncSpacing(), SyncDelay) + c.extraSyncDelay; dueTime <= now {
+		if dueTime := state.slots[author].arrivalTime + timing.FetchDelay; dueTime <= now {
 			round = state.round
 		} else {
 			deadline = min(deadline, dueTime)
 		}
 	}
 	return round, deadline
+}
+
+// MayLackOnlyWithheldParents reports whether at most f replicas have written the parents that the oldest
+// blocked block of author lacks. Otherwise honest blocks are still on their way.
+func (c *Core) MayLackOnlyWithheldParents(author int) bool {
+	for _, state := range c.dag.rounds {
+		if c.isBlocked(state, author) {
+			var missing replicaset.Set
+			for index, parents := range state.slots[author].block.Parents {
+				if round := state.round - 1 - uint64(index); round > c.dag.garbageRound {
+					missing |= parents &^ c.dag.getRound(round).held
+				}
+			}
+			return missing.Count() <= c.membership.GetFaultLimit()
+		}
+	}
+	return false
+}
+
+func (c *Core) isBlocked(state *roundState, author int) bool {
+	return (state.held &^ state.accepted).Contains(author) && !c.dag.hasParents(state.slots[author].block)
 }
 
 // BuildSyncRequest returns a request for everything that the core lacks up to lastRound. It lists

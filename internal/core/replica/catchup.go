@@ -3,10 +3,10 @@ package replica
 import (
 	"cmp"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -14,14 +14,12 @@ import (
 const (
 	// maxLagRounds is the distance to the peers beyond which a replica fetches from one at a time.
 	maxLagRounds = 16
-	// syncTimeout is how long a lagging replica waits for one peer before it also asks the next.
+	// syncTimeout is how long a lagging or congested replica waits for one peer before it also asks the next.
 	syncTimeout = 500 * time.Millisecond
-	// The size limit of each peer's responses adapts, so that one takes about syncTimeout.
-	minSyncBytes, initialSyncBytes = 16 << 10, 128 << 10
+	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
+	minSyncBytes, initialSyncBytes, maxSyncBytes = 16 << 10, 128 << 10, 4 << 20
 	// maxBacklogBytes lets a replica under load fetch the rounds that it has missed during its replay.
 	maxBacklogBytes = 192 << 20
-	// Responses that are delayed by less than toleratedJitter indicate no congestion.
-	toleratedJitter, maxCongestionSpacing = 80 * time.Millisecond, 200 * time.Millisecond
 
 	// defaultTransferLagRecords is about 1.5 s of replay, and more than a loaded committee decides
 	// between two snapshots. Importing a record takes an eighth of the time of executing its claim and votes.
@@ -85,7 +83,7 @@ type syncChannel struct {
 func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
 	channels := make([]syncChannel, config.Consensus.ReplicaCount)
 	for peer := range channels {
-		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: toleratedJitter}
+		channels[peer] = syncChannel{maxBytes: initialSyncBytes, requestTime: -tickInterval, minRoundTrip: timing.MaxRoundTrip}
 	}
 	return &catchUp{
 		execution: execution, dag: dag, peers: peers, transferLagRecords: cmp.Or(config.TransferLagRecords, defaultTransferLagRecords),
@@ -120,18 +118,18 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	return provenBytes
 }
 
-// computeCongestionSpacing returns the least time between requests on a congested link. What seems
-// to be missing there is usually queued, and the duplicates would keep the link congested. More than
-// f peers must have answered slowly within the last second, so Byzantine peers cannot cause it.
-func (c *catchUp) computeCongestionSpacing(now time.Duration, faultLimit int) time.Duration {
-	delays := make([]time.Duration, len(c.channels))
-	for peer, channel := range c.channels {
-		if now-channel.responseTime <= time.Second {
-			delays[peer] = channel.queueingDelay
+// isCongested reports whether more than f peers have answered late within the last second, which never
+// happens on a timely network. What seems to be missing is then usually queued, and duplicates would keep
+// the link congested.
+func (c *catchUp) isCongested(now time.Duration) bool {
+	lateCount := 0
+	for _, channel := range c.channels {
+		if channel.isOutstanding && now-channel.requestTime-channel.minRoundTrip > timing.MaxRoundTrip ||
+			now-channel.responseTime <= time.Second && channel.queueingDelay > timing.MaxRoundTrip {
+			lateCount++
 		}
 	}
-	slices.Sort(delays)
-	return min(delays[len(delays)-1-faultLimit]-toleratedJitter, maxCongestionSpacing)
+	return lateCount > c.execution.membership.GetFaultLimit()
 }
 
 func getStatusRound(status *wire.PeerStatus) epochRound {
@@ -196,33 +194,19 @@ func (c *catchUp) prefersSnapshot(now time.Duration) bool {
 	})
 }
 
-// requestFromEachPeer takes the peers in rotation, so a request waits for at most one request to
-// each other peer to be sent, and never for a response of another peer.
+// requestFromEachPeer takes the peers in rotation, so that none is starved on a congested link.
 func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 	firstPeer := c.lastPeer + 1
 	for offset := range c.channels {
 		peer := (firstPeer + offset) % len(c.channels)
 		if lastRound := c.findNeededRound(now, peer); lastRound > 0 {
-			if !c.isDue(now, c.computeNextRequestTime(now)) {
+			if c.isCongested(now) && !c.isDue(now, c.channels[c.lastPeer].requestTime+syncTimeout) {
 				break
 			}
 			requests = append(requests, c.requestSync(now, peer, lastRound))
 		}
 	}
 	return requests
-}
-
-// computeNextRequestTime spaces a request only from those that are outstanding, because one that
-// has been answered can cause no duplicate. A backlog is thus fetched at the speed of the link.
-func (c *catchUp) computeNextRequestTime(now time.Duration) time.Duration {
-	spacing := c.dag.core.ComputeSyncSpacing()
-	nextTime := c.channels[c.lastPeer].requestTime + c.computeCongestionSpacing(now, c.execution.membership.GetFaultLimit())
-	for _, channel := range c.channels {
-		if channel.isOutstanding {
-			nextTime = max(nextTime, channel.requestTime+spacing)
-		}
-	}
-	return nextTime
 }
 
 // findNeededRound returns the last round of the request that is due to peer, or 0.
@@ -236,7 +220,7 @@ func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
 	}
 	blockedRound, deadline := c.dag.core.FindBlockedRound(now, peer)
 	c.deadline = min(c.deadline, deadline)
-	if blockedRound == 0 || !c.isDue(now, channel.requestTime+consensus.SyncDelay) {
+	if blockedRound == 0 || !c.isDue(now, channel.requestTime+timing.FetchDelay) {
 		return 0
 	}
 	return blockedRound - 1
@@ -244,7 +228,7 @@ func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
 
 func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Message {
 	last := &c.channels[c.lastPeer]
-	if last.isOutstanding && !c.isDue(now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(now, last.requestTime+consensus.SyncDelay) {
+	if last.isOutstanding && !c.isDue(now, last.requestTime+syncTimeout) || !last.hasMore && !c.isDue(now, last.requestTime+timing.FetchDelay) {
 		return nil
 	}
 	for peer := range c.channels {
@@ -268,7 +252,7 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 // that answer late cannot hold the download below the rate at which they add blocks.
 func (c *catchUp) selectPeer(now time.Duration, isCandidate func(peer int) bool) (selected int, found bool) {
 	last := &c.channels[c.lastPeer]
-	last.usedTime = min(max(now-last.requestTime, consensus.SyncDelay), syncTimeout)
+	last.usedTime = min(max(now-last.requestTime, timing.FetchDelay), syncTimeout)
 	for offset := range c.channels {
 		peer := (c.lastPeer + 1 + offset) % len(c.channels)
 		if channel := &c.channels[peer]; !channel.isOutstanding && isCandidate(peer) && (!found || channel.usedTime < c.channels[selected].usedTime) {
@@ -291,6 +275,10 @@ func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Mes
 	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
 	request := c.dag.core.BuildSyncRequest(lastRound)
 	request.MaxBytes, request.RequestNumber = channel.maxBytes, channel.requestNumber
+	if lastRound != math.MaxUint64 && c.dag.core.MayLackOnlyWithheldParents(peer) && !c.isCongested(now) {
+		// timing.MaxPropagation allows for one response.
+		request.MaxBytes = maxSyncResponseBytes
+	}
 	return Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }
 
@@ -333,7 +321,7 @@ func (c *catchUp) countReceivedBytes(peer, byteCount int) {
 // addResponse raises the size limit of every channel after a fast response, because that shows the
 // speed of this replica's own link.
 func (c *catchUp) addResponse(now time.Duration, peer int, response *wire.SyncResponse) {
-	provenBytes := min(c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound()), maxSyncResponseBytes)
+	provenBytes := min(c.channels[peer].recordResponse(now, response, c.dag.core.GetQuorumRound()), maxSyncBytes)
 	for other := range c.channels {
 		c.channels[other].maxBytes = max(c.channels[other].maxBytes, provenBytes)
 	}

@@ -63,20 +63,12 @@ func (d *dag) getQuorumRound() uint64 {
 	return d.core.GetQuorumRound()
 }
 
-// getFetchSpacing returns the core's spacing of sync requests, or 0 in dagStopped.
-func (d *dag) getFetchSpacing() time.Duration {
+// getOwnRound returns the highest round in which the replica must not propose any more, or 0 in dagStopped.
+func (d *dag) getOwnRound() uint64 {
 	if !d.isRunning() {
 		return 0
 	}
-	return d.core.ComputeSyncSpacing()
-}
-
-// getRoundDelay returns the core's median round delay, or 0 in dagStopped.
-func (d *dag) getRoundDelay() time.Duration {
-	if !d.isRunning() {
-		return 0
-	}
-	return d.core.GetMedianRoundDelay()
+	return d.core.GetOwnRound()
 }
 
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery

@@ -39,6 +39,8 @@ type executor struct {
 	hostState HostState
 	// lag is the time for which the last executed commit had waited.
 	lag time.Duration
+	// roundAtCommit is that of the last executed commit.
+	roundAtCommit uint64
 }
 
 // openExecutor loads the last snapshot. log holds the checkpoints that must be durable with their blocks.
@@ -60,6 +62,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
 		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		GetRounds:          func() voting.Rounds { return voting.Rounds{Own: e.ordering.ownRound, AtCommit: e.roundAtCommit} },
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 

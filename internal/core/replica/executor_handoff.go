@@ -84,7 +84,7 @@ func (e *executor) buildState() executionState {
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
-		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, relayedPeerCount: e.hostState.RelayedPeerCount,
+		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot,
 	}
 	for replica := range e.peers {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))

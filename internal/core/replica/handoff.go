@@ -67,6 +67,8 @@ type orderedCommit struct {
 	isFirstOfDAG bool
 	position     *wire.ConsensusPosition
 	commitTime   time.Duration
+	// roundAtCommit is voting.Rounds.AtCommit.
+	roundAtCommit uint64
 }
 
 // orderingState is what the executor and the host know of the orderer.
@@ -74,17 +76,17 @@ type orderingState struct {
 	orderingProgress
 	// liveUntil is the time until which a queued item counts as ordered without delay. It passes while
 	// the orderer waits for its disk.
-	liveUntil                time.Duration
-	roundDelay, fetchSpacing time.Duration
-	round                    uint64
-	queuedVoteBytes          int
-	counters                 Counters
+	liveUntil       time.Duration
+	round           uint64
+	queuedVoteBytes int
+	counters        Counters
 }
 
 // orderingProgress is the part of an orderingState whose change wakes the executor.
 type orderingProgress struct {
 	// revision is that of the executionState from which the other fields follow.
 	revision                                                 uint64
+	ownRound                                                 uint64
 	reportedPeers                                            replicaset.Set
 	hasRecovered, isReady, isCaughtUp, isLive, hasLostBlocks bool
 }
@@ -113,8 +115,7 @@ type executionState struct {
 	certifiedSize        uint64
 	snapshot             Certified
 	// report follows all votes that have been handed over.
-	report           blockReport
-	relayedPeerCount int
+	report blockReport
 }
 
 // executionControl is the part of an executionState whose change wakes the orderer.

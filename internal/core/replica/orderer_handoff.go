@@ -31,6 +31,7 @@ func (o *orderer) takeCommits() {
 			return
 		}
 		ordered := &orderedCommit{Commit: commit, dagNumber: o.execution.dagNumber, isFirstOfDAG: isFirstOfDAG, position: core.GetPosition(), commitTime: o.now}
+		ordered.roundAtCommit = max(core.GetOwnRound(), core.GetQuorumRound())
 		o.unexecuted, o.work = append(o.unexecuted, ordered), append(o.work, executorWork{commit: ordered})
 		o.proposer.recordCommit(commit)
 		o.requeueUndelivered(core.GetGarbageRound())
@@ -73,11 +74,8 @@ func (o *orderer) applyExecution(state executionState, queue []ordererWork) (sig
 	if state.dagNumber != previous.dagNumber {
 		o.replaceDAG()
 	}
-	if o.dag.isRunning() {
-		o.dag.core.SetRelayedPeerCount(state.relayedPeerCount)
-		if state.executionControl != previous.executionControl {
-			o.applyLedgerState()
-		}
+	if o.dag.isRunning() && state.executionControl != previous.executionControl {
+		o.applyLedgerState()
 	}
 	return signatures
 }
@@ -138,12 +136,11 @@ func (o *orderer) applyLedgerState() {
 func (o *orderer) buildState() orderingState {
 	state := orderingState{
 		orderingProgress: orderingProgress{
-			revision: o.execution.revision, reportedPeers: o.recovery.listReportedPeers(),
+			revision: o.execution.revision, ownRound: o.dag.getOwnRound(), reportedPeers: o.recovery.listReportedPeers(),
 			hasRecovered: o.recovery.hasRecovered(), isReady: o.recovery.isReady(), hasLostBlocks: o.recovery.hasLostBlocks,
 			isCaughtUp: o.dag.isRunning() && !o.dag.isStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.hasRecovered(),
 		},
-		liveUntil: o.computeLivenessEnd(), roundDelay: o.dag.getRoundDelay(), fetchSpacing: o.dag.getFetchSpacing(),
-		round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
+		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
 	}
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()

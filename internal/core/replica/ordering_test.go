@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/lorvane/quorate/internal/core/consensus"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -124,11 +124,11 @@ func TestUnansweredRequestDelaysNoOtherAndIsNotRepeated(t *testing.T) {
 	f := newOrderingFixture(t)
 	f.recovery.state = recoverySettled
 	f.dag.core.AddBlock(f.orderer.now, faultyPeer, f.signBlock(2, faultyPeer))
-	first := f.takeSyncRequests(consensus.SyncDelay)[faultyPeer]
+	first := f.takeSyncRequests(timing.FetchDelay)[faultyPeer]
 	require.Positive(t, first.GetMaxBytes())
 
 	f.dag.core.AddBlock(f.orderer.now, 2, f.signBlock(2, 2))
-	requests := f.takeSyncRequests(consensus.SyncDelay)
+	requests := f.takeSyncRequests(timing.FetchDelay)
 	require.Len(t, requests, 1)
 	require.Positive(t, requests[2].GetMaxBytes())
 
@@ -209,12 +209,12 @@ func TestOnlyAFullAndFastResponseRaisesTheLimitOfEveryPeer(t *testing.T) {
 		byteCount     int
 		elapsed       time.Duration
 		expectedLimit uint64
-	}{{initialSyncBytes, toleratedJitter, maxSyncResponseBytes}, {100, 0, initialSyncBytes}, {initialSyncBytes, syncTimeout, initialSyncBytes}} {
+	}{{initialSyncBytes, timing.MaxRoundTrip, maxSyncBytes}, {100, 0, initialSyncBytes}, {initialSyncBytes, syncTimeout, initialSyncBytes}} {
 		c := newOrderingFixture(t).catchUp
-		request := c.requestSync(0, 1, 1).Content.GetSyncRequest()
+		request := c.requestSync(0, 1, math.MaxUint64).Content.GetSyncRequest()
 		c.countReceivedBytes(1, test.byteCount)
 		c.addResponse(test.elapsed, 1, &wire.SyncResponse{RequestNumber: request.RequestNumber, IsTruncated: true})
-		require.Equal(t, test.expectedLimit, c.requestSync(test.elapsed, 2, 1).Content.GetSyncRequest().MaxBytes)
+		require.Equal(t, test.expectedLimit, c.requestSync(test.elapsed, 2, math.MaxUint64).Content.GetSyncRequest().MaxBytes)
 	}
 }
 

@@ -43,13 +43,10 @@ func (e *executor) HasLostState() bool { return e.toExecutor.getState().hasLostB
 // IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
 func (e *executor) IsInColdStartWait() bool { return e.history.coldStart.state == coldStartAwaitingAll }
 
-// GetStatus returns the ledger's status. While ordering has stalled no report reaches the ledger, so
-// the replica then adds the peers that it does not hear itself.
+// GetStatus returns the ledger's status, in which the peers that this replica does not hear are unresponsive.
+// While ordering is slow or stalled, no report of that reaches the ledger.
 func (e *executor) GetStatus() record.Status {
 	status := e.ledger.GetStatus()
-	if e.isOrderingLive() {
-		return status
-	}
 	for peer := range status.Replicas {
 		if e.peers.getSilenceDuration(e.now, peer) >= voting.UnreachableTimeout {
 			status.Replicas[peer].Responsive = false

@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxSyncResponseBytes = 4 << 20
+	// maxSyncResponseBytes covers what f Byzantine authors can withhold during timing.MaxPropagation.
+	maxSyncResponseBytes = 16 << 20
 	// roundReadBytes is charged for reading the certificate of a round, whether or not it is sent.
 	roundReadBytes = 8 << 10
 	// maxSyncRounds bounds the rounds of a response beyond those that the request describes.
@@ -62,12 +63,18 @@ func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
 
 func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
 	remainingBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), s.peers[w.peer].served
-	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage) bool {
+	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage, isInDAG bool) bool {
+		// The authors' budgets bound the first copies of recent slots, and an honest peer may need all of them.
+		isFree := isInDAG && authors&^*sent != 0
 		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
 			return false
 		}
 		remainingBytes -= message.SizeVT()
-		w.addResponse(message)
+		if isFree {
+			w.messages = append(w.messages, Message{Peer: w.peer, Content: message})
+		} else {
+			w.addResponse(message)
+		}
 		return true
 	}
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
@@ -80,7 +87,8 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 			return false
 		}
 		certified, held := consensus.GetRequesterSlots(request, round)
-		if s.dag.isRunningEpoch(request.Epoch) && round > s.dag.core.GetGarbageRound() && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
+		isInDAG := s.dag.isRunningEpoch(request.Epoch) && round > s.dag.core.GetGarbageRound()
+		if isInDAG && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
 		if !w.hasBudget() {
@@ -97,7 +105,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 			authors.Add(reference.Author)
 		}
 		if authors&^certified != 0 &&
-			!trySend(&record.certificates, authors, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: certificate.ToWire()}}) {
+			!trySend(&record.certificates, authors, &wire.PeerMessage{Kind: &wire.PeerMessage_RoundCertificate{RoundCertificate: certificate.ToWire()}}, isInDAG) {
 			return true
 		}
 		for _, reference := range references {
@@ -105,7 +113,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 				continue
 			}
 			encoded, err := s.blocks.getBlock(request.Epoch, reference)
-			if s.store.checkError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, wrapBlock(encoded)) {
+			if s.store.checkError(err) && encoded != nil && !trySend(&record.blocks, 1<<reference.Author, wrapBlock(encoded), isInDAG) {
 				return true
 			}
 		}

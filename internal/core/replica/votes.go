@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -16,13 +14,9 @@ func (e *executor) SetHostState(state HostState) { e.hostState = state }
 // AddVote queues the ballot for an attempt from Output.Attempts; see voting.Participant.AddVote.
 func (e *executor) AddVote(vote *wire.Vote) { e.voting.AddVote(vote) }
 
-// GetWindowMargin returns the current margin after the answer window.
-func (e *executor) GetWindowMargin() time.Duration { return e.voting.GetWindowMargin() }
-
 func (e *executor) advanceTimers() {
 	e.voting.AdvanceTimers(e.now, voting.State{
 		HostState: e.hostState, CanOrder: e.isVoting && e.isOrderingLive(), IsCertificationStalled: e.history.certificationProgress.isStalled,
-		RoundDelay: e.ordering.roundDelay, FetchSpacing: e.ordering.fetchSpacing,
 	})
 }
 

@@ -20,6 +20,8 @@ type Ordering struct {
 	// CostPerSecond and BurstCost are the rate and the size of an author's token bucket, which pays for
 	// the items that are not refunded.
 	CostPerSecond, BurstCost int
+	// CeilingCostPerSecond and CeilingBurstCost describe a second bucket, which pays for all items.
+	CeilingCostPerSecond, CeilingBurstCost int
 	// A counted vote or a new batch is refunded RefundFactor times its cost. At most RefundedItemBytes of
 	// it count, plus the content and RefundedSubmissionBytes of each submission, so padding does not.
 	RefundFactor, RefundedItemBytes, RefundedSubmissionBytes int
@@ -35,6 +37,9 @@ var orderingVersion2 = Ordering{
 	MaxBlockCost:  1152 << 10,
 	CostPerSecond: 256 << 10,
 	BurstCost:     256 << 10,
+
+	CeilingCostPerSecond: 4 << 20,
+	CeilingBurstCost:     512 << 10,
 
 	RefundFactor:            2,
 	RefundedItemBytes:       512,

@@ -3,7 +3,6 @@ package voting
 import (
 	"bytes"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -24,8 +23,9 @@ type ownBallots struct{ first, second ownBallot }
 
 type ownBallot struct {
 	// request is the attempt, without its claim, while the host owes the ballot.
-	request     *ledger.Attempt
-	requestedAt time.Duration
+	request        *ledger.Attempt
+	requestedAt    time.Duration
+	admissionIndex uint64
 	// isAwaitingClaim holds while the host lacks the request, because a snapshot has skipped the claim.
 	isAwaitingClaim bool
 	// item is the encoded vote, once there is one.
@@ -52,18 +52,6 @@ func (p *Participant) getOrAddBallots(subject claim.Digest) *ownBallots {
 	return ballots
 }
 
-// findOldestUnansweredIndex returns the lowest admission index on which the host owes a first ballot.
-// It skips the requests that precede a timely answer, because those are outliers of a fast model.
-func (p *Participant) findOldestUnansweredIndex() uint64 {
-	for len(p.unanswered) > 0 {
-		if request := p.unanswered[0].first.request; request != nil && request.AdmissionIndex >= p.timelyIndex {
-			return request.AdmissionIndex
-		}
-		p.unanswered[0], p.unanswered = nil, p.unanswered[1:]
-	}
-	return math.MaxUint64
-}
-
 // AddVote queues the ballot for an attempt from Requests.Attempts, and sets the fields of vote that the
 // attempt determines. It ignores a ballot that is not requested, or no longer is.
 func (p *Participant) AddVote(vote *wire.Vote) {
@@ -75,11 +63,7 @@ func (p *Participant) AddVote(vote *wire.Vote) {
 	vote.Ordinal, vote.RulesVersion, vote.FirstBallotDigest = ballot.request.Ordinal, ballot.request.RulesVersion, ballot.request.FirstBallotDigest
 	// An abstention after a timeout says nothing about the time that an answer takes.
 	if vote.Verdict != uint32(claim.NoVerdict) {
-		delay := p.clock.elapsed - ballot.requestedAt
-		p.answerDelays.addSample(delay)
-		if delay <= ballot.request.Policy.GetAnswerWindow() {
-			p.timelyIndex = max(p.timelyIndex, ballot.request.AdmissionIndex)
-		}
+		p.answers.addAnswer(ballot.admissionIndex, p.clock.elapsed-ballot.requestedAt, ballot.request.Policy.GetAnswerWindow())
 	}
 	p.queueVote(ballot, wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))
 }
@@ -117,10 +101,10 @@ func (p *Participant) requestBallot(attempt *ledger.Attempt, requests *Requests)
 	}
 	isSecond := attempt.Ordinal == decision.SecondOrdinal
 	if !isSecond && ballot.request == nil {
-		p.unanswered = append(p.unanswered, ballots)
+		p.answers.requests = append(p.answers.requests, ballot)
 	}
 	request := *attempt
-	request.Claim = nil
+	request.Claim, ballot.admissionIndex = nil, attempt.AdmissionIndex
 	ballot.request, ballot.requestedAt, ballot.isAwaitingClaim = &request, p.clock.elapsed, attempt.Claim == nil
 	switch {
 	case isSecond && attempt.FirstBallotIncarnation != p.config.Incarnation:
@@ -157,7 +141,6 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
-		p.fetchBacklog.addBytes(p.clock.elapsed, len(attempt.Claim.Narrative)+len(attempt.Claim.DeclaredFacts))
 		p.requestBallot(attempt, &requests)
 	}
 	p.addAdmissions(p.ledger.GetAdmissionCount(), window)
@@ -175,7 +158,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 
 func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 	if ballots := p.ballots[subject]; ballots.isRequested() {
-		*ballots = ownBallots{}
+		ballots.first.request = nil
 		requests.Closed = append(requests.Closed, subject)
 	}
 	delete(p.ballots, subject)

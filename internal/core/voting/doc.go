@@ -9,7 +9,6 @@
 //   - A report ends an attempt's answer window only after a whole window without an interruption, and
 //     only after every finished vote of the replica is in a block.
 //   - While the replica's own model is slower than the window, the window lengthens to match.
-//   - A window neither starts nor ends while an honest peer may still be fetching a burst of claims.
 //
 // docs/voting.md describes the protocol.
 package voting

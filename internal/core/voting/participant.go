@@ -17,6 +17,8 @@ type Config struct {
 	QueueItem func(item []byte)
 	// GetSilenceDuration returns the time since the last message of peer, and 0 for Self.
 	GetSilenceDuration func(peer int) time.Duration
+	// GetRounds must reflect every block that the replica has sent.
+	GetRounds func() Rounds
 }
 
 // HostState is what a report or a timer depends on, and only the process around the replica knows.
@@ -26,12 +28,10 @@ type HostState struct {
 	SoftwareVersion string
 	// IsDispersalStalled and IsHoldingBallots stop the timers, because votes cannot be made in time.
 	IsDispersalStalled, IsHoldingBallots bool
-	// IsModelQueuing keeps every answer window open until the expiry. The window allows for the latency
-	// of the calls, and not for their wait for a slot.
+	// IsModelQueuing keeps the windows of the queued claims open until the expiry. The window allows for
+	// the latency of the calls, and not for their wait for a slot.
 	IsModelQueuing     bool
 	IsModelUnavailable bool
-	// RelayedPeerCount is the number of peers whose messages pass through other nodes.
-	RelayedPeerCount int
 	// Room is nil if the host does not limit admissions. All hosts of a committee must then omit it.
 	Room *Room
 }
@@ -42,11 +42,6 @@ type State struct {
 	// CanOrder is true if an item that the replica queues now would be ordered without delay.
 	CanOrder               bool
 	IsCertificationStalled bool
-	// RoundDelay is the usual time from an own proposal to the completion of its round.
-	RoundDelay time.Duration
-	// FetchSpacing is the time between a replica's fetches from different peers. It follows the size of
-	// recent commits, so it is the same on all replicas.
-	FetchSpacing time.Duration
 }
 
 // Requests is the work that a Participant hands to the host's voter.
@@ -68,17 +63,15 @@ type Participant struct {
 	state  State
 
 	// ballots has an entry for each open subject on which this incarnation has requested or signed a ballot.
-	ballots map[claim.Digest]*ownBallots
-	// unanswered holds the requests for first ballots in admission order, from the oldest unanswered one.
-	unanswered []*ownBallots
-	// timelyIndex is the highest admission index that the host has answered within the answer window.
-	timelyIndex      uint64
-	answerDelays     delayTracker
+	ballots          map[claim.Digest]*ownBallots
+	answers          answerTracker
 	isAwaitingClaims bool
 
-	clock                                 votingClock
-	revoteTimer, windowTimer, expiryTimer watermarkTimer
-	fetchBacklog                          fetchBacklog
+	clock                    votingClock
+	revoteTimer, expiryTimer watermarkTimer
+	windowTimer              windowTimer
+	// ownRound is that of the last AdvanceTimers.
+	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.
 	silences []time.Duration
 	// nextDeadline is the time on the voting clock at which the next timer runs out.

@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -23,9 +24,10 @@ import (
 )
 
 const (
-	tick      = 100 * time.Millisecond
-	window    = 8500 * time.Millisecond
-	windowEnd = window + voting.WindowMargin
+	tick   = 100 * time.Millisecond
+	window = 8500 * time.Millisecond
+	// The fixture proposes once a tick, and each margin ends at the next tick.
+	windowEnd = window + (1+timing.OrderingRounds+(timing.VoteMargin+tick-1)/tick+(timing.OrderingMargin+tick-1)/tick)*tick
 	expiry    = 20 * time.Second
 )
 
@@ -37,7 +39,8 @@ type fixture struct {
 	t                  *testing.T
 	ledger             *ledger.Ledger
 	state              voting.State
-	incarnation        uint64
+	incarnation, round uint64
+	isRoundStalled     bool
 	now, lastHeardTime time.Duration
 	items              [][]byte
 }
@@ -64,6 +67,7 @@ func (f *fixture) startIncarnation() {
 	f.Participant = voting.NewParticipant(voting.Config{
 		Incarnation: f.incarnation, Expiry: expiry,
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
+		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer != 3 {
 				return 0
@@ -77,7 +81,9 @@ func (f *fixture) startIncarnation() {
 // advanceTime returns the report after duration.
 func (f *fixture) advanceTime(duration time.Duration) *wire.Report {
 	for range duration / tick {
-		f.now += tick
+		if f.now += tick; !f.isRoundStalled {
+			f.round++
+		}
 		f.AdvanceTimers(f.now, f.state)
 	}
 	item, _ := f.BuildReport(true)
@@ -186,27 +192,27 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 	require.Zero(t, f.advanceTime(0).UnreachableMask)
 }
 
-func TestSlowRoundsLengthenTheMargin(t *testing.T) {
-	for roundDelay, addedTime := range map[time.Duration]time.Duration{50 * time.Millisecond: 0, 90 * time.Millisecond: 3 * tick, time.Second: 4 * tick} {
-		f := newFixture(t)
-		f.state.RoundDelay = roundDelay
-		f.answerAfter(f.admitClaim(), 0)
-		require.Zero(t, f.advanceTime(windowEnd+addedTime-tick).WindowWatermark, roundDelay)
-		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, roundDelay)
+func TestWindowAwaitsOwnProposalsAtItsStartAndEnd(t *testing.T) {
+	f := newFixture(t)
+	f.answerAfter(f.admitClaim(), 0)
+	for _, duration := range []time.Duration{window + time.Second, windowEnd - window - time.Second - tick} {
+		f.isRoundStalled = true
+		f.advanceTime(4 * time.Second)
+		require.True(t, f.IsReportUrgent(), "an idle committee would propose only once a second")
+		f.isRoundStalled = false
+		require.Zero(t, f.advanceTime(duration).WindowWatermark)
 	}
+	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
 }
 
-func TestSpacedFetchesDeferTheStartAndEndOfWindows(t *testing.T) {
-	const spacing, addedTime = 40 * time.Millisecond, 200 * time.Millisecond
-	for _, spacings := range []struct{ atAdmission, atEnd time.Duration }{{spacing, 0}, {0, spacing}} {
-		f := newFixture(t)
-		f.state.FetchSpacing = spacings.atAdmission
-		f.AdvanceTimers(f.now, f.state)
-		f.answerAfter(f.admitClaim(), 0)
-		f.state.FetchSpacing = spacings.atEnd
-		require.Zero(t, f.advanceTime(windowEnd+addedTime-tick).WindowWatermark, spacings)
-		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, spacings)
-	}
+func TestNewDAGRestartsTheWindow(t *testing.T) {
+	f := newFixture(t)
+	f.round = 1000
+	f.answerAfter(f.admitClaim(), 0)
+	f.advanceTime(windowEnd - tick)
+	f.round = 0
+	require.Zero(t, f.advanceTime(windowEnd).WindowWatermark)
+	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
 }
 
 func TestSlowModelLengthensTheWindow(t *testing.T) {
@@ -219,31 +225,28 @@ func TestSlowModelLengthensTheWindow(t *testing.T) {
 func TestQueueAtTheModelDefersTheWindowButNotTheExpiry(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), 0)
+	queued := f.admitClaim()
+	f.answerAfter(f.admitClaim(), tick)
 	f.state.IsModelQueuing = true
-	require.Zero(t, f.advanceTime(expiry+tick).WindowWatermark)
+	f.answerAfter(queued, tick)
+	require.EqualValues(t, 1, f.advanceTime(expiry).WindowWatermark, "the first claim preceded the queue")
 	_, expiryWatermark := f.BuildReport(true)
-	require.EqualValues(t, 1, expiryWatermark)
+	require.EqualValues(t, 3, expiryWatermark)
 	f.state.IsModelQueuing = false
-	require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark)
+	require.EqualValues(t, 3, f.advanceTime(windowEnd-window).WindowWatermark)
 }
 
-// Each burst has 6 MiB, which is half a second of fetching beyond what the margin covers.
-func TestBurstOfLargeClaimsDefersTheStartAndEndOfWindows(t *testing.T) {
-	const burstCount, fetchTime = 128, 500 * time.Millisecond
+// The later claims arrive at 150 a second, with 60 KiB each.
+func TestLargeLaterClaimsDoNotDeferAWindow(t *testing.T) {
 	f := newFixture(t)
-	admitBurst := func() {
-		for range burstCount {
-			f.answerAfter(f.admitNarrative(strings.Repeat("x", 48<<10)), 0)
-		}
-	}
-	admitBurst()
-	require.Less(t, f.advanceTime(windowEnd+fetchTime-tick).WindowWatermark, uint64(burstCount))
-	require.EqualValues(t, burstCount, f.advanceTime(tick).WindowWatermark)
-
 	f.answerAfter(f.admitClaim(), window)
-	admitBurst()
-	require.EqualValues(t, burstCount, f.advanceTime(voting.WindowMargin+fetchTime-tick).WindowWatermark)
-	require.EqualValues(t, burstCount+1, f.advanceTime(tick).WindowWatermark)
+	for f.now < windowEnd {
+		for range 15 {
+			f.admitNarrative(strings.Repeat("x", 60<<10))
+		}
+		f.advanceTime(tick)
+	}
+	require.EqualValues(t, 1, f.advanceTime(0).WindowWatermark)
 }
 
 func TestOutlierOfAFastModelDoesNotLengthenTheWindow(t *testing.T) {

@@ -12,19 +12,7 @@ import (
 const (
 	// UnreachableTimeout is twice the longest interval between two messages of a running peer.
 	UnreachableTimeout = 2 * time.Second
-	// WindowMargin is the least margin after the answer window. It covers the dispersal of a vote that was
-	// made in time, and the lag of its author at the admission and again at the vote. The report that ends
-	// the window takes as long to order as the vote. docs/guarantees.md derives the margin.
-	WindowMargin = 700 * time.Millisecond
-	// The lag spans about marginRoundCount rounds, so the margin grows with their delay beyond
-	// localRoundDelay, up to maxWindowMargin. Byzantine replicas cannot raise that delay at will, because
-	// the honest replicas complete a round without them.
-	localRoundDelay  = 50 * time.Millisecond
-	marginRoundCount = 7
-	maxWindowMargin  = 1100 * time.Millisecond
-	// A lagging replica may ask four Byzantine peers before an honest one, at the admission and again at its vote.
-	spacedFetchCount = 5
-	noDeadline       = time.Duration(math.MaxInt64)
+	noDeadline         = time.Duration(math.MaxInt64)
 )
 
 // observations is the part of a report whose change can affect a decision or the status.
@@ -41,7 +29,14 @@ type health struct {
 // AdvanceTimers moves the timers to the host's time now. The host calls it at least twice a second.
 func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.state = state
-	step := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
+	ownRound := p.config.GetRounds().Own
+	step, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
+	// The replica detects an interruption late, and its peers may recover from it later still. A new DAG,
+	// which starts at a lower round, is an interruption too.
+	if hasResumed || ownRound < p.ownRound {
+		p.windowTimer.restartWindows(p.clock.elapsed, ownRound)
+	}
+	p.ownRound = ownRound
 	p.advanceWatermarks()
 	p.advanceSilences(step)
 	p.observed.health.isModelUnavailable = state.IsModelUnavailable
@@ -49,41 +44,28 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 }
 
 func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration) {
-	mark := admissionMark{admissionCount: admissionCount, admittedAt: p.clock.elapsed, window: window}
-	p.revoteTimer.addMark(mark)
-	p.expiryTimer.addMark(mark)
-	mark.admittedAt = max(mark.admittedAt+spacedFetchCount*p.state.FetchSpacing, p.fetchBacklog.lagEndTime)
-	p.windowTimer.addMark(mark)
+	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
+	if p.expiryTimer.addMark(mark) {
+		p.revoteTimer.addMark(mark)
+		p.windowTimer.enterPhase(phaseAnnouncing, mark, p.clock.elapsed, p.config.GetRounds().AtCommit)
+		p.advanceWatermarks()
+	}
 }
 
-// advanceWatermarks starts every answer window again after an interruption. The replica detects an
-// interruption late, and its peers may recover from it later still.
 func (p *Participant) advanceWatermarks() {
-	unansweredIndex := p.findOldestUnansweredIndex()
+	if !p.clock.isRunning {
+		return
+	}
+	p.answers.updateHeldIndex(p.state.IsModelQueuing)
 	p.nextDeadline = min(
-		p.advanceWaitTimer(),
 		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
-			return mark.admittedAt + p.answerDelays.lengthenWindow(mark.window)/2
+			return mark.startTime + p.answers.lengthenWindow(mark.window)/2
 		}),
-		p.windowTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
-			// A replica whose own model is still working has no reason to expect answers of the others.
-			if mark.admissionCount > unansweredIndex || p.state.IsModelQueuing {
-				return noDeadline
-			}
-			windowEnd := max(mark.admittedAt, p.clock.resumedAt) + p.answerDelays.lengthenWindow(mark.window)
-			// A replica cannot propose its votes while it fetches a backlog.
-			return max(windowEnd, p.fetchBacklog.lagEndTime) + p.GetWindowMargin()
-		}),
-		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.admittedAt + p.config.Expiry }),
+		p.windowTimer.passMarks(p.clock.elapsed, p.ownRound, &p.answers),
+		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry }),
 	)
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
 		p.revoteTimer.watermark, p.windowTimer.watermark, p.expiryTimer.watermark
-}
-
-// GetWindowMargin returns the current margin after the answer window.
-func (p *Participant) GetWindowMargin() time.Duration {
-	addedLag := marginRoundCount*max(0, p.state.RoundDelay-localRoundDelay) + spacedFetchCount*p.state.FetchSpacing
-	return min(WindowMargin+addedLag, maxWindowMargin)
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile.
@@ -111,10 +93,10 @@ func (p *Participant) advanceSilences(step time.Duration) {
 
 // GetReportDeadline returns the host's time at which the next timer runs out.
 func (p *Participant) GetReportDeadline() time.Duration {
-	if !p.clock.isRunning || p.nextDeadline == noDeadline || p.ledger.GetUndecidedCount()+p.ledger.GetWaitingCount() == 0 {
+	if !p.clock.isRunning || p.nextDeadline == noDeadline || p.ledger.GetOpenCount()+p.ledger.GetWaitingCount() == 0 {
 		return noDeadline
 	}
-	return p.clock.lastAdvance + p.nextDeadline - p.clock.elapsed
+	return p.clock.GetLastReading() + p.nextDeadline - p.clock.elapsed
 }
 
 // IsReportUrgent reports whether the next report must not wait for the heartbeat of an idle committee.
@@ -124,8 +106,9 @@ func (p *Participant) IsReportUrgent() bool {
 	openIndex, hasOpenTally := p.ledger.GetOldestOpenIndex()
 	return observed.health != reported.health || p.isRoomReportUrgent() ||
 		observed.revoteWatermark > max(reported.revoteWatermark, undecidedIndex) ||
-		observed.windowWatermark > max(reported.windowWatermark, undecidedIndex) ||
-		hasOpenTally && observed.expiryWatermark > max(reported.expiryWatermark, openIndex)
+		hasOpenTally && (p.windowTimer.isAwaitingRounds(openIndex) ||
+			observed.windowWatermark > max(reported.windowWatermark, openIndex) ||
+			observed.expiryWatermark > max(reported.expiryWatermark, openIndex))
 }
 
 // BuildReport returns the last item of the next block, and the expiry watermark for its header.

@@ -28,13 +28,13 @@ type roomReporter struct {
 
 // startWaitTimers covers every claim that has joined the waiting line since the last call.
 func (p *Participant) startWaitTimers() {
-	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), admittedAt: p.clock.elapsed})
+	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: p.clock.elapsed})
 }
 
 // advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends.
 func (p *Participant) advanceWaitTimer() time.Duration {
 	return p.room.waitTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
-		return mark.admittedAt + GetWaitTimeout(p.config.Expiry)
+		return mark.startTime + GetWaitTimeout(p.config.Expiry)
 	})
 }
 

@@ -13,14 +13,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
-// Segments that are not full are sealed at most once per sealInterval, after a burst. A reply on
-// a lightly loaded node therefore waits for nothing, and a busy node makes large segments.
-const (
-	sealInterval = 50 * time.Millisecond
-	sealBurst    = 8
-)
+// Segments that are not full are sealed at most once per timing.SealInterval, after sealBurst of them. A
+// reply on a lightly loaded node therefore waits for nothing, and a busy node makes large segments.
+const sealBurst = 8
 
 // batcher holds the segments that are not sealed yet. For each value of needsBaseCode, all but
 // the last are full.
@@ -116,7 +114,7 @@ func (s *Service) runBatcher() {
 	var sealers errgroup.Group
 	sealers.SetLimit(sealerCount)
 	defer func() { _ = sealers.Wait() }()
-	limiter := rate.NewLimiter(rate.Every(sealInterval), sealBurst)
+	limiter := rate.NewLimiter(rate.Every(timing.SealInterval), sealBurst)
 	var number uint64
 	var sealTimeout <-chan time.Time
 	for {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/faultfs"
 )
@@ -303,7 +304,7 @@ func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
 				text := generateText(100+index, 1000)
 				locator, err := author.Disperse(WithDueTime(t.Context(), start.Add(dueDelay)), text)
 				assert.NoError(t, err)
-				assert.WithinDuration(t, start.Add(min(dueDelay, maxOverloadTimeout)), time.Now(), 2*sealInterval)
+				assert.WithinDuration(t, start.Add(min(dueDelay, maxOverloadTimeout)), time.Now(), 2*timing.SealInterval)
 				saved[index] = savedText{0, locator, text}
 			})
 		}

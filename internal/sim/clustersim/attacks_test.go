@@ -141,7 +141,7 @@ func TestDistantReplicasStillCount(t *testing.T) {
 	t.Parallel()
 	plan := buildPlan(time.Second, buildProfile(dissenters, claim.Approve, 0), attackRule{Action: actionLoad})
 	plan.Distant, plan.DistantDelay, plan.Slow, plan.SlowLatency = dissenters, 100*time.Millisecond, dissenters, maxModelLatency
-	require.Greater(t, requireOutcome(t, plan, claim.Abort).UsedMargin, plan.DistantDelay/2)
+	require.Greater(t, requireOutcome(t, plan, claim.Abort).UsedPropagation, plan.DistantDelay/2)
 }
 
 // The Byzantine replicas join a wrong answer early, so that the first dissenter is asked again and

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/consensus"
-	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -66,8 +65,6 @@ type signedBlock struct {
 	digest   [32]byte
 	// hasReport is false for a block that only fills an old round.
 	hasReport bool
-	// addedMargin is by how much slow rounds had lengthened the author's margin.
-	addedMargin time.Duration
 	// commitRound is the round of the commit that has delivered the block, or 0.
 	commitRound uint64
 }
@@ -151,7 +148,6 @@ func (s *simulation) recordSignedBlock(p *process, sent *block.Block) {
 		s.signed.conflicts = append(s.signed.conflicts, [2]*wire.BlockHeader{earlier.header, sent.Header})
 	}
 	signed := &signedBlock{header: sent.Header, process: p, sendTime: s.now, digest: sent.Digest, hasReport: len(sent.Items) > 0}
-	signed.addedMargin = p.GetWindowMargin() - voting.WindowMargin
 	s.signed.blocks[sent.Digest], s.signed.lastBySlot[signedSlot{m, round}] = signed, signed
 	if m.highestSigned.isBefore(round) {
 		m.highestSigned, p.hasNewHighestRound = round, true

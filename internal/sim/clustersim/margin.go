@@ -1,48 +1,84 @@
 package clustersim
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
-// measureUsedMargin returns the largest margin after the answer window with which the Byzantine replicas
-// could have ended a window before some honest first ballot was ordered. It treats each ballot as if the
-// window had been exactly as long as its latency, and the Byzantine replicas as if they had reported at
-// once. Every ballot thus tests the margin, whereas the oracle notices only a late one that changes an outcome.
-func (r *timedRun) measureUsedMargin() (usedMargin time.Duration) {
-	reportTimes := r.listLastReportTimes()
-	honest := allReplicas &^ r.byzantine
+// usedMargins holds the largest part of each margin that an honest ballot has needed. Every ballot thus
+// tests the proof, whereas the oracle notices only a late one that changes an outcome.
+type usedMargins struct {
+	// UsedPropagation is how long after the start of any honest window an honest replica admitted the claim.
+	UsedPropagation time.Duration
+	// UsedOrderingMargin is the largest value of timing.OrderingMargin with which the Byzantine replicas
+	// could have ended a window ahead of an honest first ballot. It assumes that they report at once, and
+	// that every honest replica begins its timing.OrderingRounds at the moment at which the ballot is finished.
+	UsedOrderingMargin time.Duration
+}
+
+// blockSequence holds the blocks of one honest replica in the order in which it sent them.
+type blockSequence []*signedBlock
+
+func (r *timedRun) measureUsedMargins() (used usedMargins) {
+	var sequences [productionReplicaCount]blockSequence
+	for _, signed := range slices.SortedFunc(maps.Values(r.signed.blocks), func(left, right *signedBlock) int {
+		return cmp.Or(cmp.Compare(left.sendTime, right.sendTime), cmp.Compare(left.header.Round, right.header.Round))
+	}) {
+		sequences[signed.header.Author] = append(sequences[signed.header.Author], signed)
+	}
+	reportTimes, honest := r.listLastReportTimes(), allReplicas&^r.byzantine
 	for _, c := range r.claims {
+		startTime := r.now
+		for reporter := range honest.All() {
+			if admissionTime := c.requestTimes[reporter][0]; admissionTime != 0 {
+				// The block that follows the commit can precede its execution.
+				startTime = min(startTime, max(admissionTime, sequences[reporter].findProposalTime(admissionTime-timing.MaxDelay, 1)))
+			}
+		}
 		for voter := range (honest &^ r.impaired).All() {
+			used.UsedPropagation = max(used.UsedPropagation, c.requestTimes[voter][0]-startTime)
 			carrier := r.signed.blocks[r.signed.voteBlocks[signedVote{r.machines[voter].process, string(c.subject[:]), 1}]]
 			if carrier == nil || carrier.commitRound == 0 {
 				continue
 			}
-			// timers holds how long after its admission each replica sent a report that preceded the ballot.
-			var timers []time.Duration
+			// margins holds how long after its rounds each replica sent a report that preceded the ballot.
+			var margins []time.Duration
 			for reporter := range honest.All() {
-				if admissionTime := c.requestTimes[reporter][0]; admissionTime != 0 {
-					timers = append(timers, reportTimes[carrier.commitRound-1][reporter]-admissionTime)
-				}
+				endTime := sequences[reporter].findProposalTime(c.requestTimes[voter][0]+c.replies[voter][0].Latency, timing.OrderingRounds)
+				margins = append(margins, reportTimes[carrier.commitRound-1][reporter]-endTime)
 			}
-			slices.Sort(timers)
-			if index := len(timers) + r.byzantine.Count() - r.getQuorum(); index >= 0 {
-				usedMargin = max(usedMargin, timers[index]-c.replies[voter][0].Latency)
-			}
+			slices.Sort(margins)
+			used.UsedOrderingMargin = max(used.UsedOrderingMargin, margins[r.getFaultLimit()])
 		}
 	}
-	return usedMargin
+	return used
+}
+
+// findProposalTime returns when the replica first proposed roundCount rounds above its last block before
+// startTime, or infiniteLatency.
+func (s blockSequence) findProposalTime(startTime time.Duration, roundCount uint64) time.Duration {
+	index, _ := slices.BinarySearchFunc(s, startTime, func(signed *signedBlock, target time.Duration) int { return cmp.Compare(signed.sendTime, target) })
+	for _, signed := range s[index:] {
+		if index == 0 || signed.header.Round >= s[index-1].header.Round+roundCount {
+			return signed.sendTime
+		}
+	}
+	return infiniteLatency
 }
 
 // listLastReportTimes returns, by commit round and honest author, when the author sent the last report
-// that the commits up to that round have delivered. The time that slow rounds had added to the margin is
-// deducted, so that measureUsedMargin is comparable with voting.WindowMargin.
+// that the commits up to that round have delivered.
 func (r *timedRun) listLastReportTimes() (times [][productionReplicaCount]time.Duration) {
 	for _, signed := range r.signed.blocks {
-		if signed.hasReport && signed.commitRound != 0 {
+		if signed.commitRound != 0 {
 			times = append(times, make([][productionReplicaCount]time.Duration, max(0, int(signed.commitRound)+1-len(times)))...)
-			last := &times[signed.commitRound][signed.header.Author]
-			*last = max(*last, signed.sendTime-signed.addedMargin)
+			if last := &times[signed.commitRound][signed.header.Author]; signed.hasReport {
+				*last = max(*last, signed.sendTime)
+			}
 		}
 	}
 	for round := 1; round < len(times); round++ {

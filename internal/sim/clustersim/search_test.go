@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/timing"
 )
 
 var (
@@ -82,7 +84,8 @@ func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
 			result, err := runPlan(plan, Options{})
 			require.NoError(t, err)
 			require.Empty(t, result.Mismatches)
-			require.LessOrEqual(t, result.UsedMargin, usedMarginLimit)
+			require.LessOrEqual(t, result.UsedPropagation, timing.MaxPropagation)
+			require.LessOrEqual(t, result.UsedOrderingMargin, timing.OrderingMargin)
 			require.Less(t, result.MaxPause, 1250*time.Millisecond)
 		})
 	}

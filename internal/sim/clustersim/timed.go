@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -20,16 +20,14 @@ const (
 
 // The bounds that hold on a timely network, whatever f Byzantine replicas do.
 const (
-	waitLimit           = 10 * time.Second
+	waitLimit           = 11 * time.Second
 	unansweredWaitLimit = 30 * time.Second
 	pauseLimit          = 2 * time.Second
-	// usedMarginLimit leaves time for one dispersal across sites, which the simulation omits.
-	usedMarginLimit = voting.WindowMargin - 150*time.Millisecond
 	// catchUpLimit is how long a replica may lag after a pause of a few seconds.
 	catchUpLimit = 4 * time.Second
 	// A network that is slower than maxLocalDelay spans sites, and may add multiSiteOverhead to a wait.
 	maxLocalDelay     = 10 * time.Millisecond
-	multiSiteOverhead = 1500 * time.Millisecond
+	multiSiteOverhead = 2 * time.Second
 )
 
 const pollInterval = 10 * time.Millisecond
@@ -73,8 +71,7 @@ type measurement struct {
 	MaxAdmissionDelay time.Duration
 	// MaxAdmissionSpread is the longest time between the admissions of one claim at two honest replicas.
 	MaxAdmissionSpread time.Duration
-	// UsedMargin is the result of measureUsedMargin.
-	UsedMargin time.Duration
+	usedMargins
 	// MaxPause is the longest time for which an honest replica executed no commit while a claim
 	// waited to be ordered.
 	MaxPause time.Duration
@@ -208,7 +205,7 @@ func (r *timedRun) measureRun() measurement {
 	result := measurement{
 		MaxPause: r.maxPause, Duration: r.now, ExclusionCount: r.report.Counts[CoverageExclusion],
 		RelayedForgeryCount: r.report.Counts[CoverageRelayedByzantineBlock],
-		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(), UsedMargin: r.measureUsedMargin(),
+		Outcomes:            map[claim.Outcome]int{}, Mismatches: r.compareWithOracle(), usedMargins: r.measureUsedMargins(),
 	}
 	if slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay }) {
 		result.NetworkAllowance = multiSiteOverhead
@@ -239,8 +236,8 @@ func (m measurement) listFailures() (failures []string) {
 	if len(m.Mismatches) > 0 {
 		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
 	}
-	if m.UsedMargin > usedMarginLimit {
-		failures = append(failures, fmt.Sprintf("an honest ballot needs a margin of %v", m.UsedMargin))
+	if m.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || m.UsedOrderingMargin > timing.OrderingMargin {
+		failures = append(failures, fmt.Sprintf("an honest ballot needs the margins %+v", m.usedMargins))
 	}
 	if m.MaxWait > waitLimit+m.NetworkAllowance {
 		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))

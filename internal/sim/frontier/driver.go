@@ -10,7 +10,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/core/voting"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -144,7 +144,7 @@ func (d *ledgerDriver) encodeReport(commitIndex uint64) []byte {
 	}
 	window := d.ledger.GetPolicy().GetAnswerWindow()
 	return wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{
-		RevoteWatermark: getAdmissionCount(window / 2), WindowWatermark: getAdmissionCount(window + voting.WindowMargin),
+		RevoteWatermark: getAdmissionCount(window / 2), WindowWatermark: getAdmissionCount(window + timing.WindowMargin),
 		UnreachableMask: uint64(d.stopped), AbsentMask: uint64(d.stopped),
 	}}})
 }

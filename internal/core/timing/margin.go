@@ -1,0 +1,56 @@
+// Package timing holds the assumptions about time that ordering, dispersal and voting share, and the
+// margin of the answer window that follows from them. docs/guarantees.md has the proof.
+package timing
+
+import "time"
+
+// MaxDelay is the only assumption of the proof. On a timely network it bounds the time that a message
+// between honest nodes takes, with its fsync and its transfer, and the lag of a node's executor. Sites
+// with a round trip of 80 ms leave 20 ms of it for the fsync or the transfer.
+const MaxDelay = 60 * time.Millisecond
+
+// These are the fixed waits on the path of a vote.
+const (
+	// FetchDelay is how long a block may lack a parent before its author is asked, and the least time
+	// between two requests to one peer. The parent or its acknowledgements are usually in flight.
+	FetchDelay = 10 * time.Millisecond
+	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
+	// that one signature, one fsync and one broadcast usually cover all of them.
+	AcknowledgementDelay = 10 * time.Millisecond
+	// GracePeriod is how long after the quorum of a round a proposal waits for the blocks of that
+	// round that are held but not yet accepted. A block that only some replicas reference delays
+	// the commit by two rounds.
+	GracePeriod = 20 * time.Millisecond
+	// SealInterval is the longest time that a rationale waits for others to share its segment.
+	SealInterval = 50 * time.Millisecond
+)
+
+// These bounds hold on a timely network, whatever f Byzantine replicas do.
+const (
+	// MaxRoundTrip bounds a fetch.
+	MaxRoundTrip = 2 * MaxDelay
+	// MaxPropagation bounds the time from an honest proposal until every honest replica has accepted its
+	// parents: the block arrives, an earlier request to its author ends, and the next one is answered.
+	MaxPropagation = MaxDelay + max(MaxRoundTrip, FetchDelay) + MaxRoundTrip
+	// MaxDispersal bounds the dispersal of a rationale from the end of its window. The rationale may
+	// have to leave a segment in the high-rate code for one in the base code.
+	MaxDispersal = 2*SealInterval + MaxRoundTrip
+	// MaxAcceptance bounds the time from an honest proposal in a complete round until every honest replica
+	// has accepted it: all of them propose in that round, receive those blocks, and acknowledge them.
+	MaxAcceptance = MaxPropagation + GracePeriod + MaxDelay + AcknowledgementDelay + MaxDelay
+)
+
+// A replica starts a window at its first proposal after the admission. Before it reports the end, it
+// waits for the window and VoteMargin, then for OrderingRounds, and then for OrderingMargin.
+const (
+	// VoteMargin lets every honest replica learn the commit, execute it, disperse its rationale, and pass
+	// its vote through its executor.
+	VoteMargin = MaxPropagation + MaxDelay + MaxDispersal + MaxDelay
+	// OrderingRounds takes the reporter past the round of every honest replica's next block. No time can
+	// replace these rounds, because a leader timeout can last seconds.
+	OrderingRounds = 3
+	// OrderingMargin lets every honest replica propose that block, and the reporter accept it.
+	OrderingMargin = MaxPropagation + MaxAcceptance
+	// WindowMargin is the time that a replica adds to the answer window.
+	WindowMargin = VoteMargin + OrderingMargin
+)
