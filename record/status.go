@@ -79,6 +79,9 @@ type ReplicaStatus struct {
 	Stalled bool `json:"stalled"`
 	// ModelAvailable is false if the replica reports that its model cannot answer.
 	ModelAvailable bool `json:"model_available"`
+	// Slow is true from the time that the replica has missed many answer windows in a row, or has returned
+	// from an absence, until its next timely vote.
+	Slow bool `json:"slow"`
 	// Version is the software version that the replica reports, and MaxRulesVersion is the highest
 	// rules version that it supports. Both are zero until its first report.
 	Version         string `json:"version"`
@@ -107,6 +110,7 @@ type FaultBudget struct {
 	Stalled      int `json:"stalled"`
 	// Unavailable counts the replicas whose model cannot answer.
 	Unavailable int `json:"model_unavailable"`
+	Slow        int `json:"slow"`
 	Abstaining  int `json:"abstaining"`
 	// Remaining is Limit minus the other counts. It is negative if the budget is exceeded.
 	Remaining int `json:"remaining"`
@@ -125,10 +129,12 @@ func NewFaultBudget(replicas []ReplicaStatus) FaultBudget {
 			budget.Stalled++
 		case !replica.ModelAvailable:
 			budget.Unavailable++
+		case replica.Slow:
+			budget.Slow++
 		case replica.Standing == Abstaining:
 			budget.Abstaining++
 		}
 	}
-	budget.Remaining = budget.Limit - budget.Excluded - budget.Unresponsive - budget.Stalled - budget.Unavailable - budget.Abstaining
+	budget.Remaining = budget.Limit - budget.Excluded - budget.Unresponsive - budget.Stalled - budget.Unavailable - budget.Slow - budget.Abstaining
 	return budget
 }

@@ -104,6 +104,7 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 	setGauge(faultsGauge, float64(budget.Abstaining), "abstaining")
 	setGauge(faultsGauge, float64(budget.Stalled), "stalled")
 	setGauge(faultsGauge, float64(budget.Unavailable), "model_unavailable")
+	setGauge(faultsGauge, float64(budget.Slow), "slow")
 	setGauge(faultsRemainingGauge, float64(budget.Remaining))
 	for _, family := range status.Families {
 		setGauge(baselineGauge, family.Baseline, family.Name)
@@ -120,7 +121,7 @@ func exportStatus(status *record.Status, setGauge func(description *prometheus.D
 			setGauge(standingReasonGauge, 1, index, replica.Family, replica.Reason)
 		}
 		setGauge(divergenceGauge, replica.Divergence, index, replica.Family)
-		setGauge(replicaResponsiveGauge, convertBool(replica.Responsive), index, replica.Family)
+		setGauge(replicaResponsiveGauge, convertBool(replica.Responsive && !replica.Slow), index, replica.Family)
 	}
 }
 

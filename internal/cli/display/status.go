@@ -20,8 +20,8 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 		fmt.Fprintf(table, "not ready\t%s\n", escapeText(status.NotReadyReason))
 	}
 	budget := status.FaultBudget
-	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d stalled, %d without a model, %d abstaining)\n",
-		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Stalled, budget.Unavailable, budget.Abstaining)
+	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d stalled, %d without a model, %d slow, %d abstaining)\n",
+		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Stalled, budget.Unavailable, budget.Slow, budget.Abstaining)
 	if status.Cautious {
 		fmt.Fprint(table, "caution\tdrift or shared errors have raised the threshold of contested claims\n")
 	}
@@ -29,6 +29,11 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	for _, node := range status.Nodes {
 		if problems := describeNodeProblems(node); problems != "" {
 			fmt.Fprintf(table, "node %d\t%s\n", node.Index, problems)
+		}
+	}
+	for _, replica := range status.Replicas {
+		if replica.Slow {
+			fmt.Fprintf(table, "node %d\tis slow: its votes miss the answer window; check its model, disk and link\n", replica.Index)
 		}
 	}
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)

@@ -12,16 +12,20 @@ import (
 // conditions is everything outside a tally that the evaluation of all tallies depends on.
 type conditions struct {
 	excludedMask, abstainingMask uint64
-	// reachableMask omits the replicas that are excluded or that a quorum reports as unreachable.
+	// reachableMask omits the replicas that are excluded or slow, or that a quorum reports as unreachable.
 	reachableMask uint64
-	// recentMask omits only those that are excluded or have been unreachable for a whole answer window.
-	recentMask    uint64
+	// recentMask omits only those that are excluded or slow, or have been unreachable for a whole answer window.
+	recentMask uint64
+	// No decision waits for the replicas of slowMask, but a decided tally stays open for their ballots.
+	slowMask      uint64
 	supportMargin decision.SupportMargin
 }
 
 // watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
 // More than f members of a quorum are honest, so Byzantine replicas cannot shorten a timer.
 type watermarks struct{ revote, window, expiry uint64 }
+
+func (w watermarks) countEndedWindows() uint64 { return max(w.window, w.expiry) }
 
 func (l *Ledger) computeConditions() conditions {
 	current := conditions{supportMargin: l.calibration.GetSupportMargin()}
@@ -47,6 +51,9 @@ func (l *Ledger) computeConditions() conditions {
 	if bits.OnesCount64(includedMask&^current.reachableMask) > l.membership.GetFaultLimit() {
 		current.reachableMask, current.recentMask = includedMask, includedMask
 	}
+	current.slowMask = l.selectSlowReplicas(current)
+	current.reachableMask &^= current.slowMask
+	current.recentMask &^= current.slowMask
 	return current
 }
 

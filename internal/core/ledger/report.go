@@ -18,6 +18,7 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 	if delivered.Incarnation != author.ReportIncarnation {
 		// A restarted replica must not wait for the next claim to appear responsive again.
 		author.MissedExpiryCount = 0
+		e.clearMisses(author, author.Timeliness.GetSlow())
 	}
 	author.ReportRound, author.ReportIncarnation = delivered.Round, delivered.Incarnation
 	version := report.SoftwareVersion[:min(len(report.SoftwareVersion), e.GetRules().Voting.MaxSoftwareVersionBytes)]

@@ -79,6 +79,9 @@ func (l *Ledger) newCountedVote(position itemPosition, vote *wire.Vote, itemDige
 
 // countVote adds a vote of the running block, which becomes the next archive entry.
 func (l *Ledger) countVote(open *tally, vote countedVote) {
+	if !vote.isSecond {
+		l.recordTimelyVote(open, int(vote.replica))
+	}
 	vote.archiveIndex = l.state.ArchiveSize
 	open.appendVote(vote, l.membership.GetSize())
 }

@@ -26,8 +26,4 @@ func (e *executor) resumeVoting() {
 	e.addBallotRequests(requests)
 }
 
-func (e *executor) addBallotRequests(requests voting.Requests) {
-	e.output.Attempts = append(e.output.Attempts, requests.Attempts...)
-	e.output.Decided = append(e.output.Decided, requests.Decided...)
-	e.output.Closed = append(e.output.Closed, requests.Closed...)
-}
+func (e *executor) addBallotRequests(requests voting.Requests) { e.output.AddRequests(requests) }

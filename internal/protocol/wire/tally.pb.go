@@ -41,6 +41,8 @@ type ReplicaState struct {
 	WastedMicroseconds uint64 `protobuf:"varint,15,opt,name=wasted_microseconds,json=wastedMicroseconds,proto3" json:"wasted_microseconds,omitempty"`
 	// The same for its accusations and admin commands.
 	WastedDocumentMicroseconds uint64 `protobuf:"varint,16,opt,name=wasted_document_microseconds,json=wastedDocumentMicroseconds,proto3" json:"wasted_document_microseconds,omitempty"`
+	// Absent under rules version 2.
+	Timeliness *Timeliness `protobuf:"bytes,17,opt,name=timeliness,proto3" json:"timeliness,omitempty"`
 	// Absent until the replica's first report with an admission_limit.
 	Room          *ReplicaRoom `protobuf:"bytes,20,opt,name=room,proto3" json:"room,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -161,11 +163,81 @@ func (x *ReplicaState) GetWastedDocumentMicroseconds() uint64 {
 	return 0
 }
 
+func (x *ReplicaState) GetTimeliness() *Timeliness {
+	if x != nil {
+		return x.Timeliness
+	}
+	return nil
+}
+
 func (x *ReplicaState) GetRoom() *ReplicaRoom {
 	if x != nil {
 		return x.Room
 	}
 	return nil
+}
+
+// Timeliness describes the answer windows that a replica has missed in a row.
+type Timeliness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The admission index after the replica's newest timely first ballot, its return or its restart.
+	FirstMissableIndex uint64 `protobuf:"varint,1,opt,name=first_missable_index,json=firstMissableIndex,proto3" json:"first_missable_index,omitempty"`
+	// The ledger's time when the window of that index ended, or 0.
+	FirstMissMs   int64 `protobuf:"varint,2,opt,name=first_miss_ms,json=firstMissMs,proto3" json:"first_miss_ms,omitempty"`
+	Slow          bool  `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Timeliness) Reset() {
+	*x = Timeliness{}
+	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timeliness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timeliness) ProtoMessage() {}
+
+func (x *Timeliness) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timeliness.ProtoReflect.Descriptor instead.
+func (*Timeliness) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Timeliness) GetFirstMissableIndex() uint64 {
+	if x != nil {
+		return x.FirstMissableIndex
+	}
+	return 0
+}
+
+func (x *Timeliness) GetFirstMissMs() int64 {
+	if x != nil {
+		return x.FirstMissMs
+	}
+	return 0
+}
+
+func (x *Timeliness) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 // ReplicaRoom is what one replica's reports allow to start.
@@ -183,7 +255,7 @@ type ReplicaRoom struct {
 
 func (x *ReplicaRoom) Reset() {
 	*x = ReplicaRoom{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	mi := &file_quorate_v1_tally_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +267,7 @@ func (x *ReplicaRoom) String() string {
 func (*ReplicaRoom) ProtoMessage() {}
 
 func (x *ReplicaRoom) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[1]
+	mi := &file_quorate_v1_tally_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +280,7 @@ func (x *ReplicaRoom) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRoom.ProtoReflect.Descriptor instead.
 func (*ReplicaRoom) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{1}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplicaRoom) GetAdmissionLimit() uint64 {
@@ -252,7 +324,7 @@ type LineEntry struct {
 
 func (x *LineEntry) Reset() {
 	*x = LineEntry{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +336,7 @@ func (x *LineEntry) String() string {
 func (*LineEntry) ProtoMessage() {}
 
 func (x *LineEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[2]
+	mi := &file_quorate_v1_tally_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +349,7 @@ func (x *LineEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineEntry.ProtoReflect.Descriptor instead.
 func (*LineEntry) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LineEntry) GetLineIndex() uint64 {
@@ -343,7 +415,7 @@ type Tally struct {
 
 func (x *Tally) Reset() {
 	*x = Tally{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[3]
+	mi := &file_quorate_v1_tally_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +427,7 @@ func (x *Tally) String() string {
 func (*Tally) ProtoMessage() {}
 
 func (x *Tally) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[3]
+	mi := &file_quorate_v1_tally_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +440,7 @@ func (x *Tally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tally.ProtoReflect.Descriptor instead.
 func (*Tally) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Tally) GetAdmissionIndex() uint64 {
@@ -522,7 +594,7 @@ type ItemLocation struct {
 
 func (x *ItemLocation) Reset() {
 	*x = ItemLocation{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[4]
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +606,7 @@ func (x *ItemLocation) String() string {
 func (*ItemLocation) ProtoMessage() {}
 
 func (x *ItemLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[4]
+	mi := &file_quorate_v1_tally_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +619,7 @@ func (x *ItemLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ItemLocation.ProtoReflect.Descriptor instead.
 func (*ItemLocation) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ItemLocation) GetArchiveIndex() uint64 {
@@ -583,7 +655,7 @@ type ClaimFacts struct {
 
 func (x *ClaimFacts) Reset() {
 	*x = ClaimFacts{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +667,7 @@ func (x *ClaimFacts) String() string {
 func (*ClaimFacts) ProtoMessage() {}
 
 func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[5]
+	mi := &file_quorate_v1_tally_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +680,7 @@ func (x *ClaimFacts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimFacts.ProtoReflect.Descriptor instead.
 func (*ClaimFacts) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimFacts) GetClaimId() string {
@@ -710,7 +782,7 @@ type TallyVote struct {
 
 func (x *TallyVote) Reset() {
 	*x = TallyVote{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +794,7 @@ func (x *TallyVote) String() string {
 func (*TallyVote) ProtoMessage() {}
 
 func (x *TallyVote) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[6]
+	mi := &file_quorate_v1_tally_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +807,7 @@ func (x *TallyVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TallyVote.ProtoReflect.Descriptor instead.
 func (*TallyVote) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TallyVote) GetReplica() uint32 {
@@ -845,7 +917,7 @@ type DecisionInput struct {
 
 func (x *DecisionInput) Reset() {
 	*x = DecisionInput{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[7]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +929,7 @@ func (x *DecisionInput) String() string {
 func (*DecisionInput) ProtoMessage() {}
 
 func (x *DecisionInput) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[7]
+	mi := &file_quorate_v1_tally_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +942,7 @@ func (x *DecisionInput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecisionInput.ProtoReflect.Descriptor instead.
 func (*DecisionInput) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DecisionInput) GetCastMask() uint64 {
@@ -936,7 +1008,7 @@ type PendingDecision struct {
 
 func (x *PendingDecision) Reset() {
 	*x = PendingDecision{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[8]
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1020,7 @@ func (x *PendingDecision) String() string {
 func (*PendingDecision) ProtoMessage() {}
 
 func (x *PendingDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[8]
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1033,7 @@ func (x *PendingDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDecision.ProtoReflect.Descriptor instead.
 func (*PendingDecision) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingDecision) GetOutcome() string {
@@ -1011,7 +1083,7 @@ var File_quorate_v1_tally_proto protoreflect.FileDescriptor
 const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/tally.proto\x12\n" +
-	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\xc9\x04\n" +
+	"quorate.v1\x1a\x15quorate/v1/vote.proto\"\x81\x05\n" +
 	"\fReplicaState\x12!\n" +
 	"\fverifier_key\x18\x01 \x01(\tR\vverifierKey\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
@@ -1025,8 +1097,16 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\freport_round\x18\r \x01(\x04R\vreportRound\x12-\n" +
 	"\x12report_incarnation\x18\x0e \x01(\x06R\x11reportIncarnation\x12/\n" +
 	"\x13wasted_microseconds\x18\x0f \x01(\x04R\x12wastedMicroseconds\x12@\n" +
-	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicroseconds\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xb3\x01\n" +
+	"\x1cwasted_document_microseconds\x18\x10 \x01(\x04R\x1awastedDocumentMicroseconds\x126\n" +
+	"\n" +
+	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
+	"timeliness\x12+\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"v\n" +
+	"\n" +
+	"Timeliness\x120\n" +
+	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\"\n" +
+	"\rfirst_miss_ms\x18\x02 \x01(\x03R\vfirstMissMs\x12\x12\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\"\xb3\x01\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
 	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12/\n" +
@@ -1132,33 +1212,35 @@ func file_quorate_v1_tally_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_tally_proto_rawDescData
 }
 
-var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quorate_v1_tally_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: quorate.v1.ReplicaState
-	(*ReplicaRoom)(nil),     // 1: quorate.v1.ReplicaRoom
-	(*LineEntry)(nil),       // 2: quorate.v1.LineEntry
-	(*Tally)(nil),           // 3: quorate.v1.Tally
-	(*ItemLocation)(nil),    // 4: quorate.v1.ItemLocation
-	(*ClaimFacts)(nil),      // 5: quorate.v1.ClaimFacts
-	(*TallyVote)(nil),       // 6: quorate.v1.TallyVote
-	(*DecisionInput)(nil),   // 7: quorate.v1.DecisionInput
-	(*PendingDecision)(nil), // 8: quorate.v1.PendingDecision
-	(*Report)(nil),          // 9: quorate.v1.Report
+	(*Timeliness)(nil),      // 1: quorate.v1.Timeliness
+	(*ReplicaRoom)(nil),     // 2: quorate.v1.ReplicaRoom
+	(*LineEntry)(nil),       // 3: quorate.v1.LineEntry
+	(*Tally)(nil),           // 4: quorate.v1.Tally
+	(*ItemLocation)(nil),    // 5: quorate.v1.ItemLocation
+	(*ClaimFacts)(nil),      // 6: quorate.v1.ClaimFacts
+	(*TallyVote)(nil),       // 7: quorate.v1.TallyVote
+	(*DecisionInput)(nil),   // 8: quorate.v1.DecisionInput
+	(*PendingDecision)(nil), // 9: quorate.v1.PendingDecision
+	(*Report)(nil),          // 10: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
-	9, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
-	1, // 1: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
-	4, // 2: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
-	5, // 3: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
-	6, // 4: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
-	7, // 5: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	8, // 6: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
-	2, // 7: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	10, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
+	1,  // 1: quorate.v1.ReplicaState.timeliness:type_name -> quorate.v1.Timeliness
+	2,  // 2: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
+	5,  // 3: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
+	6,  // 4: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
+	7,  // 5: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
+	8,  // 6: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
+	9,  // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
+	3,  // 8: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_tally_proto_init() }
@@ -1167,14 +1249,14 @@ func file_quorate_v1_tally_proto_init() {
 		return
 	}
 	file_quorate_v1_vote_proto_init()
-	file_quorate_v1_tally_proto_msgTypes[3].OneofWrappers = []any{}
+	file_quorate_v1_tally_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_tally_proto_rawDesc), len(file_quorate_v1_tally_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

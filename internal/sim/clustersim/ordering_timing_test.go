@@ -100,7 +100,8 @@ func TestLeaderTimeoutFollowsTheNetworkDelay(t *testing.T) {
 }
 
 // One replica after another pauses for 100 to 300 ms, as in a garbage collection or a slow fsync. A pause
-// in the middle of a broadcast leaves a slot undecided, and only then is a paused leader awaited.
+// in the middle of a broadcast leaves a slot undecided, and only then is a paused leader awaited. No round
+// may last as long as a pause, and the anchor of that slot defers one commit by a pair of rounds.
 func TestBriefPausesOfLeadersDoNotPauseOrdering(t *testing.T) {
 	t.Parallel()
 	const maxTimedOutRounds = 2
@@ -108,12 +109,20 @@ func TestBriefPausesOfLeadersDoNotPauseOrdering(t *testing.T) {
 		requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 			r.impaired = allReplicas &^ (1 << 12)
 			timeoutCount := r.countLeaderTimeouts()
+			var requireNextRound func(round uint64)
+			requireNextRound = func(round uint64) {
+				r.scheduleAfter(briefPauseLimit, func() { require.Greater(t, r.machines[12].process.GetRound(), round) })
+				if len(r.claims) < 36 {
+					r.scheduleAfter(pollInterval, func() { requireNextRound(r.machines[12].process.GetRound()) })
+				}
+			}
+			requireNextRound(0)
 			for index := range 36 {
 				r.machines[(firstPaused+index*5)%12].process.resumeTime = r.now + r.drawDuration(100*time.Millisecond, 300*time.Millisecond)
 				r.runLoad(peakClaimInterval, peakClaimInterval, approveQuickly)
 			}
 			require.LessOrEqual(t, r.countLeaderTimeouts()-timeoutCount, uint64(maxTimedOutRounds*len(r.machines)))
-			require.Less(t, r.maxPause, briefPauseLimit)
+			require.Less(t, r.maxPause, briefPauseLimit+2*r.parameters.minRoundInterval)
 		})
 	}
 }

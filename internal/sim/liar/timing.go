@@ -35,7 +35,12 @@ func (t Timing) ComputeDelay(ownLatency, honestLatency, answerWindow time.Durati
 	}
 }
 
-func voteLate(s *Observation) { s.Timing = AfterWindow }
+// voteLate is on time on one claim in 16, because no decision would wait for a replica that never is.
+func voteLate(s *Observation) {
+	if s.Facts.ComputeDigest()[0]%16 != 0 {
+		s.Timing = AfterWindow
+	}
+}
 
 // voteImmediately abstains on half of the claims, and signs the liars' own answers on the others.
 func voteImmediately(s *Observation) {

@@ -6,7 +6,7 @@ import { formatPercent } from "./format.js";
 
 /** @type {Record<string, string>} */
 export const conditionLabels = {
-  active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", abstaining: "Abstaining",
+  active: "Active", excluded: "Excluded", unresponsive: "Unresponsive", stalled: "Stalled", model_unavailable: "Model down", slow: "Slow", abstaining: "Abstaining",
 };
 
 /**
@@ -17,7 +17,8 @@ export const getCondition = (replica) => {
   if (replica.standing === "excluded") return "excluded";
   if (!replica.responsive) return "unresponsive";
   if (replica.stalled) return "stalled";
-  return replica.model_available ? replica.standing : "model_unavailable";
+  if (!replica.model_available) return "model_unavailable";
+  return replica.slow ? "slow" : replica.standing;
 };
 
 /** @type {(budget: CommitteeStatus["fault_budget"]) => HTMLElement} */

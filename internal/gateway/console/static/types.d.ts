@@ -30,13 +30,13 @@ interface ExclusionEvent { record: { replica: number; evidence: { kind: string }
 
 interface ReplicaStatus {
   index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
-  responsive: boolean; stalled: boolean; model_available: boolean; version: string;
+  responsive: boolean; stalled: boolean; slow: boolean; model_available: boolean; version: string;
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
   committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number;
   replicas: ReplicaStatus[]; families: FamilyStatus[];
-  fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; abstaining: number; remaining: number };
+  fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; slow: number; abstaining: number; remaining: number };
 }
 
 interface NodeHealth { problem?: string; shard_rebuild_progress?: number }

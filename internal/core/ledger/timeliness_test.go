@@ -1,0 +1,104 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// admitApprovedClaim admits a new claim, on which voters approve, and reports whether that decides it.
+func (f *fixture) admitApprovedClaim(voters []int) (subject claim.Digest, isDecided bool) {
+	subject = f.admitClaim(fmt.Sprint("claim-", f.GetAdmissionCount()), 1)
+	return subject, len(f.executeRound(voters, encodeVote(subject, approval)).Decided) > 0
+}
+
+// endWindows ends windowCount windows, one in each interval, in which only voters have voted.
+func (f *fixture) endWindows(voters []int, windowCount int, interval time.Duration) (lastSubject claim.Digest) {
+	for range windowCount {
+		lastSubject, _ = f.admitApprovedClaim(voters)
+		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount(), UnixMilliseconds: f.state.TimeMs + interval.Milliseconds()})
+	}
+	return lastSubject
+}
+
+func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
+	for _, test := range []struct {
+		voters                     []int
+		windowCount, expectedCount int
+		interval                   time.Duration
+	}{
+		{nineReplicas, 8, 4, 500 * time.Millisecond},
+		{nineReplicas, 7, 0, 10 * time.Second},
+		{nineReplicas, 30, 0, 100 * time.Millisecond},
+		{nineReplicas[:8], 8, 0, 500 * time.Millisecond},
+	} {
+		f := newFixture(t, Options{})
+		f.executeReports(nineReplicas, &wire.Report{})
+		f.endWindows(test.voters, test.windowCount, test.interval)
+		f.restartFromSnapshot()
+		budget := f.GetStatus().FaultBudget
+		require.Equal(t, []int{test.expectedCount, 4 - test.expectedCount}, []int{budget.Slow, budget.Remaining}, "%+v", test)
+		_, isDecided := f.admitApprovedClaim(nineReplicas)
+		require.Equal(t, test.expectedCount > 0, isDecided, "%+v", test)
+	}
+}
+
+func newFixtureWithSlowReplicas(t *testing.T) (f *fixture, missedSubject claim.Digest) {
+	f = newFixture(t, Options{})
+	return f, f.endWindows(nineReplicas, 10, time.Second)
+}
+
+func TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote(t *testing.T) {
+	f, missed := newFixtureWithSlowReplicas(t)
+	f.executeRound(fourReplicas, encodeVote(missed, approval))
+	subject, isDecided := f.admitApprovedClaim(nineReplicas)
+	require.True(t, isDecided, "a vote after its window changes nothing")
+	require.True(t, f.NeedsVote(subject, fourReplicas[0]))
+
+	f.executeRound(fourReplicas, encodeVote(subject, approval))
+	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
+	_, isDecided = f.admitApprovedClaim(nineReplicas)
+	require.False(t, isDecided)
+}
+
+func TestSlowReplicasAreAwaitedOnceTheOthersAreNoQuorum(t *testing.T) {
+	for name, addFault := range map[string]func(*fixture){
+		"absent": func(f *fixture) {
+			f.executeReports(listRange(0, 12), &wire.Report{UnreachableMask: 1 << 12, AbsentMask: 1 << 12})
+		},
+		"without a model": func(f *fixture) { f.executeReports([]int{12}, &wire.Report{ModelUnavailable: true}) },
+	} {
+		f, _ := newFixtureWithSlowReplicas(t)
+		addFault(f)
+		subject, isDecided := f.admitApprovedClaim(nineReplicas[:8])
+		require.False(t, isDecided, name)
+		require.Equal(t, -1, f.GetStatus().FaultBudget.Remaining, name)
+		f.executeRound(fourReplicas, encodeVote(subject, approval))
+		require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome, name)
+	}
+}
+
+func TestReturningReplicaDelaysNoClaimUntilItVotesOrTheCommitteeIsIdle(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
+	inFlight := f.admitClaim("A", 1)
+	f.executeReports(nineReplicas, &wire.Report{})
+	_, isDecided := f.admitApprovedClaim(nineReplicas)
+	require.True(t, isDecided)
+	require.Equal(t, []claim.Digest{inFlight}, f.executeRound(nineReplicas, encodeVote(inFlight, approval)).Decided)
+	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+	f.executeReports(nineReplicas, &wire.Report{})
+	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
+}
+
+func TestRestartEndsTheSlownessOfAReplicaInAnIdleCommittee(t *testing.T) {
+	f, _ := newFixtureWithSlowReplicas(t)
+	f.executeCommit(f.signDraft(block.Draft{Round: f.round, Author: fourReplicas[0], Incarnation: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
+	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
+}
