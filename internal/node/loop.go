@@ -87,6 +87,7 @@ func (n *node) advanceExecutor() (replica.Output, *view, error) {
 		n.replica.AddVote(vote)
 	}
 	hostState := n.getHostState()
+	hostState.WallClock = n.clock.filterReading(hostState.WallClock, n.getTime(), n.replica.GetLedger().GetTime())
 	hostState.Room = &n.voter.UpdateAdmission(n.replica.GetLedger(), n.config.Replica).Report
 	n.replica.SetHostState(hostState)
 	output, err := n.executor.stage.Advance(n.getTime())

@@ -45,3 +45,10 @@ func TestNodeWithAStalledDiskIsNotReady(t *testing.T) {
 	}()
 	c.WaitUntilNodeReady(0)
 }
+
+func TestNodeExportsTheOffsetOfItsClock(t *testing.T) {
+	t.Parallel()
+	c := &loadedCluster{Cluster: testcluster.Start(t, testcluster.Options{}), t: t}
+	// Record time lags behind a correct clock, by the time that it takes to order a report.
+	require.Eventually(t, func() bool { return c.readMetric(0, "quorate_clock_offset_seconds") > 0 }, runbookTimeout, 100*time.Millisecond)
+}
