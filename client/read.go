@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -142,6 +143,10 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	if err != nil {
 		return nil, err
 	}
+	_, recordCount := newest[0].getHistoryPosition()
+	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
+		return nil, err
+	}
 	var (
 		full        History
 		superseding *provenRecord
@@ -173,7 +178,7 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 	slices.Reverse(full.Results)
 	slices.Reverse(full.Resolutions)
 	slices.Reverse(full.LateDissents)
-	_, full.Sequence = newest[0].getHistoryPosition()
+	full.Sequence = recordCount
 	full.QueueCause = newest[0].entry.GetQueueCause()
 	return &full, nil
 }

@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
+
+// decisionsPerExclusion is the size of the largest exclusion record, in decisions with their certificates.
+const decisionsPerExclusion = 100
 
 // GetStatus returns the status of each committee. A status is not certified. It is merged from a
 // quorum of reports so that each number lies between two honest reports, and each other value is
@@ -31,6 +35,13 @@ func (c *Client) ListEvidence(ctx context.Context) (_ []verify.Event, err error)
 	defer cancel()
 	statuses, err := c.GetStatus(ctx)
 	if err != nil {
+		return nil, err
+	}
+	exclusionCount := 0
+	for _, status := range statuses {
+		exclusionCount += len(status.ExclusionRecords)
+	}
+	if err := reservation.Resize(ctx, exclusionCount*decisionsPerExclusion); err != nil {
 		return nil, err
 	}
 	var events []verify.Event

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -73,6 +74,9 @@ func (h *handler) readAudit(r *request) (any, error) {
 		return nil, err
 	}
 	return serveClaimRead(func(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+		if err := reservation.Resize(ctx, auditReadSize); err != nil {
+			return nil, err
+		}
 		if attempt == 0 {
 			return h.client.GetAudit(ctx, claimID)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
@@ -18,7 +19,9 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 	if export.Claims, err = r.getBoolean("claims"); err != nil {
 		return nil, err
 	}
+	readSize := exportReadSize
 	if export.Claims {
+		readSize = claimExportReadSize
 		if err := r.requireScope(deployment.ScopeAudit); err != nil {
 			return nil, err
 		}
@@ -31,6 +34,9 @@ func (h *handler) readExport(r *request) (_ any, err error) {
 			}
 			export.CheckpointSizes = append(export.CheckpointSizes, size)
 		}
+	}
+	if err := reservation.Resize(r.Context(), readSize); err != nil {
+		return nil, err
 	}
 	page, err := h.client.ReadExport(r.Context(), export, r.query.Get("after"))
 	if invalid, isInvalid := errors.AsType[*claim.FieldError](err); isInvalid {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -32,9 +33,10 @@ func (h *handler) readFeed(r *request) (any, error) {
 		page, err = h.client.ReadPeriod(r.Context(), period, cursor, limit)
 		if len(outcomes) > 0 {
 			page.Events = nil
-			page.Results = slices.DeleteFunc(page.Results, func(result verify.Result) bool {
+			// The copy keeps a long poll from retaining the array of a whole page.
+			page.Results = slices.Clone(slices.DeleteFunc(page.Results, func(result verify.Result) bool {
 				return !slices.Contains(outcomes, result.Decision.Outcome)
-			})
+			}))
 		}
 		return page.Cursor, page.Complete || len(page.Results)+len(page.Events) > 0, err
 	})
@@ -71,9 +73,15 @@ func (h *handler) pollLog(r *request, readPage pageReader) error {
 	waitContext, cancel := h.limitWait(r.Context(), start.Add(wait))
 	defer cancel()
 	for {
+		if err := reservation.Resize(r.Context(), limit); err != nil {
+			return err
+		}
 		var isUseful bool
 		if cursor, isUseful, err = readPage(cursor, limit); err != nil {
 			return err
+		}
+		if !isUseful {
+			reservation.Release(r.Context())
 		}
 		isScanOver := waitContext.Err() != nil && time.Since(start) >= minScanDuration
 		// WaitFeed returns at once, even after the wait, if unread records remain.

@@ -70,8 +70,8 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 	defer stopRevocations()
 	routes := &handler{
 		serving: ctx, config: config.Cluster, client: clusterClient, monitor: monitor, tokens: tokens, revocations: revocations,
-		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout),
-		logger:      logger, metrics: newMetrics(clusterClient), failureLog: rate.Sometimes{Interval: time.Second},
+		readTimeout: cmp.Or(options.Client.ReadTimeout, client.DefaultReadTimeout), readPool: newReadPool(),
+		logger: logger, metrics: newMetrics(clusterClient), failureLog: rate.Sometimes{Interval: time.Second},
 	}
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/record"
 )
@@ -19,6 +20,9 @@ func (h *handler) readQueue(r *request) (any, error) {
 	}
 	includesProgress, err := r.getBoolean("progress")
 	if err != nil {
+		return nil, err
+	}
+	if err := reservation.Resize(r.Context(), limit); err != nil {
 		return nil, err
 	}
 	page, err := h.client.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
@@ -35,6 +36,7 @@ type handler struct {
 	logger         *slog.Logger
 	metrics        *metrics
 	revocations    *revocationTracker
+	readPool       *reservation.Pool
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
@@ -107,7 +109,9 @@ func (h *handler) newMux() http.Handler {
 func (h *handler) serveRoute(current route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		start := time.Now()
-		body, err := h.callRoute(current, writer, httpRequest)
+		r := &request{Request: httpRequest, writer: writer}
+		defer func() { reservation.Release(r.Context()) }()
+		body, err := h.callRoute(current, r)
 		status := writeResponse(writer, body, err)
 		duration := time.Since(start)
 		h.metrics.observeRequest(current.path, status, duration)
@@ -119,13 +123,12 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 	}
 }
 
-func (h *handler) callRoute(current route, writer http.ResponseWriter, httpRequest *http.Request) (any, error) {
-	r := &request{Request: httpRequest, writer: writer}
+func (h *handler) callRoute(current route, r *request) (any, error) {
 	if current.isPublic {
 		return current.serve(r)
 	}
 	var err error
-	if r.token, err = h.authenticateCaller(httpRequest); err != nil {
+	if r.token, err = h.authenticateCaller(r.Request); err != nil {
 		return nil, err
 	}
 	if current.scope != "" {
@@ -140,6 +143,7 @@ func (h *handler) callRoute(current route, writer http.ResponseWriter, httpReque
 		return nil, err
 	}
 	r.Request = r.WithContext(client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority()))
+	r.Request = r.WithContext(h.readPool.NewContext(r.Context(), r.token.Name))
 	body, err := current.serve(r)
 	if current.method == http.MethodGet {
 		// A long poll must not deliver records to a token that was revoked while it waited.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -75,6 +76,7 @@ var sentinelProblems = []struct {
 	{client.ErrOverloaded, http.StatusTooManyRequests, CodeOverloaded},
 	{client.ErrLogConflict, http.StatusServiceUnavailable, CodeLogConflict},
 	{client.ErrUnavailable, http.StatusServiceUnavailable, CodeUnavailable},
+	{reservation.ErrTimeout, http.StatusServiceUnavailable, CodeUnavailable},
 }
 
 // NewProblem returns a problem with the given status, code and detail.

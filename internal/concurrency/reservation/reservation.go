@@ -1,0 +1,74 @@
+// Package reservation bounds the memory of concurrent requests. A request carries its reservation in
+// its context, so that the code that learns the size of the answer can wait for that much room.
+package reservation
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// ErrTimeout means that other requests have held the room until the timeout of the pool or the end of the context.
+var ErrTimeout = errors.New("too many large reads are in progress")
+
+// Pool shares a capacity among owners. One owner can hold half of it, and so cannot block the others.
+type Pool struct {
+	total         *semaphore.Weighted
+	ownerCapacity int64
+	timeout       time.Duration
+	// shares maps an owner's name to a *semaphore.Weighted.
+	shares sync.Map
+}
+
+// NewPool returns a pool in which Resize waits for at most timeout.
+func NewPool(capacity int64, timeout time.Duration) *Pool {
+	return &Pool{total: semaphore.NewWeighted(capacity), ownerCapacity: capacity / 2, timeout: timeout}
+}
+
+type contextKey struct{}
+
+type reservation struct {
+	pool  *Pool
+	share *semaphore.Weighted
+	size  int64
+}
+
+// NewContext returns a context with an empty reservation of owner. The caller must end it with Release.
+func (p *Pool) NewContext(ctx context.Context, owner string) context.Context {
+	share, _ := p.shares.LoadOrStore(owner, semaphore.NewWeighted(p.ownerCapacity))
+	return context.WithValue(ctx, contextKey{}, &reservation{pool: p, share: share.(*semaphore.Weighted)})
+}
+
+// Resize replaces the reservation of ctx, if it has one, by one of size, in order of arrival. A size beyond
+// the owner's share takes all of it. The calls for one reservation must not overlap.
+func Resize(ctx context.Context, size int) error {
+	r, exists := ctx.Value(contextKey{}).(*reservation)
+	if !exists {
+		return nil
+	}
+	Release(ctx)
+	ctx, cancel := context.WithTimeout(ctx, r.pool.timeout)
+	defer cancel()
+	weight := min(int64(size), r.pool.ownerCapacity)
+	if r.share.Acquire(ctx, weight) != nil {
+		return ErrTimeout
+	}
+	if r.pool.total.Acquire(ctx, weight) != nil {
+		r.share.Release(weight)
+		return ErrTimeout
+	}
+	r.size = weight
+	return nil
+}
+
+// Release empties the reservation of ctx, if it has one.
+func Release(ctx context.Context) {
+	if r, exists := ctx.Value(contextKey{}).(*reservation); exists && r.size > 0 {
+		r.pool.total.Release(r.size)
+		r.share.Release(r.size)
+		r.size = 0
+	}
+}

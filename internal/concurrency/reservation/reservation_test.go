@@ -1,0 +1,28 @@
+package reservation
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestOwnersShareTheCapacity(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := NewPool(10, time.Minute)
+		first, second := pool.NewContext(t.Context(), "a"), pool.NewContext(t.Context(), "a")
+		require.NoError(t, Resize(first, 100), "a request beyond the share runs alone")
+		require.ErrorIs(t, Resize(second, 1), ErrTimeout)
+		require.NoError(t, Resize(pool.NewContext(t.Context(), "b"), 5))
+		third := pool.NewContext(t.Context(), "c")
+		require.ErrorIs(t, Resize(third, 5), ErrTimeout)
+
+		require.NoError(t, Resize(first, 4))
+		require.NoError(t, Resize(second, 1))
+		Release(second)
+		time.AfterFunc(time.Second, func() { Release(first) })
+		require.NoError(t, Resize(third, 5), "the failed call has returned its share")
+		require.NoError(t, Resize(t.Context(), 100), "a context without a reservation has no limit")
+	})
+}

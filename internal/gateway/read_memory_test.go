@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"context"
+	"net/http/httptest"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
+)
+
+// The handler has no client, so a read that asked the nodes before it had room would panic.
+func TestLargeReadsWaitForRoom(t *testing.T) {
+	h := &handler{serving: context.Background(), readPool: reservation.NewPool(readCapacity, time.Millisecond)}
+	for reservation.Resize(h.readPool.NewContext(t.Context(), "reader"), readCapacity) != nil {
+		continue // A starved process can miss the timeout of an empty pool.
+	}
+	for _, serve := range []func(*request) (any, error){h.readFeed, h.readPayments, h.readQueue, h.readExport, h.readAudit} {
+		httpRequest := httptest.NewRequestWithContext(h.readPool.NewContext(t.Context(), "reader"), "GET", "/", nil)
+		httpRequest.SetPathValue("id", "A")
+		_, err := serve(&request{Request: httpRequest, query: url.Values{}})
+		require.ErrorIs(t, err, reservation.ErrTimeout)
+	}
+}
