@@ -30,14 +30,17 @@ func ParseDeclaredFacts(data []byte) (DeclaredFacts, error) {
 	if err := validateFactNumbers(value); err != nil {
 		return "", err
 	}
-	// Sorting the members takes time for each level of nesting, so it follows the check of the size.
-	if value.Canonicalize(jsontext.ReorderRawObjects(false)) != nil {
+	// Sorting the members takes time for each level of nesting, so a value that may be too large is measured first.
+	isSmall, skipDuplicateCheck := len(value) <= MaxDeclaredFactsBytes, jsontext.AllowDuplicateNames(true)
+	if value.Canonicalize(skipDuplicateCheck, jsontext.ReorderRawObjects(isSmall)) != nil {
 		return "", &FieldError{"facts", "must be one JSON object"}
 	}
 	if len(value) > MaxDeclaredFactsBytes {
 		return "", &FieldError{"facts", fmt.Sprintf("has %d bytes; the limit is %d", len(value), MaxDeclaredFactsBytes)}
 	}
-	_ = value.Canonicalize() // The first call has validated value.
+	if !isSmall {
+		_ = value.Canonicalize(skipDuplicateCheck) // The first call has validated value.
+	}
 	if text := string(value); text != "{}" && text != "null" {
 		return DeclaredFacts(text), nil
 	}

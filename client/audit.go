@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -90,8 +91,8 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 	if err != nil {
 		return nil, err
 	}
-	var bundle verify.AuditBundle
-	if err := jsonbound.Unmarshal(response.Bundle, &bundle); err != nil {
+	bundle, err := decodeBundle(response.Bundle)
+	if err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
 	// A late vote can be of a later epoch than the cached certificate, so take a current one.
@@ -104,10 +105,21 @@ func (n *node) readAuditBundle(ctx context.Context, result verify.Result) (*veri
 	for _, vote := range bundle.ListBallots() {
 		vote.RationaleUnreachable = false
 	}
-	if err := n.committee.client.verifier.VerifyAudit(&bundle); err != nil {
+	if err := n.committee.client.verifier.VerifyAudit(bundle); err != nil {
 		return nil, n.reportInvalidReply(err)
 	}
-	return &bundle, nil
+	return bundle, nil
+}
+
+// decodeBundle skips the result, which the client has from the log. The caller verifies the decoded values and
+// not the document, so the costly search for duplicate names is not needed.
+func decodeBundle(encoded []byte) (*verify.AuditBundle, error) {
+	var decoded struct {
+		verify.AuditBundle
+		Result struct{} `json:"result"`
+	}
+	err := jsonbound.Unmarshal(encoded, &decoded, jsontext.AllowDuplicateNames(true))
+	return &decoded.AuditBundle, err
 }
 
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.

@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/protocol/jsonbound"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
@@ -151,8 +150,8 @@ func (c *committee) fetchOverturnClaim(ctx context.Context, proven *provenRecord
 			if err != nil {
 				return nil, err
 			}
-			var bundle verify.AuditBundle
-			if jsonbound.Unmarshal(response.Bundle, &bundle) != nil || bundle.Claim == nil ||
+			bundle, err := decodeBundle(response.Bundle)
+			if err != nil || bundle.Claim == nil ||
 				new(bundle.Claim.GetFacts()).ComputeDigest() != proven.entry.Resolution.ClaimDigest {
 				return nil, n.reportInvalidReply(errors.New("the reply is not a claim with the certified claim_digest"))
 			}

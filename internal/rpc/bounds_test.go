@@ -24,10 +24,6 @@ const (
 	smallMessageBytes = 4096
 )
 
-func getBound(descriptor protoreflect.Descriptor, option protoreflect.ExtensionType) int {
-	return int(proto.GetExtension(descriptor.Options(), option).(uint32))
-}
-
 func newMessage(t *testing.T, name protoreflect.FullName) proto.Message {
 	messageType, err := protoregistry.GlobalTypes.FindMessageByName(name)
 	require.NoError(t, err, name)
@@ -45,8 +41,8 @@ func listTransmittedFields(t *testing.T) (fields []protoreflect.FieldDescriptor)
 			if !slices.Contains(fields, field) {
 				fields = append(fields, field)
 			}
-			if name := proto.GetExtension(field.Options(), wire.E_EncodedMessage).(string); name != "" {
-				visitMessage(newMessage(t, packageName.Append(protoreflect.Name(name))).ProtoReflect().Descriptor(), path...)
+			if encoded := wire.FindEncodedMessage(field); encoded != nil {
+				visitMessage(encoded, path...)
 			} else if field.Message() != nil {
 				visitMessage(field.Message(), path...)
 			}
@@ -68,15 +64,15 @@ func listTransmittedFields(t *testing.T) (fields []protoreflect.FieldDescriptor)
 
 func TestEveryMessageIsBounded(t *testing.T) {
 	for _, field := range listTransmittedFields(t) {
-		messageBytes := getBound(field.ContainingMessage(), wire.E_MaxMessageBytes)
+		messageBytes := wire.GetBound(field.ContainingMessage(), wire.E_MaxMessageBytes)
 		isSmall := messageBytes > 0 && messageBytes <= smallMessageBytes
 		assert.False(t, field.IsMap(), "%s is a map; use a repeated field", field.FullName())
 		if field.IsList() && !isSmall {
-			assert.Positive(t, getBound(field, wire.E_MaxElements), "%s needs [(max_elements) = N]", field.FullName())
+			assert.Positive(t, wire.GetBound(field, wire.E_MaxElements), "%s needs [(max_elements) = N]", field.FullName())
 		}
 		switch field.Kind() {
 		case protoreflect.BytesKind, protoreflect.StringKind:
-			assert.True(t, isSmall || getBound(field, wire.E_MaxBytes) > 0, "%s needs [(max_bytes) = N]", field.FullName())
+			assert.True(t, isSmall || wire.GetBound(field, wire.E_MaxBytes) > 0, "%s needs [(max_bytes) = N]", field.FullName())
 		case protoreflect.FloatKind, protoreflect.DoubleKind:
 			assert.Positive(t, proto.GetExtension(field.Options(), wire.E_MaxValue), "%s needs [(max_value) = N]", field.FullName())
 			assert.False(t, field.IsList(), "max_value does not apply to the elements of %s", field.FullName())
@@ -105,8 +101,8 @@ func TestEveryBoundIsEnforced(t *testing.T) {
 			require.Error(t, err, field.FullName())
 			require.NotContains(t, err.Error(), "would decode to", field.FullName())
 		}
-		requireLimit(getBound(field, wire.E_MaxBytes), func(count int) []byte { return encodeField(field.Number(), make([]byte, count)) })
-		requireLimit(getBound(field, wire.E_MaxElements), func(count int) []byte {
+		requireLimit(wire.GetBound(field, wire.E_MaxBytes), func(count int) []byte { return encodeField(field.Number(), make([]byte, count)) })
+		requireLimit(wire.GetBound(field, wire.E_MaxElements), func(count int) []byte {
 			switch {
 			case !field.IsPacked():
 				return bytes.Repeat(encodeField(field.Number(), nil), count)
@@ -115,7 +111,7 @@ func TestEveryBoundIsEnforced(t *testing.T) {
 			}
 			return encodeField(field.Number(), make([]byte, count))
 		})
-		if maxValueCount := getBound(field, wire.E_MaxJsonValues); maxValueCount > 0 {
+		if maxValueCount := wire.GetBound(field, wire.E_MaxJsonValues); maxValueCount > 0 {
 			requireLimit(maxValueCount, func(count int) []byte {
 				return encodeField(field.Number(), []byte("["+strings.Repeat("0,", count-2)+"0]"))
 			})

@@ -15,8 +15,8 @@ import (
 
 // One unit of cost is a byte, which takes about 2 ns to decrypt, copy and hash.
 const (
-	// peerCostPerSecond is about a fifth of a core, and more than a replica ever sends to one peer's mesh.
-	peerCostPerSecond = 96 << 20
+	// PeerCostPerSecond is about a fifth of a core, and more than a replica ever sends to one peer's mesh.
+	PeerCostPerSecond = 96 << 20
 	// callerCostPerSecond allows a key 10,000 calls a second to one node, which take about half a core.
 	callerCostPerSecond = 160 << 20
 	// replyCostPerSecond bounds what one server sends to one client.

@@ -13,6 +13,11 @@ const (
 	maxPartCost = 4 << 20
 )
 
+// ComputeMessageCost returns what a message of byteCount bytes uses of its sender's PeerCostPerSecond.
+func ComputeMessageCost(byteCount int, usage wire.Usage) int {
+	return messageCost + byteCount + computeUsageCost(usage)
+}
+
 // decodeEnvelope passes the content of encoded to deliver in parts, each once budget covers it. That slows
 // the stream of one peer alone. A message outside its bounds is charged and dropped, and the stream continues,
 // so a later release can add a kind of message.
@@ -31,7 +36,7 @@ func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, del
 			case framesFieldNumber:
 				part.Frames, usage = appendDecoded(part.Frames, &wire.RelayFrame{}, content)
 			}
-			encoded, cost = rest, cost+messageCost+len(content)+computeUsageCost(usage)
+			encoded, cost = rest, cost+ComputeMessageCost(len(content), usage)
 		}
 		if !delay.Sleep(ctx, budget.chargeCost(max(cost, messageCost))) {
 			return ctx.Err()

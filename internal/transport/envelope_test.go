@@ -31,7 +31,7 @@ func TestInboundBudgetSlowsOnlyAFlood(t *testing.T) {
 		"blocks of tiny items":        {wrapItems(16384, 32), 50, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			budget, start := newCostBudget(peerCostPerSecond, peerCostPerSecond), time.Now()
+			budget, start := newCostBudget(PeerCostPerSecond, PeerCostPerSecond), time.Now()
 			encoded := wire.Encode(test.envelope)
 			for range test.count {
 				require.NoError(t, decodeEnvelope(t.Context(), budget, encoded, func(*wire.Envelope) error { return nil }))

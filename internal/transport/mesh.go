@@ -73,7 +73,7 @@ func NewMesh(config MeshConfig) *Mesh {
 	})
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
-		mesh.budgets[peer] = newCostBudget(peerCostPerSecond, peerCostPerSecond)
+		mesh.budgets[peer] = newCostBudget(PeerCostPerSecond, PeerCostPerSecond)
 		mesh.receiveTokens[peer] = make(chan struct{}, 1)
 	}
 	mesh.relay.queueFrame = func(peer int, frame *wire.RelayFrame) { mesh.queues[peer].pushFrame(frame) }

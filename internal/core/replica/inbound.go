@@ -32,8 +32,6 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 		}
 		_, err := block.VerifyHeader(kind.ConflictingHeader, membership)
 		return Inbound{Content: content}, err == nil
-	case *wire.PeerMessage_CheckpointSignature:
-		return Inbound{Content: content}, content.SizeVT() <= 1<<10
 	case *wire.PeerMessage_Block:
 		decoded, err := block.Decode(kind.Block)
 		if err != nil {

@@ -51,6 +51,9 @@ func openReplicaOnDisk(t *testing.T, disk *memstore.Store) (*Replica, *simkeys.C
 func receiveMessage(r *Replica, message *wire.PeerMessage) { deliverMessage(r, 0, faultyPeer, message) }
 
 func deliverMessage(r *Replica, now time.Duration, peer int, message *wire.PeerMessage) {
+	if _, err := wire.CheckBounds(wire.Encode(message), message); err != nil {
+		return
+	}
 	inbound, isValid := r.Decode(message)
 	for _, stage := range r.GetStages() {
 		if isValid && stage.AcceptsMessage(inbound) {
@@ -89,7 +92,7 @@ func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
 	note := checkpoint.Assemble(head, r.GetMembership(), signatures)
 	padded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note),
-		Epochs: []verify.Certificate{{Record: make([]byte, 1<<20)}},
+		Epochs: []verify.Certificate{{Record: make([]byte, 32<<10)}},
 	}, jsontext.Multiline(true))
 	require.NoError(t, err)
 

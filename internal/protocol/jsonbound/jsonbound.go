@@ -2,6 +2,8 @@
 package jsonbound
 
 import (
+	"bytes"
+	"encoding"
 	"errors"
 	"fmt"
 	"reflect"
@@ -14,16 +16,22 @@ const (
 	// MaxDepth is twice the depth of any valid document. Canonicalization copies a byte once for each
 	// object that encloses it.
 	MaxDepth = 16
+	// MaxMemberCount bounds one object. Beyond it, each pass of the decoder builds a map to find duplicate names.
+	MaxMemberCount = 64
 
-	// Unmarshal allows decodedBytesPerByte for each byte of a document, plus decodedBaseBytes.
-	decodedBytesPerByte, decodedBaseBytes = 8, 256 << 10
+	// Unmarshal allows decodedBytesPerByte for each byte of a document, plus decodedBaseBytes. The densest valid
+	// document is the audit of abstentions that faulty replicas have filled with empty reason codes.
+	decodedBytesPerByte, decodedBaseBytes = 14, 16 << 10
 	// sliceGrowthFactor is the sum of the capacities that append allocates, divided by the final length.
 	sliceGrowthFactor = 5
+	// maxTextBytes bounds a time, a digest or an enumeration, whose parser quotes its input in its error.
+	maxTextBytes = 128
 )
 
-// Check returns an error if document is deeper than MaxDepth or has more than maxValueCount values. An empty
-// object or array counts twice. Check does not allocate, and leaves the syntax to the decoder.
+// Check returns an error if document exceeds MaxDepth or MaxMemberCount, or has more than maxValueCount values. An
+// empty object or array counts twice. Check does not allocate, and leaves the syntax to the decoder.
 func Check(document []byte, maxValueCount int) (valueCount int, err error) {
+	var memberCounts [MaxDepth + 1]int
 	valueCount, depth := 1, 0
 	for index := 0; index < len(document); index++ {
 		switch document[index] {
@@ -33,12 +41,17 @@ func Check(document []byte, maxValueCount int) (valueCount int, err error) {
 					index++
 				}
 			}
+		case ':':
+			if memberCounts[depth]++; memberCounts[depth] > MaxMemberCount {
+				return valueCount, fmt.Errorf("a JSON object has more than %d members", MaxMemberCount)
+			}
 		case '}', ']':
-			depth--
+			depth = max(0, depth-1)
 		case '{', '[':
 			if depth++; depth > MaxDepth {
 				return valueCount, fmt.Errorf("the JSON is nested more than %d levels deep", MaxDepth)
 			}
+			memberCounts[depth] = 0
 			fallthrough
 		case ',':
 			if valueCount++; valueCount > maxValueCount {
@@ -57,10 +70,20 @@ func Unmarshal(document []byte, target any, options ...json.Options) error {
 		if kind, _ := decoder.StackIndex(decoder.StackDepth()); kind == '[' {
 			byteCount += sliceGrowthFactor * int(reflect.TypeOf(value).Elem().Size())
 		}
+		if _, isText := value.(encoding.TextUnmarshaler); isText && !startsWithShortText(decoder.UnreadBuffer()) {
+			return fmt.Errorf("the value must have at most %d bytes and no escape sequence", maxTextBytes)
+		}
 		if byteCount > maxBytes {
 			return fmt.Errorf("the document of %d bytes decodes to more than %d bytes", len(document), maxBytes)
 		}
 		return errors.ErrUnsupported // This selects the default decoder of the value.
 	}
 	return json.Unmarshal(document, target, json.JoinOptions(options...), json.WithUnmarshalers(json.UnmarshalFromFunc(chargeValue)))
+}
+
+// startsWithShortText is also true if the next value is no string.
+func startsWithShortText(unread []byte) bool {
+	text, isString := bytes.CutPrefix(bytes.TrimLeft(unread, " \t\r\n:,"), []byte(`"`))
+	end := bytes.IndexAny(text[:min(len(text), maxTextBytes+1)], `"\`)
+	return !isString || end >= 0 && text[end] == '"'
 }

@@ -30,3 +30,10 @@ func TestUnmarshalLimitsDecodedSize(t *testing.T) {
 	require.Equal(t, "fourth", target.Rows[9999].D)
 	require.ErrorContains(t, Unmarshal(encodeRows(`{}`), &target), "decodes to more than")
 }
+
+func TestCheckLimitsTheMembersOfEachObject(t *testing.T) {
+	for memberCount, isValid := range map[int]bool{MaxMemberCount: true, MaxMemberCount + 1: false} {
+		_, err := Check([]byte("{"+strings.Repeat(`"a":{"b":0},`, memberCount-1)+`"c":0}`), 1000)
+		require.Equal(t, isValid, err == nil, "%d members", memberCount)
+	}
+}

@@ -14,7 +14,7 @@ const (
 	// MaxMessageBytes bounds every message, whatever its fields allow.
 	MaxMessageBytes = 16 << 20
 	// maxUnknownBytes is the space in each message for the fields of later releases.
-	maxUnknownBytes = 256
+	maxUnknownBytes = 512
 	// maxFieldCount bounds the fields that a message type declares.
 	maxFieldCount = 48
 	// maxFramingBytes covers a tag with a length or a number.
@@ -67,7 +67,7 @@ func getSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 		schema.fields[number] = field
 		schema.maxBytes += field.maxCount * (maxFramingBytes + field.maxBytes)
 	}
-	schema.maxBytes = min(schema.maxBytes, cmp.Or(getBound(descriptor, E_MaxMessageBytes), MaxMessageBytes))
+	schema.maxBytes = min(schema.maxBytes, cmp.Or(GetBound(descriptor, E_MaxMessageBytes), MaxMessageBytes))
 	schemas.Store(descriptor, schema)
 	return schema
 }
@@ -75,7 +75,7 @@ func getSchema(descriptor protoreflect.MessageDescriptor) *messageSchema {
 func newFieldSchema(declared protoreflect.FieldDescriptor) *fieldSchema {
 	field := &fieldSchema{
 		name: declared.Name(), kind: declared.Kind(), counterIndex: declared.Index(), isPacked: declared.IsPacked(), maxCount: 1,
-		maxJSONValueCount: getBound(declared, E_MaxJsonValues), maxValue: proto.GetExtension(declared.Options(), E_MaxValue).(float64),
+		maxJSONValueCount: GetBound(declared, E_MaxJsonValues), maxValue: proto.GetExtension(declared.Options(), E_MaxValue).(float64),
 	}
 	referenceBytes := pointerBytes
 	switch field.kind {
@@ -84,13 +84,13 @@ func newFieldSchema(declared protoreflect.FieldDescriptor) *fieldSchema {
 		field.maxBytes = field.message.maxBytes
 		field.decodedBytes = int(reflect.TypeOf(findMessageType(declared.Message().FullName()).Zero().Interface()).Elem().Size())
 	case protoreflect.BytesKind, protoreflect.StringKind:
-		field.maxBytes, referenceBytes = cmp.Or(getBound(declared, E_MaxBytes), MaxMessageBytes), sliceHeaderBytes
+		field.maxBytes, referenceBytes = cmp.Or(GetBound(declared, E_MaxBytes), MaxMessageBytes), sliceHeaderBytes
 	}
-	if encoded := findEncodedMessage(declared); encoded != nil {
+	if encoded := FindEncodedMessage(declared); encoded != nil {
 		field.encodedMessage = getSchema(encoded)
 	}
 	if declared.IsList() {
-		field.maxCount = cmp.Or(getBound(declared, E_MaxElements), MaxMessageBytes)
+		field.maxCount = cmp.Or(GetBound(declared, E_MaxElements), MaxMessageBytes)
 	}
 	switch oneof := declared.ContainingOneof(); {
 	case oneof != nil:
@@ -104,13 +104,13 @@ func newFieldSchema(declared protoreflect.FieldDescriptor) *fieldSchema {
 	return field
 }
 
-// getBound returns 0 if descriptor lacks option.
-func getBound(descriptor protoreflect.Descriptor, option protoreflect.ExtensionType) int {
+// GetBound returns the value of an integer option of bounds.proto, or 0 if descriptor lacks it.
+func GetBound(descriptor protoreflect.Descriptor, option protoreflect.ExtensionType) int {
 	return int(proto.GetExtension(descriptor.Options(), option).(uint32))
 }
 
-// findEncodedMessage returns the type that the encoded_message option of field names, or nil.
-func findEncodedMessage(field protoreflect.FieldDescriptor) protoreflect.MessageDescriptor {
+// FindEncodedMessage returns the type that the encoded_message option of field names, or nil.
+func FindEncodedMessage(field protoreflect.FieldDescriptor) protoreflect.MessageDescriptor {
 	name := proto.GetExtension(field.Options(), E_EncodedMessage).(string)
 	if name == "" {
 		return nil

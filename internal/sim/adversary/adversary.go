@@ -3,8 +3,9 @@
 package adversary
 
 import (
-	"context"
 	"slices"
+
+	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
@@ -24,10 +25,12 @@ import (
 type behavior struct {
 	// send replaces the sending of message to peer. It must not modify message.
 	send func(next transport.Sender, peer int, message *wire.PeerMessage)
-	// receive may edit a message that arrived on a stream, before the node sees it.
-	receive func(ctx context.Context, message any)
+	// receive returns the messages of peer that the node sees.
+	receive func(peer int, messages []*wire.PeerMessage) []*wire.PeerMessage
 	// reply returns the message to send on a stream in place of message.
 	reply func(message any) any
+	// followReply may send further messages on a stream, after the node has sent one.
+	followReply func(stream grpc.ServerStream, sent wire.Message) error
 	// intercept replaces a unary call.
 	intercept func(request any, handle func() (any, error)) (any, error)
 	// disperser replaces the rationale service.
@@ -56,6 +59,8 @@ func NewHooks(s *scenario.Scenario, config *deployment.NodeConfig, sampler *simm
 		case "forge":
 			newPeerForger(self).installHooks(&hooks, isActive)
 			newClientForger().installHooks(&hooks, isActive)
+		case "exhaust":
+			newExhauster(self, s).installHooks(&hooks, isActive)
 		case "disrupt":
 			newDisrupter(self, s).installHooks(&hooks, isActive)
 		case "rush":

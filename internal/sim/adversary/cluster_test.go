@@ -21,6 +21,7 @@ func TestClaimsCommitBesideAdversary(t *testing.T) {
 	t.Parallel()
 	for behavior, expectedExclusions := range map[string][]int{
 		"equivocate": {adversaryIndex}, "invalid": {adversaryIndex}, "stall": nil, "withhold": nil, "forge": nil, "rush": nil, "disrupt": nil,
+		"exhaust": nil,
 	} {
 		t.Run(behavior, func(t *testing.T) {
 			t.Parallel()

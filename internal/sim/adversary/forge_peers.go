@@ -1,7 +1,6 @@
 package adversary
 
 import (
-	"context"
 	"crypto/ed25519"
 	"math"
 	"sync"
@@ -41,10 +40,9 @@ func newPeerForger(self identity) behavior {
 	return behavior{send: forger.sendForgeries, receive: forger.captureBlocks}
 }
 
-func (f *peerForger) captureBlocks(_ context.Context, message any) {
+func (f *peerForger) captureBlocks(_ int, messages []*wire.PeerMessage) []*wire.PeerMessage {
 	const maxCapturedCount = 64
-	envelope, _ := message.(*wire.Envelope)
-	for _, received := range envelope.GetMessages() {
+	for _, received := range messages {
 		if decoded, err := block.Decode(received.GetBlock()); err == nil && decoded.Author != f.self.Replica && len(decoded.Items) > 0 {
 			f.mutex.Lock()
 			// The first half is never replaced, so its replays become ever more stale.
@@ -55,6 +53,7 @@ func (f *peerForger) captureBlocks(_ context.Context, message any) {
 			f.mutex.Unlock()
 		}
 	}
+	return messages
 }
 
 func (f *peerForger) sendForgeries(next transport.Sender, peer int, message *wire.PeerMessage) {

@@ -19,6 +19,16 @@ func (b behavior) installHooks(hooks *node.Hooks, isActive func() bool) {
 			return switchedSender{next, b, isActive}
 		})
 	}
+	if b.receive != nil {
+		hooks.WrapReceiver = chainWrappers(hooks.WrapReceiver, func(next node.Receiver) node.Receiver {
+			return func(peer int, messages []*wire.PeerMessage) {
+				if isActive() {
+					messages = b.receive(peer, messages)
+				}
+				next(peer, messages)
+			}
+		})
+	}
 	if b.disperser != nil {
 		hooks.WrapDisperser = chainWrappers(hooks.WrapDisperser, func(next voter.Disperser) voter.Disperser {
 			return switchedDisperser{next, b, isActive}
@@ -89,17 +99,12 @@ type switchedStream struct {
 	isActive func() bool
 }
 
-func (s switchedStream) RecvMsg(message any) error {
-	err := s.ServerStream.RecvMsg(message)
-	if err == nil && s.behavior.receive != nil && s.isActive() {
-		s.behavior.receive(s.Context(), message)
-	}
-	return err
-}
-
 func (s switchedStream) SendMsg(message any) error {
 	if s.behavior.reply != nil && s.isActive() {
 		message = s.behavior.reply(message)
 	}
-	return s.ServerStream.SendMsg(message)
+	if err := s.ServerStream.SendMsg(message); err != nil || s.behavior.followReply == nil || !s.isActive() {
+		return err
+	}
+	return s.behavior.followReply(s.ServerStream, message.(wire.Message))
 }

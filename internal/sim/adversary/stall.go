@@ -1,8 +1,6 @@
 package adversary
 
 import (
-	"context"
-	"crypto/ed25519"
 	"slices"
 	"time"
 
@@ -20,7 +18,7 @@ const checkpointDelay = 900 * time.Millisecond
 // replicas send, at least one, so that it acknowledges them only after they are certified.
 func newStaller(self identity, s *scenario.Scenario) behavior {
 	delay := self.getConsensusConfig().MinLeaderTimeout * 9 / 10
-	omittedKeys := selectOmittedKeys(self, s)
+	omitted := self.listHonestReplicas(s, max(cluster.ComputeFaultLimit(self.getReplicaCount())/2, 1))
 	return behavior{
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
 			switch message.GetKind().(type) {
@@ -32,23 +30,10 @@ func newStaller(self identity, s *scenario.Scenario) behavior {
 				next.Send(peer, message)
 			}
 		},
-		receive: func(ctx context.Context, message any) {
-			envelope, isEnvelope := message.(*wire.Envelope)
-			callerKey := transport.GetCallerKey(ctx)
-			if isEnvelope && slices.ContainsFunc(omittedKeys, func(key ed25519.PublicKey) bool { return key.Equal(callerKey) }) {
-				envelope.Messages = slices.DeleteFunc(envelope.Messages, func(received *wire.PeerMessage) bool { return received.GetBlock() != nil })
-			}
+		receive: func(peer int, messages []*wire.PeerMessage) []*wire.PeerMessage {
+			return slices.DeleteFunc(messages, func(received *wire.PeerMessage) bool {
+				return received.GetBlock() != nil && slices.Contains(omitted, peer)
+			})
 		},
 	}
-}
-
-func selectOmittedKeys(self identity, s *scenario.Scenario) (keys []ed25519.PublicKey) {
-	membership, err := self.Cluster.NewMembership(self.Committee)
-	if err != nil {
-		panic(err) // Loading the node's configuration has validated the committee.
-	}
-	for _, replica := range self.listHonestReplicas(s, max(cluster.ComputeFaultLimit(membership.GetSize())/2, 1)) {
-		keys = append(keys, membership.Keys[replica])
-	}
-	return keys
 }

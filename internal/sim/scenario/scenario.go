@@ -62,7 +62,7 @@ func (a *Adversary) IsActive(elapsed time.Duration) bool {
 // Behaviors lists the valid values of Adversary.Behavior.
 var Behaviors = []string{
 	"flip", "inflate", "skew", "collude", "poison", "invalid", "equivocate", "mute", "stall", "withhold", "forge",
-	"late", "rush", "disrupt",
+	"late", "rush", "disrupt", "exhaust",
 }
 
 // Event is one action at a time relative to the start of the load. Exactly one

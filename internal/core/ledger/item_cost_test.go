@@ -1,0 +1,49 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/jsonbound"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/costfuzz"
+	"github.com/lorvane/quorate/verify"
+)
+
+// Each block repeats the item until it has used its author's burst of the ordering budget.
+func TestCostliestMessages(t *testing.T) {
+	f := newFixture(t, Options{})
+	costfuzz.CheckCorpus(t, &wire.Item{}, func(item []byte) costfuzz.Processing {
+		ordering, author := f.GetRules().Ordering, f.state.Replicas[0]
+		if ordering.ComputeItemCost(item) > ordering.MaxBlockCost {
+			return costfuzz.Processing{}
+		}
+		author.WastedMicroseconds, author.WastedDocumentMicroseconds = 0, 0
+		f.round++
+		signed := f.signBlock(0, slices.Repeat([][]byte{item}, min(block.MaxItemCount, max(1, ordering.BurstCost/ordering.ComputeItemCost(item))))...)
+		return costfuzz.Processing{ByteCount: len(signed.Encoded), RunShared: func() { f.executeCommit(signed) }}
+	})
+}
+
+func TestPaddedAbstentionsKeepTheAuditWithinItsBounds(t *testing.T) {
+	f := newFixture(t, Options{})
+	vote := newVote(f.admitClaim("A", 1), abstention)
+	vote.ReasonCodes = make([]string, (f.GetRules().Voting.MaxVoteBytes-len(encodeVoteItem(vote))-1)/2)
+	var blocks []*block.Block
+	f.round++
+	for author := range f.GetMembership().GetSize() {
+		blocks = append(blocks, f.signBlock(author, encodeVoteItem(vote)))
+	}
+	f.executeCommit(blocks...)
+	document, err := json.Marshal(f.verifyAudit(f.getState("A").Attempts[0].GetRecordIndex()))
+	require.NoError(t, err)
+	_, err = wire.CheckBounds(wire.Encode(&wire.AuditResponse{Bundle: document}), &wire.AuditResponse{})
+	require.NoError(t, err)
+	var bundle verify.AuditBundle
+	require.NoError(t, jsonbound.Unmarshal(document, &bundle))
+	require.Len(t, bundle.Votes[0].Answer.ReasonCodes, len(vote.ReasonCodes))
+}
