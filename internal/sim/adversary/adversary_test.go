@@ -76,9 +76,9 @@ func TestEquivocationStartsAtFrom(t *testing.T) {
 func TestForgerDeliversEveryFalseAccusation(t *testing.T) {
 	honest, faulty, membership := createNodes(t)
 	forger := &peerForger{self: identity{faulty}}
-	forger.captureBlocks(t.Context(), &wire.Envelope{Messages: []*wire.PeerMessage{
+	forger.captureBlocks(0, []*wire.PeerMessage{
 		wrapBlock(signVoteBlock(honest, membership, 1).Encoded), wrapBlock(signVoteBlock(honest, membership, 2).Encoded),
-	}})
+	})
 	own, accusations := signVoteBlock(faulty, membership, 3), map[string]bool{}
 	for forger.forgeryCount = range 14 {
 		carrier, err := block.Parse(forger.buildForgeries(own)[0].GetBlock(), membership)
