@@ -99,9 +99,9 @@ func (c *checker) checkDecisions() {
 			policyChanges = append(policyChanges, e)
 		}
 		key, originalID := attemptKey{e.ClaimID, e.Attempt}, getOriginalID(e.ClaimID)
-		if e.Kind == recordResolution {
+		if e.Kind == recordResolution || e.Kind == recordLateDissent {
 			c.histories[originalID] = append(c.histories[originalID], e)
-			committedIDs[e.ClaimID] = true
+			committedIDs[e.ClaimID] = committedIDs[e.ClaimID] || e.Kind == recordResolution
 		}
 		if e.Kind != recordDecision {
 			continue

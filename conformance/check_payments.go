@@ -15,6 +15,7 @@ type listItem struct {
 	OwedCents         int64  `json:"owed_cents"`
 	PreviousOwedCents int64  `json:"previous_owed_cents"`
 	Cause             string `json:"cause"`
+	SuggestedCents    int64  `json:"suggested_cents"`
 }
 
 // responseSummary holds the members of a response that follow from the log but are not certified.
@@ -28,15 +29,28 @@ type responseSummary struct {
 }
 
 func computeOwedCents(history []*entry) int64 {
-	var owedCents int64
-	for _, e := range history {
-		if e.Simulated || e.Verdict == "deny" {
-			owedCents = 0
-		} else if e.PayoutCents != nil {
-			owedCents = *e.PayoutCents
+	if len(history) > 0 && history[0].Simulated {
+		return 0
+	}
+	return computeAwardedCents(history)
+}
+
+// computeAwardedCents returns what history would owe if it were not simulated.
+func computeAwardedCents(history []*entry) int64 {
+	for _, e := range slices.Backward(history) {
+		if cents, isSet := e.getProposedCents(); isSet && e.Hold == "" {
+			return cents
 		}
 	}
-	return owedCents
+	return 0
+}
+
+// getProposedCents returns the total that r sets unless it is held.
+func (r *record) getProposedCents() (cents int64, isSet bool) {
+	if r.Verdict == "deny" || r.PayoutCents == nil {
+		return 0, r.Verdict == "deny"
+	}
+	return *r.PayoutCents, true
 }
 
 // getPrefix returns the records of the history of claimID up to sequence.
@@ -101,7 +115,7 @@ func (c *checker) countObserved(history []*entry, deadline time.Duration) int {
 }
 
 func (r *record) needsPerson() bool {
-	return r.Outcome == abort || r.Outcome == verdictCommit && r.Verdict == "approve"
+	return r.Kind == recordLateDissent || r.Hold != "" || r.Outcome == abort || r.Outcome == verdictCommit && r.Verdict == "approve"
 }
 
 // checkQueue checks that each page is ordered and holds no record whose successor the same gateway
@@ -125,7 +139,8 @@ func (c *checker) checkQueue() {
 				return later.index > e.index && cmp.Or(returnTimes[observation{o.Gateway, later.index}], never) < o.Start
 			})
 			c.assertTrue(promiseQueue, e.needsPerson() && !isStale && item.ClaimID == e.ClaimID && item.Sequence == e.Sequence &&
-				item.Cause == cmp.Or(e.AbortReason, e.Outcome) && (index == 0 || o.entries[index-1].index < e.index),
+				item.Cause == cmp.Or(e.Hold, e.AbortReason, e.Outcome, e.Kind) && item.SuggestedCents == e.SuggestedCents &&
+				(index == 0 || o.entries[index-1].index < e.index),
 				"%v: item %s is stale, out of order or differs from its record", o, item.ClaimID)
 			if o.IsFinal {
 				finalCounts[e.index]++

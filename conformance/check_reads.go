@@ -65,6 +65,9 @@ func (c *checker) checkReads() {
 func isReadExplained(o *operation, prefix []*entry) bool {
 	var expected, newestCommit, newestResolution *entry
 	for _, e := range prefix {
+		if e.Kind == recordLateDissent {
+			continue
+		}
 		if e.Kind == recordResolution {
 			if o.Kind != kindGet || e.ClaimID == o.ClaimID {
 				newestResolution = e
@@ -93,12 +96,16 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 	if newestResolution != nil && (o.Kind == kindGet || newestCommit == nil || newestResolution.index > newestCommit.index) {
 		expectedEntries = append(expectedEntries, newestResolution)
 	}
-	if !haveSameIndexes(o.entries, expectedEntries) {
+	contestsExpected := func(e *entry) bool {
+		return e.ContestedClaimID == expected.ClaimID && e.ContestedSequence == expected.Sequence
+	}
+	if !haveSameIndexes(o.entries, expectedEntries) || o.lateDissent == nil && slices.ContainsFunc(prefix, contestsExpected) ||
+		o.lateDissent != nil && !contestsExpected(o.lateDissent) {
 		return false
 	}
 	isSuperseded := false
 	for _, e := range prefix {
-		if e.index > expected.index && e.Outcome != abort {
+		if e.index > expected.index && e.Outcome != abort && e.Kind != recordLateDissent {
 			if e.ClaimID == o.entries[0].supersededBy {
 				return true
 			}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,6 +30,7 @@ func (c *checker) checkResolutions() {
 			err := c.verifyResolution(e, requests[e.Note])
 			c.assertTrue(promiseResolutions, err == nil && records[e.Note] == nil, "resolution at index %d is repeated or invalid: %v", e.index, err)
 			records[e.Note] = e
+			c.counts["resolution by "+cmp.Or(e.Action, "own answer")]++
 		}
 	}
 	for _, o := range c.operations {
@@ -41,7 +43,11 @@ func (c *checker) checkResolutions() {
 			c.assertTrue(promiseResolutions, recorded != nil && haveSameIndexes(o.entries, []*entry{recorded}), "%v returned another record", o)
 		case http.StatusConflict:
 			hasMoved := len(c.histories[getOriginalID(o.ClaimID)]) > o.Resolution.ExpectedSequence
-			c.assertTrue(promiseResolutions, recorded == nil && hasMoved, "%v took effect, or its history has not moved", o)
+			isJustified := hasMoved
+			if o.code == "payout_decrease" {
+				isJustified = c.isUnconfirmedDecrease(o)
+			}
+			c.assertTrue(promiseResolutions, recorded == nil && isJustified, "%v took effect, or was refused without that cause", o)
 		case http.StatusUnprocessableEntity:
 			c.assertTrue(promiseResolutions, recorded == nil && slices.ContainsFunc(c.policies, func(p *policy) bool {
 				_, err := c.checkResolutionAnswer(o, p)
@@ -51,6 +57,20 @@ func (c *checker) checkResolutions() {
 	}
 }
 
+// isUnconfirmedDecrease reports whether the own answer of o lowers the total without allow_decrease.
+func (c *checker) isUnconfirmedDecrease(o *operation) bool {
+	request := o.Resolution
+	return request.Action == "" && !request.AllowDecrease && request.PayoutCents < computeAwardedCents(c.getPrefix(o.ClaimID, request.ExpectedSequence))
+}
+
+// findNewestClaim returns the last record of prefix that is not late dissent. prefix must not be empty.
+func findNewestClaim(prefix []*entry) *entry {
+	for len(prefix) > 1 && prefix[len(prefix)-1].Kind == recordLateDissent {
+		prefix = prefix[:len(prefix)-1]
+	}
+	return prefix[len(prefix)-1]
+}
+
 // checkResolutionAnswer returns the claim that request o resolves, or an error if p or a committed
 // verdict forbids its answer.
 func (c *checker) checkResolutionAnswer(o *operation, p *policy) (*claim, error) {
@@ -58,16 +78,20 @@ func (c *checker) checkResolutionAnswer(o *operation, p *policy) (*claim, error)
 	if len(prefix) == 0 {
 		return nil, errors.New("the history is empty")
 	}
-	previous, resolved := prefix[len(prefix)-1], o.Resolution.Claim
+	previous, resolved := findNewestClaim(prefix), o.Resolution.Claim
+	isOpen := previous.Outcome == abort || previous.Hold != "" || prefix[len(prefix)-1].Kind == recordLateDissent
 	if resolved == nil {
 		sent := c.contents[previous.ClaimDigest]
 		if sent == nil || previous.ClaimID != o.ClaimID || previous.PolicyDigest != p.digest ||
-			previous.Outcome != abort && (previous.Outcome != verdictCommit || previous.Verdict != o.Resolution.Verdict) {
-			return nil, fmt.Errorf("index %d is no abort or matching verdict commit of this claim and policy", previous.index)
+			!isOpen && (previous.Outcome != verdictCommit || o.Resolution.Action == "" && previous.Verdict != o.Resolution.Verdict) {
+			return nil, fmt.Errorf("index %d is no abort, disputed commit or matching verdict commit of this claim and policy", previous.index)
 		}
 		resolved = sent.claim
 	} else if slices.ContainsFunc(prefix, func(e *entry) bool { return e.ClaimID == o.ClaimID }) {
 		return nil, errors.New("the overturn reuses a claim ID")
+	}
+	if o.Resolution.Action != "" {
+		return resolved, nil
 	}
 	return resolved, p.checkAnswer(c.attachHistory(resolved), o.Resolution.answer, false)
 }
@@ -81,10 +105,24 @@ func (c *checker) verifyResolution(e *entry, o *operation) error {
 	if err != nil {
 		return err
 	}
-	if request := o.Resolution; e.ClaimID != o.ClaimID || e.Sequence != request.ExpectedSequence+1 || e.Verdict != request.Verdict ||
-		e.PayoutCents == nil || *e.PayoutCents != request.PayoutCents || !slices.Equal(e.ReasonCodes, request.ReasonCodes) ||
+	if request := o.Resolution; e.ClaimID != o.ClaimID || e.Sequence != request.ExpectedSequence+1 || e.Action != request.Action ||
+		e.PayoutCents == nil || !hasRequestedAnswer(e, request, c.getPrefix(o.ClaimID, request.ExpectedSequence)) ||
+		e.RulesVersion >= 3 && c.isUnconfirmedDecrease(o) ||
 		e.ClaimDigest != resolved.computeDigest() || e.Submitter.TokenName == "" {
 		return fmt.Errorf("record %s differs from its request or names no token", e.leaf)
 	}
 	return nil
+}
+
+// hasRequestedAnswer reports whether resolution e, which follows prefix, has the answer that request stands for.
+func hasRequestedAnswer(e *entry, request *resolutionRequest, prefix []*entry) bool {
+	totalCents, _ := e.getProposedCents()
+	switch held := findNewestClaim(prefix); request.Action {
+	case actionKeep:
+		return totalCents == computeAwardedCents(prefix)
+	case actionAccept:
+		heldCents, isSet := held.getProposedCents()
+		return held.Hold != "" && isSet && totalCents == heldCents && e.Verdict == held.Verdict && slices.Equal(e.ReasonCodes, held.ReasonCodes)
+	}
+	return e.Verdict == request.Verdict && *e.PayoutCents == request.PayoutCents && slices.Equal(e.ReasonCodes, request.ReasonCodes)
 }

@@ -13,7 +13,8 @@ func (c *checker) checkSubmissions() {
 		claimDigest := o.Claim.computeDigest()
 		switch o.Status {
 		case http.StatusOK:
-			c.assertTrue(promiseIdempotent, len(o.entries) == 1 && o.entries[0].ClaimDigest == claimDigest,
+			c.assertTrue(promiseIdempotent, len(o.entries) > 0 && o.entries[0].Kind == recordDecision && o.entries[0].ClaimDigest == claimDigest &&
+				!slices.ContainsFunc(o.entries[1:], func(e *entry) bool { return e.Kind != recordResolution || e.ClaimID != o.ClaimID }),
 				"%v returned no decision on the submitted content", o)
 		case http.StatusConflict:
 			c.assertTrue(promiseIdempotent, c.contents[claimDigest].admissionTime > o.Start && c.isRefusalJustified(o, claimDigest),

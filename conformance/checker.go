@@ -95,6 +95,8 @@ func (c *checker) verifyResponse(o *operation) {
 		responseSummary
 		Results, Events, Evidence, Resolutions []document
 		Result, Standing, Resolution           *document
+		LateDissents                           []document `json:"late_dissents"`
+		LateDissent                            *document  `json:"late_dissent"`
 		Code                                   string
 		Replicas                               []struct {
 			Index    int
@@ -103,7 +105,7 @@ func (c *checker) verifyResponse(o *operation) {
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
-	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions), c.isOtherCommitteeDocument)
+	documents := slices.DeleteFunc(slices.Concat(body.Results, body.Events, body.Evidence, body.Resolutions, body.LateDissents), c.isOtherCommitteeDocument)
 	o.summary, o.queueItemCount = body.responseSummary, len(body.Items)
 	for _, items := range []*[]listItem{&o.summary.Payments, &o.summary.Items} {
 		*items = slices.DeleteFunc(*items, func(item listItem) bool { return c.isOtherCommitteeDocument(item.document) })
@@ -127,7 +129,12 @@ func (c *checker) verifyResponse(o *operation) {
 			o.entries = append(o.entries, e)
 		}
 	}
-	if len(body.Events)+len(body.Resolutions) > 0 {
+	if body.LateDissent != nil {
+		var err error
+		o.lateDissent, err = c.verifyDocument(body.LateDissent)
+		o.verificationErr = errors.Join(o.verificationErr, err)
+	}
+	if len(body.Events)+len(body.Resolutions)+len(body.LateDissents) > 0 {
 		slices.SortStableFunc(o.entries, func(a, b *entry) int { return cmp.Compare(a.index, b.index) })
 	}
 	for _, replica := range body.Replicas {
@@ -150,6 +157,7 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkFeeds()
 	c.checkDecisions()
 	c.checkResolutions()
+	c.checkHolds()
 	c.checkPayments()
 	c.checkQueue()
 	c.checkTimes()

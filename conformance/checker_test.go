@@ -91,6 +91,20 @@ func TestCertifiedViolationsAreDetected(t *testing.T) {
 		{"resolution that changes a committed verdict", promiseResolutions, func(f *fixture) {
 			f.records[5].Outcome, f.records[5].Verdict = verdictCommit, "deny"
 		}},
+		{"kept total that differs", promiseResolutions, func(f *fixture) { f.resolution.Action, f.records[6].Action = actionKeep, actionKeep }},
+		{"acceptance of an abort", promiseResolutions, func(f *fixture) { f.resolution.Action, f.records[6].Action = actionAccept, actionAccept }},
+		{"decrease without a hold", promiseHolds, func(f *fixture) { f.records[1].RulesVersion, f.records[1].PayoutCents = 3, new(int64(99)) }},
+		{"hold without a cause", promiseHolds, func(f *fixture) { f.records[1].RulesVersion, f.records[1].Hold = 3, earlierDissent }},
+		{"dissent that an amendment erases", promiseHolds, func(f *fixture) {
+			f.records[0].Outcome, f.records[0].PayoutCents, f.records[1].RulesVersion = verdictCommit, nil, 3
+		}},
+		{"payout above the token's limit", promiseHolds, func(f *fixture) {
+			f.records[0].RulesVersion, f.records[0].Submitter.MaxPayoutCents = 3, new(int64(99))
+		}},
+		{"late dissent against an abort", promiseHolds, func(f *fixture) {
+			f.records[6] = record{Kind: recordLateDissent, ClaimID: "RESOLVED", Sequence: 2, ContestedClaimID: "RESOLVED", ContestedSequence: 1}
+		}},
+		{"payment of a held commit", promisePayments, func(f *fixture) { f.records[0].Hold = "payout_limit" }},
 		{"decreasing time", promiseTime, func(f *fixture) { f.records[5].Time = f.records[3].Time }},
 		{"missing time", promiseTime, func(f *fixture) { f.records[0].Time = time.Time{} }},
 		{"lost rationale", promiseRationales, func(f *fixture) { f.bundle.Votes[0].Rationale = nil }},

@@ -93,11 +93,11 @@ func newFixture(t *testing.T) *fixture {
 		c := &claim{ID: claimID, Attempt: 1, ClaimedCents: 1000, Coverage: coverage{LimitCents: 5000}, Facts: map[string]string{"currency": "USD"}}
 		f.claims = append(f.claims, c)
 		f.records = append(f.records, record{Kind: recordDecision, ClaimID: claimID, Attempt: 1, Sequence: 1, Outcome: abort,
-			AbortReason: "contested", Explanation: &explanation{true}, RulesVersion: 2, Terms: c.getTerms(),
+			AbortReason: "contested", Explanation: &explanation{Disagreement: true}, RulesVersion: 2, Terms: c.getTerms(),
 			ClaimDigest: c.computeDigest(), PolicyDigest: p.digest})
 	}
 	f.records = append(f.records, record{Kind: recordResolution, ClaimID: "RESOLVED", Sequence: 2, Verdict: "approve",
-		PayoutCents: new(int64(70)), ReasonCodes: []string{"COVERED_LOSS"}, Note: "note", Submitter: submitter{"default"},
+		PayoutCents: new(int64(70)), ReasonCodes: []string{"COVERED_LOSS"}, Note: "note", Submitter: submitter{TokenName: "default"},
 		ClaimDigest: f.claims[3].computeDigest(), PolicyDigest: p.digest})
 	for index := range f.records {
 		f.records[index].Time = time.Unix(int64(index), 0).UTC()

@@ -16,8 +16,12 @@ const (
 	verdictCommit  = "verdict_commit"
 	abort          = "abort"
 
-	recordDecision   = "decision"
-	recordResolution = "resolution"
+	recordDecision    = "decision"
+	recordResolution  = "resolution"
+	recordLateDissent = "late_dissent"
+
+	actionAccept = "accept"
+	actionKeep   = "keep"
 )
 
 type digest = [sha256.Size]byte
@@ -38,9 +42,10 @@ type terms struct {
 
 // historyContext is the state of its history that an amendment pins at its admission.
 type historyContext struct {
-	Original  terms `json:"original"`
-	Previous  terms `json:"previous"`
-	OwedCents int64 `json:"owed_cents"`
+	Original   terms   `json:"original"`
+	Previous   terms   `json:"previous"`
+	OwedCents  int64   `json:"owed_cents"`
+	Resolution *answer `json:"resolution,omitempty"`
 }
 
 // claim is a claim, or the facts of a claim if NarrativeDigest is set.
@@ -102,14 +107,23 @@ type record struct {
 	Explanation  *explanation    `json:"explanation,omitempty"`
 	Note         string          `json:"note,omitempty"`
 	Applied      bool            `json:"applied,omitempty"`
+
+	Hold              string `json:"hold,omitempty"`
+	SuggestedCents    int64  `json:"suggested_cents,omitempty"`
+	Action            string `json:"action,omitempty"`
+	ContestedClaimID  string `json:"contested_claim_id,omitempty"`
+	ContestedSequence int    `json:"contested_sequence,omitempty"`
 }
 
 type submitter struct {
-	TokenName string `json:"token_name"`
+	TokenName      string `json:"token_name"`
+	MaxPayoutCents *int64 `json:"max_payout_cents,omitempty"`
 }
 
 type explanation struct {
 	Disagreement bool `json:"disagreement"`
+	Abstentions  int  `json:"abstentions"`
+	Missing      int  `json:"missing"`
 }
 
 // countsTowardAttemptLimit reports whether an abort counts toward max_attempts. Under rules
@@ -186,8 +200,15 @@ func (c *claim) computeSubject(policyDigest string) digest {
 	if c.History == (historyContext{}) {
 		return subject
 	}
+	var encodedResolution []byte
+	if resolution := c.History.Resolution; resolution != nil {
+		encodedResolution = append(encodeString(resolution.Verdict), encodeUint64(resolution.PayoutCents)...)
+		for _, code := range resolution.ReasonCodes {
+			encodedResolution = append(encodedResolution, encodeString(code)...)
+		}
+	}
 	return hashParts([]byte("quorate/history-subject/v2\x00"), subject[:], encodeTerms(c.History.Original),
-		encodeTerms(c.History.Previous), encodeUint64(c.History.OwedCents))
+		encodeTerms(c.History.Previous), encodeUint64(c.History.OwedCents), encodedResolution)
 }
 
 // canonicalizeJSON equals RFC 8785 for documents with ASCII strings and integer numbers.

@@ -62,7 +62,9 @@ type operation struct {
 	Body json.RawMessage `json:"body,omitempty"`
 
 	// The checker derives these fields from Body.
-	entries          []*entry
+	entries []*entry
+	// lateDissent belongs to the first of entries.
+	lateDissent      *entry
 	code             string
 	batchResult      batchResult
 	summary          responseSummary

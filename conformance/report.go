@@ -29,11 +29,12 @@ const (
 	promisePayments    = "9b payments"
 	promiseQueue       = "9c queue"
 	promiseTime        = "9d time"
+	promiseHolds       = "9e holds"
 )
 
 var promises = []string{promiseCertified, promiseUnique, promiseDurable, promiseIdempotent, promiseChecked, promisePolicy,
 	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseFeed, promiseAudit, promiseRationales,
-	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime}
+	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds}
 
 const maxPrintedViolations = 4
 

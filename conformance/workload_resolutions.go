@@ -14,14 +14,16 @@ type resolutionRequest struct {
 	ExpectedSequence int    `json:"expected_sequence"`
 	Note             string `json:"note"`
 	Claim            *claim `json:"claim,omitempty"`
+	Action           string `json:"action,omitempty"`
+	AllowDecrease    bool   `json:"allow_decrease,omitempty"`
 }
 
-// startResolutionRace follows half of the aborts and verdict commits, and 2% of the semantic commits,
+// startResolutionRace follows half of the aborts, verdict commits and holds, and 2% of the other commits,
 // with two different resolutions, each sent through two gateways. They race each other, the caller's
 // retry of an abort and, in a third of the cases, an amendment. Some of them fail the policy.
 func (w *workload) startResolutionRace(ctx context.Context, decided claim, decision *record) {
 	random := rand.New(rand.NewChaCha8(hashParts(encodeUint64(w.seed), []byte(decision.ClaimDigest))))
-	isOverturn := decision.Outcome == semanticCommit
+	isOverturn := decision.Outcome == semanticCommit && decision.Hold == ""
 	if random.IntN(2) > 0 || isOverturn && random.IntN(25) > 0 {
 		return
 	}
@@ -42,6 +44,16 @@ func (w *workload) startResolutionRace(ctx context.Context, decided claim, decis
 			Note: fmt.Sprintf("<é> \"%s\" %d", decision.ClaimDigest, adjuster)}
 		if random.IntN(3) > 0 {
 			body.answer = answer{"approve", 1 + random.Int64N(decided.ClaimedCents), []string{"COVERED_LOSS"}}
+		}
+		_, hasAmount := decision.getProposedCents()
+		switch choice := random.IntN(4); {
+		case decision.RulesVersion < 3:
+		case choice == 0 && !isOverturn:
+			body.answer, body.Action = answer{}, actionKeep
+		case choice == 1 && decision.Hold != "" && hasAmount:
+			body.answer, body.Action = answer{}, actionAccept
+		default:
+			body.AllowDecrease = choice < 3
 		}
 		claimID := decided.ID
 		if isOverturn {
