@@ -58,6 +58,7 @@ func (p *Participant) advanceWatermarks() {
 	}
 	p.answers.updateHeldIndex(p.state.IsModelQueuing)
 	p.nextDeadline = min(
+		p.advanceWaitTimer(),
 		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
 			return mark.startTime + p.answers.lengthenWindow(mark.window)/2
 		}),
