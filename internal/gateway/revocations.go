@@ -99,8 +99,8 @@ func (t *revocationTracker) readCommittee(ctx context.Context, committee int) {
 // synchronizeDirectory writes a tombstone for each local token that another gateway has revoked, and
 // submits each tombstone that the log of some committee lacks.
 func (t *revocationTracker) synchronizeDirectory(ctx context.Context) error {
-	if err := t.waitForRead(ctx, RevocationDelay); err != nil {
-		return err
+	if t.waitForRead(ctx, RevocationDelay) != nil {
+		return nil //nolint:nilerr // Requests and /readyz report the cause.
 	}
 	applyErr := t.tokens.ApplyRevocations(t.isRevoked)
 	uncertified, listErr := t.tokens.ListTombstones(t.isCertifiedEverywhere)

@@ -5,18 +5,11 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/record"
-)
-
-const (
-	// statusMaxAge keeps scrapes, which need no token, from loading the nodes.
-	statusMaxAge        = time.Second
-	statusScrapeTimeout = 2 * time.Second
 )
 
 func describeCommitteeGauge(name, help string, labels ...string) *prometheus.Desc {
@@ -45,11 +38,8 @@ var (
 // statusCollector exports the merged status of each committee when it is scraped.
 type statusCollector struct {
 	client *client.Client
-
-	mutex sync.Mutex
 	// statuses has nil for a committee without a quorum.
-	statuses []*record.Status
-	readTime time.Time
+	statuses scrapeCache[[]*record.Status]
 }
 
 // Describe sends nothing, which makes the collector unchecked: its series depend on the status.
@@ -57,7 +47,7 @@ func (*statusCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	reachable := c.client.ListResponsiveNodes()
-	for committee, status := range c.readStatuses(len(reachable)) {
+	for committee, status := range c.statuses.getValue(c.readStatuses) {
 		setGauge := func(description *prometheus.Desc, value float64, labels ...string) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, slices.Concat([]string{strconv.Itoa(committee)}, labels)...)
 		}
@@ -69,15 +59,8 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 	}
 }
 
-func (c *statusCollector) readStatuses(committeeCount int) []*record.Status {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if time.Since(c.readTime) < statusMaxAge {
-		return c.statuses
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), statusScrapeTimeout)
-	defer cancel()
-	statuses := make([]*record.Status, committeeCount)
+func (c *statusCollector) readStatuses(ctx context.Context) []*record.Status {
+	statuses := make([]*record.Status, len(c.client.ListResponsiveNodes()))
 	var reads sync.WaitGroup
 	for committee := range statuses {
 		reads.Go(func() {
@@ -87,7 +70,6 @@ func (c *statusCollector) readStatuses(committeeCount int) []*record.Status {
 		})
 	}
 	reads.Wait()
-	c.statuses, c.readTime = statuses, time.Now()
 	return statuses
 }
 

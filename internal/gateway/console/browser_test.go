@@ -24,6 +24,7 @@ const (
 	waitTimeout = time.Minute
 	// viewportWidth is what a window of 1280 pixels leaves beside its scroll bar, which headless Chromium hides.
 	viewportWidth = 1265
+	phoneWidth    = 390
 	pollInterval  = 50 * time.Millisecond
 )
 
@@ -92,10 +93,10 @@ func (b *browser) evaluateScript(expression string) any {
 	return value
 }
 
-// clickElement waits for the element. Unlike a pointer, it does not scroll the page.
+// clickElement waits until the element is enabled. Unlike a pointer, it does not scroll the page.
 func (b *browser) clickElement(selector string) {
 	b.t.Helper()
-	b.waitForScript(fmt.Sprintf("document.querySelector(%q) !== null", selector))
+	b.waitForScript(fmt.Sprintf("document.querySelector(%q)?.matches(':disabled') === false", selector))
 	b.evaluateScript(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
 }
 

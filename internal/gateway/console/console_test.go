@@ -9,10 +9,12 @@ import (
 	"net/url"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -37,11 +39,21 @@ const (
 // narrative starts with "BMW hit Toyota from behind" in Arabic.
 var narrative = "BMW صدمت Toyota من الخلف\n" + hostileText + strings.Repeat("W", 1000)
 
-// scriptedEvaluator is the replica of that index. Its answer depends on the claim ID.
-type scriptedEvaluator int
+// scriptedEvaluator is one replica. Its answer depends on the claim ID.
+type scriptedEvaluator struct {
+	replica int
+	// retryReleased ends the wait of attempt 2 of the claim DISPUTED.
+	retryReleased <-chan struct{}
+}
 
-func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *voter.Attempt) voter.Evaluation {
-	subject := attempt.Claim
+func (e scriptedEvaluator) EvaluateAttempt(ctx context.Context, attempt *voter.Attempt) voter.Evaluation {
+	subject, replica := attempt.Claim, e.replica
+	if subject.ID == "DISPUTED" && subject.Attempt == 2 {
+		select {
+		case <-e.retryReleased:
+		case <-ctx.Done():
+		}
+	}
 	evaluation := voter.Evaluation{
 		Form:          claim.Form{Verdict: claim.Approve, PayoutCents: 400_000, ReasonCodes: []string{"COVERED_LOSS"}},
 		PromptVersion: markup, Reply: fmt.Appendf(nil, "reply %d %s", replica, hostileText),
@@ -49,10 +61,14 @@ func (replica scriptedEvaluator) EvaluateAttempt(_ context.Context, attempt *vot
 	switch {
 	case subject.ID == "OFFENSE" && replica == 6:
 		evaluation.Form.PayoutCents = subject.ClaimedCents + 1
-	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1:
+	case strings.HasPrefix(subject.ID, "SPLIT") && subject.Attempt == 1 && replica%2 == 1, subject.ID == "DISPUTED" && replica%2 == 1:
 		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}}
+	case strings.HasSuffix(subject.ID, "DENIED"):
+		evaluation.Form = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica%2]}}
+	case strings.HasSuffix(subject.ID, "LOWER"):
+		evaluation.Form.PayoutCents = 250_000
 	case strings.Contains(subject.ID, "BULK"):
-		evaluation = voter.Evaluation{AbstentionReason: "timeout", PromptVersion: markup}
+		evaluation = voter.Evaluation{AbstentionReason: voter.ReasonModelTimeout, PromptVersion: markup}
 	case subject.ID == "REVOTE" && attempt.Ordinal == 1 && replica >= 8:
 		evaluation.Form.PayoutCents -= 30_000 * int64(replica)
 	case subject.ID == "SPREAD":
@@ -74,16 +90,19 @@ type session struct {
 	gateway *api.Client
 	// While isFrozen is set, the proxy accepts requests and never answers them.
 	isFrozen atomic.Bool
+	// replacedBodies maps a path to the value with which the proxy answers it.
+	replacedBodies sync.Map
+	retryReleased  chan struct{}
 }
 
 func startSession(t *testing.T) *session {
-	s := &session{browser: startBrowser(t)}
+	s := &session{browser: startBrowser(t), retryReleased: make(chan struct{})}
 	policy, err := checker.ParsePolicy([]byte(strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), "{", `{"facts": [
 		{"name": "policy_number", "type": "string"},
 		{"name": "line_items", "type": "object", "list": true, "fields": [{"name": "part", "type": "string"}, {"name": "price_cents", "type": "int"}]}],`, 1)))
 	require.NoError(t, err)
 	s.cluster = testcluster.Start(t, testcluster.Options{NodeCount: 13, Policy: policy, IsReal: true, ConfigureNode: func(index int, options *node.Options) {
-		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator(index) }
+		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator{index, s.retryReleased} }
 	}})
 	s.gateway = api.NewClient(s.cluster.GatewayURL, s.cluster.Token)
 	gatewayURL, err := url.Parse(s.cluster.GatewayURL)
@@ -94,6 +113,10 @@ func startSession(t *testing.T) *session {
 		if s.isFrozen.Load() {
 			<-request.Context().Done()
 		}
+		if body, isReplaced := s.replacedBodies.Load(request.URL.Path); isReplaced {
+			assert.NoError(t, json.MarshalWrite(writer, body))
+			return
+		}
 		proxy.ServeHTTP(writer, request)
 	}))
 	t.Cleanup(server.Close)
@@ -101,12 +124,16 @@ func startSession(t *testing.T) *session {
 	return s
 }
 
-func (s *session) submitClaim(claimID string, attempt int) (*verify.Result, error) {
-	return s.gateway.Decide(s.t.Context(), &claim.Claim{Narrative: narrative, Terms: claim.Terms{
+func newClaim(claimID string, attempt int) *claim.Claim {
+	return &claim.Claim{Narrative: narrative, Terms: claim.Terms{
 		ID: claimID, Attempt: attempt, LossDate: "2027-01-03", ClaimedCents: 482_500,
 		Coverage:      claim.Coverage{Type: "auto", LimitCents: 2_500_000, DeductibleCents: 50_000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31"},
 		DeclaredFacts: claim.DeclaredFacts(fmt.Sprintf(`{"line_items":[{"part":"Bumper","price_cents":120050}],"policy_number":%q}`, markup)),
-	}})
+	}}
+}
+
+func (s *session) submitClaim(claimID string, attempt int) (*verify.Result, error) {
+	return s.gateway.Decide(s.t.Context(), newClaim(claimID, attempt))
 }
 
 func (s *session) decideClaim(claimID string, expected claim.Outcome) {
@@ -131,6 +158,10 @@ func TestConsoleInBrowser(t *testing.T) {
 	s.checkClaimPage(t)
 	s.checkAdjusterWork(t)
 	s.checkReduction()
+	s.checkHolds(t)
+	s.checkLateDissent(t)
+	s.checkConcurrentWork(t)
+	s.checkPhone(t)
 	s.checkQueuePages(t)
 	s.checkReadOnlyToken(t)
 	s.checkFaults(t)
@@ -152,7 +183,7 @@ func (s *session) checkSignIn(t *testing.T) {
 	s.waitForTexts("h1, h2, nav a", "Sign in")
 	s.saveScreenshot("sign-in")
 	s.submitForm("#sign-in", "wrong-token")
-	s.waitForTexts("#error, h1, h2", "The gateway refused that token.", "Sign in")
+	s.waitForTexts("#error, h1, h2", "The gateway refused that token. It is mistyped, expired or revoked.", "Sign in")
 	s.submitForm("#sign-in", s.cluster.Token)
 	s.waitForTexts("#health, #fault-budget", "Healthy. All 13 replicas are active.", "Fault budget: 4 of 4 left")
 }
@@ -174,6 +205,7 @@ func (s *session) checkOverview(t *testing.T) {
 	s.waitForTexts("#review strong", "4")
 	require.Equal(t, "Replicas", s.evaluateScript("getSelection().toString()"))
 	require.Len(t, s.readTexts("#replicas .replicas li"), 13)
+	require.Contains(t, s.readTexts("#replicas .reasons li"), "Replica 6 is excluded because its own signatures prove that it misbehaved.")
 	require.Len(t, s.readTexts("#families path.baseline"), 4)
 	require.Len(t, s.readTexts("#throughput-chart .area, #latency-chart .series"), 5)
 	s.checkPage("overview")
@@ -205,7 +237,7 @@ func (s *session) checkClaimPage(t *testing.T) {
 	require.Equal(t, []string{"Excluded", "Abstained"}, s.readTexts("#answers .badge:is(.excluded, .abstained)"))
 	require.Len(t, s.readTexts("#amounts .marker"), 11)
 	require.Contains(t, s.readTexts("#amounts .marker")[0], "Replica 11: $3,000.00")
-	require.Contains(t, s.readTexts("#evidence td"), "Failed check")
+	require.Contains(t, s.readTexts("#evidence td"), "It signed a vote that fails the checker.")
 	s.clickElement(".rationale:first-child button:nth-child(4)")
 	s.clickElement(".rationale:last-child button:nth-child(11)")
 	require.Equal(t, []string{"reply 3 " + hostileText, "\ufffd" + markup}, s.readTexts("#rationales pre")[:2])
@@ -215,7 +247,7 @@ func (s *session) checkClaimPage(t *testing.T) {
 	s.checkPage("claim-prose")
 	s.verifyDownload("#certificate button")
 	s.verifyDownload("#evidence button")
-	s.runActions(chromedp.EmulateViewport(420, 900))
+	s.runActions(chromedp.EmulateViewport(phoneWidth, 844))
 	s.checkPage("claim-narrow")
 	s.runActions(chromedp.EmulateViewport(viewportWidth, 800))
 
@@ -259,8 +291,8 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.clickElement(`[value="deny"]`)
 	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
 	s.clickElement("#resolve")
-	s.waitForTexts("#action-error", "This history has changed since the page was loaded, or has an attempt in progress. Reload the page.")
-	s.clickElement("#take-next")
+	s.waitForTexts("#action-error", "Nothing was saved. Attempt 2 of SPLIT-1 has since been decided: Approve $4,000.00.")
+	s.clickElement("#skip")
 	s.waitForTexts("h1", "SPLIT-2 Abort")
 
 	s.clickElement(`[value="approve"]`)
@@ -272,7 +304,7 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	}
 	s.fillInput("payout", "9000")
 	s.clickElement("#resolve-next")
-	s.waitForScript(`document.querySelector("#action-error").textContent.includes("payout_within_coverage")`)
+	s.waitForScript(`/^Nothing was saved.*payout_within_coverage.* is \$4,325.00.$/.test(document.querySelector("#action-error").textContent)`)
 	s.checkPage("abort")
 	s.fillInput("payout", "$1,234.5")
 	s.fillInput("note", hostileText)
@@ -282,10 +314,24 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("#confirmation, h1, #decision", "Attempt 2 of SPLIT-3 is admitted.", "SPREAD Verdict commit", "Approve, no amount")
 	require.Empty(t, s.readTexts(`#retry, [value="deny"]`))
 	s.checkPage("verdict-commit")
-	s.fillInput("payout", "3000")
+	s.clickElement("#use-suggestion")
 	s.clickElement(`[value="COVERED_LOSS"]`)
 	s.clickElement("#resolve-next")
-	s.waitForTexts("#queue .empty", "No claim is waiting for a person.")
+	// The retries agree, but they do not erase the dissent of the first attempts.
+	s.waitForScript(`document.querySelector("#confirmation").textContent.startsWith("SPREAD is resolved: Approve $")`)
+	_, err = s.submitClaim("SPLIT-3", 2)
+	require.NoError(t, err)
+	s.clickElement(`nav a[href="#/queue"]`)
+	s.waitForTexts("#queue td a, #queue .badge.held", "SPLIT-1", "Earlier dissent", "SPLIT-3", "Earlier dissent")
+	s.clickElement("#take-next")
+	for _, claimID := range []string{"SPLIT-1", "SPLIT-3"} {
+		s.waitForTexts("h1, #decision", claimID+" Semantic commit Held", "Held: Approve $4,000.00")
+		require.Contains(t, s.readTexts("#hold dd"), claimID+", attempt 1: 6 approve and 6 deny; a verdict needs 9.")
+		s.checkPage("earlier-dissent")
+		s.clickElement(`[value="accept"]`)
+		s.clickElement("#resolve-next")
+	}
+	s.waitForTexts("#confirmation, #queue .empty", "SPLIT-3 is resolved: Approve $4,000.00. No further claim is available.", "No claim is waiting for a person.")
 
 	s.submitForm("#search", "SPLIT-2")
 	s.waitForTexts("h1, #resolution .quoted, #history .panel-heading .muted", "SPLIT-2 Abort Resolved", hostileText, "$1,234.50 is owed in all")
@@ -293,15 +339,16 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.verifyDownload("#resolution button")
 	s.checkPage("resolved")
 	s.submitForm("#search", "SPLIT-3")
-	s.waitForTexts("h1, main .tabs a", "SPLIT-3 Semantic commit", "Attempt 1", "Attempt 2")
+	s.waitForTexts("h1, main .tabs a", "SPLIT-3 Semantic commit Held Resolved", "Attempt 1", "Attempt 2")
 	s.clickElement("main .tabs a")
-	s.waitForTexts("h1, #explanation h2, #actions", "SPLIT-3 Abort", "Why this attempt aborted")
+	s.waitForTexts("h1, #explanation h2, #actions", "SPLIT-3 Abort Resolved", "Why this attempt aborted")
 }
 
 func (s *session) checkReduction() {
 	s.decideClaim("SPLIT-2~BULK", claim.Abort)
 	s.submitForm("#search", "SPLIT-2~BULK")
-	s.waitForTexts("#already-owed", "$1,234.50 is already owed on this history, and your answer replaces that total. To refuse only this amendment, approve $1,234.50.")
+	s.waitForTexts("#already-owed", "$1,234.50 is already owed on this history, and an approval or a denial replaces that total. To refuse only this amendment, keep the total.")
+	require.Contains(s.t, s.readTexts("#explanation bdi"), "The model was too slow")
 	s.clickElement(`[value="deny"]`)
 	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
 	s.clickElement("#resolve")
@@ -337,14 +384,15 @@ func (s *session) checkQueuePages(t *testing.T) {
 
 	s.clickElement("#next-page")
 	waitForRowCount(2)
-	firstOfSecondPage := s.readTexts("#queue td a")[0]
 	s.clickElement("#previous-page")
 	waitForRowCount(50)
-	s.clickElement("#queue tr:last-child td a")
+	oldestIDs := s.readTexts("#queue td a")[:3]
 	s.clickElement("#take-next")
-	s.waitForTexts("h1", firstOfSecondPage+" Abort")
+	for _, claimID := range oldestIDs {
+		s.waitForTexts("h1", claimID+" Abort")
+		s.clickElement("#skip")
+	}
 	s.clickElement("#back-to-queue")
-	waitForRowCount(2)
 	s.clickElement(`a[href="#/queue?cause=split_verdict"]`)
 	s.waitForTexts("#queue td a", "SPLIT-4")
 }

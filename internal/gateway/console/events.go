@@ -2,9 +2,12 @@ package console
 
 import (
 	"cmp"
+	_ "embed" // For causes.json.
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/go-json-experiment/json"
 
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -12,17 +15,16 @@ import (
 
 // causeDescriptions completes "because ..." for the cause of a recalibration, the reason of a standing
 // and the kind of evidence.
-var causeDescriptions = map[string]string{
-	"prompt_version":          "its prompt version changed",
-	"divergence_increase":     "its divergence rose",
-	"divergence_decrease":     "its divergence fell",
-	"refinement":              "more of its votes were scored",
-	"diverges_on_most_claims": "it diverges on most claims",
-	"above_family_baseline":   "it diverges more often than its family",
-	"blocks_verdict_commits":  "it often blocks agreement on the verdict",
-	"blocks_semantic_commits": "it often blocks agreement on the payout",
-	"recovered":               "its divergence has returned to normal",
-	"failed_check":            "it signed a vote that fails the checker",
+var causeDescriptions = parseCauseDescriptions()
+
+//go:embed static/causes.json
+var causesDocument []byte
+
+func parseCauseDescriptions() (descriptions map[string]string) {
+	if err := json.Unmarshal(causesDocument, &descriptions); err != nil {
+		panic(err) // The document is embedded.
+	}
+	return descriptions
 }
 
 func describeCause(code string) string {
@@ -40,6 +42,12 @@ func describeEvent(entry record.Entry) string {
 		return fmt.Sprintf("Replica %d became %s because %s.", entry.Standing.Replica, entry.Standing.Standing, describeCause(entry.Standing.Reason))
 	case entry.Exclusion != nil:
 		return fmt.Sprintf("Replica %d was excluded because %s.", entry.Exclusion.Replica, describeCause(entry.Exclusion.Evidence.Kind))
+	case entry.LateDissent != nil:
+		return fmt.Sprintf("Ballots that arrived after the decision on %s would have contested it.", entry.LateDissent.ContestedClaimID)
+	case entry.Resolution != nil && entry.Resolution.Action == record.AcceptDecision:
+		return fmt.Sprintf("The holder of token %q accepted the held decision.", entry.Resolution.Submitter.TokenName)
+	case entry.Resolution != nil && entry.Resolution.Action == record.KeepTotal:
+		return fmt.Sprintf("The holder of token %q kept the total.", entry.Resolution.Submitter.TokenName)
 	case entry.Resolution != nil:
 		return fmt.Sprintf("The holder of token %q decided to %s the claim.", entry.Resolution.Submitter.TokenName, entry.Resolution.Verdict)
 	case entry.Admin != nil && entry.Admin.Applied:

@@ -1,107 +1,93 @@
-// Resolving or retrying a claim whose history ends in an abort or a verdict commit.
+// Resolving or retrying a claim whose history needs a person.
 
 import { describeError, fetchJSON, hasStatus } from "./api.js";
-import { getClaimLocation, summarizeDecision } from "./decisions.js";
+import { getClaimLocation, isDisagreement, summarizeDecision } from "./decisions.js";
 import { createElement, createPanel } from "./dom.js";
-import { formatCents, parseDollars } from "./format.js";
-import { findNextLocation, getQueueLocation } from "./queue.js";
+import { attachDraft, deleteDraft } from "./drafts.js";
+import { fetchProgress, renderProgress } from "./progress.js";
+import { openNextItem } from "./queue.js";
+import { describeLimits, InputError, readResolution, renderResolutionFields } from "./resolution.js";
 
-/**
- * @typedef {object} ActionContext
- * @property {Decision} decision The newest record of the history.
- * @property {number} owedCents The total that the history is owed.
- * @property {Claim | undefined} claim It is absent without an audit bundle.
- * @property {Policy} policy
- * @property {string[]} scopes The scopes of the user's token.
- * @property {PageContext} page
- */
+/** A click that arrives sooner after a page appears was aimed at the previous claim. */
+const activationDelayMilliseconds = 1000;
 
-/** InputError is an incomplete form, which is not sent. */
-class InputError extends Error {}
+/** @typedef {(context: ActionContext, form: HTMLFormElement) => Promise<{confirmation: string, attempt?: string}>} Action */
 
-/** @type {(decision: Decision, owedCents: number, policy: Policy) => {fields: HTMLElement, readResolution: () => object}} */
-const createResolutionFields = (decision, owedCents, policy) => {
-  // A resolution keeps the verdict of a verdict commit.
-  const verdicts = decision.verdict ? [decision.verdict] : ["approve", "deny"];
-  /** @type {(type: string, name: string, value: string, label: Child) => HTMLElement} */
-  const renderChoice = (type, name, value, label) => createElement("label", { class: "choice" },
-    createElement("input", { type, name, value, checked: value === decision.verdict || undefined }), createElement("span", {}, label));
-  const owedText = formatCents(owedCents);
-  // The style sheet shows only the fieldset of the selected verdict.
-  const form = /** @type {HTMLFormElement} */ (createElement("form", { method: "dialog" },
-    owedCents > 0 && createElement("p", { id: "already-owed", class: "banner warning" },
-      `${owedText} is already owed on this history, and your answer replaces that total. To refuse only this amendment, approve ${owedText}.`),
-    createElement("div", { class: "toolbar", role: "radiogroup", "aria-label": "Verdict" },
-      verdicts.map((verdict) => renderChoice("radio", "verdict", verdict, verdict === "approve" ? "Approve" : "Deny"))),
-    verdicts.map((verdict) => createElement("fieldset", { class: verdict },
-      verdict === "approve" && createElement("label", {}, "Total payout in dollars",
-        createElement("input", { name: "payout", inputmode: "decimal", autocomplete: "off" })),
-      policy.codes.filter((code) => !code.informational && (code.verdict ?? verdict) === verdict).map(({ code, description }) =>
-        renderChoice("checkbox", `${verdict}-codes`, code, [createElement("code", {}, code), " ", createElement("bdi", { class: "muted" }, description)])))),
-    owedCents > 0 && renderChoice("checkbox", "reduction", "confirmed", `Reduce the ${owedText} that is already owed`),
-    createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" }))));
+/** @type {Action} */
+const resolveClaim = async ({ decision: { claim_id: claimID }, history, page }, form) => {
+  const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, page.signal, { body: readResolution(form, history) });
+  deleteDraft(claimID);
+  return { confirmation: `${claimID} is resolved: ${summarizeDecision(record)}.` };
+};
 
-  const readResolution = () => {
-    const values = new FormData(form);
-    const verdict = values.get("verdict");
-    if (!verdict) throw new InputError("Select Approve or Deny.");
-    const payoutCents = verdict === "approve" ? parseDollars(String(values.get("payout"))) : 0;
-    if (payoutCents === undefined) throw new InputError("Enter the payout in dollars, such as 1,234.50.");
-    const reasonCodes = values.getAll(`${verdict}-codes`);
-    if (reasonCodes.length === 0) throw new InputError("Select at least one reason code.");
-    const reductionCents = Math.max(0, owedCents - payoutCents);
-    if (reductionCents > 0 && !values.has("reduction")) {
-      throw new InputError(`This answer takes ${formatCents(reductionCents)} from the earlier payout. To confirm that, select "Reduce the ${owedText} that is already owed".`);
-    }
-    return {
-      expected_sequence: decision.sequence, verdict, payout_cents: payoutCents, reason_codes: reasonCodes, note: values.get("note"),
-    };
-  };
-  return { fields: form, readResolution };
+/** @type {Action} */
+const retryClaim = async ({ decision, history, claim, page }) => {
+  const [claimID, attempt] = [decision.claim_id, decision.attempt + 1];
+  // A submission is idempotent, so its success would not show that someone else has made it already.
+  const { conflict } = await fetchProgress(claimID, history.sequence, page.signal);
+  if (conflict) throw new InputError(`Nothing was submitted. ${conflict}`);
+  await fetchJSON("claims?wait=0s", page.signal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
+  return { confirmation: `Attempt ${attempt} of ${claimID} is admitted.`, attempt: String(attempt) };
+};
+
+/** @type {(error: unknown, context: ActionContext, form: HTMLFormElement) => Promise<string>} */
+const describeFailure = async (error, context, form) => {
+  if (error instanceof InputError) return error.message;
+  let cause = describeError(error);
+  if (!hasStatus(error, 400, 401, 403, 404, 409, 410, 413, 422, 429)) return `${cause} The request may have taken effect; it is safe to send it again.`;
+  if (error.status === 409) {
+    cause = await fetchProgress(context.decision.claim_id, context.history.sequence, context.page.signal).then(({ conflict }) => conflict ?? cause, () => cause);
+  } else if (error.status === 422 && new FormData(form).get("choice") === "approve") {
+    cause += ` ${describeLimits(context)}`;
+  }
+  return `Nothing was saved. ${cause}`;
+};
+
+/** @type {(context: ActionContext) => {canRetry: boolean, caption: string}} */
+const assessRetry = ({ decision, history, claim, token, maxAttempts, hasHolds }) => {
+  if (decision.outcome !== "abort" || !claim || !token.scopes.includes("submit")) return { canRetry: false, caption: "" };
+  const disagreementCount = history.results.filter((other) => other.decision.claim_id === decision.claim_id && isDisagreement(other.decision)).length;
+  if (disagreementCount >= maxAttempts) return { canRetry: false, caption: "The policy allows no further attempt." };
+  return { canRetry: true, caption: hasHolds && disagreementCount > 0 ? "The models disagreed, so the result of a retry normally returns to the queue." : "A retry asks the models again." };
 };
 
 /** @type {(context: ActionContext) => HTMLElement} */
-export const renderActions = ({ decision, owedCents, claim, policy, scopes, page: { query, signal, navigateTo } }) => {
-  const claimID = decision.claim_id;
-  const { fields, readResolution } = createResolutionFields(decision, owedCents, policy);
+export const renderActions = (context) => {
+  const { decision: { claim_id: claimID }, history, token, page } = context;
+  const [canResolve, { canRetry, caption }] = [token.scopes.includes("resolve"), assessRetry(context)];
   const errorBanner = createElement("p", { id: "action-error", class: "banner danger", role: "alert" });
-
-  /** @typedef {() => Promise<{confirmation: string, attempt?: string}>} Action */
-  /** @type {Action} */
-  const resolveClaim = async () => {
-    const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, signal, { body: readResolution() });
-    return { confirmation: `${claimID} is resolved: ${summarizeDecision(record)}.` };
-  };
-  /** @type {Action} */
-  const retryClaim = async () => {
-    const attempt = decision.attempt + 1;
-    await fetchJSON("claims?wait=0s", signal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
-    return { confirmation: `Attempt ${attempt} of ${claimID} is admitted.`, attempt: String(attempt) };
-  };
 
   /** @type {(action: Action, takesNext: boolean) => Promise<void>} */
   const performAction = async (action, takesNext) => {
     errorBanner.textContent = "";
     buttons.toggleAttribute("disabled", true);
     try {
-      const { confirmation, attempt } = await action();
-      // The action has succeeded, so a failure to read the queue must not appear as its error.
-      const target = takesNext ? await findNextLocation(claimID, query, signal).catch(() => getQueueLocation(query)) : getClaimLocation(claimID, { ...query, attempt });
-      navigateTo(target, confirmation);
+      const { confirmation, attempt } = await action(context, form);
+      if (takesNext) await openNextItem(page, claimID, confirmation);
+      else page.navigateTo(getClaimLocation(claimID, { ...page.query, attempt }), confirmation);
     } catch (error) {
-      errorBanner.textContent = error instanceof InputError ? error.message : describeError(error);
-      if (hasStatus(error, 0, 502, 503, 504)) errorBanner.append(" The request may have taken effect; it is safe to send it again.");
+      errorBanner.textContent = await describeFailure(error, context, form);
+      errorBanner.scrollIntoView({ block: "nearest" });
       buttons.toggleAttribute("disabled", false);
     }
   };
-  /** @type {(id: string, label: string, action: Action, style: string) => HTMLElement} */
-  const renderButtons = (id, label, action, style) => createElement("span", { class: "toolbar" },
-    createElement("button", { id: `${id}-next`, class: style, type: "button", click: () => performAction(action, true) }, `${label} and take next`),
-    createElement("button", { id, type: "button", click: () => performAction(action, false) }, label));
+  /** @type {(id: string, label: string, action: Action, takesNext: boolean) => HTMLElement} */
+  const renderButton = (id, label, action, takesNext) => createElement("button", { id, type: "button", click: () => performAction(action, takesNext) }, label);
 
-  const [canResolve, canRetry] = [scopes.includes("resolve"), decision.outcome === "abort" && claim && scopes.includes("submit")];
-  const buttons = createElement("fieldset", { class: "toolbar spread" },
-    canResolve && renderButtons("resolve", "Resolve", resolveClaim, "primary"), canRetry && renderButtons("retry", "Retry", retryClaim, ""));
-  return createPanel("actions", "Your decision", canRetry && "A retry asks the models again.",
-    canResolve ? fields : createElement("p", { class: "muted" }, "Resolving a claim needs a token with the resolve scope."), errorBanner, buttons);
+  const submitButton = createElement("button", { id: "resolve-next", class: "primary" }, "Resolve and take next");
+  const buttons = createElement("fieldset", { class: "toolbar spread", disabled: true },
+    canResolve && createElement("span", { class: "toolbar" }, submitButton, renderButton("resolve", "Resolve", resolveClaim, false)),
+    canRetry && createElement("span", { class: "toolbar" },
+      canResolve && renderButton("retry-next", "Retry and take next", retryClaim, true), renderButton("retry", "Retry", retryClaim, false)));
+  setTimeout(() => buttons.toggleAttribute("disabled", false), activationDelayMilliseconds);
+
+  const form = /** @type {HTMLFormElement} */ (createElement("form", {},
+    canResolve ? renderResolutionFields(context) : createElement("p", { class: "muted" }, "Resolving a claim needs a token with the resolve scope."), errorBanner, buttons));
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    performAction(resolveClaim, true);
+  });
+  form.querySelector("textarea")?.addEventListener("keydown", ({ key, ctrlKey, metaKey }) => key === "Enter" && (ctrlKey || metaKey) && submitButton.click());
+  attachDraft(form, claimID, history.sequence);
+  return createPanel("actions", "Your decision", caption, renderProgress(context), form);
 };

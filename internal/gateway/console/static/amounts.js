@@ -64,6 +64,6 @@ export const renderAmounts = (participants, decision) => {
       createSVG("text", { x: positions[position], y: markerY + 4, "text-anchor": "middle" }, index))),
     committed ? [
       createSVG("path", { class: "emphasis", d: `M${scaleCents(committed)} ${axisY}l6 10h-12Z` }),
-      createSVG("text", { class: "emphasis", x: scaleCents(committed), y: axisY + 40, "text-anchor": "middle" }, `Committed ${formatCents(committed)}`),
+      createSVG("text", { class: "emphasis", x: scaleCents(committed), y: axisY + 40, "text-anchor": "middle" }, `${decision.hold ? "Held" : "Committed"} ${formatCents(committed)}`),
     ] : null));
 };

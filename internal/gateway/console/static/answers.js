@@ -1,5 +1,6 @@
 // The replicas' answers to one claim, side by side, and their rationales.
 
+import { describeAbstention } from "./codes.js";
 import { renderParagraphs } from "./direction.js";
 import { createBadge, createElement, createPanel } from "./dom.js";
 import { formatCents, formatIdentifier } from "./format.js";
@@ -42,7 +43,7 @@ export const renderAnswers = (participants, bundle) => {
       renderUsedRow("Payout", ({ answer }) => answer.verdict === "approve" && renderClipped(formatCents(answer.payout_cents))),
       [...new Set(cast.flatMap(({ answer }) => answer.reason_codes))].sort().map((code) =>
         renderUsedRow(createElement("code", {}, createElement("bdi", {}, code)), ({ answer }) => answer.reason_codes.includes(code) && "●")),
-      renderUsedRow("Abstention reason", ({ answer }) => renderClipped(answer.abstention_reason)),
+      renderUsedRow("Abstention reason", ({ answer }) => answer.abstention_reason && createElement("bdi", { class: "wrapped" }, describeAbstention(answer.abstention_reason))),
       renderUsedRow("Failed rule", ({ answer }) => renderClipped(answer.failed_rule)));
   };
   const hasLateVote = participants.some(({ ballots }) => ballots.some(({ late }) => late));

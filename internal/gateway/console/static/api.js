@@ -1,6 +1,6 @@
 // Requests to the gateway. The token is sent in a header only, never in a URL or a cookie.
 
-import { formatSentence } from "./format.js";
+import { formatCents, formatSentence } from "./format.js";
 
 const tokenKey = "quorate-token";
 
@@ -17,10 +17,10 @@ const defaultTimeoutMilliseconds = 12_000;
  * @type {Record<string, string>}
  */
 const problemMessages = {
-  unavailable: "The cluster cannot serve this request now, because too few nodes or models are answering.",
+  unavailable: "The service cannot answer this request now.",
   overloaded: "The cluster is overloaded.",
   internal: "The gateway failed. Its log has the cause.",
-  unauthorized: "The gateway refused that token.",
+  unauthorized: "The gateway refused that token. It is mistyped, expired or revoked.",
   not_found: "No claim has this ID.",
   pending: "The claim is admitted and not decided yet.",
   stale_sequence: "This history has changed since the page was loaded, or has an attempt in progress. Reload the page.",
@@ -35,7 +35,7 @@ export class GatewayError extends Error {
   }
 }
 
-/** @type {(error: unknown, ...statuses: number[]) => error is GatewayError} */
+/** @param {unknown} error @param {...number} statuses @returns {error is GatewayError} */
 export const hasStatus = (error, ...statuses) => error instanceof GatewayError && statuses.includes(error.status);
 
 /** @type {(error: unknown) => string} */
@@ -49,7 +49,7 @@ export const describeError = (error) => {
 const convertProblem = (status, body) => {
   try {
     const { code = "pending", detail } = JSON.parse(body);
-    return new GatewayError(status, problemMessages[code] ?? formatSentence(detail));
+    return new GatewayError(status, problemMessages[code] ?? formatSentence(String(detail).replace(/\b(\d+) cents\b/g, (_, cents) => formatCents(Number(cents)))));
   } catch {
     return new GatewayError(status, `The gateway, or a proxy before it, answered with HTTP status ${status}.`);
   }

@@ -71,7 +71,12 @@ function startRefreshLoops(signal) {
   const [, name, argument = ""] = path.split("/");
   const query = Object.fromEntries(new URLSearchParams(search));
   /** @type {PageContext} */
-  const context = { query, signal, navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation) };
+  const context = {
+    query, signal,
+    navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation),
+    // The line at the top of the page reports the cause of a failure.
+    repeatRefresh: (refresh) => runRefreshLoop(signal, () => refresh().then(() => false), () => {}),
+  };
   const readsCluster = name === "claims" || name === "queue";
   runRefreshLoop(signal, async () => {
     /** @type {Activity} */
@@ -82,7 +87,7 @@ function startRefreshLoops(signal) {
   }, (message) => showHealth({ tone: "danger", text: `${message} The cluster's health is unknown, and this page is out of date.` }, true));
   if (!readsCluster) return;
   runRefreshLoop(signal, async () => {
-    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadQueuePage(query, signal), isFinal: false };
+    const page = name === "claims" ? await loadClaimPage(decodeURIComponent(argument), context) : { content: await loadQueuePage(context), isFinal: false };
     return showPage(page, signal);
   }, (message) => setBanner("#error", `${message} The console keeps trying.`));
 }
@@ -136,7 +141,10 @@ handleForm("#sign-in", (token) => {
   openPage();
 });
 handleForm("#search", (claimID) => navigateTo(getClaimLocation(claimID)));
-findElement("#sign-out").addEventListener("click", () => signOut(""));
+findElement("#sign-out").addEventListener("click", () => {
+  sessionStorage.clear();
+  signOut("");
+});
 history.scrollRestoration = "manual";
 addEventListener("hashchange", () => openPage());
 openPage();

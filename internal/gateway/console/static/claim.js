@@ -4,12 +4,14 @@ import { renderActions } from "./actions.js";
 import { renderAmounts } from "./amounts.js";
 import { listParticipants, renderAnswers, renderRationales } from "./answers.js";
 import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
-import { getClaimLocation, renderClaimLink, renderOutcome, renderTime, summarizeDecision } from "./decisions.js";
+import { describeCause } from "./codes.js";
+import { getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
 import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
-import { explainDecision, renderExplanation } from "./explanation.js";
-import { formatCents, formatDateTime, formatIdentifier, formatNumber } from "./format.js";
-import { findNextLocation, getQueueLocation } from "./queue.js";
+import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
+import { formatDateTime, formatNumber, formatSentence } from "./format.js";
+import { findSuccessor, renderHistory } from "./history.js";
+import { getQueueLocation, openNextItem } from "./queue.js";
 import { renderClaim } from "./terms.js";
 
 /** An audit is several reads in a row, and each may take 8 s. */
@@ -37,21 +39,12 @@ const renderCertificate = ({ decision, certificate }, bundleText) => {
       createElement("code", {}, "quorate verify FILE --cluster cluster.json")));
 };
 
-/** @type {(history: ClaimHistory, query: Query) => HTMLElement} */
-const renderHistory = ({ results, resolutions, owed_cents: owedCents }, query) => createPanel("history", "History", `${formatCents(owedCents)} is owed in all`,
-  createTable(["#", "Time", "Claim", "Outcome", "Decision"], [
-    ...results.map(({ decision }) => [decision.sequence, renderTime(decision.time),
-      [renderClaimLink(decision.claim_id, { ...query, attempt: String(decision.attempt) }), `, attempt ${decision.attempt}`], renderOutcome(decision), summarizeDecision(decision)]),
-    ...resolutions.map(({ record }) => [record.sequence, renderTime(record.time),
-      renderClaimLink(record.claim_id, { ...query, attempt: undefined }), createBadge("accent", "Resolution"), summarizeDecision(record)]),
-  ].sort(([first], [second]) => Number(first) - Number(second)), ""));
-
 /** @type {(resolution: ResolutionEvent) => HTMLElement} */
 const renderResolution = ({ record, certificate }) => createPanel("resolution", "Resolved by a person",
   createDownloadButton("Download the resolution", `${record.claim_id}.resolution.json`, JSON.stringify({ record, certificate })),
   createDefinitions([
-    ["Decision", createElement("strong", {}, summarizeDecision(record))],
-    ["Reason codes", createElement("code", {}, record.reason_codes.join(", "))],
+    ["Decision", [createElement("strong", {}, summarizeDecision(record)), record.action === "accept" && ", by accepting the held decision"]],
+    ["Reason codes", record.reason_codes.length > 0 && createElement("code", {}, record.reason_codes.join(", "))],
     ["Token", record.submitter.token_name],
     ["Time", formatDateTime(record.time)],
   ]),
@@ -60,36 +53,37 @@ const renderResolution = ({ record, certificate }) => createPanel("resolution", 
 /** @type {(exclusions: ExclusionEvent[]) => HTMLElement} */
 const renderEvidence = (exclusions) => createPanel("evidence", "Evidence", "behind this committee's exclusions",
   createTable(["Replica", "Offense", "Record", ""], exclusions.map((exclusion) => [
-    exclusion.record.replica, formatIdentifier(exclusion.record.evidence.kind), formatNumber(exclusion.certificate.index),
+    exclusion.record.replica, formatSentence(describeCause(exclusion.record.evidence.kind)), formatNumber(exclusion.certificate.index),
     createDownloadButton("Download", `exclusion-${exclusion.certificate.index}.json`, JSON.stringify(exclusion)),
   ]), "No replica has been excluded."));
 
-/** @type {(decision: Decision, resolution: ResolutionEvent | undefined) => HTMLElement} */
-const renderHeading = (decision, resolution) => createElement("div", { class: "claim-heading" },
+/** @type {(decision: Decision, resolution: ResolutionEvent | undefined, isFinal: boolean) => HTMLElement} */
+const renderHeading = (decision, resolution, isFinal) => createElement("div", { class: "claim-heading" },
   createElement("div", {},
     createElement("h1", {}, decision.claim_id, " ", renderOutcome(decision), resolution && [" ", createBadge("accent", "Resolved")]),
-    createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${formatDateTime(decision.time)} · ${explainDecision(decision)}`)),
-  createElement("strong", { id: "decision" }, summarizeDecision(resolution?.record ?? decision)));
+    createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${formatDateTime(decision.time)} · ${explainDecision(decision)}`,
+      isFinal && " The denial is final, and needs no further action.")),
+  createElement("strong", { id: "decision" }, decision.hold && !resolution && "Held: ", summarizeDecision(resolution?.record ?? decision)));
 
-/** @type {(claimID: string, page: PageContext) => HTMLElement} */
-const renderQueueLinks = (claimID, { query, signal, navigateTo }) => createElement("div", { class: "toolbar spread" },
-  createElement("a", { id: "back-to-queue", href: getQueueLocation(query) }, "← Review queue"),
-  createElement("button", {
-    id: "take-next", type: "button",
-    // After a failure, the queue's page reports the cause.
-    click: async () => navigateTo(await findNextLocation(claimID, query, signal).catch(() => getQueueLocation(query))),
-  }, "Next in the queue →"));
+/** @type {(claimID: string, token: Token, page: PageContext) => HTMLElement} */
+const renderQueueLinks = (claimID, token, page) => createElement("div", { class: "toolbar spread" },
+  createElement("a", { id: "back-to-queue", href: getQueueLocation(page.query) }, "← Review queue"),
+  token.scopes.includes("resolve") && createElement("button", { id: "skip", type: "button", click: () => openNextItem(page, claimID) }, "Next in the queue →"));
 
 /**
- * Links to the newest commit or resolution of another ID in the history that follows shown.
- * @type {(shown: Decision | Resolution, history: ClaimHistory) => Child}
+ * Returns the decision that a resolution would name, if the history needs a person.
+ * @type {(history: ClaimHistory) => Decision | undefined}
  */
-const renderWarnings = (shown, { results, resolutions }) => {
-  const successor = [...results.map(({ decision }) => decision).filter(({ outcome }) => outcome !== "abort"), ...resolutions.map(({ record }) => record)]
-    .filter((later) => later.sequence > shown.sequence && later.claim_id !== shown.claim_id).sort((first, second) => first.sequence - second.sequence).at(-1);
+const findOpenDecision = (history) => history.queue_cause ? history.results.at(-1)?.decision : undefined;
+
+/** @type {(shown: Decision | Resolution, history: ClaimHistory, query: Query) => Child} */
+const renderWarnings = (shown, history, query) => {
+  const [successor, open] = [findSuccessor(shown, history), findOpenDecision(history)];
   return [
     shown.simulated && createElement("p", { class: "banner warning" }, "This cluster runs simulated models. Its decisions authorize no payment."),
     successor && createElement("p", { id: "superseded", class: "banner warning" }, "This decision is superseded by ", renderClaimLink(successor.claim_id), "."),
+    open && open !== shown && createElement("p", { id: "open-item", class: "banner warning" },
+      `Attempt ${open.attempt} of `, renderClaimLink(open.claim_id, { ...query, attempt: String(open.attempt) }), " is waiting for a person."),
   ];
 };
 
@@ -106,27 +100,30 @@ const fetchAudit = async ({ claim_id: claimID, attempt }, signal) => {
   }
 };
 
-/** @type {(result: Result, history: ClaimHistory, resolution: ResolutionEvent | undefined, page: PageContext) => Promise<Child>} */
-const loadAttempt = async (result, history, resolution, page) => {
+/** @type {(result: Result, history: ClaimHistory, resolution: ResolutionEvent | undefined, token: Token, page: PageContext) => Promise<Child>} */
+const loadAttempt = async (result, history, resolution, token, page) => {
   const [{ decision }, { query, signal }, committee] = [result, page, getCommittee(result.certificate)];
-  /** @type {[Awaited<ReturnType<fetchAudit>>, {evidence: ExclusionEvent[]}, CommitteeStatus, Policy, {scopes: string[]}]} */
-  const [{ bundleText, absenceReason }, { evidence }, status, policy, { scopes }] = await Promise.all([
-    fetchAudit(decision, signal), fetchJSON("evidence", signal), fetchJSON(`status?committee=${committee}`, signal),
-    fetchJSON(`policy?committee=${committee}`, signal), fetchJSON("token", signal),
+  /** @type {[Awaited<ReturnType<typeof fetchAudit>>, {evidence: ExclusionEvent[]}, CommitteeStatus, Policy]} */
+  const [{ bundleText, absenceReason }, { evidence }, status, policy] = await Promise.all([
+    fetchAudit(decision, signal), fetchJSON("evidence", signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
   ]);
   /** @type {AuditBundle | undefined} */
   const bundle = bundleText && JSON.parse(bundleText);
   const participants = bundle ? listParticipants(bundle, status.replicas) : [];
   const attempts = history.results.filter((other) => other.decision.claim_id === decision.claim_id).map((other) => other.decision.attempt);
   const terms = bundle?.claim ?? decision.terms;
-  const isOpen = decision.outcome !== "semantic_commit" && decision.sequence === history.sequence;
+  const isOpen = decision === findOpenDecision(history);
+  const lateDissent = history.late_dissents?.findLast(({ record }) =>
+    record.contested_sequence === decision.sequence || (isOpen && record.sequence > (history.resolutions.at(-1)?.record.sequence ?? 0)))?.record;
   const review = [
-    resolution && renderResolution(resolution), renderExplanation(decision),
-    isOpen && renderActions({ decision, owedCents: history.owed_cents, claim: bundle?.claim, policy: bundle?.policy ?? policy, scopes, page }),
+    resolution && renderResolution(resolution), renderHold(decision, history, isOpen), lateDissent && renderLateDissent(lateDissent), renderExplanation(decision),
+    isOpen && renderActions({
+      decision, history, claim: bundle?.claim, policy: bundle?.policy ?? policy, maxAttempts: policy.max_attempts, hasHolds: status.rules_version >= 3, token, page,
+    }),
   ].filter(Boolean);
   return [
-    renderWarnings(decision, history),
-    renderHeading(decision, resolution),
+    renderWarnings(decision, history, query),
+    renderHeading(decision, resolution, isFinalDenial(decision) && decision.sequence === history.sequence),
     attempts.length > 1 && createTabs(attempts.map((attempt) =>
       [`Attempt ${attempt}`, getClaimLocation(decision.claim_id, { ...query, attempt: String(attempt) }), attempt === decision.attempt])),
     absenceReason && createElement("p", { id: "no-audit", class: "banner neutral" }, absenceReason),
@@ -140,13 +137,27 @@ const loadAttempt = async (result, history, resolution, page) => {
 };
 
 /**
+ * Reports whether the attempt of the page, which has no record in history, is pending or has just been decided.
+ * @type {(claimID: string, history: ClaimHistory, page: PageContext) => Promise<boolean>}
+ */
+const isAdmitted = async (claimID, history, { query, signal }) => {
+  const [path, decidedCount] = [`claims/${encodeURIComponent(claimID)}`, history.results.filter(({ decision }) => decision.claim_id === claimID).length];
+  if (Number(query.attempt ?? 1) !== decidedCount + 1) return false;
+  if (decidedCount === 0) return fetchJSON(path, signal).then(() => true, (error) => !hasStatus(error, 404));
+  const { sequence, pending } = await fetchJSON(`${path}/progress`, signal);
+  return pending || sequence !== history.sequence;
+};
+
+/**
  * The page is final once the attempt is decided, so that a resolution names the sequence that its
  * author has seen.
  * @type {(claimID: string, page: PageContext) => Promise<LoadedPage>}
  */
 export const loadClaimPage = async (claimID, page) => {
+  /** @type {Token} */
+  const token = await fetchJSON("token", page.signal);
   /** @type {(isFinal: boolean, ...children: Child[]) => LoadedPage} */
-  const buildPage = (isFinal, ...children) => ({ isFinal, content: createElement("div", { class: "page" }, renderQueueLinks(claimID, page), children) });
+  const buildPage = (isFinal, ...children) => ({ isFinal, content: createElement("div", { class: "page" }, renderQueueLinks(claimID, token, page), children) });
   /** @type {(text: string) => HTMLElement} */
   const renderNotice = (text) => createPanel("notice", claimID, "", createElement("p", { class: "empty" }, text));
   // The browser would resolve an ID such as ".." as a path.
@@ -162,7 +173,11 @@ export const loadClaimPage = async (claimID, page) => {
   const { attempt } = page.query;
   const result = history.results.findLast(({ decision }) => decision.claim_id === claimID && (!attempt || decision.attempt === Number(attempt)));
   const resolution = history.resolutions.find(({ record }) => record.claim_id === claimID);
-  if (result) return buildPage(true, await loadAttempt(result, history, resolution, page));
-  if (resolution) return buildPage(true, renderWarnings(resolution.record, history), createElement("h1", {}, claimID), renderResolution(resolution), renderHistory(history, page.query));
-  return buildPage(false, renderNotice(`${attempt ? `Attempt ${attempt}` : "This ID"} has no decision yet.`), renderHistory(history, page.query));
+  if (result) return buildPage(true, await loadAttempt(result, history, resolution, token, page));
+  const historyPanel = renderHistory(history, page.query);
+  if (resolution) return buildPage(true, renderWarnings(resolution.record, history, page.query), createElement("h1", {}, claimID), renderResolution(resolution), historyPanel);
+  const subject = attempt ? `Attempt ${attempt}` : "This amendment";
+  return await isAdmitted(claimID, history, page)
+    ? buildPage(false, renderNotice(`${subject} has no decision yet.`), historyPanel)
+    : buildPage(true, renderNotice(`${subject} was never submitted.`), historyPanel);
 };

@@ -1,6 +1,7 @@
 // The replicas, the fault budget and the families of one committee.
 
 import { renderChart } from "./chart.js";
+import { describeCause } from "./codes.js";
 import { createElement, createLegend, createPanel } from "./dom.js";
 import { formatPercent } from "./format.js";
 
@@ -33,7 +34,7 @@ const renderFaultBudget = ({ limit, remaining, ...faultCounts }) => {
 const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason }) => {
   const { problem, shard_rebuild_progress: progress } = nodes[index];
   return [
-    reason && `is ${standing} (${reason.replaceAll("_", " ")})`, problem,
+    reason && `is ${standing} because ${describeCause(reason)}`, problem,
     progress !== undefined && `has rebuilt ${formatPercent(progress)} of its rationale shards, so their redundancy is reduced`,
   ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
 });

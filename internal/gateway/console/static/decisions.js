@@ -4,14 +4,26 @@ import { addQuery } from "./api.js";
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatCents, formatDateTime, formatIdentifier } from "./format.js";
 
-/** @type {(answer: {verdict?: string, payout_cents?: number, abort_reason?: string}) => string} */
-export const summarizeDecision = ({ verdict, payout_cents: payoutCents, abort_reason: abortReason }) => {
+/** @type {(answer: {verdict?: string, payout_cents?: number, abort_reason?: string, action?: string}) => string} */
+export const summarizeDecision = ({ verdict, payout_cents: payoutCents, abort_reason: abortReason, action }) => {
+  if (action === "keep") return `Keep ${formatCents(payoutCents ?? 0)}`;
   if (verdict !== "approve") return formatIdentifier(verdict ?? abortReason ?? "");
   return payoutCents === undefined ? "Approve, no amount" : `Approve ${formatCents(payoutCents)}`;
 };
 
-/** @type {(decision: Decision) => HTMLElement} */
-export const renderOutcome = (decision) => createBadge(decision.outcome, formatIdentifier(decision.outcome));
+/**
+ * A decision of format 1 has no explanation.
+ * @type {(decision: Decision) => boolean}
+ */
+export const isDisagreement = ({ explanation, abort_reason: reason }) => explanation?.disagreement ?? (reason === "split_verdict" || reason === "contested");
+
+/** @type {(decision: Decision) => boolean} */
+export const isFinalDenial = ({ outcome, verdict, hold }) => outcome === "verdict_commit" && verdict === "deny" && !hold;
+
+/** @type {(decision: Decision) => Child} */
+export const renderOutcome = (decision) => [
+  createBadge(isFinalDenial(decision) ? "semantic_commit" : decision.outcome, formatIdentifier(decision.outcome)), decision.hold && [" ", createBadge("held", "Held")],
+];
 
 /** @type {(claimID: string, query?: Query) => string} */
 export const getClaimLocation = (claimID, query = {}) => addQuery(`#/claims/${encodeURIComponent(claimID)}`, query);

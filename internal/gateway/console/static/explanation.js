@@ -1,7 +1,11 @@
-// Why an attempt ended as it did.
+// Why an attempt ended as it did, and why a commit needs a person.
 
+import { describeAbstention } from "./codes.js";
+import { isFinalDenial, renderClaimLink, summarizeDecision } from "./decisions.js";
+import { renderParagraphs } from "./direction.js";
 import { createDefinitions, createElement, createPanel } from "./dom.js";
-import { formatCents } from "./format.js";
+import { formatCents, formatDateTime } from "./format.js";
+import { computeTotalCents } from "./history.js";
 
 /** @type {Record<string, string>} */
 const abortExplanations = {
@@ -11,10 +15,20 @@ const abortExplanations = {
   expired: "Too few votes arrived before the attempt expired.",
 };
 
+/** @type {Record<string, string>} */
+export const disputeExplanations = {
+  earlier_dissent: "An earlier record of this history needed a person, and nobody has resolved it.",
+  payout_decrease: "The decision would lower the total that is owed.",
+  follows_resolution: "The decision would change a total after a person has resolved this history.",
+  payout_limit: "The decision exceeds the payout limit of the token that submitted it.",
+  late_dissent: "Ballots that arrived after the decision would have contested it.",
+};
+
 /** @type {(decision: Decision) => string} */
 export const explainDecision = (decision) => ({
   semantic_commit: `${decision.supporters?.length} replicas agree on the verdict, the amount and the reason codes.`,
-  verdict_commit: "The replicas agree on the verdict only, so no payment is authorized.",
+  verdict_commit: decision.verdict === "deny"
+    ? "The replicas agree on the denial, for different reasons." : "The replicas agree on the approval, and a person sets the amount.",
   abort: abortExplanations[decision.abort_reason ?? ""],
 })[decision.outcome];
 
@@ -30,22 +44,57 @@ export const describeObstacle = (decision) => {
   if (obstacle === "contested") return abortExplanations.contested;
   if (obstacle === "failed_check") return "The checker rejected the answer on which the replicas agree.";
   if (outcome === "abort") return `${approvals} approve and ${denials} deny; a verdict needs ${threshold}.`;
+  if (decision.verdict === "deny") return explainDecision(decision);
   return `An amount with its reason codes needs ${threshold} supporters, and the largest group has ${largestAgreement}.`;
 };
 
-/** @type {(counts: {name: string, count: number}[] | undefined) => Child} */
-const renderCounts = (counts) => counts?.map(({ name, count }) => createElement("div", {}, `${count} × `, createElement("bdi", {}, name)));
+/** @type {(counts: {name: string, count: number}[] | undefined, describeName?: (name: string) => string) => Child} */
+const renderCounts = (counts, describeName = String) =>
+  counts?.map(({ name, count }) => createElement("div", {}, `${count} × `, createElement("bdi", {}, describeName(name))));
+
+/** @type {(explanation: Explanation) => [string, Child][]} */
+const listTallyRows = ({ approvals, denials, abstentions, missing, ...explanation }) => [
+  ["Tally", `${approvals} approve, ${denials} deny, ${abstentions} abstain, ${missing} not counted`],
+  ["Denial codes", renderCounts(explanation.denial_codes)],
+  ["Abstentions", renderCounts(explanation.abstention_reasons, describeAbstention)],
+  ["Failed rules", renderCounts(explanation.failed_rules?.map(({ rule, error, count }) => ({ name: error ? `${rule}: ${error}` : rule, count })))],
+];
 
 /** @type {(decision: Decision) => Child} */
 export const renderExplanation = (decision) => {
   const { explanation, outcome } = decision;
   if (!explanation) return null;
-  const { approvals, denials, abstentions, missing } = explanation;
-  return createPanel("explanation", outcome === "abort" ? "Why this attempt aborted" : "Why only the verdict was committed", "", createDefinitions([
-    ["Cause", describeObstacle(decision)],
-    ["Tally", `${approvals} approve, ${denials} deny, ${abstentions} abstain, ${missing} not counted`],
-    ["Denial codes", renderCounts(explanation.denial_codes)],
-    ["Abstentions", renderCounts(explanation.abstention_reasons)],
-    ["Failed rules", renderCounts(explanation.failed_rules?.map(({ rule, error, count }) => ({ name: error ? `${rule}: ${error}` : rule, count })))],
+  if (isFinalDenial(decision)) return createPanel("explanation", "Reasons for the denial", "", createDefinitions(listTallyRows(explanation)));
+  return createPanel("explanation", outcome === "abort" ? "Why this attempt aborted" : "Why only the verdict was committed", "",
+    createDefinitions([["Cause", describeObstacle(decision)], ...listTallyRows(explanation)]));
+};
+
+/**
+ * Shows what an adjuster must weigh against the held decision: the earlier dissent and the last resolution.
+ * @type {(decision: Decision, history: ClaimHistory, isOpen: boolean) => Child}
+ */
+export const renderHold = (decision, history, isOpen) => {
+  if (!decision.hold) return null;
+  const resolution = history.resolutions.findLast(({ record }) => record.sequence < decision.sequence)?.record;
+  const dispute = history.results.findLast(({ decision: { sequence, explanation } }) =>
+    sequence < decision.sequence && sequence > (resolution?.sequence ?? 0) && explanation?.disagreement)?.decision;
+  return createPanel("hold", `Why this decision ${isOpen ? "is" : "was"} held`, isOpen && "It has not changed the total.", createDefinitions([
+    ["Cause", disputeExplanations[decision.hold]],
+    ["Total now", isOpen && formatCents(computeTotalCents(history))],
+    ["Held decision", [summarizeDecision(decision), " ", createElement("code", {}, decision.reason_codes?.join(", "))]],
+    ["Earlier dissent", dispute && [renderClaimLink(dispute.claim_id, { attempt: String(dispute.attempt) }), `, attempt ${dispute.attempt}: ${describeObstacle(dispute)}`]],
+    ["Last resolution", resolution && [
+      `${summarizeDecision(resolution)} `, createElement("code", {}, resolution.reason_codes.join(", ")),
+      createElement("div", { class: "muted" }, [resolution.submitter.token_name, formatDateTime(resolution.time)].filter(Boolean).join(", ")),
+      resolution.note && createElement("p", { class: "quoted" }, renderParagraphs(resolution.note)),
+    ]],
   ]));
 };
+
+/** @type {(dissent: LateDissent) => HTMLElement} */
+export const renderLateDissent = (dissent) => createPanel("late-dissent", "Late dissent", "It has not changed the total.", createDefinitions([
+  ["Cause", disputeExplanations.late_dissent],
+  ["Decision on", renderClaimLink(dissent.contested_claim_id)],
+  ["Late replicas", dissent.late_voters.join(", ")],
+  ...listTallyRows(dissent.explanation),
+]));

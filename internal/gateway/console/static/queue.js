@@ -1,12 +1,12 @@
-// The review queue: one page of it, and the item that follows a claim.
+// The review queue: one page of it, and taking its next item.
 //
-// A link from the queue to a claim carries the queue's filter (cause), its page (after) and the item's
-// position, so that the claim's page can return to the queue or continue in it.
+// The location of a claim carries the queue's filter (cause), its page (after) and the cursor of the last
+// skipped item (skipped), so that the claim's page can return to the queue or continue in it.
 
-import { addQuery, fetchJSON, getCommittee } from "./api.js";
-import { getClaimLocation, renderClaimLink, renderTime } from "./decisions.js";
+import { addQuery, describeError, fetchJSON, hasStatus } from "./api.js";
+import { getClaimLocation, renderClaimLink, renderTime, summarizeDecision } from "./decisions.js";
 import { createBadge, createElement, createPanel, createTable, createTabs } from "./dom.js";
-import { describeObstacle } from "./explanation.js";
+import { describeObstacle, disputeExplanations } from "./explanation.js";
 import { formatCents, formatNumber } from "./format.js";
 
 const pageSize = 50;
@@ -14,7 +14,8 @@ const pageSize = 50;
 /** @type {Record<string, string>} */
 const causeLabels = {
   "": "All", verdict_commit: "Amount not agreed", split_verdict: "Split verdict", contested: "Contested",
-  insufficient_votes: "Insufficient votes", expired: "Expired",
+  insufficient_votes: "Insufficient votes", expired: "Expired", earlier_dissent: "Earlier dissent", payout_decrease: "Payout decrease",
+  follows_resolution: "Follows a resolution", payout_limit: "Above a payout limit", late_dissent: "Late dissent",
 };
 
 /**
@@ -26,44 +27,64 @@ const previousLocations = new Map();
 /** @type {(query: Query) => string} */
 export const getQueueLocation = ({ cause, after }) => addQuery("#/queue", { cause, after });
 
-/**
- * Returns a string that sorts in the order of the queue.
- * @type {(item: QueueItem) => string}
- */
-const getPosition = ({ record, certificate }) =>
-  [record.time ? Date.parse(record.time) : 0, getCommittee(certificate), certificate.index].map((number) => number.toString(36).padStart(9, "0")).join("-");
-
-/** @type {(query: Query, signal: AbortSignal) => Promise<QueuePage>} */
-const fetchQueuePage = ({ cause, after }, signal) => fetchJSON(addQuery("queue", { cause, after, limit: pageSize }), signal);
+/** The pages that have asked for an item. A second request would end the lease of the first. @type {WeakSet<AbortSignal>} */
+const leasingPages = new WeakSet();
 
 /**
- * Returns the location of the first other claim after the position in query, or else that of the queue.
- * @type {(claimID: string, query: Query, signal: AbortSignal) => Promise<string>}
+ * Leases the oldest available item other than that of currentID and opens it, or else opens the queue.
+ * @type {(page: PageContext, currentID?: string, confirmation?: string) => Promise<void>}
  */
-export const findNextLocation = async (claimID, { cause, after, position = "" }, signal) => {
-  for (;;) {
-    const { items, cursor } = await fetchQueuePage({ cause, after }, signal);
-    if (items.length === 0) return getQueueLocation({ cause });
-    const next = items.find((item) => item.claim_id !== claimID && getPosition(item) > position);
-    if (next) return getClaimLocation(next.claim_id, { cause, after, position: getPosition(next) });
-    after = cursor;
+export const openNextItem = async ({ query: { cause, skipped }, signal, navigateTo }, currentID, confirmation = "") => {
+  if (leasingPages.has(signal)) return;
+  leasingPages.add(signal);
+  try {
+    for (;;) {
+      /** @type {QueueItem & {cursor: string}} */
+      const item = await fetchJSON(addQuery("queue/next", { cause, after: skipped }), signal, { body: {} });
+      if (item.claim_id !== currentID) return navigateTo(getClaimLocation(item.claim_id, { cause, skipped }), confirmation);
+      skipped = item.cursor;
+    }
+  } catch (error) {
+    const reason = hasStatus(error, 204) ? "No further claim is available." : `No further claim was opened. ${describeError(error)}`;
+    navigateTo(getQueueLocation({ cause }), `${confirmation} ${reason}`.trim());
   }
 };
 
-/** @type {(query: Query, signal: AbortSignal) => Promise<HTMLElement>} */
-export const loadQueuePage = async ({ cause = "", after }, signal) => {
-  const { items, total, cursor } = await fetchQueuePage({ cause, after }, signal);
+/** @type {(item: QueueItem, query: Query) => Child[]} */
+const renderItemCells = ({ claim_id: claimID, cause, record, suggested_cents: suggestedCents, leased_by: leasedBy, pending }, query) => {
+  const decision = record.kind === "decision" ? record : undefined;
+  return [
+    renderTime(record.time),
+    [renderClaimLink(claimID, query), decision && decision.attempt > 1 && createElement("span", { class: "muted" }, `, attempt ${decision.attempt}`)],
+    record.terms && formatCents(record.terms.claimed_cents),
+    createElement("span", { class: "toolbar" }, createBadge(decision && !decision.hold ? decision.outcome : "held", causeLabels[cause]),
+      pending ? createBadge("accent", "Models running") : leasedBy && createBadge("accent", `With ${leasedBy}`)),
+    [
+      decision?.hold && `Held: ${summarizeDecision(decision)}. `, disputeExplanations[cause] ?? (decision && describeObstacle(decision)),
+      suggestedCents !== undefined && ` The median is ${formatCents(suggestedCents)}.`,
+    ],
+  ];
+};
+
+/** @type {(page: PageContext) => Promise<HTMLElement>} */
+export const loadQueuePage = async (page) => {
+  const { cause = "", after } = page.query;
+  /** @type {[QueuePage, Token]} */
+  const [{ items, total, cursor }, token] = await Promise.all([
+    fetchJSON(addQuery("queue", { cause, after, limit: pageSize, progress: "true" }), page.signal), fetchJSON("token", page.signal),
+  ]);
   const [ownLocation, nextLocation] = [getQueueLocation({ cause, after }), getQueueLocation({ cause, after: cursor })];
   const hasNextPage = items.length === pageSize && total > pageSize;
   if (hasNextPage) previousLocations.set(nextLocation, ownLocation);
   return createElement("div", { class: "page" }, createPanel("queue", "Review queue", `${formatNumber(total)} waiting, oldest first`,
+    token.scopes.includes("resolve") && total > 0 && createElement("div", { id: "queue-actions", class: "toolbar" },
+      createElement("button", { id: "take-next", class: "primary", type: "button", click: () => openNextItem(page) }, "Take next"),
+      createElement("span", { class: "muted" }, "Opens the oldest claim that nobody else is working on.")),
     createTabs(Object.entries(causeLabels).map(([value, label]) => [label, getQueueLocation({ cause: value }), value === cause])),
     items.some((item) => item.predates_migration) && createElement("p", { class: "banner warning" },
       "A claim from before the upgrade may already have been settled outside Quorate. Check that before you resolve or retry it."),
-    createTable(["Decided", "Claim", "Attempt", "Claimed", "Cause", "Detail"], items.map((item) => [
-      renderTime(item.record.time), renderClaimLink(item.claim_id, { cause, after, position: getPosition(item) }), item.record.attempt,
-      item.record.terms && formatCents(item.record.terms.claimed_cents), createBadge(item.record.outcome, causeLabels[item.cause]), describeObstacle(item.record),
-    ]), after ? "This is the end of the queue." : "No claim is waiting for a person.", items.map(getPosition)),
+    createTable(["Since", "Claim", "Claimed", "Cause", "Detail"], items.map((item) => renderItemCells(item, { cause, after })),
+      after ? "This is the end of the queue." : "No claim is waiting for a person.", items.map((item) => `${item.claim_id} ${item.sequence}`)),
     createElement("div", { id: "pager", class: "toolbar" },
       after && createElement("a", { id: "first-page", href: getQueueLocation({ cause }) }, "First page"),
       previousLocations.has(ownLocation) && createElement("a", { id: "previous-page", href: previousLocations.get(ownLocation) }, "Previous page"),

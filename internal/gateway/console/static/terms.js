@@ -30,4 +30,4 @@ export const renderClaim = ({ claimed_cents: claimedCents, loss_date: lossDate, 
     ["Limit", `${formatCents(coverage.limit_cents)}, deductible ${formatCents(coverage.deductible_cents)}`],
     ...listFacts(facts),
   ]),
-  narrative && createElement("p", { id: "narrative", class: "quoted" }, renderParagraphs(narrative)));
+  narrative && createElement("p", { id: "narrative", class: "quoted", tabindex: 0 }, renderParagraphs(narrative)));

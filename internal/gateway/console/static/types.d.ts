@@ -4,28 +4,39 @@ type Standing = "active" | "abstaining" | "excluded";
 type Outcome = "semantic_commit" | "verdict_commit" | "abort";
 
 interface Decision {
-  claim_id: string; attempt: number; sequence: number; outcome: Outcome;
+  kind: "decision"; claim_id: string; attempt: number; sequence: number; outcome: Outcome;
   verdict?: string; payout_cents?: number; reason_codes?: string[]; abort_reason?: string; supporters?: number[];
   claim_digest: string; votes_digest: string; policy_digest: string; simulated?: boolean;
-  time?: string; explanation?: Explanation; terms?: Terms; submitter?: Submitter;
+  time?: string; explanation?: Explanation; terms?: Terms; submitter?: Submitter; hold?: string; suggested_cents?: number;
 }
 interface Explanation {
   obstacle: string; threshold: number; largest_agreement: number; approvals: number; denials: number; abstentions: number; missing: number;
   missed_tier?: { above_cents: number; supporters: number }; failed_rules?: { rule: string; error?: string; count: number }[];
-  denial_codes?: { name: string; count: number }[]; abstention_reasons?: { name: string; count: number }[];
+  denial_codes?: { name: string; count: number }[]; abstention_reasons?: { name: string; count: number }[]; disagreement?: boolean;
 }
 interface Submitter { token_name?: string }
 interface Resolution {
-  claim_id: string; sequence: number; verdict: string; payout_cents: number; reason_codes: string[]; note?: string;
-  simulated?: boolean; submitter: Submitter; time?: string;
+  kind: "resolution"; claim_id: string; sequence: number; verdict: string; payout_cents: number; reason_codes: string[]; note?: string;
+  simulated?: boolean; submitter: Submitter; time?: string; action?: "accept" | "keep";
 }
+interface LateDissent {
+  kind: "late_dissent"; claim_id: string; sequence: number; contested_claim_id: string; contested_sequence: number; late_voters: number[];
+  explanation: Explanation; terms: Terms; time: string;
+}
+type HistoryRecord = Decision | Resolution | LateDissent;
 interface Certificate { index: number; checkpoint: string }
 interface Result { decision: Decision; certificate: Certificate }
 interface ResolutionEvent { record: Resolution; certificate: Certificate }
-interface ClaimHistory { results: Result[]; resolutions: ResolutionEvent[]; owed_cents: number; sequence: number }
-interface QueueItem { claim_id: string; cause: string; predates_migration?: boolean; record: Decision; certificate: Certificate }
+interface ClaimHistory {
+  results: Result[]; resolutions: ResolutionEvent[]; late_dissents?: { record: LateDissent }[]; owed_cents: number; sequence: number; queue_cause?: string;
+}
+interface Progress { leased_by?: string; pending?: boolean }
+interface QueueItem extends Progress {
+  claim_id: string; sequence: number; cause: string; suggested_cents?: number; predates_migration?: boolean; record: Decision | LateDissent;
+}
+interface Token { name: string; scopes: string[]; max_payout_cents?: number }
 interface QueuePage { items: QueueItem[]; total: number; cursor: string }
-interface Policy { codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
+interface Policy { max_attempts: number; codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
 interface ExclusionEvent { record: { replica: number; evidence: { kind: string } }; certificate: Certificate }
 
 interface ReplicaStatus {
@@ -34,7 +45,7 @@ interface ReplicaStatus {
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
-  committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number;
+  committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number; rules_version: number;
   replicas: ReplicaStatus[]; families: FamilyStatus[];
   fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; slow: number; abstaining: number; remaining: number };
 }
@@ -76,7 +87,15 @@ interface Participant {
 
 /** The parameters after "?" in a location. */
 type Query = Record<string, string | undefined>;
-interface PageContext { query: Query; signal: AbortSignal; navigateTo: (target: string, confirmation?: string) => void }
+interface PageContext {
+  query: Query; signal: AbortSignal; navigateTo: (target: string, confirmation?: string) => void;
+  /** Calls refresh periodically until the user leaves the page. */
+  repeatRefresh: (refresh: () => Promise<void>) => void;
+}
+/** The newest decision of a history that needs a person. policy is the one that the decision pinned, and claim is absent without an audit bundle. */
+interface ActionContext {
+  decision: Decision; history: ClaimHistory; claim?: Claim; policy: Policy; maxAttempts: number; hasHolds: boolean; token: Token; page: PageContext;
+}
 /** A page that is not final is loaded again. */
 interface LoadedPage { content: HTMLElement; isFinal: boolean }
 

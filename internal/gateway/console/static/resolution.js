@@ -1,0 +1,86 @@
+// The fields of a resolution, and the request that they make.
+
+import { summarizeDecision } from "./decisions.js";
+import { createElement } from "./dom.js";
+import { formatCents, parseDollars } from "./format.js";
+import { computeTotalCents, getProposedCents } from "./history.js";
+
+/** InputError means that the console sent no request. Its message says why. */
+export class InputError extends Error {}
+
+/** @type {(type: string, name: string, value: string, label: Child, isChecked?: boolean) => HTMLElement} */
+const renderChoice = (type, name, value, label, isChecked) => createElement("label", { class: "choice" },
+  createElement("input", { type, name, value, checked: isChecked || undefined }), createElement("span", {}, label));
+
+/** @type {(context: ActionContext) => string} */
+export const describeLimits = ({ decision, claim, token }) => {
+  const terms = claim ?? decision.terms;
+  return [
+    terms && `The covered amount less the deductible is ${formatCents(Math.max(0, Math.min(terms.claimed_cents, terms.coverage.limit_cents) - terms.coverage.deductible_cents))}.`,
+    token.max_payout_cents !== undefined && `Your payout limit is ${formatCents(token.max_payout_cents)}.`,
+  ].filter(Boolean).join(" ");
+};
+
+/** @type {(context: ActionContext) => Child} */
+const renderPayout = (context) => {
+  const input = /** @type {HTMLInputElement} */ (createElement("input", { id: "payout", name: "payout", inputmode: "decimal", autocomplete: "off", "aria-describedby": "limits" }));
+  const suggestedCents = context.decision.suggested_cents;
+  return [
+    createElement("label", { for: "payout" }, "Total payout in dollars"),
+    createElement("div", { class: "toolbar" }, input, suggestedCents !== undefined && createElement("button", {
+      id: "use-suggestion", type: "button",
+      click: () => {
+        input.value = formatCents(suggestedCents);
+        input.dispatchEvent(new Event("input", { bubbles: true }));
+      },
+    }, `Use the models' median, ${formatCents(suggestedCents)}`)),
+    createElement("p", { id: "limits", class: "muted" }, describeLimits(context)),
+  ];
+};
+
+/** @type {(context: ActionContext) => Child} */
+export const renderResolutionFields = (context) => {
+  const { decision, history, policy, hasHolds } = context;
+  const totalCents = computeTotalCents(history);
+  const [totalText, proposedCents] = [formatCents(totalCents), getProposedCents(decision)];
+  const isDisputed = decision.hold || history.queue_cause === "late_dissent";
+  const canKeep = hasHolds && (isDisputed || totalCents > 0 || history.resolutions.length > 0);
+  // An undisputed verdict commit keeps its verdict.
+  const verdicts = decision.verdict && !isDisputed ? [decision.verdict] : ["approve", "deny"];
+  /** @type {Record<string, string>} */
+  const verdictLabels = canKeep ? { approve: "Approve another total", deny: "Deny the whole claim" } : { approve: "Approve", deny: "Deny" };
+  return [
+    totalCents > 0 && createElement("p", { id: "already-owed", class: "banner warning" },
+      `${totalText} is already owed on this history, and an approval or a denial replaces that total.`, canKeep && !isDisputed && " To refuse only this amendment, keep the total."),
+    createElement("div", { class: "choices", role: "radiogroup", "aria-label": "Decision" },
+      decision.hold && proposedCents !== undefined && renderChoice("radio", "choice", "accept",
+        `Accept the held decision: ${summarizeDecision(decision)}${proposedCents < totalCents ? `, which takes back ${formatCents(totalCents - proposedCents)}` : ""}`),
+      canKeep && renderChoice("radio", "choice", "keep", `Keep the total of ${totalText}`),
+      verdicts.map((verdict) => renderChoice("radio", "choice", verdict, verdictLabels[verdict], verdicts.length === 1 && !canKeep))),
+    // The style sheet shows only the fieldsets of the selected choice.
+    verdicts.map((verdict) => createElement("fieldset", { class: verdict },
+      verdict === "approve" && renderPayout(context),
+      policy.codes.filter((code) => !code.informational && (code.verdict ?? verdict) === verdict).map(({ code, description }) =>
+        renderChoice("checkbox", `${verdict}-codes`, code, [createElement("code", {}, code), " ", createElement("bdi", { class: "muted" }, description)])))),
+    totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed", `Reduce the ${totalText} that is already owed`)),
+    createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
+  ];
+};
+
+/** @type {(form: HTMLFormElement, history: ClaimHistory) => object} */
+export const readResolution = (form, history) => {
+  const values = new FormData(form);
+  const [choice, common] = [values.get("choice"), { expected_sequence: history.sequence, note: values.get("note") }];
+  if (!choice) throw new InputError("Select a decision.");
+  if (choice === "accept" || choice === "keep") return { ...common, action: choice };
+  const payoutCents = choice === "approve" ? parseDollars(String(values.get("payout"))) : 0;
+  if (payoutCents === undefined) throw new InputError("Enter the payout in dollars, such as 1,234.50.");
+  const reasonCodes = values.getAll(`${choice}-codes`);
+  if (reasonCodes.length === 0) throw new InputError("Select at least one reason code.");
+  const totalCents = computeTotalCents(history);
+  if (payoutCents < totalCents && !values.has("reduction")) {
+    throw new InputError(
+      `This answer takes ${formatCents(totalCents - payoutCents)} from the earlier payout. To confirm that, select "Reduce the ${formatCents(totalCents)} that is already owed".`);
+  }
+  return { ...common, verdict: choice, payout_cents: payoutCents, reason_codes: reasonCodes, allow_decrease: payoutCents < totalCents };
+};
