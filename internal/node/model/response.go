@@ -67,18 +67,21 @@ type message struct {
 }
 
 // joinParts skips the parts that hold reasoning.
-func (m *message) joinParts() (text, refusal string) {
-	var builder strings.Builder
+func (m *message) joinParts() (text []byte, refusal string) {
 	refusal = m.Refusal
 	for _, part := range m.Content {
 		switch part.Type {
 		case "text", "output_text":
-			builder.WriteString(part.Text)
+			if text == nil {
+				text = part.Text
+			} else {
+				text = append(text, part.Text...)
+			}
 		case "refusal":
 			refusal = part.Refusal
 		}
 	}
-	return builder.String(), refusal
+	return text, refusal
 }
 
 // usage has 32-bit counts, so that no sum of them overflows.
@@ -101,9 +104,22 @@ func (u usage) countTokens() (promptCount, completionCount int) {
 }
 
 type contentPart struct {
-	Type    string `json:"type"`
-	Text    string `json:"text"`
-	Refusal string `json:"refusal"`
+	Type    string    `json:"type"`
+	Text    textBytes `json:"text"`
+	Refusal string    `json:"refusal"`
+}
+
+// textBytes is a JSON string that is decoded with one copy.
+type textBytes []byte
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (t *textBytes) UnmarshalJSON(value []byte) error {
+	if value[0] != '"' {
+		return json.Unmarshal(value, new(string))
+	}
+	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
+	*t, _ = jsontext.AppendUnquote(nil, value)
+	return nil
 }
 
 // contentParts is the content of a message, which is either a string or an array of parts.
@@ -168,7 +184,7 @@ func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 	choice := &c.Choices[0]
 	text, refusal := choice.Message.joinParts()
 	finishReason := strings.ToLower(choice.FinishReason)
-	paddingBytes := len(text) - len(strings.TrimRightFunc(text, unicode.IsSpace))
+	paddingBytes := len(text) - len(bytes.TrimRightFunc(text, unicode.IsSpace))
 	isComplete := slices.Contains(completeFinishReasons, finishReason) || finishReason == "length" && paddingBytes >= minPaddingBytes
 	switch {
 	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
@@ -180,9 +196,9 @@ func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 	case refusal != "":
 		return []byte(refusal), ErrRefused
 	case !isComplete:
-		return []byte(text), fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
+		return text, fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
 	case paddingBytes == len(text):
 		return nil, &EndpointError{Cause: ErrEmptyResponse, IsTransient: true}
 	}
-	return []byte(text), nil
+	return text, nil
 }

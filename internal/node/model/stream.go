@@ -84,7 +84,7 @@ func (s *streamedCompletion) addChunk(chunk *completion) error {
 }
 
 func (s *streamedCompletion) buildCompletion() *completion {
-	s.choice.Message = message{Content: contentParts{{Type: "text", Text: string(s.text)}}, Refusal: string(s.refusal)}
+	s.choice.Message = message{Content: contentParts{{Type: "text", Text: s.text}}, Refusal: string(s.refusal)}
 	s.completion.Choices = []choice{s.choice}
 	return &s.completion
 }
