@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"unicode"
 
 	"github.com/go-json-experiment/json"
@@ -134,6 +135,9 @@ func (c *contentParts) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
 	return json.UnmarshalDecode(decoder, (*[]contentPart)(c))
 }
 
+// bodyBuffers recycles the bodies of responses. No decoded value refers to one.
+var bodyBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
 // readCompletion decodes a body of JSON, or of server-sent events if mayBeStream is set. It ignores the
 // Content-Type, which some proxies set wrongly.
 func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
@@ -144,15 +148,17 @@ func readCompletion(body io.Reader, mayBeStream bool) (*completion, error) {
 	if mayBeStream && !isObject {
 		return readStream(io.MultiReader(consumed, body))
 	}
-	content, err := io.ReadAll(io.MultiReader(consumed, limited))
-	if err != nil {
+	content := bodyBuffers.Get().(*bytes.Buffer)
+	defer bodyBuffers.Put(content)
+	content.Reset()
+	if _, err := content.ReadFrom(io.MultiReader(consumed, limited)); err != nil {
 		return nil, newTransportError(err)
 	}
 	if limited.N == 0 {
 		return nil, ErrInvalidResponse
 	}
 	var decoded completion
-	if jsonbound.Unmarshal(content, &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
+	if jsonbound.Unmarshal(content.Bytes(), &decoded, jsontext.AllowInvalidUTF8(true)) != nil && decoded.Error == nil {
 		return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
 	}
 	return &decoded, nil
