@@ -21,7 +21,7 @@ const (
 	retentionPollInterval = time.Second
 	// finalErasureDelay exceeds the time for which an idle node keeps a snapshot. One that was retained at a
 	// deletion may hold facts of the last dropped claims.
-	finalErasureDelay = time.Hour
+	finalErasureDelay = 90 * time.Minute
 )
 
 // runArchiveScrubber reads the whole archive at the start, after each storage.ScrubInterval, and after

@@ -16,6 +16,8 @@ const (
 	// A segment ends at maxSegmentBytes or with a deletion. Files are removed whole, so a deleted value
 	// leaves the disk at the latest with the values that were written before the next deletion.
 	maxSegmentBytes = 64 << 20
+	// maxSegmentFrames bounds that time after a start, when the first deletion is several snapshots away.
+	maxSegmentFrames = 2048
 )
 
 // logSegment is one file of a blockLog. A process never appends to the files of an earlier one, so a
