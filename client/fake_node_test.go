@@ -166,14 +166,14 @@ func (n *fakeNode) Lookup(_ context.Context, request *wire.LookupRequest) (*wire
 func (n *fakeNode) ListHistory(_ context.Context, request *wire.HistoryRequest) (*wire.HistoryResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	indexes, err := n.committee.ledger.ListHistory(request.OriginalId, request.FirstSequence, int(request.MaxCount))
+	indexes, err := n.committee.ledger.GetView().ListHistory(request.OriginalId, request.FirstSequence, int(request.MaxCount))
 	return &wire.HistoryResponse{RecordIndexes: indexes}, err
 }
 
 func (n *fakeNode) ListQueue(_ context.Context, request *wire.QueueRequest) (*wire.QueueResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	return n.committee.ledger.ListQueue(request)
+	return n.committee.ledger.GetView().ListQueue(request)
 }
 
 func (n *fakeNode) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
@@ -219,7 +219,7 @@ func (n *fakeNode) GetStatus(context.Context, *wire.StatusRequest) (*wire.Status
 func (n *fakeNode) GetAudit(_ context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
-	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(verify.NewAuditBundle(mustGet(n.committee.ledger.ReadAudit(request.RecordIndex)))))}, nil
+	return &wire.AuditResponse{Bundle: mustGet(json.Marshal(verify.NewAuditBundle(mustGet(n.committee.ledger.GetView().ReadAudit(request.RecordIndex)))))}, nil
 }
 
 func (n *fakeNode) GetRationale(_ context.Context, request *wire.RationaleRequest) (*wire.RationaleResponse, error) {

@@ -236,7 +236,7 @@ func (c *fakeCommittee) countStatus(status wire.AdmissionStatus) int {
 func (c *fakeCommittee) getState(claimID string) *wire.ClaimState {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return mustGet(c.ledger.Lookup(claimID))
+	return mustGet(c.ledger.GetView().Lookup(claimID))
 }
 
 func (c *fakeCommittee) holdVotes() {

@@ -44,7 +44,6 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 		_, err := service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: result.Certificate.Index}, grpc.WaitForReady(true))
 		return err
 	}
-	// GetAudit reads the archive under the node's lock, and Lookup reads claim rows without it.
 	for prefix, readRow := range map[int32]func(context.Context, rpc.ClientServiceClient) error{
 		'a': readAudit,
 		'c': func(ctx context.Context, service rpc.ClientServiceClient) error {

@@ -35,7 +35,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	n := s.node
 	inbound, _ := n.replica.Decode(&wire.PeerMessage{Kind: &wire.PeerMessage_HistoryReport{HistoryReport: report}})
 	proposed, _ := checkpoint.ParseLossAcceptance(report.GetProposedLossAcceptance())
-	release, err := s.queries.Acquire(ctx)
+	release, err := s.exchanges.Acquire(ctx)
 	if err != nil {
 		return nil, status.FromContextError(err).Err()
 	}

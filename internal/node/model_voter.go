@@ -29,9 +29,7 @@ func newModelVoter(n *node, options Options) *modelVoter {
 }
 
 func (n *node) getTallyProgress(attempt *voter.Attempt) voter.Progress {
-	n.executor.mutex.Lock()
-	defer n.executor.mutex.Unlock()
-	return voter.Progress{Progress: n.replica.GetLedger().MeasureProgress(attempt.Subject), VoteDelay: n.voter.GetAdmission().VoteDelay}
+	return voter.Progress{Progress: n.view.Load().ledger.MeasureProgress(attempt.Subject), VoteDelay: n.voter.GetAdmission().VoteDelay}
 }
 
 func (v *modelVoter) getModelState() voter.ModelState { return v.evaluator.GetState() }

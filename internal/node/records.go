@@ -21,7 +21,7 @@ const (
 )
 
 func (s *clientService) ReadLog(ctx context.Context, request *wire.ReadLogRequest) (*wire.CertifiedRecords, error) {
-	return s.readCertified(ctx, request.FirstIndex, request.KnownEpoch, func(state *ledger.Ledger, treeSize uint64) ([]*wire.LogRange, error) {
+	return s.readCertified(ctx, request.FirstIndex, request.KnownEpoch, func(state *ledger.View, treeSize uint64) ([]*wire.LogRange, error) {
 		count := min(uint64(max(1, min(request.MaxCount, maxLogReadCount))), treeSize-request.FirstIndex)
 		logRange, err := state.ReadRange(request.FirstIndex, count, treeSize)
 		return []*wire.LogRange{logRange}, err
@@ -36,19 +36,13 @@ func (s *clientService) GetRecords(ctx context.Context, request *wire.RecordsReq
 		return nil, status.Error(codes.InvalidArgument, "indexes is empty")
 	}
 	lastIndex := slices.Max(request.Indexes)
-	// The view can be one Advance older than the Lookup that reported lastIndex.
-	if lastIndex >= s.node.view.Load().logSize {
-		err := s.queryLedger(ctx, func(state *ledger.Ledger) error {
-			if lastIndex >= state.GetLogSize() {
-				return status.Errorf(codes.NotFound, "record %d is not executed; the log has %d", lastIndex, state.GetLogSize())
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
-		}
+	if err := s.authorizeCaller(ctx); err != nil {
+		return nil, err
 	}
-	return s.readCertified(ctx, lastIndex, request.KnownEpoch, func(state *ledger.Ledger, treeSize uint64) ([]*wire.LogRange, error) {
+	if logSize := s.node.view.Load().logSize; lastIndex >= logSize {
+		return nil, status.Errorf(codes.NotFound, "record %d is not executed; the log has %d", lastIndex, logSize)
+	}
+	return s.readCertified(ctx, lastIndex, request.KnownEpoch, func(state *ledger.View, treeSize uint64) ([]*wire.LogRange, error) {
 		ranges, byteCount := make([]*wire.LogRange, len(request.Indexes)), 0
 		for position, index := range request.Indexes {
 			var err error
@@ -73,8 +67,8 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 		}
 	}
 	request.MaxCount = min(request.MaxCount, maxLogReadCount)
-	err = s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
-		if response, err = state.ListQueue(request); errors.Is(err, ledger.ErrQueueUnavailable) {
+	err = s.queryLedger(ctx, func(current *view) (err error) {
+		if response, err = current.ledger.ListQueue(request); errors.Is(err, ledger.ErrQueueUnavailable) {
 			return status.Error(codes.Unavailable, err.Error())
 		}
 		return err
@@ -97,20 +91,19 @@ func (s *clientService) waitUntilCertified(ctx context.Context, index uint64) er
 // readCertified waits until the record at index is certified, and then reads ranges under the
 // newest certified checkpoint.
 func (s *clientService) readCertified(
-	ctx context.Context, index uint64, knownEpoch uint32, read func(state *ledger.Ledger, treeSize uint64) ([]*wire.LogRange, error),
+	ctx context.Context, index uint64, knownEpoch uint32, read func(state *ledger.View, treeSize uint64) ([]*wire.LogRange, error),
 ) (*wire.CertifiedRecords, error) {
 	if err := s.waitUntilCertified(ctx, index); err != nil {
 		return nil, err
 	}
 	response := &wire.CertifiedRecords{}
-	return response, s.readStore(ctx, func(state *ledger.Ledger) (err error) {
-		current := s.node.view.Load()
+	return response, s.queryLedger(ctx, func(current *view) (err error) {
 		if current.certifiedSize <= index {
 			return errNotReady
 		}
 		response.Checkpoint = current.certifiedNote
 		response.EpochCertificates = current.epochCertificates[min(int(knownEpoch), len(current.epochCertificates)):]
-		response.Ranges, err = read(state, current.certifiedSize)
+		response.Ranges, err = read(current.ledger, current.certifiedSize)
 		return err
 	})
 }

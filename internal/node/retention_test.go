@@ -63,9 +63,9 @@ func TestReplacedDiskIsRefilledOnlyBackToTheRetentionHorizon(t *testing.T) {
 		require.NoError(t, err)
 		state, err := ledger.Open(c.Config, 0, directory.Store)
 		require.NoError(t, err)
-		_, err = state.ReadAudit(c.getFirstRecordIndex())
+		_, err = state.GetView().ReadAudit(c.getFirstRecordIndex())
 		require.ErrorIs(t, err, ledger.ErrNotArchived, "node %d", index)
-		_, err = state.ReadAudit(retained.Certificate.Index)
+		_, err = state.GetView().ReadAudit(retained.Certificate.Index)
 		require.NoError(t, err, "node %d", index)
 		require.NoError(t, directory.Close())
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale"
@@ -27,10 +28,12 @@ import (
 const (
 	maxLookupCount  = 4096
 	maxHistoryCount = 4096
-	// maxConcurrentQueries bounds the client queries that compete with consensus for the lock.
-	maxConcurrentQueries = 2
-	// maxConcurrentStoreReads bounds the client queries that read the store without the lock.
-	maxConcurrentStoreReads = 8
+	// maxConcurrentQueries bounds the client queries that compete with the replica for the disk and the processors.
+	maxConcurrentQueries = 8
+	// maxConcurrentExchanges bounds the history reports that compete with the executor for its lock.
+	maxConcurrentExchanges = 2
+	// staleViewPollInterval is about the time from the write of a snapshot's rows to the next view.
+	staleViewPollInterval = 2 * time.Millisecond
 )
 
 var (
@@ -43,10 +46,10 @@ var (
 // clientService implements rpc.ClientServiceServer.
 type clientService struct {
 	rpc.UnimplementedClientServiceServer
-	leases     leaseTable
-	node       *node
-	queries    *transport.FairSemaphore
-	storeReads *transport.FairSemaphore
+	leases    leaseTable
+	node      *node
+	queries   *transport.FairSemaphore
+	exchanges *transport.FairSemaphore
 	// fail stops the node.
 	fail              func(error)
 	outdatedClientLog rate.Sometimes
@@ -56,7 +59,7 @@ type clientService struct {
 
 func newClientService(n *node, fail func(error)) *clientService {
 	return &clientService{
-		node: n, fail: fail, queries: transport.NewFairSemaphore(maxConcurrentQueries), storeReads: transport.NewFairSemaphore(maxConcurrentStoreReads),
+		node: n, fail: fail, queries: transport.NewFairSemaphore(maxConcurrentQueries), exchanges: transport.NewFairSemaphore(maxConcurrentExchanges),
 		outdatedClientLog: rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -73,8 +76,10 @@ func (s *clientService) authorizeCaller(ctx context.Context) error {
 	return s.checkMigratingPeer(current)
 }
 
-// queryLedger runs read under the node's lock if the node is ready and the caller is authorized.
-func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledger) error) error {
+// queryLedger runs read on the newest view if the node is ready and the caller is authorized, and again
+// on a later view after ledger.ErrStaleView. It stops the node if read finds corrupt data, because only
+// clients read old rows.
+func (s *clientService) queryLedger(ctx context.Context, read func(*view) error) error {
 	if err := s.authorizeCaller(ctx); err != nil {
 		return err
 	}
@@ -83,36 +88,19 @@ func (s *clientService) queryLedger(ctx context.Context, read func(*ledger.Ledge
 		return status.FromContextError(err).Err()
 	}
 	defer release()
-	n := s.node
-	n.executor.mutex.Lock()
-	defer n.executor.mutex.Unlock()
-	if !n.replica.IsReady() {
-		return errNotReady
+	for current := s.node.view.Load(); current.ready; current = s.node.view.Load() {
+		err := read(current)
+		if errors.Is(err, storage.ErrCorrupt) {
+			s.fail(fmt.Errorf("storage failed: %w", err))
+		}
+		if !errors.Is(err, ledger.ErrStaleView) {
+			return err
+		}
+		if !delay.Sleep(ctx, staleViewPollInterval) {
+			return status.FromContextError(ctx.Err()).Err()
+		}
 	}
-	return s.readLedger(read)
-}
-
-// readStore is queryLedger without the lock, so that a slow disk read delays no round. read may
-// call only the ledger's concurrent methods.
-func (s *clientService) readStore(ctx context.Context, read func(*ledger.Ledger) error) error {
-	if err := s.authorizeCaller(ctx); err != nil {
-		return err
-	}
-	release, err := s.storeReads.Acquire(ctx)
-	if err != nil {
-		return status.FromContextError(err).Err()
-	}
-	defer release()
-	return s.readLedger(read)
-}
-
-// readLedger stops the node if read finds corrupt data. Only clients read old rows.
-func (s *clientService) readLedger(read func(*ledger.Ledger) error) error {
-	err := read(s.node.replica.GetLedger())
-	if errors.Is(err, storage.ErrCorrupt) {
-		s.fail(fmt.Errorf("storage failed: %w", err))
-	}
-	return err
+	return errNotReady
 }
 
 func checkCount(field string, count, limit int) error {
@@ -153,13 +141,14 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 	if err := checkCount("claim_ids", len(request.ClaimIds), maxLookupCount); err != nil {
 		return nil, err
 	}
-	if err := s.readStore(ctx, func(state *ledger.Ledger) error { return state.PrefetchRows(request.ClaimIds) }); err != nil {
-		return nil, err
-	}
 	response := &wire.LookupResponse{States: make([]*wire.ClaimState, len(request.ClaimIds))}
-	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
+	return response, s.queryLedger(ctx, func(current *view) (err error) {
 		for index, claimID := range request.ClaimIds {
-			if response.States[index], err = state.Lookup(claimID); err != nil {
+			// A slow lookup of many claims would never finish if each snapshot made it start again.
+			if response.States[index] != nil {
+				continue
+			}
+			if response.States[index], err = current.ledger.Lookup(claimID); err != nil {
 				return err
 			}
 		}
@@ -169,32 +158,32 @@ func (s *clientService) Lookup(ctx context.Context, request *wire.LookupRequest)
 
 func (s *clientService) ListHistory(ctx context.Context, request *wire.HistoryRequest) (*wire.HistoryResponse, error) {
 	response := &wire.HistoryResponse{}
-	return response, s.queryLedger(ctx, func(state *ledger.Ledger) (err error) {
-		response.RecordIndexes, err = state.ListHistory(request.OriginalId, request.FirstSequence, int(min(request.MaxCount, maxHistoryCount)))
+	return response, s.queryLedger(ctx, func(current *view) (err error) {
+		response.RecordIndexes, err = current.ledger.ListHistory(request.OriginalId, request.FirstSequence, int(min(request.MaxCount, maxHistoryCount)))
 		return err
 	})
 }
 
 func (s *clientService) GetStatus(ctx context.Context, _ *wire.StatusRequest) (*wire.StatusResponse, error) {
 	response := &wire.StatusResponse{}
-	return response, s.queryLedger(ctx, func(*ledger.Ledger) (err error) {
-		response.Status, err = json.Marshal(s.node.replica.GetStatus(), jsontext.AllowInvalidUTF8(true))
+	return response, s.queryLedger(ctx, func(current *view) (err error) {
+		response.Status, err = json.Marshal(current.status, jsontext.AllowInvalidUTF8(true))
 		return err
 	})
 }
 
 func (s *clientService) GetPolicy(ctx context.Context, _ *wire.PolicyRequest) (*wire.PolicyResponse, error) {
 	response := &wire.PolicyResponse{}
-	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
-		response.Document = state.GetPolicy().GetDocument()
+	return response, s.queryLedger(ctx, func(current *view) error {
+		response.Document = current.ledger.GetPolicy().GetDocument()
 		return nil
 	})
 }
 
 func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest) (*wire.AuditResponse, error) {
 	response := &wire.AuditResponse{}
-	return response, s.queryLedger(ctx, func(state *ledger.Ledger) error {
-		bundle, err := buildAudit(state, request.RecordIndex)
+	return response, s.queryLedger(ctx, func(current *view) error {
+		bundle, err := buildAudit(current.ledger, request.RecordIndex)
 		switch {
 		case errors.Is(err, ledger.ErrDropped):
 			return status.Error(codes.OutOfRange, err.Error())
@@ -208,7 +197,7 @@ func (s *clientService) GetAudit(ctx context.Context, request *wire.AuditRequest
 	})
 }
 
-func buildAudit(state *ledger.Ledger, recordIndex uint64) (*verify.AuditBundle, error) {
+func buildAudit(state *ledger.View, recordIndex uint64) (*verify.AuditBundle, error) {
 	if err := state.CheckRetention(recordIndex); err != nil {
 		return nil, err
 	}

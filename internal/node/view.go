@@ -9,10 +9,19 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale"
+	"github.com/lorvane/quorate/record"
 )
+
+// maxStatusAge spares the Advances between two commits most of the cost of the status.
+const maxStatusAge = 100 * time.Millisecond
 
 // view is an immutable summary of the replica.
 type view struct {
+	ledger *ledger.View
+	// status is as of statusTime.
+	status     *record.Status
+	statusTime time.Duration
+
 	ready             bool
 	hasLostState      bool
 	isInColdStartWait bool
@@ -44,6 +53,9 @@ type view struct {
 func (n *node) captureView(previous *view) *view {
 	state := n.replica.GetLedger()
 	current := &view{
+		ledger:            state.GetView(),
+		status:            previous.status,
+		statusTime:        previous.statusTime,
 		ready:             n.replica.IsReady(),
 		hasLostState:      n.replica.HasLostState(),
 		isInColdStartWait: n.replica.IsInColdStartWait(),
@@ -63,6 +75,9 @@ func (n *node) captureView(previous *view) *view {
 		certifiedNote:     n.replica.GetCertified().Note,
 		epochCertificates: n.replica.GetEpochCertificates(),
 		certifiedChanged:  previous.certifiedChanged,
+	}
+	if now := n.getTime(); current.ledger != previous.ledger || now-current.statusTime >= maxStatusAge {
+		current.status, current.statusTime = new(n.replica.GetStatus()), now
 	}
 	current.rationaleState = rationale.LedgerState{AdmissionCount: current.admissionCount, Time: state.GetTime(), RetentionHorizon: state.GetRetentionHorizon()}
 	for index := range current.membership.GetSize() {

@@ -50,7 +50,7 @@ func (f *fixture) requireStop(blocks ...*block.Block) {
 	require.ErrorIs(f.t, err, ErrUnsupportedRules)
 	require.NoError(f.t, f.commitBatch())
 	require.Equal(f.t, &record.RulesActivation{Version: nextRulesVersion}, f.getLastEntry().Rules)
-	records, err := f.readRecords(0, f.GetLogSize())
+	records, err := f.GetView().readRecords(0, f.GetLogSize())
 	require.NoError(f.t, err)
 	require.ErrorIs(f.t, newFixture(f.t, Options{}).ImportRecords(records), ErrUnsupportedRules)
 }

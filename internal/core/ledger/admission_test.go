@@ -193,7 +193,7 @@ func TestHistoryIsDecidedInAdmissionOrder(t *testing.T) {
 		maxCount      int
 		expected      []uint64
 	}{{0, 9, []uint64{1, 2, 3}}, {1, 2, []uint64{1, 2}}, {2, 2, []uint64{2, 3}}, {3, 9, []uint64{3}}, {4, 9, nil}} {
-		indexes, err := f.ListHistory("A", test.firstSequence, test.maxCount)
+		indexes, err := f.GetView().ListHistory("A", test.firstSequence, test.maxCount)
 		require.NoError(t, err)
 		require.Equal(t, test.expected, indexes)
 	}

@@ -35,38 +35,38 @@ type ArchivePage struct {
 	Corrupt *wire.ArchiveGap
 }
 
-// openStoredArchive returns a Ledger that supports only reads of the archive in store.
-func openStoredArchive(store kv.Store) (*Ledger, error) {
-	l := &Ledger{storageState: storageState{store: store}}
-	return l, l.loadManifest()
+// openStoredArchive returns an archive that supports only reads.
+func openStoredArchive(store kv.Store) (*archive, error) {
+	a := newArchive(nil, &storageState{store: store})
+	return a, a.loadManifest()
 }
 
 // ReadFirstRetainedIndex returns the number of archive entries that retention has deleted from store.
 func ReadFirstRetainedIndex(store kv.Store) (uint64, error) {
-	l, err := openStoredArchive(store)
-	return l.manifest.GetFirstRetainedIndex(), err
+	a, err := openStoredArchive(store)
+	return a.manifest.GetFirstRetainedIndex(), err
 }
 
 // ReadArchivePage reads the retained entries from firstIndex. It needs no lock, so it may run while a
 // Ledger writes to store. If the archive ends before firstIndex, as after a restore, it starts again.
 func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err error) {
-	l, err := openStoredArchive(store)
+	a, err := openStoredArchive(store)
 	if err != nil {
 		return page, err
 	}
-	if page.EndIndex = l.manifest.FirstRetainedIndex; firstIndex > page.EndIndex {
-		if previous, err := store.Get(buildIndexKey(prefixArchive, firstIndex-1)); previous != nil || err != nil || l.findGap(firstIndex-1) != nil {
+	if page.EndIndex = a.manifest.FirstRetainedIndex; firstIndex > page.EndIndex {
+		if previous, err := store.Get(buildIndexKey(prefixArchive, firstIndex-1)); previous != nil || err != nil || a.findGap(firstIndex-1) != nil {
 			page.EndIndex = firstIndex
 		}
 	}
 	for count := 0; count < maxArchivePageEntries && page.ByteCount < maxResponseBytes; count++ {
-		if page.Gap = l.findGap(page.EndIndex); page.Gap != nil {
+		if page.Gap = a.findGap(page.EndIndex); page.Gap != nil {
 			break
 		}
-		entry, err := l.readArchiveEntry(page.EndIndex)
+		entry, err := a.readArchiveEntry(page.EndIndex)
 		switch {
 		case errors.Is(err, kv.ErrUnreadableValue):
-			page.Corrupt = l.findCorruptEntries(page.EndIndex)
+			page.Corrupt = a.findCorruptEntries(page.EndIndex)
 			return page, nil
 		case errors.Is(err, ErrNotArchived):
 			// A gap or a deletion may have followed the manifest, so only the absence of later rows proves the end.
@@ -86,8 +86,8 @@ func ReadArchivePage(store kv.Store, firstIndex uint64) (page ArchivePage, err e
 	return page, nil
 }
 
-func (l *Ledger) findGap(index uint64) *wire.ArchiveGap {
-	for _, gap := range l.manifest.Gaps {
+func (a *archive) findGap(index uint64) *wire.ArchiveGap {
+	for _, gap := range a.manifest.Gaps {
 		if gap.FirstIndex <= index && index < gap.EndIndex {
 			return gap
 		}
@@ -97,12 +97,12 @@ func (l *Ledger) findGap(index uint64) *wire.ArchiveGap {
 
 // findCorruptEntries returns the unreadable entries from firstIndex. The result has a digest only if a
 // readable entry follows them.
-func (l *Ledger) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
+func (a *archive) findCorruptEntries(firstIndex uint64) *wire.ArchiveGap {
 	for end := firstIndex + 1; ; end++ {
-		if l.findGap(end) != nil {
+		if a.findGap(end) != nil {
 			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end}
 		}
-		if entry, err := l.readArchiveEntry(end); !errors.Is(err, kv.ErrUnreadableValue) {
+		if entry, err := a.readArchiveEntry(end); !errors.Is(err, kv.ErrUnreadableValue) {
 			return &wire.ArchiveGap{FirstIndex: firstIndex, EndIndex: end, Digest: bytes.Clone(entry.GetPreviousDigest())}
 		}
 	}
@@ -128,24 +128,24 @@ func appendVotedSegments(segments []*wire.ShardSummary, archived *wire.ArchivedB
 // AddArchiveGap has the entries of ArchivePage.Corrupt fetched again, and verified against the hash chain.
 // It does nothing if the ledger has since changed around them or has too many gaps. The caller then
 // finds them again on the next page.
-func (l *Ledger) AddArchiveGap(corrupt *wire.ArchiveGap) error {
-	gaps := l.manifest.Gaps
-	if corrupt.FirstIndex < l.manifest.FirstRetainedIndex || corrupt.EndIndex > l.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
+func (a *archive) AddArchiveGap(corrupt *wire.ArchiveGap) error {
+	gaps := a.manifest.Gaps
+	if corrupt.FirstIndex < a.manifest.FirstRetainedIndex || corrupt.EndIndex > a.state.ArchiveSize || len(gaps) >= maxArchiveGaps ||
 		slices.ContainsFunc(gaps, func(gap *wire.ArchiveGap) bool {
 			return gap.FirstIndex < corrupt.EndIndex && corrupt.FirstIndex < gap.EndIndex
 		}) {
 		return nil
 	}
-	if corrupt.EndIndex == l.state.ArchiveSize {
-		corrupt.Digest = l.state.ArchiveDigest
+	if corrupt.EndIndex == a.state.ArchiveSize {
+		corrupt.Digest = a.state.ArchiveDigest
 	}
-	if following := l.findGap(corrupt.EndIndex); following != nil {
+	if following := a.findGap(corrupt.EndIndex); following != nil {
 		following.FirstIndex = corrupt.FirstIndex
 	} else if corrupt.Digest != nil {
-		l.manifest.Gaps = append(l.manifest.Gaps, corrupt)
-		slices.SortFunc(l.manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
+		a.manifest.Gaps = append(a.manifest.Gaps, corrupt)
+		slices.SortFunc(a.manifest.Gaps, func(a, b *wire.ArchiveGap) int { return cmp.Compare(a.FirstIndex, b.FirstIndex) })
 	}
-	return l.commitWithManifest()
+	return a.commitWithManifest()
 }
 
 // CheckLogExtends returns nil if the log of logSize records in store is at least as long as the log in

@@ -3,6 +3,9 @@ package ledger
 import (
 	"fmt"
 	"slices"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
@@ -17,7 +20,7 @@ import (
 
 // archiveBlock stores the items at retainedIndexes, and only the subtree hashes of the others, so
 // that a replica cannot fill the disks by padding a block that holds one valid vote.
-func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) {
+func (a *archive) archiveBlock(delivered *block.Block, retainedIndexes []uint32) {
 	header := delivered.Header
 	archived := &wire.ArchivedBlock{
 		Header: &wire.BlockHeader{
@@ -39,13 +42,13 @@ func (l *Ledger) archiveBlock(delivered *block.Block, retainedIndexes []uint32) 
 		}
 	}
 	entry := &wire.ArchiveEntry{Kind: &wire.ArchiveEntry_Block{Block: archived}}
-	archiveIndex, encoded := l.chainArchiveEntry(entry)
-	l.writeArchiveEntry(archiveIndex, encoded, entry)
+	archiveIndex, encoded := a.chainArchiveEntry(entry)
+	a.writeArchiveEntry(archiveIndex, encoded, entry)
 	// An overturn has no votes, but an entry of the same form lets ReadOverturnClaim find its claim.
-	for _, overturn := range l.overturns {
-		l.appendTallyEntry(overturn)
+	for _, overturn := range a.overturns {
+		a.appendTallyEntry(overturn)
 	}
-	l.overturns = nil
+	a.overturns = nil
 }
 
 func selectItems(items [][]byte, indexes []uint32) [][]byte {
@@ -87,32 +90,34 @@ func (t payloadTree) computeHash(nodeID compact.NodeID) []byte {
 type openedBlock struct {
 	archiveIndex uint64
 	archived     *wire.ArchivedBlock
-	tree         payloadTree
+	// proofMutex guards tree and the payload root of the header.
+	proofMutex sync.Mutex
+	tree       payloadTree
 }
 
-// openedBlockCache holds the blocks that the last audits have read. Neighboring decisions share their
-// blocks, so an export would otherwise decode and hash each block once for each of its items.
-type openedBlockCache struct {
-	blocks    [32]*openedBlock
-	nextIndex int
+// openedBlockCache holds the blocks that the last audits have read, by archive index. Neighboring decisions
+// share their blocks, so an export would otherwise decode and hash each block once for each of its items.
+type openedBlockCache = lru.Cache[uint64, *openedBlock]
+
+func newOpenedBlockCache() *openedBlockCache {
+	cache, _ := lru.New[uint64, *openedBlock](32) // It fails only on a size below 1.
+	return cache
 }
 
 // openArchivedBlock reads through cache unless that is nil.
-func (l *Ledger) openArchivedBlock(archiveIndex uint64, cache *openedBlockCache) (*openedBlock, error) {
-	if cache != nil && archiveIndex >= l.manifest.FirstRetainedIndex {
-		for _, opened := range cache.blocks {
-			if opened != nil && opened.archiveIndex == archiveIndex {
-				return opened, nil
-			}
+func (r archiveReader) openArchivedBlock(archiveIndex uint64, cache *openedBlockCache) (*openedBlock, error) {
+	if cache != nil && archiveIndex >= r.firstIndex.Load() {
+		if opened, found := cache.Get(archiveIndex); found {
+			return opened, nil
 		}
 	}
-	entry, err := l.readArchiveEntry(archiveIndex)
+	entry, err := r.readArchiveEntry(archiveIndex)
 	if err != nil {
 		return nil, err
 	}
 	opened := &openedBlock{archiveIndex: archiveIndex, archived: entry.GetBlock()}
 	if cache != nil {
-		cache.blocks[cache.nextIndex], cache.nextIndex = opened, (cache.nextIndex+1)%len(cache.blocks)
+		cache.Add(archiveIndex, opened)
 	}
 	return opened, nil
 }
@@ -125,8 +130,8 @@ func (b *openedBlock) findItem(itemIndex uint32) ([]byte, error) {
 	return b.archived.Items[position], nil
 }
 
-func (l *Ledger) proveArchivedVote(vote *wire.TallyVote, cache *openedBlockCache) (record.VoteProof, error) {
-	opened, err := l.openArchivedBlock(vote.ArchiveIndex, cache)
+func (r archiveReader) proveArchivedVote(vote *wire.TallyVote, cache *openedBlockCache) (record.VoteProof, error) {
+	opened, err := r.openArchivedBlock(vote.ArchiveIndex, cache)
 	if err != nil {
 		return record.VoteProof{}, err
 	}
@@ -138,6 +143,8 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 	if err != nil {
 		return record.VoteProof{}, err
 	}
+	b.proofMutex.Lock()
+	defer b.proofMutex.Unlock()
 	archived := b.archived
 	if b.tree == nil {
 		b.tree = payloadTree{}
@@ -167,7 +174,7 @@ func (b *openedBlock) proveItem(itemIndex uint32) (record.VoteProof, error) {
 
 // claimReader reads archived claims. It keeps the last batch, which neighbouring tallies share.
 type claimReader struct {
-	ledger *Ledger
+	archive archiveReader
 	// cache is optional.
 	cache    *openedBlockCache
 	location *wire.ItemLocation
@@ -176,7 +183,7 @@ type claimReader struct {
 
 func (r *claimReader) readClaim(stored *wire.Tally) (*claim.Claim, error) {
 	if !stored.ClaimLocation.EqualVT(r.location) {
-		opened, err := r.ledger.openArchivedBlock(stored.ClaimLocation.ArchiveIndex, r.cache)
+		opened, err := r.archive.openArchivedBlock(stored.ClaimLocation.ArchiveIndex, r.cache)
 		if err != nil {
 			return nil, err
 		}

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/lorvane/quorate/claim"
@@ -18,28 +17,28 @@ var ErrNoDecision = errors.New("the log has no decision at this index")
 // ReadAudit returns the claim, the policy and the ballots behind the decision at recordIndex, with
 // the late ballots so far and without the rationales. It fails with ErrNoDecision or ErrNotArchived
 // if the node cannot build it; any other error is a storage failure.
-func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
-	decided, err := l.readDecision(recordIndex)
+func (v *View) ReadAudit(recordIndex uint64) (*record.Audit, error) {
+	decided, err := v.readDecision(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	stored, err := l.findTally(recordIndex)
+	stored, err := v.findTally(recordIndex)
 	if err != nil {
 		return nil, err
 	}
-	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(l.buildRuleInput(stored.Input, nil, &l.ballots))}
-	if audit.Claim, err = (&claimReader{ledger: l, cache: &l.auditedBlocks}).readClaim(stored); err != nil {
+	audit := &record.Audit{Decision: *decided, Inputs: evidence.NewAuditInputs(fillRuleInput(stored.Input, nil, make(ballotBuffer, v.replicaCount)))}
+	if audit.Claim, err = (&claimReader{archive: v.archive, cache: v.auditedBlocks}).readClaim(stored); err != nil {
 		return nil, err
 	}
 	if audit.Claim.History, err = decodeHistoryContext(stored); err != nil {
 		return nil, err
 	}
-	if audit.Policy, err = l.readPolicyDocument(decided.PolicyDigest); err != nil {
+	if audit.Policy, err = readPolicyDocument(v.store, v.genesisPolicy, decided.PolicyDigest); err != nil {
 		return nil, err
 	}
 	votes := slices.SortedStableFunc(slices.Values(stored.Votes), func(left, right *wire.TallyVote) int { return cmp.Compare(left.Replica, right.Replica) })
 	for _, vote := range votes {
-		proof, err := l.proveArchivedVote(vote, &l.auditedBlocks)
+		proof, err := v.archive.proveArchivedVote(vote, v.auditedBlocks)
 		if err != nil {
 			return nil, err
 		}
@@ -56,32 +55,43 @@ func (l *Ledger) ReadAudit(recordIndex uint64) (*record.Audit, error) {
 	return audit, nil
 }
 
-func (l *Ledger) readDecision(recordIndex uint64) (*claim.Decision, error) {
-	if recordIndex < l.GetLogSize() {
-		if entry, err := l.readEntry(recordIndex); err != nil || entry.Decision != nil {
-			return entry.Decision, err
+func (v *View) findTally(recordIndex uint64) (*wire.Tally, error) {
+	if open := v.talliesByRecordIndex.getValue(recordIndex); open != nil {
+		if ballots := open.ballots.Load(); ballots != nil {
+			return &wire.Tally{
+				ClaimLocation: open.claimLocation, SubmissionIndex: open.submissionIndex, Input: ballots.input,
+				HistoryContext: open.historyContext, Votes: new(voteBuffer).convertLocations(ballots.votes),
+			}, nil
 		}
 	}
-	return nil, fmt.Errorf("record %d: %w", recordIndex, ErrNoDecision)
+	return v.archive.readArchivedTally(recordIndex)
 }
 
-func (l *Ledger) findTally(recordIndex uint64) (*wire.Tally, error) {
-	if open := l.talliesByRecordIndex[recordIndex]; open != nil {
-		return &wire.Tally{
-			ClaimLocation: open.ClaimLocation, SubmissionIndex: open.SubmissionIndex, Input: open.Input,
-			HistoryContext: open.HistoryContext, Votes: l.voteBuffer.convertLocations(open.votes),
-		}, nil
+// ReadOverturnClaim returns the claim that the overturning resolution at recordIndex carried. It
+// returns nil if the log has no such record there, and ErrNotArchived if the node lacks the claim.
+func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
+	if recordIndex >= v.GetLogSize() {
+		return nil, nil
 	}
-	return l.readArchivedTally(recordIndex)
+	if entry, err := v.readEntry(recordIndex); err != nil || entry.Resolution == nil || !entry.Resolution.Overturns {
+		return nil, err
+	}
+	stored, err := v.archive.readArchivedTally(recordIndex)
+	if err != nil {
+		return nil, err
+	}
+	return (&claimReader{archive: v.archive}).readClaim(stored)
 }
 
-func (l *Ledger) readPolicyDocument(digest claim.Digest) ([]byte, error) {
-	if digest == l.genesisPolicy.GetDigest() {
-		return slices.Clone(l.genesisPolicy.GetDocument()), nil
+// CheckRetention returns ErrDropped if the log has a record at recordIndex that is older than the
+// horizon. Its claim is then older too, whether or not this node has deleted it yet.
+func (v *View) CheckRetention(recordIndex uint64) error {
+	if v.retentionHorizon.IsZero() || recordIndex >= v.GetLogSize() {
+		return nil
 	}
-	document, err := l.store.Get(buildNameKey(prefixPolicy, digest[:]))
-	if err == nil && document == nil {
-		err = fmt.Errorf("%w %s", errUnknownPolicy, digest)
+	entry, err := v.readEntry(recordIndex)
+	if err == nil && entry.GetTime().Before(v.retentionHorizon) {
+		return ErrDropped
 	}
-	return document, err
+	return err
 }

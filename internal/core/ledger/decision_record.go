@@ -66,5 +66,6 @@ func (l *Ledger) appendDecision(open *tally) (uint64, error) {
 	}
 	open.ClientKey, open.TokenName, open.FollowsDissent = nil, "", built.entry.Decision.FollowsDissent
 	recordIndex := l.appendEncodedRecord(built.encoded)
+	l.publisher.recordEmittedTally(open)
 	return recordIndex, l.indexRecord(built.entry, recordIndex)
 }

@@ -2,11 +2,15 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -97,13 +101,13 @@ func (l *Ledger) RebuildRows() error {
 	for _, prefix := range []byte{prefixClaim, prefixSequence, prefixQueue} {
 		l.getBatch().DeleteRange([]byte{prefix}, []byte{prefix + 1})
 	}
-	l.localState = newLocalState(l.membership.GetSize())
+	l.localState = newLocalState()
 	clear(l.manifest.QueueLengths)
 	for recordIndex := uint64(0); ; {
 		if err := l.commitChangedRows(); err != nil || recordIndex == l.GetLogSize() {
 			return err
 		}
-		records, err := l.readRecords(recordIndex, l.GetLogSize()-recordIndex)
+		records, err := l.getLogReader().readRecords(recordIndex, l.GetLogSize()-recordIndex)
 		if err != nil {
 			return err
 		}
@@ -129,7 +133,11 @@ func (l *Ledger) readRow(claimID string) (*wire.ClaimRow, error) {
 	if row := l.changedRows[claimID]; row != nil {
 		return row, nil
 	}
-	value, err := l.readStoredRow(claimID)
+	return readStoredRow(l.store, claimID)
+}
+
+func readStoredRow(store kv.Store, claimID string) (*wire.ClaimRow, error) {
+	value, err := store.Get(buildNameKey(prefixClaim, claimID))
 	if err != nil || value == nil {
 		return nil, err
 	}
@@ -148,9 +156,9 @@ func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err
 			return nil, err
 		}
 	}
-	if row == nil {
-		row = &wire.ClaimRow{}
-	}
+	// A view may hold the previous row.
+	row = cmp.Or(proto.CloneOf(row), &wire.ClaimRow{})
+	l.publisher.recordChangedClaim(claimID)
 	l.changedRows[claimID] = row
 	return row, nil
 }
@@ -158,14 +166,11 @@ func (l *Ledger) editRow(claimID string, isAbsent bool) (row *wire.ClaimRow, err
 // commitChangedRows stores the changed rows together with the manifest, which must name the
 // current log size.
 func (l *Ledger) commitChangedRows() error {
-	claimIDs := slices.Sorted(maps.Keys(l.changedRows))
-	values := make([][]byte, len(claimIDs))
-	for index, claimID := range claimIDs {
-		values[index] = wire.Encode(l.changedRows[claimID])
-		l.getBatch().Put(buildNameKey(prefixClaim, claimID), values[index])
+	for _, claimID := range slices.Sorted(maps.Keys(l.changedRows)) {
+		l.getBatch().Put(buildNameKey(prefixClaim, claimID), wire.Encode(l.changedRows[claimID]))
 	}
 	clear(l.changedRows)
 	l.writeQueueChanges()
-	defer l.rowCache.updateRows(claimIDs, values)
+	l.publisher.invalidateRows()
 	return l.commitWithManifest()
 }

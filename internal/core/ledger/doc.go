@@ -21,5 +21,6 @@
 //     replay writes the same rows again. All other state reaches the store only together with a
 //     snapshot, so Open returns the state of the last snapshot and the caller replays from there.
 //
-// A Ledger is not safe for concurrent use, except for the methods that say so.
+// It has three parts. Ledger is the state machine, and is not safe for concurrent use except for the methods
+// that say so. Its archive keeps what audits need. A View answers all queries, concurrently with execution.
 package ledger

@@ -24,6 +24,7 @@ func (e *evaluation) evaluateTallies(candidates []*tally) {
 		if open.Input == nil {
 			e.evaluateTally(open)
 		}
+		open.publishBallots()
 		if open.Pending != nil || open.RecordIndex != nil && e.isComplete(open) {
 			e.due = append(e.due, open)
 		}
@@ -110,14 +111,15 @@ func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decisi
 func (l *Ledger) isExpired(open *tally) bool { return open.AdmissionIndex < l.watermarks.expiry }
 
 func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.DecisionInput {
+	input := l.conditions.buildInput(open.getCastMask(), open.revotedMask&^open.DiscardedMask, awaitedMask)
+	input.Expired = l.isExpired(open)
+	return input
+}
+
+func (c *conditions) buildInput(castMask, secondCastMask, awaitedMask uint64) *wire.DecisionInput {
 	return &wire.DecisionInput{
-		CastMask:       open.getCastMask(),
-		SecondCastMask: open.revotedMask &^ open.DiscardedMask,
-		AwaitedMask:    awaitedMask,
-		AbstainingMask: l.conditions.abstainingMask,
-		ExcludedMask:   l.conditions.excludedMask,
-		Expired:        l.isExpired(open),
-		Caution:        uint64(l.conditions.supportMargin),
+		CastMask: castMask, SecondCastMask: secondCastMask, AwaitedMask: awaitedMask,
+		AbstainingMask: c.abstainingMask, ExcludedMask: c.excludedMask, Caution: uint64(c.supportMargin),
 	}
 }
 
@@ -133,7 +135,11 @@ func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote, 
 	if *buffer == nil {
 		*buffer = make(ballotBuffer, l.membership.GetSize())
 	}
-	ballots := *buffer
+	return fillRuleInput(input, votes, *buffer)
+}
+
+// fillRuleInput is buildRuleInput with a buffer that has an element for each replica.
+func fillRuleInput(input *wire.DecisionInput, votes []countedVote, ballots ballotBuffer) decision.Input {
 	for replica := range ballots {
 		ballots[replica] = decision.Ballot{
 			Cast:       hasReplica(input.CastMask, replica),

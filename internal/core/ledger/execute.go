@@ -118,6 +118,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if err := l.commitBatch(); err != nil {
 		return Effects{}, err
 	}
+	l.publisher.finishCommit()
 	if err := e.assembleAccusations(); err != nil {
 		return Effects{}, err
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -12,11 +13,25 @@ type pendingHistory struct {
 	length      uint64
 }
 
-// Lookup returns the executed state of claimID and of its history. It reads at most two rows,
-// whatever the length of the history.
-func (l *Ledger) Lookup(claimID string) (*wire.ClaimState, error) {
-	state, err := l.readClaimState(claimID)
-	return state.ClaimState, err
+// pendingSummary describes a pendingHistory. It is zero for an absent one.
+type pendingSummary struct {
+	length                uint64
+	head, lastClaimDigest []byte
+}
+
+func (h *pendingHistory) getSummary() pendingSummary {
+	if h == nil {
+		return pendingSummary{}
+	}
+	return pendingSummary{h.length, h.last.HistoryHead, h.last.claimDigest[:]}
+}
+
+// getPendingDigest returns the claim digest of the attempt of claimID that has no record, or nil.
+func (l *Ledger) getPendingDigest(claimID string) []byte {
+	if pending := l.pendingByClaimID[claimID]; pending != nil {
+		return pending.claimDigest[:]
+	}
+	return nil
 }
 
 // claimState adds what only admission needs to the result of Lookup.
@@ -50,7 +65,11 @@ func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) 
 			return claimState{}, err
 		}
 	}
-	state = claimState{ClaimState: &wire.ClaimState{}, row: row, history: history}
+	return buildClaimState(row, history, l.getPendingDigest(claimID), queue.getSummary()), nil
+}
+
+func buildClaimState(row, history *wire.ClaimRow, pendingDigest []byte, queue pendingSummary) claimState {
+	state := claimState{ClaimState: &wire.ClaimState{}, row: row, history: history}
 	for index, attempt := range row.GetAttempts() {
 		state.Attempts = append(state.Attempts, &wire.AttemptState{
 			ClaimDigest: attempt.ClaimDigest,
@@ -72,28 +91,26 @@ func (l *Ledger) readClaimStateWithHint(claimID string, isHistoryUnstored bool) 
 			state.lastClaimDigest = history.Attempts[len(history.Attempts)-1].ClaimDigest
 		}
 	}
-	if pending := l.pendingByClaimID[claimID]; pending != nil {
-		state.Attempts = append(state.Attempts, &wire.AttemptState{ClaimDigest: pending.claimDigest[:]})
+	if pendingDigest != nil {
+		state.Attempts = append(state.Attempts, &wire.AttemptState{ClaimDigest: pendingDigest})
 	}
-	if queue != nil {
+	if queue.length > 0 {
 		state.AdmittedCount += queue.length
-		state.HeadDigest, state.lastClaimDigest = queue.last.HistoryHead, queue.last.claimDigest[:]
+		state.HeadDigest, state.lastClaimDigest = queue.head, queue.lastClaimDigest
 	}
-	return state, nil
+	return state
 }
 
-// ListHistory returns the record indexes of up to maxCount records of a history,
-// from firstSequence. Sequences start at 1.
-func (l *Ledger) ListHistory(originalID string, firstSequence uint64, maxCount int) ([]uint64, error) {
-	history, err := l.readRow(originalID)
+// listHistoryRecords is View.ListHistory for the row history, which may be nil.
+func listHistoryRecords(store kv.Store, originalID string, history *wire.ClaimRow, firstSequence uint64, maxCount int) ([]uint64, error) {
 	firstSequence = max(firstSequence, 1)
-	if err != nil || firstSequence > history.GetDecidedCount() || maxCount <= 0 {
-		return nil, err
+	if firstSequence > history.GetDecidedCount() || maxCount <= 0 {
+		return nil, nil
 	}
 	var indexes []uint64
 	var decodeError error
 	lower, upper := buildSequenceKey(originalID, firstSequence), buildSequenceKey(originalID, history.DecidedCount)
-	err = l.store.Scan(lower, upper, func(_, value []byte) bool {
+	err := store.Scan(lower, upper, func(_, value []byte) bool {
 		var index uint64
 		index, decodeError = decodeIndex(value)
 		indexes = append(indexes, index)
@@ -113,7 +130,11 @@ func (l *Ledger) readHistoryEntry(originalID string, sequence uint64) (record.En
 	if err := l.commitBatch(); err != nil {
 		return record.Entry{}, err
 	}
-	indexes, err := l.ListHistory(originalID, sequence, 1)
+	history, err := l.readRow(originalID)
+	if err != nil {
+		return record.Entry{}, err
+	}
+	indexes, err := listHistoryRecords(l.store, originalID, history, sequence, 1)
 	if err != nil {
 		return record.Entry{}, err
 	}

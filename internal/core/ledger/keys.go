@@ -55,45 +55,46 @@ func decodeIndex(value []byte) (uint64, error) {
 
 // getBatch returns the batch of the running method, which must end with commitBatch. Reads do
 // not see the batch.
-func (l *Ledger) getBatch() kv.Batch {
-	if l.batch == nil {
-		l.batch = l.store.NewBatch()
+func (s *storageState) getBatch() kv.Batch {
+	if s.batch == nil {
+		s.batch = s.store.NewBatch()
 	}
-	return l.batch
+	return s.batch
 }
 
-func (l *Ledger) commitBatch() error {
-	batch := l.batch
+func (s *storageState) commitBatch() error {
+	batch := s.batch
 	if batch == nil {
 		return nil
 	}
-	l.batch = nil
+	s.batch = nil
 	return batch.Commit()
 }
 
-func (l *Ledger) loadManifest() error {
-	l.manifest = &wire.LedgerManifest{}
-	value, err := l.store.Get([]byte{prefixManifest})
+func (s *storageState) loadManifest() error {
+	s.manifest = &wire.LedgerManifest{}
+	value, err := s.store.Get([]byte{prefixManifest})
 	if err != nil {
 		return err
 	}
 	if value == nil {
-		l.manifest.Version, l.manifest.QueueLengths = formatVersion, make([]uint64, len(queueCauses))
+		s.manifest.Version, s.manifest.QueueLengths = formatVersion, make([]uint64, len(queueCauses))
 		return nil
 	}
-	if err := l.manifest.UnmarshalVT(value); err != nil {
+	if err := s.manifest.UnmarshalVT(value); err != nil {
 		return fmt.Errorf("decode the ledger manifest: %w", err)
 	}
-	if l.manifest.Version != formatVersion {
-		return fmt.Errorf("the ledger has format version %d; this release reads version %d", l.manifest.Version, formatVersion)
+	if s.manifest.Version != formatVersion {
+		return fmt.Errorf("the ledger has format version %d; this release reads version %d", s.manifest.Version, formatVersion)
 	}
-	l.manifest.QueueLengths = append(l.manifest.QueueLengths, make([]uint64, len(queueCauses))...)[:len(queueCauses)]
+	s.firstRetainedIndex.Store(s.manifest.FirstRetainedIndex)
+	s.manifest.QueueLengths = append(s.manifest.QueueLengths, make([]uint64, len(queueCauses))...)[:len(queueCauses)]
 	return nil
 }
 
-func (l *Ledger) commitWithManifest() error {
-	l.getBatch().Put([]byte{prefixManifest}, wire.Encode(l.manifest))
-	return l.commitBatch()
+func (s *storageState) commitWithManifest() error {
+	s.getBatch().Put([]byte{prefixManifest}, wire.Encode(s.manifest))
+	return s.commitBatch()
 }
 
 // treeStore gives the Merkle log its key range.

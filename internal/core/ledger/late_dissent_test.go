@@ -90,7 +90,7 @@ func TestLateDissentBetweenTheAttemptsOfAnAmendment(t *testing.T) {
 
 	require.NoError(t, f.RebuildRows())
 	require.Equal(t, expected, f.getState("A~1"))
-	indexes, err := f.ListHistory("A", 1, 10)
+	indexes, err := f.GetView().ListHistory("A", 1, 10)
 	require.NoError(t, err)
 	require.Equal(t, []uint64{0, 1, 2, 3, 4, 5}, indexes)
 	f.requireHistory("A", 400_000, "earlier_dissent")

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -42,6 +43,8 @@ type Ledger struct {
 	tallyIndexes
 	storageState
 	scratchState
+	*archive
+	publisher viewPublisher
 }
 
 // replicatedState is the same on every node after the same commits. A snapshot encodes it.
@@ -79,17 +82,16 @@ type storageState struct {
 	// batch collects the writes of the running method; see getBatch.
 	batch    kv.Batch
 	manifest *wire.LedgerManifest
+	// firstRetainedIndex is the manifest's, for concurrent readers.
+	firstRetainedIndex atomic.Uint64
 	localState
 }
 
 // scratchState only saves allocations. Each use overwrites the buffers.
 type scratchState struct {
-	auditedBlocks openedBlockCache
-	interner      interner
-	ballots       ballotBuffer
-	observations  []calibration.Observation
-	voteBuffer    voteBuffer
-	entryBuffer   []byte
+	interner     interner
+	ballots      ballotBuffer
+	observations []calibration.Observation
 }
 
 // Open loads the last snapshot in store, or the genesis state if there is none.
@@ -118,12 +120,13 @@ func (o Options) Open(config *cluster.Config, committee int, store kv.Store) (*L
 		options: o, config: config, committee: committee, genesisPolicy: policy, rule: rule,
 		replicatedState: replicatedState{membership: membership},
 		storageState: storageState{
-			store: store, localState: newLocalState(membership.GetSize()),
+			store: store, localState: newLocalState(),
 		},
 		scratchState: scratchState{
 			observations: make([]calibration.Observation, membership.GetSize()),
 		},
 	}
+	l.archive, l.publisher.auditedBlocks = newArchive(&l.replicatedState, &l.storageState), newOpenedBlockCache()
 	if err := l.loadManifest(); err != nil {
 		return nil, err
 	}

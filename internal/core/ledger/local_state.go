@@ -16,16 +16,11 @@ type localState struct {
 	// changedRows holds the claim rows that have changed since the last snapshot.
 	changedRows  map[string]*wire.ClaimRow
 	queueJournal queueJournal
-	rowCache     *rowCache
-	// sweptIndex is the first retained archive index for which PruneSharedBlocks has nothing left to do.
-	sweptIndex uint64
 	// earlierPolicies saves compiling a policy for each resolution of a claim that pinned it.
 	earlierPolicies *simplelru.LRU[claim.Digest, *checker.Policy]
-	// overturns holds the locations of the claims that resolutions in the running block have carried.
-	overturns []*wire.Tally
 }
 
-func newLocalState(int) localState {
+func newLocalState() localState {
 	policies, _ := simplelru.NewLRU[claim.Digest, *checker.Policy](cachedPolicyCount, nil) // It fails only on a size below 1.
-	return localState{changedRows: map[string]*wire.ClaimRow{}, rowCache: newRowCache(), earlierPolicies: policies}
+	return localState{changedRows: map[string]*wire.ClaimRow{}, earlierPolicies: policies}
 }

@@ -3,9 +3,11 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 func (l *Ledger) setPolicy(document []byte) error {
@@ -41,7 +43,7 @@ func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 	if cached, found := l.earlierPolicies.Get(digest); found {
 		return cached, nil
 	}
-	document, err := l.readPolicyDocument(digest)
+	document, err := readPolicyDocument(l.store, l.genesisPolicy, digest)
 	if errors.Is(err, errUnknownPolicy) {
 		return l.policy, nil
 	}
@@ -53,4 +55,15 @@ func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 		l.earlierPolicies.Add(digest, policy)
 	}
 	return policy, err
+}
+
+func readPolicyDocument(store kv.Store, genesisPolicy *checker.Policy, digest claim.Digest) ([]byte, error) {
+	if digest == genesisPolicy.GetDigest() {
+		return slices.Clone(genesisPolicy.GetDocument()), nil
+	}
+	document, err := store.Get(buildNameKey(prefixPolicy, digest[:]))
+	if err == nil && document == nil {
+		err = fmt.Errorf("%w %s", errUnknownPolicy, digest)
+	}
+	return document, err
 }

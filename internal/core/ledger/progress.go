@@ -7,13 +7,17 @@ import (
 
 // MeasureProgress returns the progress of the first ballots on subject, or the zero value unless the
 // attempt is undecided.
-func (l *Ledger) MeasureProgress(subject claim.Digest) decision.Progress {
-	open := l.talliesBySubject[subject]
-	if open == nil || open.Input != nil {
+func (v *View) MeasureProgress(subject claim.Digest) decision.Progress {
+	open := v.talliesBySubject.getValue(subject)
+	if open == nil {
 		return decision.Progress{}
 	}
-	input := l.buildStoredInput(open, open.getMissingMask()&l.conditions.reachableMask)
-	return l.rule.MeasureProgress(l.buildRuleInput(input, open.votes, new(ballotBuffer)), open.policy)
+	ballots := open.ballots.Load()
+	if ballots == nil || ballots.input != nil {
+		return decision.Progress{}
+	}
+	input := v.conditions.buildInput(ballots.castMask, ballots.secondCastMask, ballots.missingMask&v.conditions.reachableMask)
+	return v.rule.MeasureProgress(fillRuleInput(input, ballots.votes, make(ballotBuffer, v.replicaCount)), open.policy)
 }
 
 // HasModelQuorum reports whether a quorum of the replicas is reachable and reports an available model.
@@ -25,4 +29,9 @@ func (l *Ledger) HasModelQuorum() bool {
 		}
 	}
 	return availableCount >= l.membership.GetQuorum()
+}
+
+// MeasureProgress is that of the newest View.
+func (l *Ledger) MeasureProgress(subject claim.Digest) decision.Progress {
+	return l.GetView().MeasureProgress(subject)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -33,6 +34,7 @@ func (c queueChange) isRemoval() bool { return c.recordIndex != c.itemIndex }
 // queueJournal holds the recent changes of the queue in log order. It is local to the node. The
 // store has one row for each history that was queued at the last snapshot.
 type queueJournal struct {
+	// Views share the elements of changes, so they are never overwritten.
 	changes []queueChange
 	// The first storedCount changes have reached the store.
 	storedCount int
@@ -51,36 +53,44 @@ func buildQueueKey(cause int, itemIndex uint64) []byte {
 }
 
 // writeQueueChanges adds the new changes to the batch and to the manifest.
-func (l *Ledger) writeQueueChanges() {
-	journal := &l.queueJournal
+func (s *storageState) writeQueueChanges() {
+	journal := &s.queueJournal
 	for _, change := range journal.changes[journal.storedCount:] {
 		if key := buildQueueKey(change.cause, change.itemIndex); change.isRemoval() {
-			l.getBatch().Delete(key)
-			l.manifest.QueueLengths[change.cause]--
+			s.getBatch().Delete(key)
+			s.manifest.QueueLengths[change.cause]--
 		} else {
-			l.getBatch().Put(key, nil)
-			l.manifest.QueueLengths[change.cause]++
+			s.getBatch().Put(key, nil)
+			s.manifest.QueueLengths[change.cause]++
 		}
 	}
 	if surplus := len(journal.changes) - retainedQueueChanges; surplus > 0 {
 		journal.firstRecordIndex = journal.changes[surplus-1].recordIndex + 1
-		journal.changes = slices.Delete(journal.changes, 0, surplus)
+		journal.changes = journal.changes[surplus:]
 	}
 	journal.storedCount = len(journal.changes)
 }
 
+// queueReader combines the stored rows of the queue with a journal.
+type queueReader struct {
+	store   kv.Store
+	journal queueJournal
+	// storedLengths holds the number of rows of each cause.
+	storedLengths []uint64
+}
+
 // ListQueue returns one page of the histories that needed a person when the log had
 // request.LogSize records. Its cost does not depend on the length of the queue.
-func (l *Ledger) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
-	if request.LogSize < l.queueJournal.firstRecordIndex || request.LogSize > l.GetLogSize() {
-		return nil, fmt.Errorf("log_size %d is outside [%d, %d]: %w", request.LogSize, l.queueJournal.firstRecordIndex, l.GetLogSize(), ErrQueueUnavailable)
+func (v *View) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, error) {
+	if request.LogSize < v.queue.journal.firstRecordIndex || request.LogSize > v.GetLogSize() {
+		return nil, fmt.Errorf("log_size %d is outside [%d, %d]: %w", request.LogSize, v.queue.journal.firstRecordIndex, v.GetLogSize(), ErrQueueUnavailable)
 	}
 	response := &wire.QueueResponse{}
 	for cause, name := range queueCauses {
 		if len(request.Causes) > 0 && !slices.Contains(request.Causes, name) {
 			continue
 		}
-		indexes, length, err := l.listQueueCause(cause, request)
+		indexes, length, err := v.queue.listQueueCause(cause, request)
 		if err != nil {
 			return nil, err
 		}
@@ -89,15 +99,15 @@ func (l *Ledger) ListQueue(request *wire.QueueRequest) (*wire.QueueResponse, err
 	}
 	slices.Sort(response.RecordIndexes)
 	response.RecordIndexes = response.RecordIndexes[:min(len(response.RecordIndexes), int(request.MaxCount))]
-	return response, nil
+	return response, v.checkRowVersion()
 }
 
 // listQueueCause returns the number of items of one cause, and an unordered superset of the requested page.
-func (l *Ledger) listQueueCause(cause int, request *wire.QueueRequest) (indexes []uint64, length uint64, err error) {
+func (r queueReader) listQueueCause(cause int, request *wire.QueueRequest) (indexes []uint64, length uint64, err error) {
 	// differences is +1 for an item that lacks its row, and -1 for a row that is not an item.
 	differences := map[uint64]int{}
-	for position, change := range l.queueJournal.changes {
-		isStored, isIncluded := position < l.queueJournal.storedCount, change.recordIndex < request.LogSize
+	for position, change := range r.journal.changes {
+		isStored, isIncluded := position < r.journal.storedCount, change.recordIndex < request.LogSize
 		switch {
 		case change.cause != cause || isStored == isIncluded:
 		case change.isRemoval() == isStored:
@@ -106,7 +116,7 @@ func (l *Ledger) listQueueCause(cause int, request *wire.QueueRequest) (indexes 
 			differences[change.itemIndex]--
 		}
 	}
-	length = l.manifest.QueueLengths[cause]
+	length = r.storedLengths[cause]
 	for index, difference := range differences {
 		length += uint64(difference)
 		if difference > 0 && index >= request.FirstIndex {
@@ -117,7 +127,7 @@ func (l *Ledger) listQueueCause(cause int, request *wire.QueueRequest) (indexes 
 		return nil, length, nil
 	}
 	maxCount := len(indexes) + int(request.MaxCount)
-	err = l.store.Scan(buildQueueKey(cause, request.FirstIndex), buildQueueKey(cause, request.LogSize), func(key, _ []byte) bool {
+	err = r.store.Scan(buildQueueKey(cause, request.FirstIndex), buildQueueKey(cause, request.LogSize), func(key, _ []byte) bool {
 		if index := binary.BigEndian.Uint64(key[2:]); differences[index] == 0 {
 			indexes = append(indexes, index)
 		}

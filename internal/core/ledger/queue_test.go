@@ -67,7 +67,7 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 		request := &wire.QueueRequest{LogSize: uint64(logSize), MaxCount: 1 + random.Uint32N(9), Causes: queueCauses[:random.IntN(4)]}
 		expected, listed := computeQueue(entries[:logSize], request.Causes), []uint64{}
 		for {
-			response, err := f.ListQueue(request)
+			response, err := f.GetView().ListQueue(request)
 			require.NoError(t, err)
 			require.EqualValues(t, len(expected), response.Total)
 			if listed = append(listed, response.RecordIndexes...); len(response.RecordIndexes) < int(request.MaxCount) {
@@ -78,7 +78,7 @@ func TestQueuePagesMatchTheDefinitionAtEveryKnownLogSize(t *testing.T) {
 		require.Equal(t, append([]uint64{}, expected...), listed)
 	}
 	for _, logSize := range []int{restartSize - 1, len(entries) + 1} {
-		_, err := f.ListQueue(&wire.QueueRequest{LogSize: uint64(logSize)})
+		_, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: uint64(logSize)})
 		require.ErrorIs(t, err, ErrQueueUnavailable)
 	}
 }

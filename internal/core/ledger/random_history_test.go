@@ -63,14 +63,14 @@ func TestRandomHistories(t *testing.T) {
 		}
 		var expectedQueue []uint64
 		for originalID, expected := range histories {
-			actual, err := f.ListHistory(originalID, 1, stepCount)
+			actual, err := f.GetView().ListHistory(originalID, 1, stepCount)
 			require.NoError(t, err)
 			require.Equal(t, expected, actual, "seed %d", seed)
 			if last := expected[len(expected)-1]; entries[last].NeedsResolution() {
 				expectedQueue = append(expectedQueue, last)
 			}
 		}
-		queue, err := f.ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: stepCount})
+		queue, err := f.GetView().ListQueue(&wire.QueueRequest{LogSize: f.GetLogSize(), MaxCount: stepCount})
 		require.NoError(t, err)
 		require.ElementsMatch(t, expectedQueue, queue.RecordIndexes, "seed %d", seed)
 	}

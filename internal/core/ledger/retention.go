@@ -43,116 +43,104 @@ func (l *Ledger) setRetentionHorizon(horizon time.Time) error {
 	return nil
 }
 
-// CheckRetention returns ErrDropped if the log has a record at recordIndex that is older than the
-// horizon. Its claim is then older too, whether or not this node has deleted it yet.
-func (l *Ledger) CheckRetention(recordIndex uint64) error {
-	if l.state.RetentionHorizonMs == 0 || recordIndex >= l.GetLogSize() {
-		return nil
-	}
-	entry, err := l.readEntry(recordIndex)
-	if err == nil && entry.GetTime().Before(l.GetRetentionHorizon()) {
-		return ErrDropped
-	}
-	return err
-}
-
 // applyRetention deletes the archive entries before the horizon, once the oldest retained snapshot
 // has that horizon. No replay and no peer that catches up from blocks can then need them.
-func (l *Ledger) applyRetention(oldestSnapshotCommitIndex uint64) error {
-	first := l.manifest.FirstRetainedIndex
-	if l.state.RetentionHorizonMs == 0 || oldestSnapshotCommitIndex < l.state.RetentionCommitIndex || first >= l.state.ArchiveSize {
+func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
+	first := a.manifest.FirstRetainedIndex
+	if a.state.RetentionHorizonMs == 0 || oldestSnapshotCommitIndex < a.state.RetentionCommitIndex || first >= a.state.ArchiveSize {
 		return nil
 	}
-	if isExpired, err := l.isEntryExpired(first); !isExpired {
+	if isExpired, err := a.isEntryExpired(first); !isExpired {
 		return err
 	}
 	var searchErr error
-	end := first + uint64(sort.Search(int(l.state.ArchiveSize-first), func(offset int) bool {
-		isExpired, err := l.isEntryExpired(first + uint64(offset))
+	end := first + uint64(sort.Search(int(a.state.ArchiveSize-first), func(offset int) bool {
+		isExpired, err := a.isEntryExpired(first + uint64(offset))
 		searchErr = cmp.Or(searchErr, err)
 		return !isExpired
 	}))
-	if searchErr != nil || l.needsClaimBelow(end) {
+	if searchErr != nil || a.needsClaimBelow(end) {
 		return searchErr
 	}
-	l.dropArchivePrefix(end)
-	return l.commitWithManifest()
+	a.dropArchivePrefix(end)
+	return a.commitWithManifest()
 }
 
 // needsClaimBelow reports whether the claim of an open or waiting tally has an archive index below end.
-func (l *Ledger) needsClaimBelow(end uint64) (isNeeded bool) {
+func (s *replicatedState) needsClaimBelow(end uint64) (isNeeded bool) {
 	visitTally := func(open *tally) bool {
 		isNeeded = isNeeded || open.ClaimLocation.ArchiveIndex < end
 		return !isNeeded
 	}
-	l.iterateTallies(visitTally)
-	l.line.iterateClaims(visitTally)
+	s.iterateTallies(visitTally)
+	s.line.iterateClaims(visitTally)
 	return isNeeded
 }
 
 // isEntryExpired reports whether a later entry that the node holds proves that the archive entry at
 // index is older than the horizon.
-func (l *Ledger) isEntryExpired(index uint64) (bool, error) {
+func (a *archive) isEntryExpired(index uint64) (bool, error) {
 	next := index + 1
-	for _, gap := range l.manifest.Gaps {
+	for _, gap := range a.manifest.Gaps {
 		if gap.FirstIndex <= next && next < gap.EndIndex {
 			next = gap.EndIndex
 		}
 	}
-	if next == l.state.ArchiveSize {
-		return l.state.ArchiveTimeMs < l.state.RetentionHorizonMs, nil
+	if next == a.state.ArchiveSize {
+		return a.state.ArchiveTimeMs < a.state.RetentionHorizonMs, nil
 	}
-	entry, err := l.readStoredEntry(next)
+	entry, err := a.readStoredEntry(next)
 	if errors.Is(err, kv.ErrUnreadableValue) {
 		return false, nil
 	}
-	return err == nil && entry.PreviousTimeMs < l.state.RetentionHorizonMs, err
+	return err == nil && entry.PreviousTimeMs < a.state.RetentionHorizonMs, err
 }
 
 // dropArchivePrefix adds the deletion of the entries below end to the batch and to the manifest.
-func (l *Ledger) dropArchivePrefix(end uint64) {
-	l.getBatch().DeleteRange(buildIndexKey(prefixArchive, 0), buildIndexKey(prefixArchive, end))
-	l.manifest.FirstRetainedIndex = end
-	l.manifest.Gaps = slices.DeleteFunc(l.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex <= end })
-	for _, gap := range l.manifest.Gaps {
+func (a *archive) dropArchivePrefix(end uint64) {
+	a.getBatch().DeleteRange(buildIndexKey(prefixArchive, 0), buildIndexKey(prefixArchive, end))
+	a.manifest.FirstRetainedIndex = end
+	a.firstRetainedIndex.Store(end)
+	a.manifest.Gaps = slices.DeleteFunc(a.manifest.Gaps, func(gap *wire.ArchiveGap) bool { return gap.EndIndex <= end })
+	for _, gap := range a.manifest.Gaps {
 		gap.FirstIndex = max(gap.FirstIndex, end)
 	}
 }
 
 // PruneSharedBlocks deletes the shared blocks that only dropped archive entries have referred to. The
 // host must already have deleted its own rows of all blocks before firstRound of epoch.
-func (l *Ledger) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
-	if l.sweptIndex == l.manifest.FirstRetainedIndex {
+func (a *archive) PruneSharedBlocks(epoch uint32, firstRound uint64) error {
+	if a.sweptIndex == a.manifest.FirstRetainedIndex {
 		return nil
 	}
-	retainedKeys, end, err := l.listFirstSharedBlocks()
+	retainedKeys, end, err := a.listFirstSharedBlocks()
 	if err != nil {
 		return err
 	}
 	if hostEnd := buildSharedRoundKey(epoch, firstRound); end == "" || hostEnd < end {
 		end = hostEnd
 	} else {
-		l.sweptIndex = l.manifest.FirstRetainedIndex
+		a.sweptIndex = a.manifest.FirstRetainedIndex
 	}
 	start := slices.Min(append(slices.Collect(maps.Keys(retainedKeys)), end))
-	batch := l.getBatch()
+	batch := a.getBatch()
 	batch.DeleteRange([]byte{prefixSharedBlock}, []byte(start))
-	err = l.store.Scan([]byte(start), []byte(end), func(key, _ []byte) bool {
+	err = a.store.Scan([]byte(start), []byte(end), func(key, _ []byte) bool {
 		if !retainedKeys[string(key)] {
 			batch.Delete(slices.Clone(key))
 		}
 		return true
 	})
-	return cmp.Or(err, l.commitBatch())
+	return cmp.Or(err, a.commitBatch())
 }
 
 // listFirstSharedBlocks returns a key end that is above the blocks of all dropped entries, or "" if
 // the archive has no block. retainedKeys includes each key below end that a retained entry refers to.
 // Both follow from the rule that no block is delivered GarbageDepth rounds below an earlier one.
-func (l *Ledger) listFirstSharedBlocks() (retainedKeys map[string]bool, end string, err error) {
+func (a *archive) listFirstSharedBlocks() (retainedKeys map[string]bool, end string, err error) {
 	var decodeError error
-	retainedKeys, depth, scanEnd := map[string]bool{}, l.GetRules().Ordering.GarbageDepth, ""
-	err = l.store.Scan(buildIndexKey(prefixArchive, l.manifest.FirstRetainedIndex), []byte{prefixArchive + 1}, func(_, value []byte) bool {
+	retainedKeys, depth, scanEnd := map[string]bool{}, getNearestRules(a.state.RulesVersion).Ordering.GarbageDepth, ""
+	err = a.store.Scan(buildIndexKey(prefixArchive, a.manifest.FirstRetainedIndex), []byte{prefixArchive + 1}, func(_, value []byte) bool {
 		var entry wire.ArchiveEntry
 		if decodeError = entry.UnmarshalVTUnsafe(value); decodeError != nil || entry.GetBlock() == nil {
 			return decodeError == nil

@@ -44,7 +44,7 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 	require.True(t, f.holdsNarrative("A"), "nothing is dropped by default")
 
 	require.Empty(t, f.setHorizon(startTime.Add(time.Hour)))
-	require.ErrorIs(t, f.CheckRetention(0), ErrDropped)
+	require.ErrorIs(t, f.GetView().CheckRetention(0), ErrDropped)
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()-1))
 	require.Zero(t, f.manifest.FirstRetainedIndex, "a retained snapshot precedes the command")
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
@@ -66,7 +66,7 @@ func TestRetentionDropsOldClaimsAndKeepsTheirRecords(t *testing.T) {
 		require.Equal(t, []bool{false, false, true}, []bool{node.holdsNarrative("A"), node.holdsNarrative("B"), node.holdsNarrative("D")})
 		_, err := node.ReadAudit(0)
 		require.ErrorIs(t, err, ErrDropped)
-		require.NoError(t, node.CheckRetention(3))
+		require.NoError(t, node.GetView().CheckRetention(3))
 		require.Equal(t, "D", node.verifyAudit(3).Claim.ID)
 		require.Equal(t, "ALREADY_COMMITTED", getStatusName(t, node.executeSubmissions(node.newSubmission(newClaim("A", 2)))))
 		require.Equal(t, "ADMITTED", getStatusName(t, node.executeSubmissions(node.newResolution("C", 1, approval, nil))))

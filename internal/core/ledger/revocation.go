@@ -45,9 +45,6 @@ func (e *execution) executeRevocation(signed *wire.SignedRevocation) {
 // can read it without its lock.
 type RevokedTokens []*wire.RevokedToken
 
-// GetRevokedTokens returns the revocations that the ledger has executed.
-func (l *Ledger) GetRevokedTokens() RevokedTokens { return l.state.RevokedTokens }
-
 // ListRecordIndexes returns the record indexes of at most maxCount revocations after the first knownCount.
 func (r RevokedTokens) ListRecordIndexes(knownCount uint64, maxCount int) (recordIndexes []uint64) {
 	unknown := r[min(knownCount, uint64(len(r))):]

@@ -33,7 +33,7 @@ func TestRevocationIsRecordedOnceAndSurvivesARestart(t *testing.T) {
 	expected := &record.Revocation{Number: 2, TokenDigest: claim.Digest{2}, TokenName: "ada", ClientKey: signing.GetPublicKey(clientKey)}
 	require.Equal(t, expected, f.getLastEntry().Revocation)
 
-	revoked := f.GetRevokedTokens()
+	revoked := f.GetView().GetRevokedTokens()
 	require.Equal(t, []uint64{0}, revoked.ListRecordIndexes(0, 1))
 	require.Equal(t, []uint64{1}, revoked.ListRecordIndexes(1, 10))
 	require.Empty(t, revoked.ListRecordIndexes(1<<63, 10))

@@ -18,8 +18,8 @@ func ReadSharedBlock(store kv.Store, blockID []byte) ([]byte, error) {
 }
 
 // restoreItems replaces the reference to a shared block by the archived items.
-func (l *Ledger) restoreItems(archived *wire.ArchivedBlock) error {
-	encoded, err := ReadSharedBlock(l.store, archived.SharedBlockId)
+func (r archiveReader) restoreItems(archived *wire.ArchivedBlock) error {
+	encoded, err := ReadSharedBlock(r.rows, archived.SharedBlockId)
 	if err != nil {
 		return err
 	}

@@ -38,6 +38,7 @@ type tally struct {
 	claimDigest   claim.Digest
 	subject       claim.Digest
 	nextInHistory *tally
+	published     *publishedTally
 }
 
 func newTally(stored *wire.Tally, facts claim.Facts, policy *checker.Policy) *tally {
@@ -86,6 +87,11 @@ func (t *tally) buildAttempt(submitted *claim.Claim) *Attempt {
 func (l *Ledger) addTally(opened *tally) {
 	opened.element = l.openTallies.PushBack(opened)
 	l.talliesBySubject[opened.subject] = opened
+	opened.published = &publishedTally{
+		claimLocation: opened.ClaimLocation, submissionIndex: opened.SubmissionIndex, historyContext: opened.HistoryContext, policy: opened.policy,
+	}
+	opened.publishBallots()
+	l.publisher.recordOpenedTally(opened)
 	if opened.Input == nil {
 		l.undecidedByIndex[opened.AdmissionIndex] = opened
 	}
@@ -105,6 +111,13 @@ func (l *Ledger) addTally(opened *tally) {
 	queue.length++
 }
 
+// archiveTally moves a closed tally from memory to the archive.
+func (l *Ledger) archiveTally(closed *tally) {
+	l.state.OpenClaimBytes -= uint64(closed.ClaimBytes)
+	l.appendClosedTally(closed)
+	l.publisher.closedTallies = append(l.publisher.closedTallies, closed.published)
+}
+
 func (l *Ledger) advanceFirstUndecidedIndex() {
 	oldestIndex, found := l.GetOldestOpenIndex()
 	if !found {
@@ -117,8 +130,8 @@ func (l *Ledger) advanceFirstUndecidedIndex() {
 }
 
 // iterateTallies visits the open tallies in admission order. The visitor must not close any.
-func (l *Ledger) iterateTallies(yield func(*tally) bool) {
-	for element := l.openTallies.Front(); element != nil; element = element.Next() {
+func (s *replicatedState) iterateTallies(yield func(*tally) bool) {
+	for element := s.openTallies.Front(); element != nil; element = element.Next() {
 		if !yield(element.Value.(*tally)) {
 			return
 		}

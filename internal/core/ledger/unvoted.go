@@ -12,7 +12,7 @@ import (
 // replica. Claim is nil if the node has not back-filled it.
 func (l *Ledger) ListUnvoted(replica int) ([]*Attempt, error) {
 	var attempts []*Attempt
-	reader := &claimReader{ledger: l}
+	reader := &claimReader{archive: l.archiveReader}
 	for open := range l.iterateTallies {
 		if l.GetNeededOrdinal(open.subject, replica) == 0 {
 			continue
@@ -32,7 +32,7 @@ func (l *Ledger) FindRevote(subject claim.Digest, replica int) (*Attempt, error)
 	if l.GetNeededOrdinal(subject, replica) != decision.SecondOrdinal {
 		return nil, nil
 	}
-	return readAttempt(&claimReader{ledger: l}, l.talliesBySubject[subject], replica)
+	return readAttempt(&claimReader{archive: l.archiveReader}, l.talliesBySubject[subject], replica)
 }
 
 func readAttempt(reader *claimReader, open *tally, replica int) (*Attempt, error) {

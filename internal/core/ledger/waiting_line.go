@@ -153,7 +153,7 @@ func (e *execution) advanceLine() error {
 		return nil
 	}
 	e.room = e.computeRoom()
-	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{ledger: e.Ledger}
+	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
 	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
 	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
 	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0; turn++ {

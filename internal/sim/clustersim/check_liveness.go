@@ -85,7 +85,7 @@ func (s *simulation) checkAudits() {
 		if s.log.entries[index].Decision == nil {
 			continue
 		}
-		audit, err := m.process.GetLedger().ReadAudit(index)
+		audit, err := m.process.GetLedger().GetView().ReadAudit(index)
 		if err == nil {
 			bundle := verify.NewAuditBundle(audit)
 			bundle.Result.Certificate = buildCertificate(m.process, index)

@@ -39,7 +39,7 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		if entry.Decision == nil {
 			continue
 		}
-		bundle := verify.NewAuditBundle(requireValue(source.GetLedger().ReadAudit(uint64(index))))
+		bundle := verify.NewAuditBundle(requireValue(source.GetLedger().GetView().ReadAudit(uint64(index))))
 		counted := make([]ballotPair, r.parameters.replicaCount)
 		for ballot, votes := range [][]verify.AuditVote{bundle.Votes, bundle.SecondVotes} {
 			for _, vote := range votes {

@@ -63,7 +63,7 @@ func (s *simulation) attemptRead(h *history, handle func(*wire.ClaimState)) {
 		p := m.process
 		s.scheduleOnProcess(p, s.drawNetworkDelay(), func() {
 			if p.IsReady() && !p.hasFailedWrite {
-				addReply(m, requireValue(p.GetLedger().Lookup(h.originalID)))
+				addReply(m, requireValue(p.GetLedger().GetView().Lookup(h.originalID)))
 			}
 		})
 	}

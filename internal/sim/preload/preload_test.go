@@ -42,7 +42,7 @@ func TestOneTemplateServesSeveralClusters(t *testing.T) {
 			require.Equal(t, decisionCount, state.GetLogSize())
 
 			lastIndex := decisionCount - 1
-			claimState, err := state.Lookup(FormatClaimID(lastIndex))
+			claimState, err := state.GetView().Lookup(FormatClaimID(lastIndex))
 			require.NoError(t, err)
 			require.Equal(t, lastIndex, claimState.GetLatestCommitRecordIndex())
 			logRange, err := state.ReadRange(lastIndex, 1, decisionCount)

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// ErrStaleView means that a snapshot has replaced stored rows that a View needs. A later View answers the query.
+var ErrStaleView = errors.New("the view is older than the ledger's last snapshot")
+
+// View answers queries about the ledger as of one commit. It is safe for concurrent use, also while the
+// ledger executes further commits, and neither waits for the other. Only the ballots of an open tally can
+// be newer than that commit.
+type View struct {
+	logReader
+	archive archiveReader
+	publishedState
+	queue queueReader
+
+	rule                  *decision.Rule
+	replicaCount          int
+	conditions            conditions
+	policy, genesisPolicy *checker.Policy
+	revokedTokens         RevokedTokens
+	retentionHorizon      time.Time
+
+	// The stored claim and queue rows belong to this view while currentRowVersion equals rowVersion.
+	rowVersion        uint64
+	currentRowVersion *atomic.Uint64
+	auditedBlocks     *openedBlockCache
+}
+
+// GetLogSize returns the number of records.
+func (v *View) GetLogSize() uint64 { return v.logSize }
+
+// GetPolicy returns the policy that the next admission pins.
+func (v *View) GetPolicy() *checker.Policy { return v.policy }
+
+// GetRevokedTokens returns the revocations that the ledger has executed.
+func (v *View) GetRevokedTokens() RevokedTokens { return v.revokedTokens }
+
+// checkRowVersion must follow the reads of claim and queue rows.
+func (v *View) checkRowVersion() error {
+	if v.currentRowVersion.Load() != v.rowVersion {
+		return ErrStaleView
+	}
+	return nil
+}
+
+func (v *View) readClaim(claimID string) (result publishedClaim, err error) {
+	if published := v.claims.getValue(claimID); published != nil {
+		result = *published
+	}
+	if result.isRowKnown {
+		return result, nil
+	}
+	if result.row, err = readStoredRow(v.store, claimID); err != nil {
+		return result, err
+	}
+	return result, v.checkRowVersion()
+}
+
+// Lookup returns the executed state of claimID and of its history. It reads at most two rows,
+// whatever the length of the history.
+func (v *View) Lookup(claimID string) (*wire.ClaimState, error) {
+	originalID := claim.GetOriginalID(claimID)
+	original, err := v.readClaim(originalID)
+	own := original
+	if claimID != originalID && err == nil {
+		own, err = v.readClaim(claimID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return buildClaimState(own.row, original.row, own.pendingDigest, original.pendingHistory).ClaimState, nil
+}
+
+// ListHistory returns the record indexes of up to maxCount records of a history,
+// from firstSequence. Sequences start at 1.
+func (v *View) ListHistory(originalID string, firstSequence uint64, maxCount int) ([]uint64, error) {
+	original, err := v.readClaim(originalID)
+	if err != nil {
+		return nil, err
+	}
+	return listHistoryRecords(v.store, originalID, original.row, firstSequence, maxCount)
+}
