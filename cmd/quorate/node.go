@@ -7,6 +7,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/launch"
+	"github.com/lorvane/quorate/internal/migration"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 )
@@ -47,7 +48,7 @@ simulated cluster that has no model.json uses the simulator.`,
 			}
 			options.DataDirectory = cmp.Or(dataDirectory, options.DataDirectory)
 			node.ConfigureRuntime()
-			return node.Run(command.Context(), options)
+			return migration.RunNode(command.Context(), options)
 		},
 	}
 	command.Flags().StringVar(&dataDirectory, "data", "", "directory of the node's state (default DIR/node-N/data)")

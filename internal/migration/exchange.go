@@ -45,9 +45,9 @@ func (s *service) GetMigrationStatus(ctx context.Context, request *wire.Migratio
 	return s.getStatus(ctx, request)
 }
 
-// RegisterService lets a node of format 2 give the note of its migration to a peer that starts late.
+// registerService lets a node of format 2 give the note of its migration to a peer that starts late.
 // observePeer receives the checkpoint that the peer shows.
-func RegisterService(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error) {
+func registerService(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error) {
 	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(ctx context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
 		if err := observePeer(ctx, request.History); err != nil {
 			return nil, err

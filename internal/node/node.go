@@ -25,7 +25,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/replica"
-	"github.com/lorvane/quorate/internal/migration"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -46,6 +45,9 @@ type Options struct {
 	Hooks         Hooks
 	// OpenReplica is optional; the default is replica.Open.
 	OpenReplica ReplicaOpener
+	// RegisterMigrationService, unless it is nil, adds the service for peers whose data is of format 1. It
+	// must pass the checkpoint that such a peer shows to observePeer.
+	RegisterMigrationService func(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error)
 }
 
 // Hooks wrap the node's interfaces. Simulated adversaries use them; all are optional.
@@ -115,13 +117,6 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	defer disk.Close()
 	environment := storage.Environment{FileSystem: disk.FileSystem, Logger: logger}
 	directory, err := environment.OpenDirectory(options.DataDirectory, identity)
-	if errors.Is(err, storage.ErrFormat1) {
-		config = new(*config)
-		if config.ColdStartWait, err = migration.Run(ctx, config, options.DataDirectory, logger); err != nil {
-			return ignoreAfterStop(ctx, fmt.Errorf("migrate %s from format 1: %w", options.DataDirectory, err))
-		}
-		directory, err = environment.OpenDirectory(options.DataDirectory, identity)
-	}
 	if err != nil {
 		return err
 	}
@@ -235,7 +230,9 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 	defer server.Stop()
 	n.mesh.Register(server)
 	clients := newClientService(n, fail)
-	migration.RegisterService(server, n.store, clients.observeMigratingPeer)
+	if options.RegisterMigrationService != nil {
+		options.RegisterMigrationService(server, n.store, clients.observeMigratingPeer)
+	}
 	n.rationales.Register(server)
 	rpc.RegisterClientServiceServer(server, clients)
 	n.connectPeers(n.replica.GetMembership())

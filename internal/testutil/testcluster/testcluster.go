@@ -24,6 +24,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/localcluster/launch"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/migration"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
@@ -166,7 +167,7 @@ func (c *Cluster) StartNode(nodeIndex int) {
 	if c.options.ConfigureNode != nil {
 		c.options.ConfigureNode(nodeIndex, &options)
 	}
-	c.nodes[nodeIndex] = startTask(func(ctx context.Context) error { return node.Run(ctx, options) })
+	c.nodes[nodeIndex] = startTask(func(ctx context.Context) error { return migration.RunNode(ctx, options) })
 }
 
 // WaitUntilNodeReady returns once the node has recovered and answers clients.
