@@ -185,7 +185,7 @@ func (f *fixture) newClient(key ed25519.PrivateKey, options Options) *Client {
 	f.t.Cleanup(func() { require.NoError(f.t, c.Close()) })
 	for index, committee := range c.committees {
 		for _, ranking := range []*ranking{committee.entryRanking, committee.logRanking, committee.readRanking, committee.rationaleRanking} {
-			ranking.nodes = committee.nodes
+			ranking.firstIndex = 0
 		}
 		f.waitUntil(func() bool {
 			for _, n := range f.committees[index].nodes {

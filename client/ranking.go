@@ -22,16 +22,16 @@ type ranking struct {
 	mutex  sync.Mutex
 	nodes  []*node
 	scores []time.Duration
+	// Nodes with equal scores are ranked in rotation from firstIndex.
+	firstIndex int
 	// measured holds the nodes whose score is an average of samples. used also holds the demoted.
 	measured, used replicaset.Set
 }
 
-// newRanking starts every node at the prior score, in a random order that spreads clients over
+// newRanking starts every node at the prior score, in a random rotation that spreads clients over
 // the nodes.
 func newRanking(nodes []*node, prior time.Duration) *ranking {
-	r := &ranking{nodes: slices.Clone(nodes), scores: slices.Repeat([]time.Duration{prior}, len(nodes))}
-	rand.Shuffle(len(r.nodes), func(i, j int) { r.nodes[i], r.nodes[j] = r.nodes[j], r.nodes[i] })
-	return r
+	return &ranking{nodes: nodes, scores: slices.Repeat([]time.Duration{prior}, len(nodes)), firstIndex: rand.IntN(len(nodes))}
 }
 
 func (r *ranking) recordLatency(n *node, latency time.Duration) {
@@ -70,22 +70,22 @@ func (r *ranking) chooseNode(excluded replicaset.Set, choiceCount int) *node {
 }
 
 func (r *ranking) listBestNodes(excluded replicaset.Set, maxCount int) []*node {
-	var responsive, unresponsive []*node
+	var responsive, unresponsive replicaset.Set
 	for _, n := range r.nodes {
 		switch {
 		case excluded.Contains(n.index):
 		case n.isResponsive():
-			responsive = append(responsive, n)
+			responsive.Add(n.index)
 		default:
-			unresponsive = append(unresponsive, n)
+			unresponsive.Add(n.index)
 		}
-	}
-	candidates := responsive
-	if len(candidates) == 0 {
-		candidates = unresponsive
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	slices.SortStableFunc(candidates, func(a, b *node) int { return cmp.Compare(r.scores[a.index], r.scores[b.index]) })
-	return candidates[:min(maxCount, len(candidates))]
+	ranked := cmp.Or(responsive, unresponsive).RankMembers(r.firstIndex-1, func(index int) time.Duration { return r.scores[index] })
+	best := make([]*node, min(maxCount, len(ranked)))
+	for position := range best {
+		best[position] = r.nodes[ranked[position]]
+	}
+	return best
 }

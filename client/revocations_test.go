@@ -16,7 +16,7 @@ func (n *fakeNode) ListRevocations(_ context.Context, request *wire.RevocationsR
 	n.committee.mutex.Lock()
 	defer n.committee.mutex.Unlock()
 	// The short page makes a reader ask again.
-	return &wire.RevocationsResponse{RecordIndexes: n.committee.ledger.GetRevokedTokens().ListRecordIndexes(request.KnownCount, 2)}, nil
+	return &wire.RevocationsResponse{RecordIndexes: n.committee.ledger.GetView().GetRevokedTokens().ListRecordIndexes(request.KnownCount, 2)}, nil
 }
 
 func TestFaultyAndLaggingNodesCannotHideARevocation(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -235,11 +236,8 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 		c.channels[peer].hasMore = false
 	}
 	local := epochRound{c.execution.membership.Epoch, c.dag.core.GetQuorumRound()}
-	peer, found := c.selectPeer(now, func(peer int) bool {
-		// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
-		status := c.peers.getStatus(now, peer)
-		return status != nil && (local.isBefore(getStatusRound(status)) || !isLogCurrent)
-	})
+	// A peer in the same round may hold the block that the commit of a certified checkpoint needs.
+	peer, found := c.selectPeer(now, c.peers.listPeers(now, func(status *wire.PeerStatus) bool { return local.isBefore(getStatusRound(status)) || !isLogCurrent }))
 	if !found {
 		return nil
 	}
@@ -250,22 +248,23 @@ func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Me
 // selectPeer ends the turn of the last peer, and returns the candidate whose turns have taken the least
 // time. Every peer thus gets an equal share of the time and not of the requests, so that Byzantine peers
 // that answer late cannot hold the download below the rate at which they add blocks.
-func (c *catchUp) selectPeer(now time.Duration, isCandidate func(peer int) bool) (selected int, found bool) {
+func (c *catchUp) selectPeer(now time.Duration, candidates replicaset.Set) (selected int, found bool) {
 	last := &c.channels[c.lastPeer]
 	last.usedTime = min(max(now-last.requestTime, timing.FetchDelay), syncTimeout)
-	for offset := range c.channels {
-		peer := (c.lastPeer + 1 + offset) % len(c.channels)
-		if channel := &c.channels[peer]; !channel.isOutstanding && isCandidate(peer) && (!found || channel.usedTime < c.channels[selected].usedTime) {
-			selected, found = peer, true
+	for peer, channel := range c.channels {
+		if channel.isOutstanding {
+			candidates.Remove(peer)
 		}
 	}
-	if found {
-		leastTime := c.channels[selected].usedTime
-		for peer := range c.channels {
-			c.channels[peer].usedTime = max(0, c.channels[peer].usedTime-leastTime)
-		}
+	if candidates == 0 {
+		return 0, false
 	}
-	return selected, found
+	selected = candidates.RankMembers(c.lastPeer, func(peer int) time.Duration { return c.channels[peer].usedTime })[0]
+	leastTime := c.channels[selected].usedTime
+	for peer := range c.channels {
+		c.channels[peer].usedTime = max(0, c.channels[peer].usedTime-leastTime)
+	}
+	return selected, true
 }
 
 func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {

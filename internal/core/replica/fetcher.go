@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
 
 // fetcher asks one peer at a time, in rotation, so a faulty peer only causes delay.
 type fetcher struct {
@@ -18,13 +22,11 @@ func (f *fetcher) selectPeer(now time.Duration, peers peerTable) bool {
 	if now < f.deadline {
 		return false
 	}
-	for offset := 1; offset <= len(peers); offset++ {
-		if peer := (f.peer + offset) % len(peers); peers.getStatus(now, peer) != nil {
-			f.peer = peer
-			return true
-		}
+	ranked := peers.listPeers(now, func(*wire.PeerStatus) bool { return true }).RankMembers(f.peer, func(int) time.Duration { return 0 })
+	if len(ranked) > 0 {
+		f.peer = ranked[0]
 	}
-	return false
+	return len(ranked) > 0
 }
 
 // isAwaiting reports whether it is the turn of peer.

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -78,14 +79,17 @@ func (t peerTable) getStatus(now time.Duration, peer int) *wire.PeerStatus {
 	return nil
 }
 
-func (t peerTable) countStatuses(now time.Duration, predicate func(*wire.PeerStatus) bool) int {
-	count := 0
+// listPeers returns the peers with a recent status that satisfies predicate.
+func (t peerTable) listPeers(now time.Duration, predicate func(*wire.PeerStatus) bool) (peers replicaset.Set) {
 	for peer := range t {
-		if status := t.getStatus(now, peer); status != nil && predicate(status) {
-			count++
-		}
+		status := t.getStatus(now, peer)
+		peers.SetMember(peer, status != nil && predicate(status))
 	}
-	return count
+	return peers
+}
+
+func (t peerTable) countStatuses(now time.Duration, predicate func(*wire.PeerStatus) bool) int {
+	return t.listPeers(now, predicate).Count()
 }
 
 // getSilenceDuration returns the time since the last message of peer, or since Open.

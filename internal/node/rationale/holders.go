@@ -3,6 +3,8 @@ package rationale
 import (
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // fetchBackoffFactor relates the duration of a fetch to the time for which other holders are then
@@ -23,22 +25,25 @@ func (p *peer) recordFetch(start time.Time) {
 // rankHolders returns all holders in the order in which to ask them: the node itself, the peers by
 // the end of their backoff, and last the relayed and the excluded replicas.
 func (s *Service) rankHolders() []int {
-	var preferred, relayed, excluded []int
-	backoffEnds := make([]time.Time, len(s.peers))
+	var preferred, relayed, excluded replicaset.Set
+	backoffs, now := make([]time.Duration, len(s.peers)), time.Now()
 	for holder, peer := range s.peers {
-		backoffEnds[holder] = peer.lastFetch.Load().backoffEnd
+		backoffs[holder] = peer.lastFetch.Load().backoffEnd.Sub(now)
 		switch {
 		case holder == s.config.Self:
 		case s.isExcluded(holder):
-			excluded = append(excluded, holder)
+			excluded.Add(holder)
 		case s.isRelayed(holder):
-			relayed = append(relayed, holder)
+			relayed.Add(holder)
 		default:
-			preferred = append(preferred, holder)
+			preferred.Add(holder)
 		}
 	}
-	slices.SortFunc(preferred, func(a, b int) int { return backoffEnds[a].Compare(backoffEnds[b]) })
-	return slices.Concat([]int{s.config.Self}, preferred, relayed, excluded)
+	holders := []int{s.config.Self}
+	for _, group := range []replicaset.Set{preferred, relayed, excluded} {
+		holders = append(holders, group.RankMembers(-1, func(holder int) time.Duration { return backoffs[holder] })...)
+	}
+	return holders
 }
 
 // rankRepairHolders omits up to f holders whose latest fetch exceeded repairHedgeDelay. Without that,
