@@ -103,7 +103,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	opened.HistoryHead = head[:]
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
-	if e.GetWaitingCount() > 0 || !e.room.canStart(opened) {
+	if e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimit {
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil
 	}
@@ -114,7 +114,6 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 func (e *execution) startAttempt(opened *tally, reader *claimReader) error {
 	opened.AdmissionIndex = e.state.AdmissionCount
 	e.state.AdmissionCount++
-	e.spendRoom(opened)
 	e.addTally(opened)
 	attempt, err := readAttempt(reader, opened, 0)
 	e.effects.Admitted = append(e.effects.Admitted, attempt)
@@ -181,13 +180,14 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 	return &receipt
 }
 
-// isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals.
+// isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals. The
+// waiting claims of one key may use a quarter of each bound, so that they cannot keep other keys out.
 func (l *Ledger) isFull(clientKey []byte) bool {
-	if own := l.line.byKey[string(clientKey)]; own != nil && own.waitingCount >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies)/4 {
-		return true
-	}
-	return l.openTallies.Len()+l.GetWaitingCount() >= cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies) ||
-		l.state.OpenClaimBytes >= cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
+	maxCount := cmp.Or(l.options.MaxOpenTallies, l.GetRules().Ledger.MaxOpenTallies)
+	maxBytes := cmp.Or(l.options.MaxOpenClaimBytes, l.GetRules().Ledger.MaxOpenClaimBytes)
+	own := l.line.byKey[string(clientKey)]
+	return l.openTallies.Len()+l.GetWaitingCount() >= maxCount || l.state.OpenClaimBytes >= maxBytes ||
+		own != nil && (own.waitingCount >= maxCount/4 || own.claimBytes >= maxBytes/4)
 }
 
 // checkPredecessor returns nil if the client signed with the current head of the history, and knew a

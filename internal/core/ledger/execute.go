@@ -70,7 +70,8 @@ type execution struct {
 	preparation
 	effects Effects
 	decoder itemDecoder
-	room    room
+	// admissionLimit is that of the reports before this commit.
+	admissionLimit uint64
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
@@ -87,7 +88,7 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 	if l.IsImporting() {
 		return Effects{}, errors.New("the ledger cannot execute a commit during a state transfer")
 	}
-	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), room: l.computeRoom()}
+	e := &execution{Ledger: l, preparation: l.prepareCommit(blocks), admissionLimit: l.computeAdmissionLimit()}
 	e.effects.VoteCosts = make([]int, len(l.state.Replicas))
 	l.state.CommitIndex++
 	for _, replica := range l.state.Replicas {

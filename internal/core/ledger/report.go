@@ -14,7 +14,7 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 	if delivered.Round <= author.ReportRound {
 		return
 	}
-	e.executeRoomReport(author, report, delivered.Incarnation == author.ReportIncarnation)
+	e.executeRoomReport(author, report)
 	if delivered.Incarnation != author.ReportIncarnation {
 		// A restarted replica must not wait for the next claim to appear responsive again.
 		author.MissedExpiryCount = 0

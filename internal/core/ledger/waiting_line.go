@@ -24,6 +24,7 @@ type waitingLine struct {
 type keyQueue struct {
 	claims       []*tally
 	waitingCount int
+	claimBytes   uint64
 }
 
 func newWaitingLine() waitingLine {
@@ -52,6 +53,7 @@ func (w *waitingLine) addClaim(waiting *tally) {
 		w.byKey[string(waiting.ClientKey)] = queue
 	}
 	queue.claims, queue.waitingCount = append(queue.claims, waiting), queue.waitingCount+1
+	queue.claimBytes += uint64(waiting.ClaimBytes)
 	w.claims = append(w.claims, waiting)
 	w.byClaimID[waiting.facts.ID] = waiting
 	w.byHistory[waiting.getOriginalID()] = append(w.byHistory[waiting.getOriginalID()], waiting)
@@ -66,6 +68,7 @@ func (w *waitingLine) removeClaim(waiting *tally) {
 		delete(w.byHistory, originalID)
 	}
 	queue := w.byKey[string(waiting.ClientKey)]
+	queue.claimBytes -= uint64(waiting.ClaimBytes)
 	if queue.claims, queue.waitingCount = trimDeparted(queue.claims), queue.waitingCount-1; queue.waitingCount == 0 {
 		delete(w.byKey, string(waiting.ClientKey))
 	}
@@ -152,19 +155,16 @@ func (e *execution) advanceLine() error {
 	if e.GetWaitingCount() == 0 {
 		return nil
 	}
-	e.room = e.computeRoom()
+	admissionLimit := e.computeAdmissionLimit()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
 	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
 	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
-	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0; turn++ {
+	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0 && e.state.AdmissionCount < admissionLimit; turn++ {
 		queue := e.line.byKey[clientKeys[turn%uint64(len(clientKeys))]]
 		if queue == nil || e.line.byHistory[queue.claims[0].getOriginalID()][0] != queue.claims[0] {
 			continue
 		}
 		next := queue.claims[0]
-		if !e.room.canStart(next) {
-			break
-		}
 		e.leaveLine(next, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
 		if err := e.startAttempt(next, reader); err != nil {
 			return err
