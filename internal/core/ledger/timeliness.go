@@ -15,7 +15,7 @@ import (
 func (l *Ledger) recordTimelyVote(open *tally, replica int) {
 	if state := l.state.Replicas[replica].Timeliness; state != nil && open.AdmissionIndex >= l.watermarks.window {
 		state.FirstMissableIndex = max(state.FirstMissableIndex, open.AdmissionIndex+1)
-		state.FirstMissMs, state.Slow = 0, false
+		state.ProbeIndex, state.Slow = 0, false
 	}
 }
 
@@ -28,7 +28,7 @@ func (l *Ledger) clearMisses(replica *wire.ReplicaState, isSlow bool) {
 
 // updateTimeliness counts the windows that have ended since the watermarks were previous.
 func (l *Ledger) updateTimeliness(previous watermarks) {
-	limits, endedCount, current := &l.GetRules().Voting, l.watermarks.countEndedWindows(), l.computeConditions()
+	endedCount, current := l.watermarks.countEndedWindows(), l.computeConditions()
 	var missing replicaset.Set
 	for index, replica := range l.state.Replicas {
 		switch state, isAbsent := replica.Timeliness, !hasReplica(current.recentMask|current.slowMask, index); {
@@ -36,12 +36,13 @@ func (l *Ledger) updateTimeliness(previous watermarks) {
 			// An absent replica returns as a slow one, because it must first catch up and ask its model.
 			l.clearMisses(replica, isAbsent && !replica.Excluded)
 		case endedCount > max(previous.countEndedWindows(), state.FirstMissableIndex):
-			state.FirstMissMs = cmp.Or(state.FirstMissMs, l.state.TimeMs)
-			if endedCount-state.FirstMissableIndex >= limits.SlowWindowCount && l.state.TimeMs-state.FirstMissMs >= limits.SlowMilliseconds {
+			// The revote watermark measures the time between misses, which the wall clocks could not.
+			state.ProbeIndex = cmp.Or(state.ProbeIndex, max(l.watermarks.revote, endedCount))
+			if endedCount-state.FirstMissableIndex >= l.GetRules().Voting.SlowWindowCount && endedCount > state.ProbeIndex {
 				state.Slow = true
 				missing.Add(index)
 			}
-		case state.FirstMissMs == 0 && len(l.undecidedByIndex) == 0:
+		case state.ProbeIndex == 0 && len(l.undecidedByIndex) == 0:
 			// A replica that has returned to an idle committee delays nothing.
 			state.Slow = false
 		}

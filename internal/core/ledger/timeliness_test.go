@@ -3,7 +3,6 @@ package ledger
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,29 +17,31 @@ func (f *fixture) admitApprovedClaim(voters []int) (subject claim.Digest, isDeci
 	return subject, len(f.executeRound(voters, encodeVote(subject, approval)).Decided) > 0
 }
 
-// endWindows ends windowCount windows, one in each interval, in which only voters have voted.
-func (f *fixture) endWindows(voters []int, windowCount int, interval time.Duration) (lastSubject claim.Digest) {
+// endWindows ends windowCount windows in which only voters have voted. In a burst, all of them are half
+// over when the first one ends.
+func (f *fixture) endWindows(voters []int, windowCount uint64, isBurst bool) (lastSubject claim.Digest) {
 	for range windowCount {
 		lastSubject, _ = f.admitApprovedClaim(voters)
-		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount(), UnixMilliseconds: f.state.TimeMs + interval.Milliseconds()})
+	}
+	if isBurst {
+		f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: windowCount})
+	}
+	for index := range windowCount {
+		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: index + 1})
 	}
 	return lastSubject
 }
 
 func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
 	for _, test := range []struct {
-		voters                     []int
-		windowCount, expectedCount int
-		interval                   time.Duration
-	}{
-		{nineReplicas, 8, 4, 500 * time.Millisecond},
-		{nineReplicas, 7, 0, 10 * time.Second},
-		{nineReplicas, 30, 0, 100 * time.Millisecond},
-		{nineReplicas[:8], 8, 0, 500 * time.Millisecond},
-	} {
+		voters        []int
+		windowCount   uint64
+		isBurst       bool
+		expectedCount int
+	}{{nineReplicas, 8, false, 4}, {nineReplicas, 7, false, 0}, {nineReplicas, 30, true, 0}, {nineReplicas[:8], 8, false, 0}} {
 		f := newFixture(t, Options{})
 		f.executeReports(nineReplicas, &wire.Report{})
-		f.endWindows(test.voters, test.windowCount, test.interval)
+		f.endWindows(test.voters, test.windowCount, test.isBurst)
 		f.restartFromSnapshot()
 		budget := f.GetStatus().FaultBudget
 		require.Equal(t, []int{test.expectedCount, 4 - test.expectedCount}, []int{budget.Slow, budget.Remaining}, "%+v", test)
@@ -51,7 +52,7 @@ func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
 
 func newFixtureWithSlowReplicas(t *testing.T) (f *fixture, missedSubject claim.Digest) {
 	f = newFixture(t, Options{})
-	return f, f.endWindows(nineReplicas, 10, time.Second)
+	return f, f.endWindows(nineReplicas, 10, false)
 }
 
 func TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote(t *testing.T) {

@@ -20,10 +20,9 @@ type Voting struct {
 	// A batch may have one field for each MinSubmissionBytes, which is below the size of any valid claim or
 	// resolution. BatchFieldCount further fields cover the rest of the batch, and one submission of any size.
 	MinSubmissionBytes, BatchFieldCount int
-	// A replica is slow once it has missed SlowWindowCount answer windows in a row, whose ends span
-	// SlowMilliseconds. No replica is slow if SlowWindowCount is 0.
-	SlowWindowCount  uint64
-	SlowMilliseconds int64
+	// A replica is slow once it has missed SlowWindowCount answer windows in a row, whose ends span at
+	// least half a window. No replica is slow if SlowWindowCount is 0.
+	SlowWindowCount uint64
 	// ChecksItemBounds makes the ledger ignore JSON that is too deep or decodes to much more than its size, and an
 	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.
 	ChecksItemBounds            bool
@@ -46,6 +45,6 @@ var votingVersion2 = Voting{
 func newVotingVersion3() Voting {
 	version3 := votingVersion2
 	version3.ChecksItemBounds, version3.DocumentBytesPerMicrosecond, version3.RequiresOneGeneration = true, 16, true
-	version3.SlowWindowCount, version3.SlowMilliseconds = 8, 3_000
+	version3.SlowWindowCount = 8
 	return version3
 }

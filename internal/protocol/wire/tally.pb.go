@@ -182,9 +182,9 @@ type Timeliness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The admission index after the replica's newest timely first ballot, its return or its restart.
 	FirstMissableIndex uint64 `protobuf:"varint,1,opt,name=first_missable_index,json=firstMissableIndex,proto3" json:"first_missable_index,omitempty"`
-	// The ledger's time when the window of that index ended, or 0.
-	FirstMissMs   int64 `protobuf:"varint,2,opt,name=first_miss_ms,json=firstMissMs,proto3" json:"first_miss_ms,omitempty"`
-	Slow          bool  `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
+	// The first attempt whose window was not half over when the window of that index ended, or 0 before then.
+	ProbeIndex    uint64 `protobuf:"varint,2,opt,name=probe_index,json=probeIndex,proto3" json:"probe_index,omitempty"`
+	Slow          bool   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,9 +226,9 @@ func (x *Timeliness) GetFirstMissableIndex() uint64 {
 	return 0
 }
 
-func (x *Timeliness) GetFirstMissMs() int64 {
+func (x *Timeliness) GetProbeIndex() uint64 {
 	if x != nil {
-		return x.FirstMissMs
+		return x.ProbeIndex
 	}
 	return 0
 }
@@ -1101,11 +1101,12 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
 	"timeliness\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"v\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"s\n" +
 	"\n" +
 	"Timeliness\x120\n" +
-	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\"\n" +
-	"\rfirst_miss_ms\x18\x02 \x01(\x03R\vfirstMissMs\x12\x12\n" +
+	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +
+	"\vprobe_index\x18\x02 \x01(\x04R\n" +
+	"probeIndex\x12\x12\n" +
 	"\x04slow\x18\x03 \x01(\bR\x04slow\"\xb3\x01\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +

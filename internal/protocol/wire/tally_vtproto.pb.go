@@ -94,7 +94,7 @@ func (this *Timeliness) EqualVT(that *Timeliness) bool {
 	if this.FirstMissableIndex != that.FirstMissableIndex {
 		return false
 	}
-	if this.FirstMissMs != that.FirstMissMs {
+	if this.ProbeIndex != that.ProbeIndex {
 		return false
 	}
 	if this.Slow != that.Slow {
@@ -657,8 +657,8 @@ func (m *Timeliness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.FirstMissMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstMissMs))
+	if m.ProbeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbeIndex))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1454,8 +1454,8 @@ func (m *Timeliness) SizeVT() (n int) {
 	if m.FirstMissableIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstMissableIndex))
 	}
-	if m.FirstMissMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstMissMs))
+	if m.ProbeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbeIndex))
 	}
 	if m.Slow {
 		n += 2
@@ -2272,9 +2272,9 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstMissMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeIndex", wireType)
 			}
-			m.FirstMissMs = 0
+			m.ProbeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2284,7 +2284,7 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstMissMs |= int64(b&0x7F) << shift
+				m.ProbeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4922,9 +4922,9 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 2:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstMissMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ProbeIndex", wireType)
 			}
-			m.FirstMissMs = 0
+			m.ProbeIndex = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4934,7 +4934,7 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.FirstMissMs |= int64(b&0x7F) << shift
+				m.ProbeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -104,11 +104,12 @@ func (m *mutator) listWorkloadSetters() []func() {
 			plan.PauseDuration = m.drawMilliseconds(700, 1400, 3000)
 		},
 		func() {
-			plan.NarrativeBytes = drawElement(m.random, []int{0, 0, 0, 4 << 10, 32 << 10})
+			plan.NarrativeBytes = drawElement(m.random, []int{0, 0, 0, 4 << 10, 32 << 10, 60 << 10})
 			plan.HasByzantineEntry = plan.NarrativeBytes > 0
 		},
-		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 40}) },
-		func() { plan.LoadDuration = m.drawMilliseconds(1000, 2000, 4000, 7000) },
+		func() { plan.BurstCount = drawElement(m.random, []int{0, 0, 0, 0, 40, 40, 150}) },
+		// Replicas that withhold their votes become slow during the longest load.
+		func() { plan.LoadDuration = m.drawMilliseconds(1000, 1000, 2000, 2000, 4000, 7000, 16_000) },
 		func() { plan.Slow = m.drawSubset(allReplicas&^plan.Byzantine, m.random.IntN(10)) },
 		func() { plan.SlowLatency = m.drawMilliseconds(1000, 3000, 6000, 8000, 8500) },
 		func() { plan.FastLatency = m.drawMilliseconds(500, 500, 1000) },

@@ -21,7 +21,7 @@ import (
 // maxPlansPerObjective bounds the corpus, and so the time that resuming takes.
 const maxPlansPerObjective = 24
 
-// objectives are the quantities that the search maximizes. The admission delay and spread, the traffic and the
+// objectives are the quantities that the search maximizes. The admission delay, the traffic and the
 // CPU time have no bound of their own, but they rise before a bound is exceeded.
 var objectives = map[string]func(planResult) float64{
 	"wait":      func(r planResult) float64 { return (r.MaxWait - r.NetworkAllowance).Seconds() },
@@ -30,7 +30,7 @@ var objectives = map[string]func(planResult) float64{
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
 	"spread":    func(r planResult) float64 { return r.UsedPropagation.Seconds() },
 	"margin":    func(r planResult) float64 { return r.UsedOrderingMargin.Seconds() },
-	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches)) },
+	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches) + r.FalselySlow.Count()) },
 	"traffic":   func(r planResult) float64 { return float64(r.MaxSentBytes) / r.Duration.Seconds() },
 	"cpu":       func(r planResult) float64 { return r.MaxCPUTime.Seconds() / r.Duration.Seconds() },
 	"violation": func(r planResult) float64 { return min(float64(len(r.Violation)), 1) },
@@ -87,9 +87,10 @@ type corpus struct {
 	directory string
 	mutex     sync.Mutex
 	// best is indexed by objective and then by attackPlan.describeActions.
-	best         map[string]map[string]planResult
-	runCount     int
-	failureCount int
+	best     map[string]map[string]planResult
+	runCount int
+	// countingFailureCount is the part of failureCount that is more than a long wait or pause.
+	failureCount, countingFailureCount int
 }
 
 // runSearch mutates plans on all cores until ctx ends. It first evaluates the plans in directory
@@ -171,7 +172,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "wait", "localwait", "localwait", "pause", "pause", "admission", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "localwait", "pause", "admission", "spread", "spread", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)
@@ -197,6 +198,9 @@ func (c *corpus) addResult(result planResult) error {
 	c.runCount++
 	if len(result.listFailures()) > 0 {
 		c.failureCount++
+	}
+	if result.Violation != "" || len(result.listCountingFailures()) > 0 {
+		c.countingFailureCount++
 	}
 	actions := result.Plan.describeActions()
 	for objective := range objectives {

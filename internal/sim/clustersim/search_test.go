@@ -38,7 +38,7 @@ func TestSearch(t *testing.T) {
 			t.Logf("%s: %.4g %q", c.buildPath(objective, result.Plan), objectives[objective](result), result.listFailures())
 		}
 	}
-	t.Logf("%d of %d plans exceed a bound", c.failureCount, c.runCount)
+	t.Logf("%d of %d plans exceed a bound, and %d of those fail a check or exceed a margin", c.failureCount, c.runCount, c.countingFailureCount)
 	require.Zero(t, c.failureCount)
 }
 

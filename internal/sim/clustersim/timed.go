@@ -46,6 +46,8 @@ type timedRun struct {
 	// been waiting for the next one.
 	lastCommits [productionReplicaCount]timedCommit
 	maxPause    time.Duration
+	// everSlow holds the replicas that an honest ledger has treated as slow.
+	everSlow replicaset.Set
 }
 
 type timedCommit struct {
@@ -72,6 +74,8 @@ type measurement struct {
 	// MaxAdmissionSpread is the longest time between the admissions of one claim at two honest replicas.
 	MaxAdmissionSpread time.Duration
 	usedMargins
+	// FalselySlow holds the replicas that became slow although they are honest and always answer within the window.
+	FalselySlow replicaset.Set
 	// MaxPause is the longest time for which an honest replica executed no commit while a claim
 	// waited to be ordered.
 	MaxPause time.Duration
@@ -104,6 +108,7 @@ func runTimed(options Options, maxNetworkDelay time.Duration, byzantine replicas
 			s.failCheck(CheckLiveness, "the committee does not start\n%s", s.describeMachines())
 		}
 		r.pollProgress()
+		r.pollSlowReplicas()
 		script(r)
 		s.runUntil(r.isEveryClaimCertified, 10*pollInterval, unansweredWaitLimit+time.Second)
 		result = r.measureRun()
@@ -140,6 +145,17 @@ func (r *timedRun) pollProgress() {
 		r.maxPause = max(r.maxPause, r.now-last.time)
 	}
 	r.scheduleAfter(pollInterval, r.pollProgress)
+}
+
+func (r *timedRun) pollSlowReplicas() {
+	if index := slices.IndexFunc(r.machines, func(m *machine) bool { return isHonestMember(m) && isReady(m) }); index >= 0 {
+		for _, status := range r.machines[index].process.GetStatus().Replicas {
+			if status.Slow {
+				r.everSlow.Add(status.Index)
+			}
+		}
+	}
+	r.scheduleAfter(25*pollInterval, r.pollSlowReplicas)
 }
 
 // submitClaim gives a new claim to the next honest replica that is ready. getReplies returns the
@@ -210,10 +226,14 @@ func (r *timedRun) measureRun() measurement {
 	if slices.ContainsFunc(r.machines, func(m *machine) bool { return r.parameters.maxNetworkDelay+m.siteDelay > maxLocalDelay }) {
 		result.NetworkAllowance = multiSiteOverhead
 	}
+	result.FalselySlow = r.everSlow &^ r.byzantine &^ r.impaired
 	for _, c := range r.claims {
 		result.MaxAdmissionDelay = max(result.MaxAdmissionDelay, c.admissionDelay)
 		for index := range (allReplicas &^ r.byzantine &^ r.impaired).All() {
 			result.MaxAdmissionSpread = max(result.MaxAdmissionSpread, c.requestTimes[index][0]-c.submitTime-c.admissionDelay)
+			if c.replies[index][0].Latency > answerWindow {
+				result.FalselySlow.Remove(index)
+			}
 		}
 		if c.mayExpire {
 			result.MaxUnansweredWait = max(result.MaxUnansweredWait, c.wait)
@@ -231,14 +251,23 @@ func (r *timedRun) measureRun() measurement {
 	return result
 }
 
-// listFailures describes each bound that the run has exceeded.
-func (m measurement) listFailures() (failures []string) {
+// listCountingFailures describes each result that contradicts the proof that a timely honest ballot counts.
+func (m measurement) listCountingFailures() (failures []string) {
 	if len(m.Mismatches) > 0 {
 		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
 	}
 	if m.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || m.UsedOrderingMargin > timing.OrderingMargin {
 		failures = append(failures, fmt.Sprintf("an honest ballot needs the margins %+v", m.usedMargins))
 	}
+	if m.FalselySlow != 0 {
+		failures = append(failures, fmt.Sprintf("the timely replicas %b have become slow", m.FalselySlow))
+	}
+	return failures
+}
+
+// listFailures describes each bound that the run has exceeded.
+func (m measurement) listFailures() []string {
+	failures := m.listCountingFailures()
 	if m.MaxWait > waitLimit+m.NetworkAllowance {
 		failures = append(failures, fmt.Sprintf("a claim waits for %v", m.MaxWait))
 	}
