@@ -105,7 +105,7 @@ func findPlurality(windows []replicaset.Set, voters replicaset.Set) replicaset.S
 // findBlockers returns the rivals to hold responsible, if they prevent the commit of a candidate
 // that has t supporters. Two kinds of dissent are expected of honest replicas and are exempt.
 func (s *State) findBlockers(candidate *decision.Candidate, rivals replicaset.Set) replicaset.Set {
-	if rivals == 0 || candidate.Supporters.Count() < s.threshold || (candidate.FirstSupporters&^s.abstaining).Count() > s.threshold+int(s.GetSupportMargin()) {
+	if rivals == 0 || candidate.Supporters.Count() < s.threshold-s.parameters.BlockingShortfall || (candidate.FirstSupporters&^s.abstaining).Count() > s.threshold+int(s.GetSupportMargin()) {
 		return 0
 	}
 	var driftedMembers replicaset.Set

@@ -36,8 +36,9 @@ func (e *evaluation) evaluateTallies(candidates []*tally) {
 //
 //   - None after the expiry, or after the answer window unless needsLateAnswers holds.
 //   - A semantic commit waits for the reachable replicas that could contest it.
-//   - A weaker outcome waits for every reachable replica. Until the answer window has passed, it also
-//     waits for those that became unreachable less than a window ago.
+//   - A weaker outcome waits for the reachable replicas that could change it, or under rules version 2 for
+//     all of them. Until the answer window has passed, that includes those that became unreachable less
+//     than a window ago.
 func (e *evaluation) evaluateTally(open *tally) {
 	hasWindowPassed := open.AdmissionIndex < e.watermarks.window
 	if e.isExpired(open) || hasWindowPassed && !e.needsLateAnswers(open) {
@@ -47,12 +48,8 @@ func (e *evaluation) evaluateTally(open *tally) {
 
 	// This upper bound on the supporters of any form ends most evaluations without reading the votes.
 	maxSupporterCount := max(bits.OnesCount64(open.approvingMask&^open.DiscardedMask), bits.OnesCount64(open.denyingMask&^open.DiscardedMask))
-	if maxSupporterCount >= e.rule.GetThreshold() && !open.isMissingRetryBallots(e.conditions.reachableMask) {
-		awaitedMask := open.getOutstandingMask() & e.conditions.reachableMask
-		if result, _ := e.rule.Evaluate(e.buildCurrentInput(open, awaitedMask), open.policy, &open.facts); result.Outcome == claim.SemanticCommit {
-			e.recordResult(open, awaitedMask, result)
-			return
-		}
+	if maxSupporterCount >= e.rule.GetThreshold() && e.decideIfCertain(open, e.conditions.reachableMask, true) {
+		return
 	}
 	e.requestRevotes(open, maxSupporterCount)
 
@@ -62,7 +59,37 @@ func (e *evaluation) evaluateTally(open *tally) {
 	}
 	if open.getOutstandingMask()&awaitedMask == 0 {
 		e.decideOnCastBallots(open)
+	} else if open.decidesEarly() && e.mayHaveWeakerOutcome(open, awaitedMask) {
+		e.decideIfCertain(open, awaitedMask, false)
 	}
+}
+
+func (t *tally) decidesEarly() bool { return getNearestRules(t.RulesVersion).Ledger.DecidesEarly }
+
+// mayHaveWeakerOutcome is a quick test that is false while the ballots of awaitedMask determine
+// whether the tally gets t answers.
+func (e *evaluation) mayHaveWeakerOutcome(open *tally, awaitedMask uint64) bool {
+	answeredMask := (open.approvingMask | open.denyingMask) &^ open.DiscardedMask
+	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() ||
+		bits.OnesCount64(answeredMask|open.getOutstandingMask()&awaitedMask) < e.rule.GetThreshold()
+}
+
+// decideIfCertain decides a tally whose outcome the replicas of replicaMask cannot change. A commit that
+// has enough first-ballot supporters awaits no second ballot: had those arrived sooner, none would have been requested.
+func (e *evaluation) decideIfCertain(open *tally, replicaMask uint64, requiresSemanticCommit bool) (isDecided bool) {
+	outstandingMask, missingMask := open.getOutstandingMask()&replicaMask, open.getMissingMask()&replicaMask
+	tryDecision := func(awaitedMask uint64) bool {
+		input := e.buildCurrentInput(open, awaitedMask)
+		result, isCertain := e.rule.Evaluate(input, open.policy, &open.facts)
+		if !isCertain || requiresSemanticCommit && result.Outcome != claim.SemanticCommit ||
+			result.Outcome != claim.Abort && open.isMissingRetryBallots(replicaMask) ||
+			awaitedMask != outstandingMask && !e.rule.IsCommitWithoutRevote(input, result, open.policy) {
+			return false
+		}
+		e.recordResult(open, awaitedMask, result)
+		return true
+	}
+	return tryDecision(outstandingMask) || missingMask != outstandingMask && open.decidesEarly() && tryDecision(missingMask)
 }
 
 // requestRevotes counts on the outstanding first ballots of reachable replicas only during the first
@@ -76,7 +103,11 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 	if !e.rule.MayNeedRevote(maxSupporterCount, expectedCount, open.policy) {
 		return
 	}
-	revoters := e.rule.SelectRevoters(e.buildCurrentInput(open, 0), expectedCount, open.policy)
+	input := e.buildCurrentInput(open, 0)
+	if !open.decidesEarly() {
+		input.Variant = decision.WithContestedRevotes
+	}
+	revoters := e.rule.SelectRevoters(input, expectedCount, open.policy)
 	if addedMask := uint64(revoters) &^ open.RevoteMask; addedMask != 0 {
 		open.RevoteMask |= addedMask
 		open.PendingRevoteMask |= addedMask

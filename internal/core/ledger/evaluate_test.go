@@ -132,10 +132,10 @@ func TestWeakerOutcomesExplainThemselves(t *testing.T) {
 			Obstacle: claim.RivalAnswer, Disagreement: true, LargestAgreement: 9, Approvals: 9, Denials: 4,
 			DenialCodes: []claim.VoteCount{{Name: "SUSPECTED_FRAUD", Count: 4}},
 		},
-		"aaxxxxxxxxxx-": {
-			Obstacle: claim.BelowThreshold, LargestAgreement: 2, Approvals: 2, Abstentions: 10, Missing: 1,
-			AbstentionReasons: []claim.VoteCount{{Name: "failed_check", Count: 10}},
-			FailedRules:       []claim.RuleFailure{{Rule: "ratio", Error: strings.Repeat("e", 256), Count: 10}},
+		"aaxxxxxxxxx--": {
+			Obstacle: claim.BelowThreshold, LargestAgreement: 2, Approvals: 2, Abstentions: 9, Missing: 2,
+			AbstentionReasons: []claim.VoteCount{{Name: "failed_check", Count: 9}},
+			FailedRules:       []claim.RuleFailure{{Rule: "ratio", Error: strings.Repeat("e", 256), Count: 9}},
 		},
 	} {
 		subject := f.admitClaim(ballots, 1)

@@ -101,8 +101,10 @@ func TestSecondBallotThatDoesNotCountEndsTheWait(t *testing.T) {
 func TestRevoteNeverErasesDissent(t *testing.T) {
 	f, subject := newRevoteFixture(t)
 	f.executeRound([]int{0}, encodeVote(subject, denial))
-	f.executeRound([]int{4}, encodeVote(subject, approval))
-	f.executeRound([]int{revoter}, f.encodeSecondBallot(subject, revoter, approval))
+	f.executeCommit(
+		f.signDraft(block.Draft{Round: f.round, Author: 4, Items: [][]byte{encodeVote(subject, approval)}}),
+		f.signDraft(block.Draft{Round: f.round, Author: revoter, Items: [][]byte{f.encodeSecondBallot(subject, revoter, approval)}}),
+	)
 	decided := f.verifyAudit(0).Result.Decision
 	require.Equal(t, claim.Contested, decided.AbortReason)
 	require.Equal(t, 10, decided.Explanation.Approvals, "the tenth supporter does not settle the contest with a second ballot")

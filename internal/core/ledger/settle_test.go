@@ -62,12 +62,13 @@ func TestMuteReplicaIsDetectedAtALowRate(t *testing.T) {
 	require.Empty(t, f.listUnresponsive(), "a restarted replica is responsive before its first vote")
 }
 
-func TestChangeOfStandingDecidesAContestedTally(t *testing.T) {
+func TestChangeOfStandingEndsTheWaitForAContest(t *testing.T) {
 	f := newFixture(t, Options{})
 	supporters, liars := []int{1, 2, 3, 5, 6, 7, 8, 9, 10}, []int{0, 4}
 	contested := f.admitClaim("contested", 1)
 	f.executeRound(supporters, encodeVote(contested, approval))
-	f.executeRound(liars, encodeVote(contested, denial))
+	f.executeRound([]int{11, 12}, encodeVote(contested, abstention))
+	f.executeRound(liars[:1], encodeVote(contested, denial))
 	for index := 0; f.GetStatus().FaultBudget.Abstaining < len(liars); index++ {
 		require.Less(t, index, 30)
 		require.Nil(t, f.getState("contested").Attempts[0].RecordIndex)

@@ -40,6 +40,9 @@ type Calibration struct {
 	// FormBlockingDetector tolerates a member's expected rate, or InitialBaseline if that is higher, plus
 	// FormBlockingMargin, up to its ToleratedRate. An honest replica blocks at most as often as it diverges.
 	FormBlockingMargin int64
+	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
+	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
+	BlockingShortfall int
 	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
 	NewestVoteCount int
 
@@ -96,5 +99,6 @@ var calibrationVersion2 = Calibration{
 
 func newCalibrationVersion3() Calibration {
 	version3 := calibrationVersion2
+	version3.BlockingShortfall = 1
 	return version3
 }

@@ -20,6 +20,10 @@ type Ledger struct {
 	// the log has no revocation records.
 	MaxRevocationsPerClient int
 
+	// With DecidesEarly, no attempt waits for a ballot that cannot change its outcome, or for a second
+	// ballot that its commit does not need.
+	DecidesEarly bool
+
 	// MaxClockStepMilliseconds is how far a reported clock may be ahead of the record time and still count,
 	// unless a quorum of clocks are further ahead. 0 is no limit.
 	MaxClockStepMilliseconds int64
@@ -81,5 +85,6 @@ func newLedgerVersion3() Ledger {
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
 	version3.MaxClockStepMilliseconds = 60_000
+	version3.DecidesEarly = true
 	return version3
 }

@@ -33,6 +33,10 @@ func NewFormCandidate(ballots []Ballot, answered, window replicaset.Set, policy 
 			lowest = form
 		}
 	}
+	return newWindowCandidate(ballots, answered, lowest, policy)
+}
+
+func newWindowCandidate(ballots []Ballot, answered replicaset.Set, lowest *claim.Form, policy *checker.Policy) Candidate {
 	widthCents := policy.GetWindowWidth(lowest.PayoutCents)
 	return newCandidate(ballots, answered, policy, func(form *claim.Form) bool {
 		return form.PayoutCents >= lowest.PayoutCents && isInWindow(lowest, widthCents, form)

@@ -6,13 +6,19 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // Explain says why result, which Evaluate returned for input, is not a semantic commit. It returns
-// nil for a semantic commit.
+// nil for a semantic commit. The counts are those of the cast ballots, and the obstacle is one that no
+// awaited ballot can remove.
 func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *claim.Explanation {
 	if result.Outcome == claim.SemanticCommit {
 		return nil
+	}
+	var awaited replicaset.Set
+	if input.Variant != WithoutRevotes {
+		awaited, input = newTally(input).awaited, copyWithoutAwaited(input)
 	}
 	votes := newTally(input)
 	var grouping Grouping
@@ -30,7 +36,7 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 		tier = findTier(policy, input.Ballots[grouping.FindMedian(leading)].GetLastForm().PayoutCents)
 	}
 	switch supporterCount := candidate.Supporters.Count(); {
-	case supporterCount < r.threshold:
+	case (candidate.Supporters | awaited).Count() < r.threshold:
 		explanation.Obstacle = claim.BelowThreshold
 	case r.isContested(&candidate, votes):
 		explanation.Obstacle = claim.RivalAnswer

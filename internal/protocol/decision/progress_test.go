@@ -22,14 +22,6 @@ func buildPartialInput(tally string) (input decision.Input) {
 	return input
 }
 
-func TestContestedFormGetsARevoteOnlyIfItLacksOneSupporter(t *testing.T) {
-	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
-	require.NoError(t, err)
-	for tally, expectedCount := range map[string]int{"daaadaaaaa---": 5, "daaadaaaaaa--": 0, "daaadaaaa----": 0} {
-		require.Equal(t, expectedCount, rule.SelectRevoters(buildPartialInput(tally), -4, checker.GetDefaultPolicy()).Count(), tally)
-	}
-}
-
 func TestProgressCountsTowardOneSupporterAboveTheThreshold(t *testing.T) {
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)

@@ -10,7 +10,7 @@ import (
 // MayNeedRevote is a quick test that is true whenever SelectRevoters would select a replica.
 // maxSupporterCount is an upper bound on the supporters of the leading form.
 func (r *Rule) MayNeedRevote(maxSupporterCount, expectedCount int, policy *checker.Policy) bool {
-	maxShortfall := max(r.threshold, findTier(policy, math.MaxInt64).Supporters) - (r.faultLimit + 1)
+	maxShortfall := r.getRequiredSupport(policy, math.MaxInt64) - (r.faultLimit + 1)
 	return maxSupporterCount > r.faultLimit && maxShortfall > expectedCount
 }
 
@@ -41,14 +41,15 @@ func (r *Rule) SelectRevoters(input Input, expectedCount int, policy *checker.Po
 		}
 	}
 	median := input.Ballots[grouping.FindMedian(leading)].GetLastForm()
-	shortfall := max(r.threshold, findTier(policy, median.PayoutCents).Supporters) - leading.Count()
+	shortfall := r.getRequiredSupport(policy, median.PayoutCents) - leading.Count()
 	if shortfall <= expectedCount || shortfall > uncastCount+revoters.Count() {
 		return 0
 	}
-	// Second ballots cannot settle a contest. If one supporter is missing, they can show that the contest
-	// alone prevents the commit, and calibration then charges the rivals. Copying an honest replica's
-	// error would otherwise cost a liar nothing.
-	if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); shortfall != 1 && r.isContested(&candidate, votes) {
+	if shortfall == 1 && input.Variant == WithContestedRevotes {
+		return revoters
+	}
+	// Second ballots cannot settle a contest.
+	if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), leading, policy); r.isContested(&candidate, votes) {
 		return 0
 	}
 	return revoters

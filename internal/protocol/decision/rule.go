@@ -13,6 +13,18 @@ import (
 // SupportMargin is the number of active supporters that a contested candidate needs beyond t+1.
 type SupportMargin uint64
 
+// Variant selects the behavior of an earlier rules version.
+type Variant uint8
+
+const (
+	// CurrentVariant is the rule since rules version 3.
+	CurrentVariant Variant = iota
+	// WithoutRevotes is rules version 1. It decided a weaker outcome once its type was certain on first ballots.
+	WithoutRevotes
+	// WithContestedRevotes is rules version 2. It also starts a revote for a contested form that lacks one supporter.
+	WithContestedRevotes
+)
+
 // Input is the state of one tally.
 type Input struct {
 	// Ballots is indexed by replica.
@@ -20,6 +32,7 @@ type Input struct {
 	// Expired is true once a quorum of watermarks has passed the attempt.
 	Expired       bool
 	SupportMargin SupportMargin
+	Variant       Variant
 }
 
 // Result is the outcome of one attempt.
@@ -69,55 +82,65 @@ func ComputeThreshold(families Families) int {
 // GetThreshold returns t, the number of supporters that every commit has at least.
 func (r *Rule) GetThreshold() int { return r.threshold }
 
-// Evaluate returns the outcome, and whether it is certain: whether no awaited vote can change
-// its type. It is always certain once the tally has expired or no ballot is awaited, and it does
-// not allocate otherwise.
-//
-// A contested candidate is not abandoned while votes are awaited, because its dissenters may
-// become abstaining in the meantime. An abort costs an adjuster's time; the wait costs seconds.
+// Evaluate returns the outcome, and whether it is certain: whether no awaited ballot can change its type,
+// verdict or abort reason. A weaker outcome than a semantic commit also considers the second ballots that could
+// still be requested. It is always certain once the tally has expired or no ballot is awaited, and it does
+// not allocate unless it is certain.
 func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts) (result Result, certain bool) {
 	votes := newTally(input)
 	verdict, verdictSupporters := votes.findLeadingVerdict()
-	if verdictSupporters.Count() < r.threshold {
-		if (verdictSupporters | votes.awaited).Count() >= r.threshold {
+	// maxSupporters is an upper bound on the cast supporters of a commit that awaited ballots could complete.
+	maxSupporters := verdictSupporters
+	if verdictSupporters.Count() >= r.threshold {
+		var grouping Grouping
+		grouping.Build(input.Ballots, votes.getAnswered(), policy)
+		if form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts); supporters != 0 {
+			return Result{Outcome: claim.SemanticCommit, Form: form, Supporters: listReplicas(supporters)}, true
+		}
+		maxSupporters = grouping.FindLargestWindow()
+	}
+	if votes.awaited != 0 {
+		if input.Variant != WithoutRevotes {
+			if partial := r.newPartialTally(input, votes); !partial.isWeakerOutcomeCertain(policy) {
+				return Result{}, false
+			}
+			return r.Evaluate(copyWithoutAwaited(input), policy, facts)
+		}
+		if (maxSupporters | votes.awaited).Count() >= r.threshold {
 			return Result{}, false
 		}
-		return r.buildAbort(votes, verdictSupporters), true
 	}
+	if verdictSupporters.Count() >= r.threshold {
+		candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
+		if !r.isContested(&candidate, votes) && policy.CheckVerdict(facts, verdict) == nil {
+			return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
+		}
+		if votes.awaited != 0 {
+			return Result{}, false
+		}
+	}
+	return r.buildAbort(votes, verdictSupporters), true
+}
 
-	var grouping Grouping
-	grouping.Build(input.Ballots, votes.getAnswered(), policy)
-	var supporters replicaset.Set
-	var form claim.Form
-	largestWindowSize := 0
+// findCommittedForm returns the form of the semantic commit with its supporters, which are empty if there is none.
+func (r *Rule) findCommittedForm(ballots []Ballot, votes tally, grouping *Grouping, policy *checker.Policy, facts *claim.Facts) (form claim.Form, supporters replicaset.Set) {
 	for _, window := range grouping.GetWindows() {
-		largestWindowSize = max(largestWindowSize, window.Count())
 		if window.Count() <= supporters.Count() || window.Count() < r.threshold {
 			continue
 		}
-		if candidate := NewFormCandidate(input.Ballots, votes.getAnswered(), window, policy); r.isContested(&candidate, votes) {
+		if candidate := NewFormCandidate(ballots, votes.getAnswered(), window, policy); r.isContested(&candidate, votes) {
 			continue
 		}
-		median := *input.Ballots[grouping.FindMedian(window)].GetLastForm()
-		if window.Count() >= findTier(policy, median.PayoutCents).Supporters && policy.Check(facts, median) == nil {
+		median := *ballots[grouping.FindMedian(window)].GetLastForm()
+		if window.Count() >= r.getRequiredSupport(policy, median.PayoutCents) && policy.Check(facts, median) == nil {
 			supporters, form = window, median
 		}
 	}
-	if supporters != 0 {
-		return Result{Outcome: claim.SemanticCommit, Form: form, Supporters: listReplicas(supporters)}, true
-	}
-	if votes.awaited != 0 && largestWindowSize+votes.awaited.Count() >= r.threshold {
-		return Result{}, false
-	}
+	return form, supporters
+}
 
-	candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
-	if !r.isContested(&candidate, votes) && policy.CheckVerdict(facts, verdict) == nil {
-		return Result{Outcome: claim.VerdictCommit, Form: claim.Form{Verdict: verdict}, Supporters: listReplicas(verdictSupporters)}, true
-	}
-	if votes.awaited != 0 {
-		return Result{}, false
-	}
-	return r.buildAbort(votes, verdictSupporters), true
+func (r *Rule) getRequiredSupport(policy *checker.Policy, payoutCents int64) int {
+	return max(r.threshold, findTier(policy, payoutCents).Supporters)
 }
 
 // isContested reports whether a contest prevents the commit of candidate, or would if every awaited

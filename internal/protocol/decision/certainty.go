@@ -1,0 +1,101 @@
+package decision
+
+import (
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
+
+// partialTally bounds what the remaining ballots of a tally can change. Dissent is never erased, so they
+// can add supporters and contests, and only first ballots can settle a contest.
+type partialTally struct {
+	*Rule
+	ballots []Ballot
+	votes   tally
+	// cast includes the first ballots of the replicas whose second ballot is awaited.
+	cast replicaset.Set
+}
+
+func (r *Rule) newPartialTally(input Input, votes tally) partialTally {
+	created := partialTally{Rule: r, ballots: input.Ballots, votes: votes}
+	for replica := range input.Ballots {
+		created.cast.SetMember(replica, input.Ballots[replica].Cast && input.Ballots[replica].Standing != Excluded)
+	}
+	return created
+}
+
+// isWeakerOutcomeCertain reports whether the cast ballots yield a verdict commit or an abort
+// whose verdict or reason no awaited ballot can change, and no further second ballot can be requested.
+func (o *partialTally) isWeakerOutcomeCertain(policy *checker.Policy) bool {
+	return o.isVerdictOrReasonCertain() && !o.hasViableForm(policy)
+}
+
+func (o *partialTally) isVerdictOrReasonCertain() bool {
+	verdict, supporters := o.votes.findLeadingVerdict()
+	if supporters.Count() >= o.threshold {
+		candidate := NewVerdictCandidate(o.ballots, o.votes.getAnswered(), verdict)
+		return !o.isContested(&candidate, o.votes) || o.staysContested(NewVerdictCandidate(o.ballots, o.cast, verdict))
+	}
+	return (supporters|o.votes.awaited).Count() < o.threshold &&
+		((o.votes.getAnswered()|o.votes.awaited).Count() < o.threshold || o.countCastAnswers() >= o.threshold)
+}
+
+func (o *partialTally) countCastAnswers() (answerCount int) {
+	for replica := range o.cast.All() {
+		if o.ballots[replica].GetLastForm().Verdict != claim.NoVerdict {
+			answerCount++
+		}
+	}
+	return answerCount
+}
+
+// hasViableForm reports whether some form can still commit or start a revote. A window that starts at a
+// cast amount holds every cast ballot of the windows that start between it and the next lower one, so those
+// windows and a form without any ballot cover all forms.
+func (o *partialTally) hasViableForm(policy *checker.Policy) bool {
+	if o.isViable(newCandidate(o.ballots, o.cast, policy, func(*claim.Form) bool { return false }), o.threshold) {
+		return true
+	}
+	for replica := range o.cast.All() {
+		for _, lowest := range o.ballots[replica].getForms() {
+			minMedianCents := lowest.PayoutCents - policy.GetWindowWidth(lowest.PayoutCents)
+			if lowest.Verdict != claim.NoVerdict && o.isViable(newWindowCandidate(o.ballots, o.cast, lowest, policy), o.getRequiredSupport(policy, minMedianCents)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isViable applies the conditions of SelectRevoters, which those of a commit imply, to the best case for candidate.
+func (o *partialTally) isViable(candidate Candidate, requiredCount int) bool {
+	potential := candidate.Supporters
+	for replica := range o.ballots {
+		if ballot := &o.ballots[replica]; !ballot.SecondCast && ballot.Standing != Excluded {
+			potential.Add(replica)
+		}
+	}
+	return (candidate.Supporters|o.votes.awaited).Count() > o.faultLimit && potential.Count() >= requiredCount && !o.staysContested(candidate)
+}
+
+// staysContested reports whether a contest prevents the commit of candidate even if every awaited ballot supports it.
+func (o *partialTally) staysContested(candidate Candidate) bool {
+	votes := o.votes
+	candidate.FirstSupporters |= votes.awaited &^ o.cast
+	votes.awaited = 0
+	return o.isContested(&candidate, votes)
+}
+
+// IsCommitWithoutRevote reports whether result, which Evaluate returned for input, is a commit that has
+// enough supporters without any second ballot, and that no revote could turn into a stronger one.
+func (r *Rule) IsCommitWithoutRevote(input Input, result Result, policy *checker.Policy) bool {
+	supporterCount := 0
+	for _, replica := range result.Supporters {
+		if !input.Ballots[replica].SecondCast {
+			supporterCount++
+		}
+	}
+	partial := r.newPartialTally(input, newTally(input))
+	return supporterCount >= r.getRequiredSupport(policy, result.Form.PayoutCents) &&
+		(result.Outcome == claim.SemanticCommit || !partial.hasViableForm(policy))
+}
