@@ -31,6 +31,8 @@ const (
 
 func newVariableSet(facts []Fact) variableSet {
 	variables := variableSet{
+		// The estimate of a rule's cost decides whether a policy is adopted, so it stays that of rules version 2,
+		// although an amendment's ID can be 1.5 times as long.
 		"claim_id":     {celType: cel.StringType, maxSize: claim.MaxIDLength, getValue: func(input *ruleInput) ref.Val { return types.String(input.facts.ID) }},
 		"attempt":      {celType: cel.IntType, getValue: func(input *ruleInput) ref.Val { return types.Int(input.facts.Attempt) }},
 		"is_amendment": {celType: cel.BoolType, getValue: func(input *ruleInput) ref.Val { return types.Bool(input.facts.IsAmendment()) }},

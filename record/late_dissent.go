@@ -17,6 +17,8 @@ type LateDissent struct {
 	// Explanation is that of the decision which the counted and the late ballots would have produced.
 	Explanation  claim.Explanation `json:"explanation"`
 	RulesVersion uint32            `json:"rules_version"`
+	// Simulated marks a record of a cluster of simulated models.
+	Simulated bool `json:"simulated,omitzero"`
 	// Terms belongs to ClaimID.
 	Terms claim.Summary `json:"terms"`
 }

@@ -149,5 +149,14 @@ expect_failure unverified-snapshot "$simulation_package" TestStateTransferReject
 replace_text internal/protocol/evidence/check.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'
 expect_violation cross-incarnation-evidence exclusion 7
 
+replace_text record/hold.go 'case s.HasOpenDissent:' 'case false:'
+expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
+
+replace_text internal/core/ledger/hold.go 't.facts.Attempt > 1' 'false'
+expect_failure retry-ignores-missing-replicas ./internal/core/ledger TestRetryWaitsForTheReplicasThatCanCloseTheDissent
+
+replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
+expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit
+
 echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
 ((mutant_count > 0 && survivor_count == 0))

@@ -87,11 +87,15 @@ func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 	})
 	// An audit returns the newest result of a claim ID, which only a commit is certain to be.
 	commits := slices.DeleteFunc(saved, func(decision *history.Decision) bool { return !decision.IsCommit() })
+	var hasUnawaitedBallots atomic.Bool
 	final.checked.AuditBundles = forEach(ctx, commits[:min(len(commits), maxAuditCount)], auditConcurrency, func(decision *history.Decision) {
 		fetch("the audit bundle of "+decision.ClaimID, func() error {
 			bundle, err := r.target.client.GetAudit(ctx, decision.ClaimID)
 			if err == nil {
 				r.recorder.RecordAudit(decision, bundle)
+				if slices.ContainsFunc(bundle.Votes, func(vote verify.AuditVote) bool { return vote.Late && !bundle.Inputs.Awaited[vote.Replica] }) {
+					hasUnawaitedBallots.Store(true)
+				}
 			}
 			return err
 		})
@@ -99,8 +103,8 @@ func (r *run) readBack(ctx context.Context, feedCursor string) finalState {
 	// The feed is last, because it must hold every decision that the reads above have seen.
 	readFeed := func() error { return r.readFeed(ctx, &feedCursor, &final.checked.FeedDecisions) }
 	fetch("the feed", readFeed)
-	// Late dissent can follow a commit until its attempt expires. A run that has none so far saves this wait.
-	if len(r.recorder.ListLateDissents()) > 0 && r.sleepUntil(ctx, r.Scenario.Duration+history.DecisionDeadline) {
+	// Late dissent can follow a commit until its attempt expires. It needs a ballot that the commit did not await.
+	if (hasUnawaitedBallots.Load() || len(r.recorder.ListLateDissents()) > 0) && r.sleepUntil(ctx, r.Scenario.Duration+history.DecisionDeadline) {
 		fetch("the feed", readFeed)
 	}
 	return final

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
@@ -40,18 +41,18 @@ func describeQueueItem(item *client.QueueItem) string {
 	case decided.Explanation == nil:
 		return "-"
 	}
-	detail := formatTally(decided.Explanation)
+	details := []string{formatTally(decided.Explanation)}
 	// The tally counts verdicts, so it does not show what a verdict commit lacks.
 	if decided.Outcome == claim.VerdictCommit {
-		detail += "; " + describeObstacle(claim.VerdictCommit, decided.Explanation)
+		details = append(details, describeObstacle(claim.VerdictCommit, decided.Explanation))
 	}
 	if item.SuggestedCents != nil {
-		detail += "; suggested payout " + formatDollars(*item.SuggestedCents)
+		details = append(details, "suggested payout "+formatDollars(*item.SuggestedCents))
 	}
 	for _, failure := range decided.Explanation.FailedRules {
-		detail += "; failed rule " + escapeText(failure.Rule)
+		details = append(details, "failed rule "+escapeText(failure.Rule))
 	}
-	return detail
+	return strings.Join(details, "; ")
 }
 
 // NewPaymentWriter returns a writer of a table, or of JSON Lines if isJSON is set.

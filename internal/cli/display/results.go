@@ -125,8 +125,9 @@ func addEventRows(table io.Writer, event *verify.Event) {
 		return
 	}
 	fmt.Fprintf(table, "claim\t%s (record %d of its history)\n", dissent.ClaimID, dissent.Sequence)
-	fmt.Fprintf(table, "outcome\tlate dissent: %s\nvotes\t%s\n", describeLateDissent(dissent), formatTally(&dissent.Explanation))
-	addOriginRows(table, claim.Submitter{}, event.Record.GetTime(), event.Certificate.Index, false)
+	fmt.Fprintf(table, "outcome\tlate dissent: %s\n", describeLateDissent(dissent))
+	addExplanationRows(table, claim.VerdictCommit, &dissent.Explanation)
+	addOriginRows(table, claim.Submitter{}, event.Record.GetTime(), event.Certificate.Index, dissent.Simulated)
 }
 
 func describeLateDissent(dissent *record.LateDissent) string {
