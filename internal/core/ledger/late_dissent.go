@@ -41,6 +41,7 @@ func (l *Ledger) appendLateDissent(closing *tally) error {
 	entry := record.Entry{Kind: record.KindLateDissent, LateDissent: &record.LateDissent{
 		ClaimID: newest.ClaimID, Sequence: history.DecidedCount + 1, ContestedClaimID: contested.ClaimID, ContestedSequence: contested.Sequence,
 		LateVoters: slices.Sorted(maps.Keys(lateBallots)), Explanation: *explanation, RulesVersion: closing.RulesVersion, Terms: newest.Terms,
+		Simulated: l.config.Simulated,
 	}}
 	return l.indexRecord(entry, l.appendRecord(entry))
 }
