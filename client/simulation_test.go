@@ -52,8 +52,6 @@ type simulationOptions struct {
 	// voteRate is the number of rationales that each node disperses in a second.
 	voteRate     rate.Limit
 	rulesVersion uint32
-	// With hasCredits, each node divides its room between the two client keys, from the initial limit of the settings.
-	hasCredits bool
 	// The models of the last deadCount replicas never run, and their nodes report no room.
 	deadCount int
 }
@@ -115,9 +113,6 @@ func startSimulation(t *testing.T, options simulationOptions) *simulation {
 			return &wire.SubmitResponse{}, nil
 		})
 		behavior.getHeadroom = func(key ed25519.PublicKey) uint32 { return replica.GetAdmission().GetHeadroom(string(key)) }
-		if options.hasCredits {
-			behavior.getHeadroom = func(ed25519.PublicKey) uint32 { return uint32(replica.GetAdmission().Room+1) / 2 }
-		}
 		behavior.notificationInterval = 500 * time.Millisecond
 		n.script.Store(&behavior)
 	}
@@ -164,12 +159,7 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 	})
 	t.Cleanup(r.evaluator.Close)
 	r.Voter = voter.New(voter.Config{
-		Evaluator: r.evaluator, Disperser: r, Timeout: simulatedExpiry, RequestUpdate: func() {},
-		GetModelState: func() voter.ModelState {
-			state := r.evaluator.GetState()
-			state.IsQueuing = state.IsQueuing || options.hasCredits
-			return state
-		},
+		Evaluator: r.evaluator, Disperser: r, Timeout: simulatedExpiry, GetModelState: r.evaluator.GetState, RequestUpdate: func() {},
 		Deliver: func(vote *wire.Vote) {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
