@@ -67,6 +67,7 @@ func (x *Heartbeat) GetNeighbors() uint64 {
 	return 0
 }
 
+// Envelope is not decoded as a whole. Its receiver checks, charges and decodes one element at a time.
 type Envelope struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Messages      []*PeerMessage         `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
