@@ -3,7 +3,9 @@ package node
 import (
 	"context"
 	"fmt"
+	"sync"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -11,12 +13,29 @@ import (
 	"github.com/lorvane/quorate/internal/transport"
 )
 
+// migrationPollsPerSecond is twice the rate of an honest peer.
+const migrationPollsPerSecond = 20
+
+// pollLimiter bounds the JSON and the checkpoints that one peer makes the node check outside the mesh.
+type pollLimiter struct {
+	// limiters maps a replica index to a *rate.Limiter.
+	limiters sync.Map
+}
+
+func (p *pollLimiter) waitForTurn(ctx context.Context, peer int) error {
+	limiter, _ := p.limiters.LoadOrStore(peer, rate.NewLimiter(migrationPollsPerSecond, 1))
+	return limiter.(*rate.Limiter).Wait(ctx)
+}
+
 // observeMigratingPeer receives each poll of a peer whose data directory is still of format 1.
 func (s *clientService) observeMigratingPeer(ctx context.Context, report *wire.HistoryReport) error {
 	current := s.node.view.Load()
 	peer, isPeer := current.membership.FindReplica(transport.GetCallerKey(ctx))
 	if !isPeer {
 		return status.Error(codes.PermissionDenied, "the TLS key is not the key of a replica")
+	}
+	if err := s.migrationPolls.waitForTurn(ctx, peer); err != nil {
+		return status.Error(codes.ResourceExhausted, err.Error())
 	}
 	if !current.ready {
 		s.migratingPeer.Store(&peer)

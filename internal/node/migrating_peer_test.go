@@ -2,6 +2,7 @@ package node
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,4 +23,12 @@ func TestPeerOfFormat1StopsOnlyANodeThatIsReadyOnAnEmptyLog(t *testing.T) {
 	require.ErrorContains(t, failure, "replica 3 reports data of format 1")
 	config.Version = cluster.FormatVersion
 	require.NoError(t, service.checkMigratingPeer(&view{ready: true}))
+}
+
+func TestMigrationPollsAreRateLimited(t *testing.T) {
+	polls, start := &pollLimiter{}, time.Now()
+	for range 4 {
+		require.NoError(t, polls.waitForTurn(t.Context(), 1))
+	}
+	require.Greater(t, time.Since(start), 2*time.Second/migrationPollsPerSecond)
 }

@@ -54,7 +54,8 @@ type clientService struct {
 	fail              func(error)
 	outdatedClientLog rate.Sometimes
 	// migratingPeer is the last peer that reported data of format 1 before this node was ready.
-	migratingPeer atomic.Pointer[int]
+	migratingPeer  atomic.Pointer[int]
+	migrationPolls pollLimiter
 }
 
 func newClientService(n *node, fail func(error)) *clientService {
