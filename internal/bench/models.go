@@ -46,8 +46,12 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 // first calls would have taken modelLatency. The draws do not determine the model time then.
 func (r *run) mayDependOnExtraCall(sampler *simmodel.Sampler, attempt *history.Attempt, modelLatency time.Duration) bool {
 	latency, hedging := r.Scenario.Models.Defaults.Latency, r.Scenario.Models.Settings.Hedging
-	// A fast hedge starts at once, and a balanced one after the median latency.
-	if hedging == model.HedgingFast && modelLatency > latency.Min || hedging == model.HedgingBalanced && modelLatency > latency.Median+latency.Min {
+	// A hedge can start with the first call under a large budget, and otherwise after half of the median latency.
+	hedgeStart := latency.Median / 2
+	if r.Scenario.Models.Settings.GetCallsPerBallot() > 2 {
+		hedgeStart = 0
+	}
+	if hedging != model.HedgingOff && modelLatency > hedgeStart+latency.Min {
 		return true
 	}
 	committed := attempt.Decision.GetForm()

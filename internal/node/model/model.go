@@ -4,6 +4,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,9 +84,16 @@ const (
 	HedgingOff      Hedging = "off"
 	HedgingBalanced Hedging = "balanced"
 	// HedgingFast cuts the p99 by a further quarter, and implies StopAtDecision. It is not the
-	// default because it nearly doubles the calls. Select it when waiting costs more than model
-	// time does (journal/hedging.md).
+	// default because it doubles the calls. Select it when waiting costs more than model
+	// time does (journal/hard-claims.md).
 	HedgingFast Hedging = "fast"
+)
+
+// These are the values of CallSettings.CallsPerBallot that Hedging selects, and its maximum.
+const (
+	balancedCallsPerBallot = 1.67
+	fastCallsPerBallot     = 3.5
+	highestCallsPerBallot  = 16
 )
 
 // HighestMaxConcurrency is the maximum of CallSettings.MaxConcurrency.
@@ -107,6 +115,9 @@ type CallSettings struct {
 	InitialAdmissionLimit int     `json:"initial_admission_limit,omitzero" yaml:"initial_admission_limit"`
 	MaxRetries            *int    `json:"max_retries,omitzero" yaml:"max_retries"`
 	Hedging               Hedging `json:"hedging,omitzero" yaml:"hedging"`
+	// CallsPerBallot, unless it is 0, replaces the budget that Hedging selects. A value of 7 cuts the p99 by a
+	// further sixth, for twice the calls of HedgingFast (journal/hard-claims.md).
+	CallsPerBallot float64 `json:"calls_per_ballot,omitzero" yaml:"calls_per_ballot"`
 	// StopAtDecision cancels a first call when its attempt is decided, which saves about a tenth
 	// of the model time. It is off by default because the audit and the calibration then lack the
 	// slowest answers. Turn it on when model time is scarce (journal/hedging.md).
@@ -136,8 +147,18 @@ func (s *CallSettings) Validate() error {
 		return fmt.Errorf("max_retries must be between 0 and %d", highestMaxRetries)
 	case !slices.Contains(modes, s.Hedging):
 		return fmt.Errorf("hedging must be one of %q, got %q", modes, s.Hedging)
+	case s.CallsPerBallot != 0 && !(s.CallsPerBallot >= 1 && s.CallsPerBallot <= highestCallsPerBallot):
+		return fmt.Errorf("calls_per_ballot must be between 1 and %d, got %v", highestCallsPerBallot, s.CallsPerBallot)
 	}
 	return nil
+}
+
+// GetCallsPerBallot returns the bound on a claim's mean number of model calls, divided by the number of replicas.
+func (s *CallSettings) GetCallsPerBallot() float64 {
+	if s.Hedging == HedgingFast {
+		return cmp.Or(s.CallsPerBallot, fastCallsPerBallot)
+	}
+	return cmp.Or(s.CallsPerBallot, balancedCallsPerBallot)
 }
 
 // Configured is implemented by a Model that has its own CallSettings, which may change at any time.

@@ -72,6 +72,9 @@ func (r *race) callWithRetries() Evaluation {
 // waitForSlot takes a slot for the primary call, or returns the reason to abstain. Second ballots
 // are served first, because their attempts are the oldest, and then first ballots by their age.
 func (r *race) waitForSlot() (abstentionReason string) {
+	if r.ctx.Err() != nil {
+		return ReasonModelTimeout
+	}
 	e := r.evaluator
 	e.lockState()
 	for e.outage.isConfirmed() {

@@ -48,8 +48,12 @@ type ModelEvaluator struct {
 	config      EvaluatorConfig
 	metrics     *metrics
 	logSamplers map[string]*rate.Sometimes
+	// ctx ends at Close.
+	ctx         context.Context
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
+	// retainedRaces maps a subject to the finished race whose hedges may supply its second ballot.
+	retainedRaces sync.Map
 
 	mutex    sync.Mutex
 	settings *model.CallSettings
@@ -66,7 +70,7 @@ type ModelEvaluator struct {
 func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &ModelEvaluator{
-		config: config, logSamplers: map[string]*rate.Sometimes{}, stopWorkers: cancel,
+		config: config, logSamplers: map[string]*rate.Sometimes{}, ctx: ctx, stopWorkers: cancel,
 		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
 	}
 	for _, reason := range ListAbstentionReasons() {

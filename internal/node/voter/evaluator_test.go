@@ -59,7 +59,7 @@ func runWithLoadFixture(t *testing.T, document string, test func(t *testing.T, f
 		f.ModelEvaluator = NewModelEvaluator(EvaluatorConfig{
 			Model: f, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler),
 			GetProgress: func(*Attempt) Progress {
-				return Progress{Progress: decision.Progress{ReplicaCount: 13, MissingCount: 3}}
+				return Progress{Progress: decision.Progress{ReplicaCount: 13, VoterCount: 13, AwaitedCount: 3}}
 			},
 			GetAdmission:   func() *Admission { return &Admission{Limits: f.computeLimits()} },
 			HasModelQuorum: func() bool { return !f.lacksModelQuorum.Load() },
@@ -283,12 +283,12 @@ func TestCeilingQueuesPrimaryCallsAndRefusesExtraOnes(t *testing.T) {
 }
 
 func TestSecondBallotsStayWithinTheBudget(t *testing.T) {
-	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+	runWithLoadFixture(t, "models: {settings: {calls_per_ballot: 2.5}}", func(t *testing.T, f *loadFixture) {
 		for range 100 {
 			f.evaluateBallot(firstOrdinal)
 			require.Empty(t, f.evaluateBallot(secondOrdinal).AbstentionReason)
 		}
-		require.InDelta(t, baseBudget+100*hedgeSchedules[model.HedgingBalanced].extraCallsPerBallot, f.extraCount.Load(), 2)
+		require.InDelta(t, initialBudget+revoteReserve+100*1.5, f.extraCount.Load(), 2)
 	})
 }
 

@@ -9,12 +9,8 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
-const (
-	// A second ballot starts late in the answer window, so it races revoteCallCount calls at once.
-	revoteCallCount = 6
-	// firstRevoteCallIndex keeps model.Call.Index distinct between the two ballots of an attempt.
-	firstRevoteCallIndex = 100
-)
+// firstRevoteCallIndex keeps model.Call.Index distinct between the two ballots of an attempt.
+const firstRevoteCallIndex = 100
 
 var errTimeout = errors.New("model call timed out; raise expiry in node.json if the model needs more time")
 
@@ -24,28 +20,35 @@ type race struct {
 	evaluator *ModelEvaluator
 	attempt   *Attempt
 	settings  *model.CallSettings
+	schedule  hedgeSchedule
 	// startTime is a value of the evaluator's now, and deadline a value of its timeoutTime.
 	startTime, deadline time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
 	minServedCount int
 	// ctx ends with the race.
-	ctx        context.Context
-	cancel     context.CancelFunc
-	extraCalls sync.WaitGroup
+	ctx    context.Context
+	cancel context.CancelFunc
 
 	// mutex is locked before the evaluator's.
-	mutex          sync.Mutex
-	timer          *time.Timer
-	extraCallCount int
+	mutex sync.Mutex
+	timer *time.Timer
+	// Of the extraCallCount extra calls, runningCount have not ended.
+	extraCallCount, runningCount int
 	// hasFailedCall is set when the primary call fails. A hedge would then ignore its back-off.
 	hasFailedCall bool
-	// extraContext also ends at the decision. It is nil before the first extra call.
+	// hasAbstained is set when the primary call has ended without an answer, after any retries.
+	hasAbstained bool
+	// extraContext ends at the decision, and with the race unless its hedges are retained. It is nil
+	// before the first extra call.
 	extraContext     context.Context
 	cancelExtraCalls context.CancelFunc
 	// result is set if something other than the primary call has ended the race.
 	result *Evaluation
 	// winnerNumber is the number of the extra call whose answer is the result, or 0.
 	winnerNumber int
+	// spareAnswer is the first answer after the end of the race, and successor the second ballot that takes it.
+	spareAnswer *Evaluation
+	successor   *race
 }
 
 // raceCalls returns the first valid answer among the calls for the ballot. If every call fails, it
@@ -54,10 +57,25 @@ func (e *ModelEvaluator) raceCalls(ctx context.Context, attempt *Attempt) Evalua
 	r := e.startRace(ctx, attempt)
 	evaluation := r.callWithRetries()
 	if evaluation.AbstentionReason != "" {
-		r.stopHedging()
-		r.extraCalls.Wait()
+		r.waitForExtraCalls()
 	}
-	return r.finishRace(evaluation)
+	evaluation, hasSpareCall := r.finishRace(evaluation)
+	if hasSpareCall && ctx.Err() == nil && r.mayNeedSecondBallot(evaluation.Form) {
+		r.retainHedges()
+	} else if r.cancelExtraCalls != nil {
+		r.cancelExtraCalls()
+	}
+	return evaluation
+}
+
+// waitForExtraCalls returns once an extra call has answered, all of them have failed, or the race has ended.
+func (r *race) waitForExtraCalls() {
+	r.mutex.Lock()
+	if r.hasFailedCall, r.hasAbstained = true, true; r.runningCount == 0 {
+		r.cancel()
+	}
+	r.mutex.Unlock()
+	<-r.ctx.Done()
 }
 
 func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race {
@@ -68,32 +86,37 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 	e.limiter.ballotCount++
 	e.outage.policy = attempt.Policy
 	if attempt.isSecondBallot() {
-		// The primary call is charged but never refused. The first ballot has added more than that.
-		e.hedging.spentCount++
+		// The primary call is charged but never refused.
+		e.hedging.budget.spendCall()
 	} else {
-		e.hedging.addBudget(hedgeSchedules[e.settings.Hedging].extraCallsPerBallot, e.limiter.ballotCount)
+		e.hedging.budget.earnCalls(e.settings.GetCallsPerBallot(), e.limiter.ballotCount)
 	}
 	r.settings, r.startTime, r.deadline = e.settings, e.now, e.timeoutTime+e.config.Timeout
+	r.schedule = hedgeSchedule(e.settings.GetCallsPerBallot())
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	firstDelay := r.getNextDelay()
-	mayHedge := e.hedging.shouldHedge(e.now, attempt.Subject)
+	mayHedge := r.isHedged() && e.hedging.shouldHedge(e.now, attempt.Subject)
 	e.mutex.Unlock()
 
-	r.mutex.Lock()
-	r.timer = time.AfterFunc(firstDelay, r.handleTimer)
+	extraCount := 0
 	if attempt.isSecondBallot() {
 		e.metrics.revotes.Inc()
-		r.startExtraCalls(revoteCall, revoteCallCount-1)
+		r.adoptHedges()
+		extraCount = r.countDueRevoteCalls()
 	} else if mayHedge {
-		r.startExtraCalls(hedgeCall, hedgeSchedules[r.settings.Hedging].immediateCount)
+		extraCount = r.schedule.getImmediateCount()
 	}
+	r.mutex.Lock()
+	r.timer = time.AfterFunc(firstDelay, r.handleTimer)
+	r.startExtraCalls(extraCount)
 	r.mutex.Unlock()
 	attempt.setRace(r)
 	return r
 }
 
-// finishRace takes the result of the primary call, and returns that of the race.
-func (r *race) finishRace(evaluation Evaluation) Evaluation {
+// finishRace takes the result of the primary call, and returns that of the race. No extra call starts
+// afterwards. hasSpareCall is true if one is still running, or has answered too late.
+func (r *race) finishRace(evaluation Evaluation) (_ Evaluation, hasSpareCall bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.cancel()
@@ -109,7 +132,7 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
 		// A hedge that starts with the call wins half of the races even at equal latencies, so its wins
 		// and losses say nothing about the gain.
-		immediateCount := hedgeSchedules[r.settings.Hedging].immediateCount
+		immediateCount := r.schedule.getImmediateCount()
 		if r.extraCallCount > immediateCount && (!isWonByExtraCall || r.winnerNumber > immediateCount) {
 			e.hedging.recordRace(e.now, isWonByExtraCall)
 		}
@@ -117,16 +140,18 @@ func (r *race) finishRace(evaluation Evaluation) Evaluation {
 			e.metrics.hedgeWins.Inc()
 		}
 	}
-	return evaluation
+	return evaluation, r.runningCount > 0 || r.spareAnswer != nil
 }
 
-// endRace cancels all calls, and makes result that of the race unless it has ended before.
+// endRace cancels the primary call, and makes result that of the race unless it has ended before.
 func (r *race) endRace(result Evaluation, winnerNumber int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() == nil {
 		r.result, r.winnerNumber = &result, winnerNumber
 		r.cancel()
+	} else if winnerNumber > 0 && !r.attempt.isSecondBallot() {
+		r.keepSpareAnswer(result)
 	}
 }
 
@@ -151,54 +176,100 @@ func (r *race) getNextDelay() time.Duration {
 	e := r.evaluator
 	// The lower bound prevents a busy loop while timeoutTime stands still just before the deadline.
 	nextDelay := max(r.deadline-e.timeoutTime, updateInterval)
-	if r.attempt.isSecondBallot() || r.attempt.isDecided.Load() {
+	if r.attempt.isSecondBallot() {
+		return updateInterval
+	}
+	if !r.isHedged() {
 		return nextDelay
 	}
-	return min(nextDelay, e.hedging.getTimeUntilCheck(hedgeSchedules[r.settings.Hedging], e.now-r.startTime))
+	return min(nextDelay, e.hedging.getTimeUntilCheck(e.now-r.startTime))
+}
+
+func (r *race) isHedged() bool {
+	return r.settings.Hedging != model.HedgingOff && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load()
+}
+
+func (r *race) isOverdue() bool {
+	r.evaluator.lockState()
+	defer r.evaluator.mutex.Unlock()
+	return r.evaluator.timeoutTime >= r.deadline
 }
 
 // handleTimer ends the race at its deadline, and otherwise starts the hedges that are due.
 func (r *race) handleTimer() {
-	e, schedule := r.evaluator, hedgeSchedules[r.settings.Hedging]
-	e.lockState()
-	isOverdue, age, median, nextDelay := e.timeoutTime >= r.deadline, e.now-r.startTime, e.hedging.latency.median, r.getNextDelay()
-	// A hedge would only lengthen a queue at the endpoint. Without a queue, about half of the calls
-	// that were in flight at the start have ended by now.
-	mayHedge := e.limiter.servedCount >= r.minServedCount && e.hedging.shouldHedge(e.now, r.attempt.Subject)
-	e.mutex.Unlock()
-	if isOverdue {
+	if r.isOverdue() {
 		r.endRace(Evaluation{AbstentionReason: ReasonModelTimeout, Cause: errTimeout}, 0)
 		return
 	}
-	hedgeCount := 0
-	if mayHedge && schedule.maxCount > 0 && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
-		hedgeCount = schedule.countDueHedges(age, median, e.config.GetProgress(r.attempt))
+	e := r.evaluator
+	e.mutex.Lock()
+	nextDelay := r.getNextDelay()
+	// A hedge would only lengthen a queue at the endpoint. Without a queue, a share of the calls that
+	// were in flight at the start has ended by now.
+	mayHedge := r.isHedged() && e.limiter.servedCount >= r.minServedCount && e.hasSpareCapacity() && e.hedging.shouldHedge(e.now, r.attempt.Subject)
+	e.mutex.Unlock()
+	extraCount := 0
+	if r.attempt.isSecondBallot() {
+		extraCount = r.countDueRevoteCalls()
+	} else if mayHedge {
+		extraCount = r.countDueHedges()
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.ctx.Err() == nil {
-		r.startExtraCalls(hedgeCall, hedgeCount)
+		r.startExtraCalls(extraCount)
 		r.timer.Reset(nextDelay)
 	}
 }
 
+func (r *race) countDueHedges() int {
+	e, progress := r.evaluator, r.evaluator.config.GetProgress(r.attempt)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.hedging.budget.observeProgress(progress)
+	return r.schedule.countDueHedges(e.now-r.startTime, e.hedging.latency.median, progress, e.hedging.budget.computeShare(e.limiter.ballotCount))
+}
+
+// countDueRevoteCalls returns the number of extra calls of a second ballot. It starts late in the answer window, so
+// all are due at once. If the ledger has asked only in case first ballots are withheld, they wait for a median latency.
+func (r *race) countDueRevoteCalls() int {
+	e, progress := r.evaluator, r.evaluator.config.GetProgress(r.attempt)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.hedging.budget.observeProgress(progress)
+	if progress.HasEnoughFirstBallots && e.now-r.startTime < e.hedging.latency.median {
+		return 0
+	}
+	return r.schedule.getMaxCount() - 1
+}
+
 // startExtraCalls raises the number of extra calls to totalCount, as far as the budget and the
 // concurrency limit allow. It requires r.mutex.
-func (r *race) startExtraCalls(kind callKind, totalCount int) {
-	e := r.evaluator
-	for r.extraCallCount < totalCount && !r.hasFailedCall && !r.attempt.isDecided.Load() && e.takeSpareSlot(kind) {
+func (r *race) startExtraCalls(totalCount int) {
+	e, kind := r.evaluator, hedgeCall
+	if r.attempt.isSecondBallot() {
+		kind = revoteCall
+	}
+	for r.extraCallCount < totalCount && r.ctx.Err() == nil && !r.hasFailedCall && !r.attempt.isDecided.Load() && e.takeSpareSlot(kind) {
 		if r.extraCallCount++; r.extraCallCount == 1 {
-			r.extraContext, r.cancelExtraCalls = context.WithCancel(r.ctx)
+			r.extraContext, r.cancelExtraCalls = context.WithCancel(context.WithoutCancel(r.ctx))
 		}
-		call, number := r.newCall(r.extraCallCount), r.extraCallCount
-		r.extraCalls.Add(1)
-		e.workers.Go(func() {
-			defer r.extraCalls.Done()
-			reply, err := e.callInSlot(r.extraContext, kind, call)
-			if evaluation := EvaluateReply(call, reply, err); evaluation.AbstentionReason == "" {
-				r.endRace(evaluation, number)
-			}
-		})
+		r.runningCount++
+		number := r.extraCallCount
+		e.workers.Go(func() { r.runExtraCall(kind, number) })
+	}
+}
+
+func (r *race) runExtraCall(kind callKind, number int) {
+	call := r.newCall(number)
+	reply, err := r.evaluator.callInSlot(r.extraContext, kind, call)
+	if evaluation := EvaluateReply(call, reply, err); evaluation.AbstentionReason == "" {
+		r.endRace(evaluation, number)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.runningCount--; r.runningCount == 0 && r.hasAbstained {
+		r.cancel()
 	}
 }
 
@@ -206,9 +277,10 @@ func (r *race) startExtraCalls(kind callKind, totalCount int) {
 func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if !e.hasSpareCapacity() || !e.hedging.spendBudget(kind) {
+	if !e.hasSpareCapacity() || !e.hedging.budget.allowsCall(kind) {
 		return false
 	}
+	e.hedging.budget.spendCall()
 	e.limiter.takeSlot(e.now)
 	return true
 }

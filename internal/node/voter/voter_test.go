@@ -60,7 +60,9 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 		Type: "auto", LimitCents: 2500000, DeductibleCents: 50000, EffectiveFrom: "2026-06-01", EffectiveTo: "2027-05-31",
 	}}}
 	f := &fixture{reply: reply, votes: make(chan *wire.Vote, 2), attempt: &Attempt{Ordinal: firstOrdinal, Claim: subject, Policy: checker.GetDefaultPolicy()}}
-	evaluator := NewModelEvaluator(EvaluatorConfig{Model: f, Timeout: modelTimeout, Logger: slog.New(slog.NewTextHandler(&f.log, nil))})
+	evaluator := NewModelEvaluator(EvaluatorConfig{
+		Model: f, Timeout: modelTimeout, Logger: slog.New(slog.NewTextHandler(&f.log, nil)), GetProgress: func(*Attempt) Progress { return Progress{} },
+	})
 	t.Cleanup(evaluator.Close)
 	f.voter = New(Config{
 		Evaluator: evaluator, Disperser: f, Timeout: modelTimeout, GetModelState: evaluator.GetState,
@@ -150,7 +152,7 @@ func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
 		}
 		f.startBallot(newSecondAttempt())
 		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
-		require.EqualValues(t, revoteCallCount, f.callCount.Load())
+		require.EqualValues(t, 6, f.callCount.Load())
 		synctest.Wait()
 
 		f.startBallot(f.attempt)

@@ -1,33 +1,42 @@
 package decision
 
-import "github.com/lorvane/quorate/checker"
+import (
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/claim"
+)
 
 // Progress says how far a tally is from its decision. A node uses it to aim its hedges, and no
 // outcome depends on it.
 type Progress struct {
-	ReplicaCount int
-	// Of the awaited ballots, the decision needs MissingCount more supporters and can do without SpareCount.
-	MissingCount, SpareCount int
-	// DissentCount is the number of cast ballots outside the leading form, abstentions included.
-	DissentCount int
+	// Of the ReplicaCount replicas, VoterCount have cast a ballot or are awaited.
+	ReplicaCount, VoterCount int
+	// Of the AwaitedCount ballots, the leading form can do without any SpareCount.
+	AwaitedCount, SpareCount int
+	// LeadingForm is zero before the first answer. Its reason codes must not be modified.
+	LeadingForm claim.Form
+	// HasEnoughFirstBallots is true if the awaited first ballots can give the leading form its required support.
+	HasEnoughFirstBallots bool
 }
 
-// MeasureProgress counts toward t+1 supporters, because t commit only after almost every awaited ballot.
-// It ignores the support margin, which would put every attempt behind and so multiply the hedges.
+// MeasureProgress counts toward the supporters that settle a contest, because fewer commit only after
+// almost every awaited ballot.
 func (r *Rule) MeasureProgress(input Input, policy *checker.Policy) Progress {
 	votes := newTally(input)
 	var grouping Grouping
 	grouping.Build(input.Ballots, votes.getAnswered(), policy)
-	supporterCount := grouping.FindLargestWindow().Count()
-	missingCount := min(max(r.threshold+1-supporterCount, 1), votes.awaited.Count())
-	castCount := 0
+	supporters := grouping.FindLargestWindow()
+	progress := Progress{
+		ReplicaCount: len(input.Ballots), AwaitedCount: votes.awaited.Count(),
+		SpareCount: max(0, (supporters|votes.awaited).Count()-r.threshold-1-int(votes.supportMargin)),
+	}
 	for replica := range input.Ballots {
-		if input.Ballots[replica].Cast && input.Ballots[replica].Standing != Excluded {
-			castCount++
+		if ballot := &input.Ballots[replica]; (ballot.Cast || ballot.Awaited) && ballot.Standing != Excluded {
+			progress.VoterCount++
 		}
 	}
-	return Progress{
-		ReplicaCount: len(input.Ballots), MissingCount: missingCount, SpareCount: votes.awaited.Count() - missingCount,
-		DissentCount: castCount - supporterCount,
+	if supporters != 0 {
+		progress.LeadingForm = *input.Ballots[grouping.FindMedian(supporters)].GetLastForm()
 	}
+	progress.HasEnoughFirstBallots = (supporters | votes.awaited).Count() >= r.getRequiredSupport(policy, progress.LeadingForm.PayoutCents)
+	return progress
 }

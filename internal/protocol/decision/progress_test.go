@@ -22,24 +22,28 @@ func buildPartialInput(tally string) (input decision.Input) {
 	return input
 }
 
-func TestProgressCountsTowardOneSupporterAboveTheThreshold(t *testing.T) {
+func TestProgressCountsTowardTheSupportersThatSettleAContest(t *testing.T) {
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
 	for _, test := range []struct {
-		tally                                  string
-		supportMargin                          decision.SupportMargin
-		missingCount, spareCount, dissentCount int
+		tally                                string
+		supportMargin                        decision.SupportMargin
+		voterCount, awaitedCount, spareCount int
+		needsRevote                          bool
 	}{
-		{tally: "?????????????", missingCount: 10, spareCount: 3},
-		{tally: "aaaaaad-?????", missingCount: 4, spareCount: 1, dissentCount: 2},
-		{tally: "aaaaaa???....", missingCount: 3},
-		{tally: "aaaaaa???????", supportMargin: 2, missingCount: 4, spareCount: 3},
-		{tally: "aaaaaaaaaa???", supportMargin: 2, missingCount: 1, spareCount: 2},
-		{tally: "aaaaaaaaddddd", dissentCount: 5},
+		{tally: "?????????????", voterCount: 13, awaitedCount: 13, spareCount: 3},
+		{tally: "aaaaaad-?????", voterCount: 13, awaitedCount: 5, spareCount: 1},
+		{tally: "aaaaaa???....", voterCount: 9, awaitedCount: 3},
+		{tally: "aaaaaa???????", supportMargin: 2, voterCount: 13, awaitedCount: 7, spareCount: 1},
+		{tally: "ddddddddda???", supportMargin: 2, voterCount: 13, awaitedCount: 3},
+		{tally: "aaaaaad??....", voterCount: 9, awaitedCount: 2, needsRevote: true},
 	} {
 		input := buildPartialInput(test.tally)
 		input.SupportMargin = test.supportMargin
-		expected := decision.Progress{ReplicaCount: 13, MissingCount: test.missingCount, SpareCount: test.spareCount, DissentCount: test.dissentCount}
+		expected := decision.Progress{
+			ReplicaCount: 13, VoterCount: test.voterCount, AwaitedCount: test.awaitedCount, SpareCount: test.spareCount, LeadingForm: input.Ballots[0].Form,
+			HasEnoughFirstBallots: !test.needsRevote,
+		}
 		require.Equal(t, expected, rule.MeasureProgress(input, checker.GetDefaultPolicy()), test.tally)
 	}
 }
