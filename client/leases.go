@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -13,13 +14,8 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-const (
-	// leasePageSize covers the items that a team works on at one time.
-	leasePageSize = 32
-	// maxLeaseRequests is how often one call asks for one item. Two callers that split the nodes between
-	// them both lose, so the second request follows a random delay.
-	maxLeaseRequests = 2
-)
+// leasePageSize covers the items that a team works on at one time.
+const leasePageSize = 32
 
 // ErrQueueEmpty means that the queue has no item, or only items that are leased or have a pending attempt.
 var ErrQueueEmpty = errors.New("no item of the queue is available")
@@ -51,58 +47,76 @@ func (c *Client) LeaseNext(ctx context.Context, holder, cursor string, causes ..
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
 	defer cancel()
-	for lossCounts := map[itemKey]int{}; ; {
-		start := time.Now()
-		leased, key, err := c.reserveNextItem(ctx, holder, cursor, causes, lossCounts)
-		if err != nil {
-			return nil, err
-		}
-		isGranted, err := c.committees[key.committee].requestLease(ctx, holder, key.recordIndex)
-		c.reservedItems.Delete(key)
-		if err != nil {
-			return nil, err
-		}
-		if isGranted {
-			leased.LeasedBy, leased.LeaseExpiry = holder, start.Add(wire.LeaseDuration).UTC().Truncate(time.Second)
-			return leased, nil
-		}
-		lossCounts[key]++
-		if err := c.sleepUnlessClosed(ctx, rand.N(min(time.Since(start), hedgeDelay)+1)); err != nil {
-			return nil, err
-		}
+	search := leaseSearch{client: c, holder: holder, causes: causes}
+	leased, err := search.scanQueue(ctx, cursor)
+	if errors.Is(err, ErrQueueEmpty) && search.hasLostRequest {
+		// Two callers that split the nodes between them both lose, and leave the item available.
+		return search.scanQueue(ctx, cursor)
 	}
+	return leased, err
 }
 
-// reserveNextItem ends the lease of holder, and adds the first available item to reservedItems.
-func (c *Client) reserveNextItem(ctx context.Context, holder, cursor string, causes []string, lossCounts map[itemKey]int) (*LeasedItem, itemKey, error) {
-	leases, err := c.readLeases(ctx, holder)
-	if err != nil {
-		return nil, itemKey{}, err
+// leaseSearch is one call of LeaseNext.
+type leaseSearch struct {
+	client         *Client
+	holder         string
+	causes         []string
+	leases         []leaseHolders
+	hasLostRequest bool
+}
+
+func (s *leaseSearch) scanQueue(ctx context.Context, cursor string) (_ *LeasedItem, err error) {
+	c, expiry := s.client, time.Now().Add(wire.LeaseDuration).UTC().Truncate(time.Second)
+	if s.leases, err = c.readLeases(ctx, s.holder); err != nil {
+		return nil, err
 	}
 	for pageSize := leasePageSize; ; pageSize = min(2*pageSize, maxLogReadCount) {
-		page, err := c.ReadQueue(ctx, cursor, pageSize, causes...)
-		if err == nil && len(page.Items) == 0 {
-			err = ErrQueueEmpty
+		page, err := c.ReadQueue(ctx, cursor, pageSize, s.causes...)
+		if err != nil || len(page.Items) == 0 {
+			return nil, cmp.Or(err, ErrQueueEmpty)
 		}
-		if err == nil {
-			err = c.setProgress(ctx, page.Items, leases)
-		}
-		if err != nil {
-			return nil, itemKey{}, err
+		if err := c.setProgress(ctx, page.Items, s.leases); err != nil {
+			return nil, err
 		}
 		positions, _ := c.parseCursor(queueCursorFormat, cursor) // ReadQueue has verified it.
 		for _, item := range page.Items {
 			key := itemKey{c.config.FindCommittee(item.ClaimID), item.Certificate.Index}
 			positions[key.committee] = getPositionAfter(&provenRecord{certificate: item.Certificate})
-			if item.Progress != (Progress{}) || lossCounts[key] >= maxLeaseRequests {
-				continue
-			}
-			if _, isReserved := c.reservedItems.LoadOrStore(key, nil); !isReserved {
-				return &LeasedItem{QueueItem: item, Cursor: c.formatCursor(queueCursorFormat, positions)}, key, nil
+			if isLeased, err := s.tryLease(ctx, &item, key); err != nil {
+				return nil, err
+			} else if isLeased {
+				item.LeasedBy = s.holder
+				return &LeasedItem{QueueItem: item, LeaseExpiry: expiry, Cursor: c.formatCursor(queueCursorFormat, positions)}, nil
 			}
 		}
 		cursor = page.Cursor
 	}
+}
+
+// tryLease leaves the holder without any lease if it returns false.
+func (s *leaseSearch) tryLease(ctx context.Context, item *QueueItem, key itemKey) (isLeased bool, err error) {
+	c, committee, start := s.client, s.client.committees[key.committee], time.Now()
+	if item.Pending || s.leases[key.committee][key.recordIndex] != "" {
+		return false, nil
+	}
+	if _, isReserved := c.reservedItems.LoadOrStore(key, nil); isReserved {
+		return false, nil
+	}
+	isLeased, err = committee.requestLease(ctx, s.holder, key.recordIndex)
+	c.reservedItems.Delete(key)
+	if err == nil && isLeased && s.hasLostRequest {
+		// The page is now old enough for another holder to have finished the item.
+		item.Pending, err = committee.hasLaterAdmission(ctx, item.ClaimID, item.Sequence)
+	}
+	if err != nil || isLeased && !item.Pending {
+		return isLeased, err
+	}
+	s.hasLostRequest = true
+	if s.leases[key.committee], err = committee.readLeases(ctx, s.holder); err != nil {
+		return false, err
+	}
+	// The random delay keeps two callers from colliding on the next item too.
+	return false, c.sleepUnlessClosed(ctx, rand.N(min(time.Since(start), hedgeDelay)/2+1))
 }
 
 // readLeases returns, for each committee, the leases that f+1 nodes of a quorum report. It first ends
@@ -149,9 +163,6 @@ func (c *committee) requestLease(ctx context.Context, holder string, recordIndex
 		isComplete := len(replies) >= c.countNodes((*node).isResponsive) || time.Since(start) >= hedgeDelay
 		return !isGranted || grantCount >= c.quorum || isComplete && len(replies) >= c.quorum
 	})
-	if err == nil && !isGranted {
-		_, err = c.readLeases(ctx, holder)
-	}
 	return isGranted, err
 }
 
