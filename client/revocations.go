@@ -12,11 +12,13 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
+
+// revocationRulesVersion is the first rules version that has revocation records.
+const revocationRulesVersion = 3
 
 // ErrRevocationUnsupported means that a committee cannot record a revocation until the admin acts.
 var ErrRevocationUnsupported = errors.New("the committee cannot record the revocation")
@@ -128,13 +130,13 @@ func (c *committee) checkRevocationLimit(ctx context.Context, certified []record
 	if err != nil {
 		return err
 	}
-	limit := rules.GetDefinition(min(max(current.RulesVersion, rules.InitialVersion), rules.LatestVersion)).Ledger.MaxRevocationsPerClient
 	own := slices.DeleteFunc(slices.Clone(certified), func(r record.Revocation) bool { return !slices.Equal(r.ClientKey, clientKey) })
 	switch {
-	case limit == 0:
+	case current.RulesVersion < revocationRulesVersion:
 		return fmt.Errorf("%w under rules version %d; run quorate admin activate-rules", ErrRevocationUnsupported, current.RulesVersion)
-	case len(own) >= limit:
-		return fmt.Errorf("%w, because this client key has revoked %d tokens; get a new one with quorate admin add-client-key", ErrRevocationUnsupported, limit)
+	case len(own) >= wire.MaxRevocationsPerClient:
+		return fmt.Errorf("%w, because this client key has revoked %d tokens; get a new one with quorate admin add-client-key",
+			ErrRevocationUnsupported, len(own))
 	}
 	return nil
 }

@@ -158,5 +158,11 @@ expect_failure retry-ignores-missing-replicas ./internal/core/ledger TestRetryWa
 replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit
 
+replace_text client/revocations.go 'len(replies) >= c.quorum' 'len(replies) >= c.quorum-1'
+expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCannotHideARevocation
+
+replace_text internal/gateway/routes.go 'h.confirmToken(r, current); err != nil' 'h.confirmToken(r, current); err != nil && false'
+expect_failure unconfirmed-token ./internal/gateway TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation
+
 echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
 ((mutant_count > 0 && survivor_count == 0))

@@ -1,5 +1,7 @@
 package rules
 
+import "github.com/lorvane/quorate/internal/protocol/wire"
+
 // Ledger holds the limits of admission and execution, and the schedule of snapshots.
 type Ledger struct {
 	// MaxOpenTallies is the number of open tallies at which admission stops.
@@ -81,7 +83,7 @@ var ledgerVersion2 = Ledger{
 
 func newLedgerVersion3() Ledger {
 	version3 := ledgerVersion2
-	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = 20_000, 100
+	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = wire.MaxRevocationsPerClient, 100
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
 	version3.MaxClockStepMilliseconds = 60_000
