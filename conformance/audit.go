@@ -25,10 +25,11 @@ type auditBundle struct {
 	SecondVotes []auditVote     `json:"second_votes"`
 	History     historyContext  `json:"history"`
 	Inputs      struct {
-		Standings []string `json:"standings"`
-		Awaited   []bool   `json:"awaited"`
-		Expired   bool     `json:"expired"`
-		Caution   uint64   `json:"caution,string"`
+		Standings       []string  `json:"standings"`
+		Awaited         []bool    `json:"awaited"`
+		Expired         bool      `json:"expired"`
+		Caution         uint64    `json:"caution,string"`
+		CorrelatedPairs [][2]byte `json:"correlated_pairs"`
 	} `json:"inputs"`
 }
 
@@ -126,6 +127,9 @@ func (b *auditBundle) computeVotesDigest() string {
 			itemDigest := hashParts(listed.Proof.Item)
 			message = append(message, itemDigest[:]...)
 		}
+	}
+	for _, pair := range b.Inputs.CorrelatedPairs {
+		message = append(message, pair[:]...)
 	}
 	return formatDigest(hashParts(message))
 }

@@ -25,6 +25,8 @@ type AuditInputs struct {
 	Awaited   []bool     `json:"awaited"`
 	Expired   bool       `json:"expired"`
 	Caution   uint64     `json:"caution,string"`
+	// CorrelatedPairs holds the pairs of replicas whose common dissent was no contest, in ascending order.
+	CorrelatedPairs [][2]int `json:"correlated_pairs,omitzero"`
 }
 
 // AuditVote is one signed ballot.

@@ -24,7 +24,7 @@ type Status struct {
 	Replicas       []ReplicaStatus `json:"replicas"`
 	Families       []FamilyStatus  `json:"families"`
 	FaultBudget    FaultBudget     `json:"fault_budget"`
-	// Cautious is true while drift or shared errors make a rival answer from two families a veto.
+	// Cautious is true while a rival answer of two families prevents a commit, as is usual with real models.
 	Cautious bool `json:"cautious"`
 	// ExclusionRecords holds the log index of every exclusion record.
 	ExclusionRecords []uint64            `json:"exclusion_records"`
@@ -73,6 +73,9 @@ type ReplicaStatus struct {
 	Standing    Standing `json:"standing"`
 	// Reason is the cause of a standing other than Active.
 	Reason string `json:"reason,omitzero"`
+	// CorrelatedWith lists the replicas with which this one has blocked so many commits that their common
+	// dissent is no contest.
+	CorrelatedWith []int `json:"correlated_with,omitzero"`
 	// Responsive is false if the replica is excluded, or its recent blocks or votes are missing.
 	Responsive bool `json:"responsive"`
 	// Stalled is set by a client, if the certified log of the replica's node does not advance.

@@ -119,6 +119,9 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 	for replica := range input.Ballots {
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}
+	if err := input.SetCorrelatedPairs(inputs.CorrelatedPairs); err != nil {
+		return decision.Input{}, fmt.Errorf("inputs: %w", err)
+	}
 	subject := bundle.History.ExtendSubject(claim.ComputeSubject(decided.ClaimDigest, decided.Attempt, decided.PolicyDigest))
 	firstVotes, err := verifyAuditVotes("votes", bundle.Votes, subject, memberships)
 	if err != nil {

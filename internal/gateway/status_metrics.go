@@ -23,7 +23,7 @@ var (
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
 	simulatedGauge         = describeCommitteeGauge("quorate_committee_simulated", "1 if the decisions come from simulated models.")
-	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while drift or shared errors raise the threshold of contested claims.")
+	cautiousGauge          = describeCommitteeGauge("quorate_committee_cautious", "1 while a rival answer of two families prevents a commit, as is usual with real models.")
 	faultLimitGauge        = describeCommitteeGauge("quorate_fault_budget_limit", "Faulty replicas that the committee tolerates.")
 	faultsGauge            = describeCommitteeGauge("quorate_fault_budget_used", "Faulty replicas by cause.", "cause")
 	faultsRemainingGauge   = describeCommitteeGauge("quorate_fault_budget_remaining", "Further faulty replicas that the committee tolerates.")

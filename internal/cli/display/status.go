@@ -22,9 +22,6 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	budget := status.FaultBudget
 	fmt.Fprintf(table, "fault budget\t%d of %d remaining (%d excluded, %d unresponsive, %d stalled, %d without a model, %d slow, %d abstaining)\n",
 		budget.Remaining, budget.Limit, budget.Excluded, budget.Unresponsive, budget.Stalled, budget.Unavailable, budget.Slow, budget.Abstaining)
-	if status.Cautious {
-		fmt.Fprint(table, "caution\tdrift or shared errors have raised the threshold of contested claims\n")
-	}
 	fmt.Fprintf(table, "nodes\t%d of %d reachable from the gateway\n", status.ReachableNodes, len(status.Replicas))
 	for _, node := range status.Nodes {
 		if problems := describeNodeProblems(node); problems != "" {
@@ -38,6 +35,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 	}
 	fmt.Fprintf(table, "log\t%d records, %d claims undecided\n", status.LogSize, status.UndecidedCount)
 	fmt.Fprintf(table, "policy\t%s\n", status.PolicyDigest)
+	if status.Cautious {
+		fmt.Fprint(table, "contests\ta rival answer of two families prevents a commit, as is usual with real models\n")
+	}
 	fmt.Fprintf(table, "rules\tversion %d\n", status.RulesVersion)
 	if pending := status.FindPendingRulesVersion(); pending != 0 {
 		fmt.Fprintf(table, "\trules %d await activation: upgrade every gateway and verifier, then run quorate admin activate-rules DIR/admin %[1]d\n", pending)
@@ -57,6 +57,9 @@ func WriteStatus(output io.Writer, status *api.StatusResponse) error {
 		standing := replica.Standing.String()
 		if replica.Reason != "" {
 			standing += " (" + escapeText(replica.Reason) + ")"
+		}
+		if len(replica.CorrelatedWith) > 0 {
+			standing += fmt.Sprintf("; forms no contest with %v", replica.CorrelatedWith)
 		}
 		fmt.Fprintf(table, "%d\t%s\t%g\t%t\t%.1f%%\t%d\t%s\t%s\t%d\t%s\n", replica.Index, escapeText(replica.Family), replica.Temperature,
 			replica.Responsive, 100*replica.Divergence, replica.ScoredCount, escapeText(replica.PromptVersion), escapeText(replica.Version), replica.MaxRulesVersion, standing)

@@ -89,10 +89,14 @@ func (r *PolicyReport) addDecision(candidate *checker.Policy, audit *verify.Audi
 		return err
 	}
 	forms, failedRules := r.checkVotes(candidate, audit, &facts)
-	result, isCertain := rule.Evaluate(buildInput(audit, forms, false), candidate, &facts)
-	if !isCertain {
-		// The ledger would have waited for the votes that were late under the recorded policy.
-		result, _ = rule.Evaluate(buildInput(audit, forms, true), candidate, &facts)
+	var result decision.Result
+	// Without a certain result, the ledger would have waited for the votes that were late under the recorded policy.
+	for isCertain, includesLateVotes := false, false; !isCertain; includesLateVotes = true {
+		input := buildInput(audit, forms, includesLateVotes)
+		if err := input.SetCorrelatedPairs(audit.Inputs.CorrelatedPairs); err != nil {
+			return err
+		}
+		result, isCertain = rule.Evaluate(input, candidate, &facts)
 	}
 	hold := findCandidateHold(prior, decided, result)
 	if result.Outcome != decided.Outcome || hold != decided.Hold || result.AbortReason != decided.AbortReason || !decision.Agree(&result.Form, &change.Recorded.Form, candidate) {

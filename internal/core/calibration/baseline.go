@@ -35,7 +35,7 @@ type Recalibration struct {
 // updateBaseline folds one claim into a family's estimates. Every statistic is a median or a
 // majority of the members, so one member can neither move the baseline outside the range of the
 // others nor start a recalibration.
-func (s *State) updateBaseline(familyIndex int, votes []Observation, scores claimScores) (Recalibration, bool) {
+func (s *State) updateBaseline(familyIndex int, votes []Observation, scores *claimScores) (Recalibration, bool) {
 	family := s.stored.Families[familyIndex]
 	family.ClaimsSinceChange++
 	family.ClaimsSinceRecord++

@@ -12,6 +12,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -87,9 +88,7 @@ func TestFrozenBaselinesTreatDriftAsLying(t *testing.T) {
 		for _, family := range stored.Families {
 			family.Baseline = 30_000
 		}
-		var err error
-		c.State, err = calibration.Restore(c.membership, wire.Encode(&stored))
-		require.NoError(t, err)
+		c.State = c.restoreState(t, wire.Encode(&stored))
 	}
 	require.Subset(t, c.listAbstaining(), []int{2, 3})
 }
@@ -146,7 +145,7 @@ func TestOneOutlierAbstainsAndCannotMoveItsBaseline(t *testing.T) {
 	require.Zero(t, c.GetReport().Replicas[5].ScoredCount)
 }
 
-func TestRepeatedBlockingMakesDissentersAbstain(t *testing.T) {
+func TestRepeatedBlockingMakesDissentersAbstainUnderRulesVersion2(t *testing.T) {
 	for reason, buildDissent := range map[string]func(claim.Form) claim.Form{
 		calibration.ReasonBlocksVerdicts: func(form claim.Form) claim.Form {
 			return claim.Form{Verdict: claim.Approve + claim.Deny - form.Verdict}
@@ -154,6 +153,7 @@ func TestRepeatedBlockingMakesDissentersAbstain(t *testing.T) {
 		calibration.ReasonBlocksForms: func(form claim.Form) claim.Form { return claim.Form{Verdict: form.Verdict} },
 	} {
 		c := newCommittee(t, "seed: 1")
+		c.SetParameters(&rules.GetDefinition(2).Calibration)
 		c.editVotes = func(votes []calibration.Observation) {
 			// One claim in seven stays below the rate that would make either an outlier.
 			if c.claimCount%7 == 0 {
@@ -227,9 +227,7 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 	c := newCommittee(t, "adversaries: [{replicas: [6, 9], behavior: flip, from: 20s, until: 40s}]\n"+driftEvent)
 	restored := calibration.New(c.membership)
 	for range 1000 {
-		var err error
-		restored, err = calibration.Restore(c.membership, restored.Encode())
-		require.NoError(t, err)
+		restored = c.restoreState(t, restored.Encode())
 		votes := c.drawVotes()
 		require.Equal(t, c.Observe(votes, checker.GetDefaultPolicy()), restored.Observe(votes, checker.GetDefaultPolicy()))
 		require.Equal(t, c.Encode(), restored.Encode())

@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/scenario"
@@ -47,7 +48,17 @@ func newCommittee(t require.TestingT, document string) *committee {
 		membership.Replicas = append(membership.Replicas, cluster.Replica{Index: index, Family: replica.Family, Temperature: replica.Temperature})
 		membership.Keys = append(membership.Keys, ed25519.PublicKey{byte(index)})
 	}
-	return &committee{State: calibration.New(membership), scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership}
+	created := &committee{scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership}
+	created.State = created.restoreState(t, calibration.New(membership).Encode())
+	return created
+}
+
+// restoreState selects the latest rules version.
+func (c *committee) restoreState(t require.TestingT, encoded []byte) *calibration.State {
+	restored, err := calibration.Restore(c.membership, encoded)
+	require.NoError(t, err)
+	restored.SetParameters(&rules.GetDefinition(rules.LatestVersion).Calibration)
+	return restored
 }
 
 func (c *committee) drawVotes() []calibration.Observation {

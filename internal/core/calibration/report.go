@@ -1,6 +1,10 @@
 package calibration
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+)
 
 // Report describes the state for status and metrics. Rates are fractions.
 type Report struct {
@@ -26,6 +30,7 @@ type ReplicaReport struct {
 	DivergentCount uint64  `json:"divergent_count"`
 	PromptVersion  string  `json:"prompt_version"`
 	Abstaining     bool    `json:"abstaining"`
+	CorrelatedWith []int   `json:"correlated_with,omitzero"`
 	// Reason is the reason that the replica is abstaining.
 	Reason string `json:"reason,omitempty"`
 }
@@ -50,6 +55,9 @@ func (s *State) GetReport() Report {
 			Divergence: convertToFraction(replica.Rate), ScoredCount: replica.ScoredCount, DivergentCount: replica.DivergentCount,
 			PromptVersion: replica.PromptVersion, Abstaining: s.IsAbstaining(index), Reason: replica.AbstainingReason,
 		})
+	}
+	for index, mask := range s.correlatedPairs.GetMasks() {
+		report.Replicas[index].CorrelatedWith = slices.Collect(replicaset.Set(mask).All())
 	}
 	return report
 }

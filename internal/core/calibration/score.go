@@ -1,6 +1,8 @@
 package calibration
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -22,6 +24,11 @@ type claimScores struct {
 	verdictBlockers, formBlockers replicaset.Set
 	// isCodivergent is true if active replicas of two families gave the same minority answer.
 	isCodivergent bool
+	// isAmbiguous is true if the claim divides the honest replicas, so that divergence on it indicates no fault.
+	isAmbiguous bool
+	// leading is the form with the most supporters among the replicas in answered.
+	leading  decision.Candidate
+	answered replicaset.Set
 }
 
 func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimScores {
@@ -48,14 +55,17 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		return scores
 	}
 	leading := decision.NewFormCandidate(s.ballots, answered, grouping.FindLargestWindow(), policy)
-	rivals := leading.FindRivals(s.families, ^s.abstaining)
-	scores.isCodivergent = rivals&^s.abstaining != 0
-	scores.formBlockers = s.findBlockers(&leading, rivals)
+	scores.leading, scores.answered = leading, answered
+	scores.isAmbiguous = 2*leading.Supporters.Count() <= answered.Count() || slices.ContainsFunc(grouping.GetWindows(), func(window replicaset.Set) bool {
+		return (window &^ leading.Supporters).Count() > s.faultLimit
+	})
+	scores.isCodivergent = s.hasTrustedContest(&leading)
+	scores.formBlockers = s.findBlockers(&leading)
 	// A verdict is judged only when no form commits.
 	if leading.Supporters.Count() < s.threshold || scores.formBlockers != 0 {
 		for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 			candidate := decision.NewVerdictCandidate(s.ballots, answered, verdict)
-			scores.verdictBlockers |= s.findBlockers(&candidate, candidate.FindRivals(s.families, ^s.abstaining))
+			scores.verdictBlockers |= s.findBlockers(&candidate)
 		}
 	}
 	return scores
@@ -104,7 +114,8 @@ func findPlurality(windows []replicaset.Set, voters replicaset.Set) replicaset.S
 
 // findBlockers returns the rivals to hold responsible, if they prevent the commit of a candidate
 // that has t supporters. Two kinds of dissent are expected of honest replicas and are exempt.
-func (s *State) findBlockers(candidate *decision.Candidate, rivals replicaset.Set) replicaset.Set {
+func (s *State) findBlockers(candidate *decision.Candidate) replicaset.Set {
+	rivals := candidate.FindRivals(s.families, s.getTrusted())
 	if rivals == 0 || candidate.Supporters.Count() < s.threshold-s.parameters.BlockingShortfall || (candidate.FirstSupporters&^s.abstaining).Count() > s.threshold+int(s.GetSupportMargin()) {
 		return 0
 	}

@@ -25,46 +25,49 @@ type StandingChange struct {
 	Reason   string            `json:"reason"`
 }
 
-const detectorCount = 4
+// The detectors of divergence precede those of blocking.
+const divergenceDetectorCount, detectorCount = 2, 4
 
 // detectorReasons is in the order of the stored field DetectorSums.
 var detectorReasons = [detectorCount]string{ReasonDivergesOnMostClaims, ReasonAboveFamilyBaseline, ReasonBlocksVerdicts, ReasonBlocksForms}
 
-// updateStanding adds one scored vote to each rules.Detector of a replica. The replica is abstaining
-// from when any sum reaches its limit until every sum is down to its release level.
-func (s *State) updateStanding(index int, vote *Observation, scores claimScores) (StandingChange, bool) {
+// updateStanding adds one scored vote to each rules.Detector of a replica. The replica is abstaining, or a
+// frequent blocker, from when a sum of that kind reaches its limit until each is down to its release level.
+func (s *State) updateStanding(index int, vote *Observation, scores *claimScores) (StandingChange, bool) {
 	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
 	outlierDetector, formBlockingDetector := s.parameters.OutlierDetector, s.parameters.FormBlockingDetector
 	if expectedRate, isKnown := s.computeExpectedRate(index, vote.PromptVersion); isKnown {
-		outlierDetector.ToleratedRate = min(outlierDetector.ToleratedRate, s.parameters.OutlierFactor*expectedRate+s.parameters.OutlierMargin)
+		outlierDetector.ToleratedRate = min(outlierDetector.ToleratedRate, max(s.parameters.OutlierFactor*expectedRate+s.parameters.OutlierMargin, s.parameters.MinOutlierRate))
 		formBlockingDetector.ToleratedRate = min(formBlockingDetector.ToleratedRate, max(expectedRate, s.parameters.InitialBaseline)+s.parameters.FormBlockingMargin)
 	}
 	detectors := [detectorCount]rules.Detector{s.parameters.MajorityDetector, outlierDetector, s.parameters.VerdictBlockingDetector, formBlockingDetector}
 
 	replica := s.stored.Replicas[index]
-	isPersistent := s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
-	exceededReason, isReleased := "", true
+	skipsDivergence := scores.isAmbiguous && s.parameters.SkipsAmbiguousClaims
+	isPersistent := !skipsDivergence && s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
+	exceededReason, wasFrequentBlocker := "", replica.FrequentBlocker
+	replica.FrequentBlocker = false
 	for position, detector := range slices.Backward(detectors[:]) {
-		sum := replica.DetectorSums[position] - detector.ToleratedRate
-		if events[position].Contains(index) {
-			sum += rules.OneVote
-		}
-		if isPersistent && detectorReasons[position] == ReasonDivergesOnMostClaims {
-			sum = detector.Limit
-		}
-		replica.DetectorSums[position] = min(max(sum, 0), detector.Limit)
-		if sum >= detector.Limit {
+		sum, isEvent := &replica.DetectorSums[position], events[position].Contains(index)
+		switch {
+		case position >= divergenceDetectorCount && s.parameters.HasCorrelatedPairs:
+			replica.FrequentBlocker = detector.AddSample(sum, isEvent, wasFrequentBlocker) || replica.FrequentBlocker
+		case skipsDivergence:
+			exceededReason = replica.AbstainingReason
+		case isPersistent && detectorReasons[position] == ReasonDivergesOnMostClaims:
+			*sum, exceededReason = detector.Limit, ReasonDivergesOnMostClaims
+		case detector.AddSample(sum, isEvent, s.IsAbstaining(index)):
 			exceededReason = detectorReasons[position]
 		}
-		isReleased = isReleased && sum <= detector.Release
 	}
+	s.frequentBlockers.SetMember(index, replica.FrequentBlocker)
 
 	switch {
 	case exceededReason != "" && !s.IsAbstaining(index):
 		replica.AbstainingReason = exceededReason
 		s.abstaining = s.abstaining.With(index)
 		return StandingChange{Replica: index, Standing: decision.Abstaining, Reason: exceededReason}, true
-	case isReleased && s.IsAbstaining(index):
+	case exceededReason == "" && s.IsAbstaining(index):
 		// The votes that made it abstaining must not reach the family's baseline.
 		replica.Rate = s.stored.Families[s.familyOf[index]].Baseline
 		replica.IncreaseSum, replica.AbstainingReason = 0, ""

@@ -3,7 +3,7 @@
 // so it uses integer arithmetic only and is identical on every node.
 //
 // It can neither lower the support threshold nor widen the tolerance: its only outputs to the
-// decision rule are the standings and the support margin.
+// decision rule are the standings, the correlated pairs and the support margin.
 package calibration
 
 import (
@@ -51,6 +51,9 @@ type State struct {
 	stored *wire.CalibrationState
 	// abstaining holds the replicas that have an AbstainingReason in stored.
 	abstaining replicaset.Set
+	// frequentBlockers and correlatedPairs follow from stored too.
+	frequentBlockers replicaset.Set
+	correlatedPairs  *wire.CorrelatedPairs
 	// ballots is a buffer for scoreVotes.
 	ballots []decision.Ballot
 }
@@ -115,11 +118,15 @@ func Restore(membership *cluster.Membership, encoded []byte) (*State, error) {
 			return nil, fmt.Errorf("calibration state of replica %d has %d detector sums, expected %d",
 				index, len(replica.DetectorSums), detectorCount)
 		}
-		if replica.AbstainingReason != "" {
-			s.abstaining = s.abstaining.With(index)
+		if count := len(replica.PartnerSums); count != 0 && count != len(s.familyOf) || replica.FrequentPartnerMask>>count != 0 {
+			return nil, fmt.Errorf("calibration state of replica %d has %d partner sums and the partner mask %#x, in a committee of %d",
+				index, count, replica.FrequentPartnerMask, len(s.familyOf))
 		}
+		s.abstaining.SetMember(index, replica.AbstainingReason != "")
+		s.frequentBlockers.SetMember(index, replica.FrequentBlocker)
 	}
 	s.stored = stored
+	s.deriveCorrelatedPairs()
 	return s, nil
 }
 
@@ -133,8 +140,9 @@ func (s *State) Encode() []byte { return wire.Encode(s.stored) }
 // replicas must have Cast false.
 func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 	var changes Changes
-	scores := s.scoreVotes(votes, policy)
+	scores := new(s.scoreVotes(votes, policy))
 	s.updateCodivergence(scores)
+	s.updatePairs(scores)
 	for family, members := range s.families {
 		if members&scores.firstScored == 0 {
 			continue
@@ -148,6 +156,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 			changes.Standings = append(changes.Standings, change)
 		}
 	}
+	s.deriveCorrelatedPairs()
 	return changes
 }
 
@@ -158,4 +167,12 @@ func (s *State) IsAbstaining(replica int) bool { return s.abstaining.Contains(re
 func (s *State) ResetReplica(replica int) {
 	s.stored.Replicas[replica] = newReplicaCalibration(s.stored.Families[s.familyOf[replica]].Baseline)
 	s.abstaining.Remove(replica)
+	s.frequentBlockers.Remove(replica)
+	for _, other := range s.stored.Replicas {
+		if other.PartnerSums != nil {
+			other.PartnerSums[replica] = 0
+			other.FrequentPartnerMask &^= 1 << replica
+		}
+	}
+	s.deriveCorrelatedPairs()
 }

@@ -1,9 +1,6 @@
 package calibration
 
-import (
-	"github.com/lorvane/quorate/internal/core/rules"
-	"github.com/lorvane/quorate/internal/protocol/decision"
-)
+import "github.com/lorvane/quorate/internal/protocol/decision"
 
 // GetSupportMargin returns the additional support that contested candidates need. While a family has
 // drifted, or families share errors, a wrong answer can have more than t honest and Byzantine
@@ -20,15 +17,8 @@ func (s *State) GetSupportMargin() decision.SupportMargin {
 	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
 }
 
-func (s *State) updateCodivergence(scores claimScores) {
-	if scores.scored == 0 {
-		return
+func (s *State) updateCodivergence(scores *claimScores) {
+	if scores.scored != 0 {
+		s.stored.Codivergent = s.parameters.CodivergenceDetector.AddSample(&s.stored.CodivergenceSum, scores.isCodivergent, s.stored.Codivergent)
 	}
-	detector := s.parameters.CodivergenceDetector
-	sum := s.stored.CodivergenceSum - detector.ToleratedRate
-	if scores.isCodivergent {
-		sum += rules.OneVote
-	}
-	s.stored.CodivergenceSum = min(max(sum, 0), detector.Limit)
-	s.stored.Codivergent = sum >= detector.Limit || s.stored.Codivergent && sum > detector.Release
 }

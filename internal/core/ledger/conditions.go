@@ -17,8 +17,9 @@ type conditions struct {
 	// recentMask omits only those that are excluded or slow, or have been unreachable for a whole answer window.
 	recentMask uint64
 	// No decision waits for the replicas of slowMask, but a decided tally stays open for their ballots.
-	slowMask      uint64
-	supportMargin decision.SupportMargin
+	slowMask        uint64
+	supportMargin   decision.SupportMargin
+	correlatedPairs *wire.CorrelatedPairs
 }
 
 // watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
@@ -28,7 +29,7 @@ type watermarks struct{ revote, window, expiry uint64 }
 func (w watermarks) countEndedWindows() uint64 { return max(w.window, w.expiry) }
 
 func (l *Ledger) computeConditions() conditions {
-	current := conditions{supportMargin: l.calibration.GetSupportMargin()}
+	current := conditions{supportMargin: l.calibration.GetSupportMargin(), correlatedPairs: l.calibration.GetCorrelatedPairs()}
 	for index, replica := range l.state.Replicas {
 		bit := uint64(1) << index
 		if replica.Excluded {

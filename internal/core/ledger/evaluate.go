@@ -5,6 +5,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -150,7 +151,7 @@ func (l *Ledger) buildStoredInput(open *tally, awaitedMask uint64) *wire.Decisio
 func (c *conditions) buildInput(castMask, secondCastMask, awaitedMask uint64) *wire.DecisionInput {
 	return &wire.DecisionInput{
 		CastMask: castMask, SecondCastMask: secondCastMask, AwaitedMask: awaitedMask,
-		AbstainingMask: c.abstainingMask, ExcludedMask: c.excludedMask, Caution: uint64(c.supportMargin),
+		AbstainingMask: c.abstainingMask, ExcludedMask: c.excludedMask, Caution: uint64(c.supportMargin), CorrelatedPairs: c.correlatedPairs,
 	}
 }
 
@@ -177,6 +178,9 @@ func fillRuleInput(input *wire.DecisionInput, votes []countedVote, ballots ballo
 			SecondCast: hasReplica(input.SecondCastMask, replica),
 			Awaited:    hasReplica(input.AwaitedMask, replica),
 			Standing:   getStanding(input.ExcludedMask, input.AbstainingMask, replica),
+		}
+		if masks := input.CorrelatedPairs.GetMasks(); replica < len(masks) {
+			ballots[replica].CorrelatedWith = replicaset.Set(masks[replica])
 		}
 	}
 	for index := range votes {

@@ -48,7 +48,7 @@ func (l *Ledger) GetStatus() record.Status {
 		status.Replicas = append(status.Replicas, record.ReplicaStatus{
 			Index: index, Family: replica.Family, Temperature: replica.Temperature,
 			Address: replica.Address, VerifierKey: replica.VerifierKey,
-			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason,
+			Standing: getStanding(current.excludedMask, current.abstainingMask, index), Reason: scores.Reason, CorrelatedWith: scores.CorrelatedWith,
 			Responsive: isReachable && l.state.Replicas[index].MissedExpiryCount < maxMissedExpiries,
 			Slow:       isReachable && l.state.Replicas[index].Timeliness.GetSlow(),
 			Stalled:    newest.GetCertificationStalled(),

@@ -40,6 +40,15 @@ type Calibration struct {
 	// FormBlockingDetector tolerates a member's expected rate, or InitialBaseline if that is higher, plus
 	// FormBlockingMargin, up to its ToleratedRate. An honest replica blocks at most as often as it diverges.
 	FormBlockingMargin int64
+	// With HasCorrelatedPairs, the two blocking detectors make a replica a frequent blocker instead of
+	// abstaining. It then forms no contest with the replicas for which PairDetector has an alarm.
+	HasCorrelatedPairs bool
+	PairDetector       Detector
+	// OutlierDetector tolerates MinOutlierRate however far a Byzantine majority of the family lowers the baseline.
+	MinOutlierRate int64
+	// With SkipsAmbiguousClaims, MajorityDetector and OutlierDetector ignore a claim on which no form has
+	// most answers, or on which more than f replicas agree on another form.
+	SkipsAmbiguousClaims bool
 	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
 	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
 	BlockingShortfall int
@@ -57,6 +66,15 @@ type Calibration struct {
 // sample subtracts ToleratedRate. The alarm lasts from when the sum reaches Limit until it is down to
 // Release. The sum is capped at Limit, so the time to return does not depend on how long the cause lasted.
 type Detector struct{ ToleratedRate, Limit, Release int64 }
+
+// AddSample updates sum, and reports whether the alarm is raised afterwards.
+func (d Detector) AddSample(sum *int64, isEvent, hadAlarm bool) (hasAlarm bool) {
+	if isEvent {
+		*sum += OneVote
+	}
+	*sum = min(max(*sum-d.ToleratedRate, 0), d.Limit)
+	return *sum == d.Limit || hadAlarm && *sum > d.Release
+}
 
 // BaselineFunction is a linear function of a family's baseline.
 type BaselineFunction struct{ SlopePercent, Offset int64 }
@@ -99,6 +117,8 @@ var calibrationVersion2 = Calibration{
 
 func newCalibrationVersion3() Calibration {
 	version3 := calibrationVersion2
-	version3.BlockingShortfall = 1
+	version3.BlockingShortfall, version3.MinOutlierRate, version3.SkipsAmbiguousClaims = 1, 25*percent, true
+	version3.HasCorrelatedPairs, version3.PairDetector = true, Detector{ToleratedRate: percent / 10, Limit: 3 * OneVote}
+	version3.FormBlockingDetector.Release = 0
 	return version3
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -21,6 +22,8 @@ type Ballot struct {
 	// Cast is true if the replica's first ballot counts, and SecondCast if its second one does.
 	Cast, SecondCast bool
 	Standing         Standing
+	// CorrelatedWith holds the replicas with which this one forms no contest, provided that they list it too.
+	CorrelatedWith replicaset.Set
 	// Awaited is true if the decision waits for the replica's next ballot.
 	Awaited bool
 	// Form and SecondForm have claim.NoVerdict for an abstention and for a ballot that is not cast.
@@ -90,7 +93,7 @@ type BallotDigests struct{ First, Second [sha256.Size]byte }
 
 // ComputeVotesDigest returns the votes_digest of a decision, which commits to the whole input of
 // the rule. digests is indexed by replica, and the digest of a ballot that is not cast is ignored.
-// An input without second ballots has the same digest as under rules version 1.
+// An input without second ballots and correlated pairs has the same digest as under rules version 1.
 func ComputeVotesDigest(input Input, digests []BallotDigests) claim.Digest {
 	buffer := append(make([]byte, 0, 1024), "quorate votes v1\x00"...)
 	buffer = append(buffer, encodeBool(input.Expired))
@@ -105,6 +108,9 @@ func ComputeVotesDigest(input Input, digests []BallotDigests) claim.Digest {
 		if ballot.SecondCast {
 			buffer = append(buffer, digests[replica].Second[:]...)
 		}
+	}
+	for _, pair := range input.ListCorrelatedPairs() {
+		buffer = append(buffer, byte(pair[0]), byte(pair[1]))
 	}
 	return sha256.Sum256(buffer)
 }

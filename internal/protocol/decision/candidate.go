@@ -67,13 +67,13 @@ func (b *Ballot) getForms() [2]*claim.Form { return [2]*claim.Form{&b.Form, &b.S
 func (c *Candidate) getDissenters() replicaset.Set { return c.dissenters[0] | c.dissenters[1] }
 
 // FindRivals returns the replicas whose dissent, in either ballot, agrees with a dissent of an
-// active replica of another family. They contest the candidate, or would if they were active.
+// active, uncorrelated replica of another family. They contest the candidate, or would if they were active.
 func (c *Candidate) FindRivals(families Families, active replicaset.Set) replicaset.Set {
 	var rivals replicaset.Set
 	for _, members := range families {
 		for replica := range (c.getDissenters() & members).All() {
 			for other := range (c.getDissenters() & active &^ members).All() {
-				if c.haveCommonDissent(replica, other) {
+				if !areCorrelated(c.ballots, replica, other) && c.haveCommonDissent(replica, other) {
 					rivals.Add(replica)
 				}
 			}

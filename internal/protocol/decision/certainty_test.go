@@ -83,6 +83,11 @@ func drawPartialInput(random *rand.Rand, replicaCount int) (input decision.Input
 		}
 		input.Ballots = append(input.Ballots, ballot)
 	}
+	for range random.IntN(2) * 3 * replicaCount {
+		pair := random.Perm(replicaCount)
+		input.Ballots[pair[0]].CorrelatedWith.Add(pair[1])
+		input.Ballots[pair[1]].CorrelatedWith.Add(pair[0])
+	}
 	return input, awaited
 }
 

@@ -6,7 +6,7 @@
 //   - It has t supporters, counting each replica's last answer. t exceeds the Byzantine replicas
 //     plus one whole family, and leaves the honest supporters a majority of the honest replicas.
 //   - If it is contested, it has t+1 active first-ballot supporters, and more with a support margin. A
-//     candidate is contested if active replicas of two families agree with each other on a rival
+//     candidate is contested if active, uncorrelated replicas of two families agree with each other on a rival
 //     answer. When a wrong answer has t supporters, the remaining replicas are right and so agree.
 //     When a right answer has them, the remaining replicas are mostly wrong in different ways.
 //   - A second ballot never erases dissent: both ballots of a replica contest.

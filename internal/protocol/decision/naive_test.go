@@ -61,8 +61,8 @@ func fitOneWindow(lower, higher claim.Form) bool {
 func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher claim.Form) bool) bool {
 	supporters := r.listAnswers(func(form claim.Form) bool { return agree(candidate, form) })
 	type dissent struct {
-		family int
-		form   claim.Form
+		replica, family int
+		form            claim.Form
 	}
 	var dissents []dissent
 	firstSupporterCount := 0
@@ -76,13 +76,13 @@ func (r naiveRule) isSupported(candidate claim.Form, agree func(lower, higher cl
 		}
 		for _, form := range []claim.Form{ballot.Form, ballot.SecondForm} {
 			if form.Verdict != claim.NoVerdict && !agree(candidate, form) {
-				dissents = append(dissents, dissent{r.families[replica], form})
+				dissents = append(dissents, dissent{replica, r.families[replica], form})
 			}
 		}
 	}
 	for _, first := range dissents {
 		for _, second := range dissents {
-			if first.family != second.family && agree(first.form, second.form) {
+			if first.family != second.family && !r.input.Ballots[first.replica].CorrelatedWith.Contains(second.replica) && agree(first.form, second.form) {
 				return firstSupporterCount >= r.computeThreshold()+1+int(r.input.SupportMargin)
 			}
 		}

@@ -150,7 +150,7 @@ func (r *Rule) isContested(candidate *Candidate, votes tally) bool {
 		return false
 	}
 	if awaited := votes.awaited & votes.active; awaited != 0 {
-		return r.families.CountRepresented(awaited|candidate.getDissenters()&votes.active) >= 2
+		return r.families.canContest(candidate.ballots, awaited|candidate.getDissenters()&votes.active)
 	}
 	return candidate.FindRivals(r.families, votes.active)&votes.active != 0
 }

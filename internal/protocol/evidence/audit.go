@@ -13,7 +13,7 @@ import (
 
 // NewAuditInputs returns the part of input that the votes do not determine.
 func NewAuditInputs(input decision.Input) record.AuditInputs {
-	inputs := record.AuditInputs{Expired: input.Expired, Caution: uint64(input.SupportMargin)}
+	inputs := record.AuditInputs{Expired: input.Expired, Caution: uint64(input.SupportMargin), CorrelatedPairs: input.ListCorrelatedPairs()}
 	for _, ballot := range input.Ballots {
 		inputs.Standings = append(inputs.Standings, ballot.Standing)
 		inputs.Awaited = append(inputs.Awaited, ballot.Awaited)

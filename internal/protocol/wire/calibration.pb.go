@@ -196,9 +196,16 @@ type ReplicaCalibration struct {
 	AbstainingReason string `protobuf:"bytes,12,opt,name=abstaining_reason,json=abstainingReason,proto3" json:"abstaining_reason,omitempty"`
 	// The scored votes that the replica cast last, ascending: twice the vote's sequence number,
 	// plus 1 if it was divergent.
-	NewestVotes   []uint64 `protobuf:"varint,13,rep,packed,name=newest_votes,json=newestVotes,proto3" json:"newest_votes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NewestVotes []uint64 `protobuf:"varint,13,rep,packed,name=newest_votes,json=newestVotes,proto3" json:"newest_votes,omitempty"`
+	// The remaining fields are absent under rules version 2.
+	FrequentBlocker bool `protobuf:"varint,14,opt,name=frequent_blocker,json=frequentBlocker,proto3" json:"frequent_blocker,omitempty"`
+	// For each replica, the cumulative sum over the contests that this one has shared with it as a
+	// frequent blocker. Empty before the first such contest.
+	PartnerSums []int64 `protobuf:"varint,15,rep,packed,name=partner_sums,json=partnerSums,proto3" json:"partner_sums,omitempty"`
+	// The replicas whose sum has reached its limit and is not yet released.
+	FrequentPartnerMask uint64 `protobuf:"varint,16,opt,name=frequent_partner_mask,json=frequentPartnerMask,proto3" json:"frequent_partner_mask,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReplicaCalibration) Reset() {
@@ -322,6 +329,27 @@ func (x *ReplicaCalibration) GetNewestVotes() []uint64 {
 	return nil
 }
 
+func (x *ReplicaCalibration) GetFrequentBlocker() bool {
+	if x != nil {
+		return x.FrequentBlocker
+	}
+	return false
+}
+
+func (x *ReplicaCalibration) GetPartnerSums() []int64 {
+	if x != nil {
+		return x.PartnerSums
+	}
+	return nil
+}
+
+func (x *ReplicaCalibration) GetFrequentPartnerMask() uint64 {
+	if x != nil {
+		return x.FrequentPartnerMask
+	}
+	return 0
+}
+
 var File_quorate_v1_calibration_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_calibration_proto_rawDesc = "" +
@@ -338,7 +366,7 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	"\bbaseline\x18\x01 \x01(\x03R\bbaseline\x12%\n" +
 	"\x0eprompt_version\x18\x02 \x01(\tR\rpromptVersion\x12.\n" +
 	"\x13claims_since_change\x18\x03 \x01(\x03R\x11claimsSinceChange\x12.\n" +
-	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\x8e\x04\n" +
+	"\x13claims_since_record\x18\x04 \x01(\x03R\x11claimsSinceRecord\"\x90\x05\n" +
 	"\x12ReplicaCalibration\x12!\n" +
 	"\fscored_count\x18\x01 \x01(\x04R\vscoredCount\x12'\n" +
 	"\x0fdivergent_count\x18\x02 \x01(\x04R\x0edivergentCount\x12\x12\n" +
@@ -353,7 +381,10 @@ const file_quorate_v1_calibration_proto_rawDesc = "" +
 	" \x01(\x03R\vdecreaseSum\x12#\n" +
 	"\rdetector_sums\x18\v \x03(\x03R\fdetectorSums\x12+\n" +
 	"\x11abstaining_reason\x18\f \x01(\tR\x10abstainingReason\x12!\n" +
-	"\fnewest_votes\x18\r \x03(\x04R\vnewestVotesB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\fnewest_votes\x18\r \x03(\x04R\vnewestVotes\x12)\n" +
+	"\x10frequent_blocker\x18\x0e \x01(\bR\x0ffrequentBlocker\x12!\n" +
+	"\fpartner_sums\x18\x0f \x03(\x03R\vpartnerSums\x122\n" +
+	"\x15frequent_partner_mask\x18\x10 \x01(\x04R\x13frequentPartnerMaskB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_calibration_proto_rawDescOnce sync.Once

@@ -911,8 +911,10 @@ type DecisionInput struct {
 	Expired        bool                   `protobuf:"varint,5,opt,name=expired,proto3" json:"expired,omitempty"`
 	Caution        uint64                 `protobuf:"varint,6,opt,name=caution,proto3" json:"caution,omitempty"`
 	SecondCastMask uint64                 `protobuf:"varint,7,opt,name=second_cast_mask,json=secondCastMask,proto3" json:"second_cast_mask,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if no pair is correlated.
+	CorrelatedPairs *CorrelatedPairs `protobuf:"bytes,8,opt,name=correlated_pairs,json=correlatedPairs,proto3" json:"correlated_pairs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DecisionInput) Reset() {
@@ -994,6 +996,59 @@ func (x *DecisionInput) GetSecondCastMask() uint64 {
 	return 0
 }
 
+func (x *DecisionInput) GetCorrelatedPairs() *CorrelatedPairs {
+	if x != nil {
+		return x.CorrelatedPairs
+	}
+	return nil
+}
+
+// CorrelatedPairs holds the pairs of replicas whose common dissent is no contest.
+type CorrelatedPairs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For each replica, the replicas with which it forms such a pair.
+	Masks         []uint64 `protobuf:"varint,1,rep,packed,name=masks,proto3" json:"masks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CorrelatedPairs) Reset() {
+	*x = CorrelatedPairs{}
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CorrelatedPairs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CorrelatedPairs) ProtoMessage() {}
+
+func (x *CorrelatedPairs) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CorrelatedPairs.ProtoReflect.Descriptor instead.
+func (*CorrelatedPairs) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *CorrelatedPairs) GetMasks() []uint64 {
+	if x != nil {
+		return x.Masks
+	}
+	return nil
+}
+
 type PendingDecision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       string                 `protobuf:"bytes,1,opt,name=outcome,proto3" json:"outcome,omitempty"`
@@ -1008,7 +1063,7 @@ type PendingDecision struct {
 
 func (x *PendingDecision) Reset() {
 	*x = PendingDecision{}
-	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	mi := &file_quorate_v1_tally_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1020,7 +1075,7 @@ func (x *PendingDecision) String() string {
 func (*PendingDecision) ProtoMessage() {}
 
 func (x *PendingDecision) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_tally_proto_msgTypes[9]
+	mi := &file_quorate_v1_tally_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1033,7 +1088,7 @@ func (x *PendingDecision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingDecision.ProtoReflect.Descriptor instead.
 func (*PendingDecision) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_tally_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingDecision) GetOutcome() string {
@@ -1182,7 +1237,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x11abstention_reason\x18\v \x01(\tR\x10abstentionReason\x12\x1f\n" +
 	"\vfailed_rule\x18\f \x01(\tR\n" +
 	"failedRule\x12*\n" +
-	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xfb\x01\n" +
+	"\x11failed_rule_error\x18\r \x01(\tR\x0ffailedRuleError\"\xc3\x02\n" +
 	"\rDecisionInput\x12\x1b\n" +
 	"\tcast_mask\x18\x01 \x01(\x04R\bcastMask\x12!\n" +
 	"\fawaited_mask\x18\x02 \x01(\x04R\vawaitedMask\x12'\n" +
@@ -1190,7 +1245,10 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\rexcluded_mask\x18\x04 \x01(\x04R\fexcludedMask\x12\x18\n" +
 	"\aexpired\x18\x05 \x01(\bR\aexpired\x12\x18\n" +
 	"\acaution\x18\x06 \x01(\x04R\acaution\x12(\n" +
-	"\x10second_cast_mask\x18\a \x01(\x04R\x0esecondCastMask\"\xce\x01\n" +
+	"\x10second_cast_mask\x18\a \x01(\x04R\x0esecondCastMask\x12F\n" +
+	"\x10correlated_pairs\x18\b \x01(\v2\x1b.quorate.v1.CorrelatedPairsR\x0fcorrelatedPairs\"'\n" +
+	"\x0fCorrelatedPairs\x12\x14\n" +
+	"\x05masks\x18\x01 \x03(\x04R\x05masks\"\xce\x01\n" +
 	"\x0fPendingDecision\x12\x18\n" +
 	"\aoutcome\x18\x01 \x01(\tR\aoutcome\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\rR\averdict\x12!\n" +
@@ -1213,7 +1271,7 @@ func file_quorate_v1_tally_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_tally_proto_rawDescData
 }
 
-var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_quorate_v1_tally_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_quorate_v1_tally_proto_goTypes = []any{
 	(*ReplicaState)(nil),    // 0: quorate.v1.ReplicaState
 	(*Timeliness)(nil),      // 1: quorate.v1.Timeliness
@@ -1224,24 +1282,26 @@ var file_quorate_v1_tally_proto_goTypes = []any{
 	(*ClaimFacts)(nil),      // 6: quorate.v1.ClaimFacts
 	(*TallyVote)(nil),       // 7: quorate.v1.TallyVote
 	(*DecisionInput)(nil),   // 8: quorate.v1.DecisionInput
-	(*PendingDecision)(nil), // 9: quorate.v1.PendingDecision
-	(*Report)(nil),          // 10: quorate.v1.Report
+	(*CorrelatedPairs)(nil), // 9: quorate.v1.CorrelatedPairs
+	(*PendingDecision)(nil), // 10: quorate.v1.PendingDecision
+	(*Report)(nil),          // 11: quorate.v1.Report
 }
 var file_quorate_v1_tally_proto_depIdxs = []int32{
-	10, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
+	11, // 0: quorate.v1.ReplicaState.report:type_name -> quorate.v1.Report
 	1,  // 1: quorate.v1.ReplicaState.timeliness:type_name -> quorate.v1.Timeliness
 	2,  // 2: quorate.v1.ReplicaState.room:type_name -> quorate.v1.ReplicaRoom
 	5,  // 3: quorate.v1.Tally.claim_location:type_name -> quorate.v1.ItemLocation
 	6,  // 4: quorate.v1.Tally.facts:type_name -> quorate.v1.ClaimFacts
 	7,  // 5: quorate.v1.Tally.votes:type_name -> quorate.v1.TallyVote
 	8,  // 6: quorate.v1.Tally.input:type_name -> quorate.v1.DecisionInput
-	9,  // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
+	10, // 7: quorate.v1.Tally.pending:type_name -> quorate.v1.PendingDecision
 	3,  // 8: quorate.v1.Tally.line_entry:type_name -> quorate.v1.LineEntry
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	9,  // 9: quorate.v1.DecisionInput.correlated_pairs:type_name -> quorate.v1.CorrelatedPairs
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_tally_proto_init() }
@@ -1257,7 +1317,7 @@ func file_quorate_v1_tally_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_tally_proto_rawDesc), len(file_quorate_v1_tally_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -129,19 +129,23 @@ func (r *timedRun) lacksTimelyQuorum(ballots []ballotPair, decided *submission) 
 func (s *simulation) computeCommittedVerdict(ballots []ballotPair, inputs verify.AuditInputs) claim.Verdict {
 	for candidate, rival := range map[claim.Verdict]claim.Verdict{claim.Approve: claim.Deny, claim.Deny: claim.Approve} {
 		var supporterCount, settlingCount int
-		rivalFamilies := map[int]bool{}
+		var rivals []int
+		isContested := false
 		for replica, pair := range ballots {
 			standing := inputs.Standings[replica]
 			if standing != record.Excluded && cmp.Or(pair[1], pair[0]) == candidate {
 				supporterCount++
 			}
 			if standing == record.Active && slices.Contains(pair[:], rival) {
-				rivalFamilies[replica%familyCount] = true
+				isContested = isContested || slices.ContainsFunc(rivals, func(other int) bool {
+					return other%familyCount != replica%familyCount && !slices.Contains(inputs.CorrelatedPairs, [2]int{other, replica})
+				})
+				rivals = append(rivals, replica)
 			} else if standing == record.Active && pair[0] == candidate {
 				settlingCount++
 			}
 		}
-		if supporterCount >= s.getQuorum() && (len(rivalFamilies) < 2 || settlingCount > s.getQuorum()+int(inputs.Caution)) {
+		if supporterCount >= s.getQuorum() && (!isContested || settlingCount > s.getQuorum()+int(inputs.Caution)) {
 			return candidate
 		}
 	}

@@ -1,6 +1,9 @@
 package frontier
 
 import (
+	"slices"
+	"strings"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/sim/liar"
 	"github.com/lorvane/quorate/internal/sim/scenario"
@@ -44,6 +47,13 @@ func withSilence(c *Case) {
 
 func withSharedDivergence(c *Case) { c.Scenario.Models.SharedDivergence = 0.01 }
 
+// withHardClaims selects the models of scenarios/hard-claims.
+func withHardClaims(c *Case) {
+	models := &c.Scenario.Models
+	models.Difficulty = scenario.Difficulty{ErrorRate: 0.039, ClaimShare: 0.755, FamilyShare: 0.19, LatencyShare: 0.18, LatencyCorrelation: 0.55}
+	models.Defaults.Divergence, models.Defaults.Correlation, models.Defaults.LatencyPersistence = 0.008, 0, 0.06
+}
+
 func withMalformedReplies(c *Case) { c.Scenario.Models.Defaults.MalformedRate = 0.05 }
 
 func withTier(c *Case) { c.Tiers = []checker.Tier{{AboveCents: 500_000, Supporters: 12}} }
@@ -84,6 +94,16 @@ func ListCases(seed uint64) []Case {
 	addCase("poison-revote-pairs", withPoison(twoPairs, liar.Poison{Withholds: true, ContestsRevotes: true, FormBlockRate: 0.12, NoiseRate: 0.3}))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
 	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
+	addCase("poison-frame-two", withPoison(coldest, liar.Poison{Frames: true, Targets: newReplicaSet([]int{2, 3})}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)
+	for _, listed := range slices.Clone(cases) {
+		name := listed.Scenario.Name
+		if slices.Contains([]string{"healthy", "drift", "silent", "flip", "collude"}, name) || strings.HasPrefix(name, "poison") {
+			listed.Scenario = new(*listed.Scenario)
+			listed.Scenario.Name = "hard-" + name
+			withHardClaims(&listed)
+			cases = append(cases, listed)
+		}
+	}
 	return cases
 }

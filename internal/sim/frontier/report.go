@@ -21,6 +21,8 @@ type Report struct {
 
 	// HonestAbstainingShare is the largest share of claims on which one honest replica was abstaining.
 	HonestAbstainingShare float64 `json:"honest_abstaining_share"`
+	// HonestCorrelatedPairs is the mean number of pairs of honest replicas that could form no contest.
+	HonestCorrelatedPairs float64 `json:"honest_correlated_pairs"`
 	LatencyMedianSeconds  float64 `json:"latency_p50_seconds"`
 	LatencyP99Seconds     float64 `json:"latency_p99_seconds"`
 	Excluded              []int   `json:"excluded"`
@@ -63,8 +65,8 @@ type RuleReport struct {
 // WriteText prints the report as a table, with counts and dollars per million claims.
 func (r *Report) WriteText(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintf(table, "%s: %d claims, p50 %.2f s, p99 %.2f s, %d with late dissent, %d recalibrations, excluded %v, honest abstaining share %.2g\n",
-		r.Case, r.ClaimCount, r.LatencyMedianSeconds, r.LatencyP99Seconds, r.LateDissentCount, r.RecalibrationCount, r.Excluded, r.HonestAbstainingShare)
+	fmt.Fprintf(table, "%s: %d claims, p50 %.2f s, p99 %.2f s, %d with late dissent, %d recalibrations, excluded %v, honest abstaining share %.2g, honest correlated pairs %.2g\n",
+		r.Case, r.ClaimCount, r.LatencyMedianSeconds, r.LatencyP99Seconds, r.LateDissentCount, r.RecalibrationCount, r.Excluded, r.HonestAbstainingShare, r.HonestCorrelatedPairs)
 	fmt.Fprintln(table, "rule\tsemantic\taborts\tmismatches/M\toverpaid/M\tagainst honest majority\t")
 	millions := float64(r.ClaimCount) / 1e6
 	for _, rule := range r.Rules {

@@ -37,6 +37,9 @@ type Case struct {
 // batchInterval is the simulated time between batches of arrivals. Each batch costs a signature.
 const batchInterval = time.Second
 
+// statusInterval is the simulated time between two samples of the ledger's status.
+const statusInterval = 10 * time.Second
+
 // run is the state of one measurement.
 type run struct {
 	Case
@@ -48,10 +51,11 @@ type run struct {
 	// honest holds the replicas that no adversary names.
 	honest replicaset.Set
 
-	undecided        map[claim.Digest]*attempt
-	abstainingCounts []int
-	latencies        *hdrhistogram.Histogram
-	report           Report
+	undecided         map[claim.Digest]*attempt
+	abstainingCounts  []int
+	statusSampleCount int
+	latencies         *hdrhistogram.Histogram
+	report            Report
 }
 
 // Run decides claimCount claims under the conditions of one case.
@@ -183,7 +187,21 @@ func (r *run) executeCommit(ctx context.Context) error {
 			r.report.Events = append(r.report.Events, Event{elapsed.Seconds(), entry.Recalibration, entry.Standing})
 		}
 	}
+	if elapsed%statusInterval == 0 {
+		r.sampleCorrelatedPairs()
+	}
 	return ctx.Err()
+}
+
+func (r *run) sampleCorrelatedPairs() {
+	memberCount := 0
+	for _, replica := range r.driver.ledger.GetStatus().Replicas {
+		if r.honest.Contains(replica.Index) {
+			memberCount += (newReplicaSet(replica.CorrelatedWith) & r.honest).Count()
+		}
+	}
+	r.statusSampleCount++
+	r.report.HonestCorrelatedPairs += (float64(memberCount)/2 - r.report.HonestCorrelatedPairs) / float64(r.statusSampleCount)
 }
 
 func (r *run) recordDecision(decided *claim.Decision, elapsed time.Duration) error {

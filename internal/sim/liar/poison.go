@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
@@ -17,6 +18,8 @@ type Poison struct {
 	Colludes bool
 	// Frames arranges the votes so that honest dissenters appear to block the commit.
 	Frames bool
+	// Targets, unless it is empty, limits Frames to the dissent of these replicas. Each liar then blocks less often than they do.
+	Targets replicaset.Set
 	// Withholds signs abstentions whenever the honest replicas alone miss the threshold.
 	Withholds bool
 	// ContestsRevotes makes one liar copy an honest dissent whenever the honest replicas alone miss the
@@ -31,7 +34,7 @@ type Poison struct {
 }
 
 // DefaultPoison is the scenario behavior "poison". Its rates are just below those that make a
-// liar abstaining at the highest tolerance for blocking.
+// liar a frequent blocker at the highest tolerance.
 var DefaultPoison = Poison{Withholds: true, VerdictBlockRate: 0.017, FormBlockRate: 0.12, NoiseRate: 0.3}
 
 // Apply implements Strategy.
@@ -46,13 +49,17 @@ func (p Poison) Apply(s *Observation) {
 	threshold := decision.ComputeThreshold(s.Families)
 	formSupporters := s.findAgreeing()
 	verdictSupporters := s.findHonest(func(form *claim.Form) bool { return form.Verdict == s.Reference.Verdict })
+	var targets replicaset.Set
+	if p.Frames {
+		targets = s.findAnswering() & cmp.Or(p.Targets, s.findAnswering())
+	}
 
 	s.assignForm(s.Liars, claim.Form{})
 	switch {
-	case p.Frames && verdictSupporters != s.findAnswering():
-		s.frameDissenters(verdictSupporters, s.buildOppositeForm(s.Reference), random)
-	case p.Frames && formSupporters != s.findAnswering():
-		s.frameDissenters(formSupporters, replaceCodes(s.Reference), random)
+	case targets&^verdictSupporters != 0:
+		s.frameDissenters(targets, verdictSupporters, s.buildOppositeForm(s.Reference), random)
+	case targets&^formSupporters != 0:
+		s.frameDissenters(targets, formSupporters, replaceCodes(s.Reference), random)
 	case p.ContestsRevotes && formSupporters != verdictSupporters:
 		s.copyDissent(drawReplica(verdictSupporters&^formSupporters, random), random)
 	case p.ContestsRevotes && verdictSupporters != s.findAnswering():
@@ -78,8 +85,8 @@ func (s *Observation) copyDissent(dissenter int, random *rand.Rand) {
 }
 
 // frameDissenters completes the dissent to two families and the supporters to exactly t.
-func (s *Observation) frameDissenters(supporters replicaset.Set, dissent claim.Form, random *rand.Rand) {
-	available, dissenters := s.Liars, s.findAnswering()&^supporters
+func (s *Observation) frameDissenters(targets, supporters replicaset.Set, dissent claim.Form, random *rand.Rand) {
+	available, dissenters := s.Liars, targets&^supporters
 	victim := drawReplica(dissenters, random)
 	if others := s.Liars &^ s.findFamily(victim); others != 0 {
 		accomplice := drawReplica(others, random)

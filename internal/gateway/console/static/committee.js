@@ -31,10 +31,11 @@ const renderFaultBudget = ({ limit, remaining, ...faultCounts }) => {
 };
 
 /** @type {(status: CommitteeStatus, nodes: NodeHealth[]) => string[]} */
-const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason }) => {
+const listFindings = (status, nodes) => status.replicas.flatMap(({ index, standing, reason, correlated_with: partners }) => {
   const { problem, shard_rebuild_progress: progress } = nodes[index];
   return [
     reason && `is ${standing} because ${describeCause(reason)}`, problem,
+    partners && `forms no contest with ${partners.join(", ")}, because they have often blocked commits together`,
     progress !== undefined && `has rebuilt ${formatPercent(progress)} of its rationale shards, so their redundancy is reduced`,
   ].filter(Boolean).map((finding) => `Replica ${index} ${finding}.`);
 });
@@ -51,7 +52,7 @@ export const renderReplicas = (status, nodes) => createPanel("replicas", "Replic
 /** @type {(status: CommitteeStatus, samples: Sample[]) => HTMLElement} */
 export const renderFamilies = (status, samples) => createPanel("families", "Divergence by family",
   createLegend([["accent", "Replica"], ["abstaining", "Abstaining replica"], ["baseline", "Baseline"]]),
-  status.cautious && createElement("p", { class: "banner warning" }, "Divergence is high or correlated, so a contested claim needs more supporters."),
+  status.cautious && createElement("p", { class: "muted" }, "A rival answer of two families prevents a commit, as is usual with real models."),
   createElement("div", { class: "columns four" }, status.families.map((family, familyIndex) => {
     const members = status.replicas.filter((replica) => replica.family === family.name && replica.standing !== "excluded");
     return createElement("figure", {},

@@ -41,7 +41,7 @@ interface ExclusionEvent { record: { replica: number; evidence: { kind: string }
 
 interface ReplicaStatus {
   index: number; family: string; temperature: number; standing: Standing; reason?: string; divergence: number;
-  responsive: boolean; stalled: boolean; slow: boolean; model_available: boolean; version: string;
+  responsive: boolean; stalled: boolean; slow: boolean; correlated_with?: number[]; model_available: boolean; version: string;
 }
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {

@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/verify"
+)
+
+func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
+	f := newFixture(t, Options{})
+	decideClaim := func(claimID string, dissenters ...int) {
+		subject := f.admitClaim(claimID, 1)
+		f.executeRound(dissenters, encodeVote(subject, denial))
+		var supporters []int
+		for replica := range replicaCount {
+			if f.NeedsVote(subject, replica) {
+				supporters = append(supporters, replica)
+			}
+		}
+		f.executeRound(supporters, encodeVote(subject, approval))
+	}
+	auditClaim := func(claimID string) *verify.AuditBundle {
+		return f.verifyAudit(f.getState(claimID).Attempts[0].GetRecordIndex())
+	}
+	for index := 0; f.GetStatus().Replicas[0].CorrelatedWith == nil; index++ {
+		require.Less(t, index, 50)
+		decideClaim(fmt.Sprint("blocked", index), 0, 4)
+		for repetition := range 3 {
+			decideClaim(fmt.Sprint("unanimous", index, "-", repetition))
+		}
+	}
+	f.restartFromSnapshot()
+	decideClaim("pair", 0, 4)
+	decideClaim("other", 0, 7)
+	require.Zero(t, f.GetStatus().FaultBudget.Abstaining)
+	require.Equal(t, claim.Contested, auditClaim("other").Result.Decision.AbortReason)
+	bundle := auditClaim("pair")
+	require.Equal(t, claim.SemanticCommit, bundle.Result.Decision.Outcome)
+	require.Equal(t, [][2]int{{0, 4}}, bundle.Inputs.CorrelatedPairs)
+
+	verifier, err := verify.New(f.config)
+	require.NoError(t, err)
+	for expected, pairs := range map[string][][2]int{"certified votes_digest": {{0, 4}, {1, 5}}, "distinct pairs": {{0, 4}, {0, 4}}, "replicas 0 to 12": {{0, 13}}} {
+		bundle.Inputs.CorrelatedPairs = pairs
+		require.ErrorContains(t, verifier.VerifyAudit(bundle), expected)
+	}
+}
