@@ -1,0 +1,177 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
+)
+
+// observedReplica records the signals that a node gives its replica.
+type observedReplica struct {
+	*replica.Replica
+	wake func(replica.StageID)
+	// signals holds the name of each signal that has arrived.
+	signals sync.Map
+	// While executorGate is locked, the executor waits inside its Advance, and so holds its lock.
+	executorGate sync.Mutex
+}
+
+type observedStage struct {
+	replica.Stage
+	id    replica.StageID
+	owner *observedReplica
+}
+
+// observeFirstNode is a testcluster.Options.ConfigureNode.
+func (r *observedReplica) observeFirstNode(nodeIndex int, options *node.Options) {
+	if nodeIndex == 0 {
+		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (_ node.Replica, err error) {
+			r.wake = config.Wake
+			r.Replica, err = replica.Open(config, store, 0)
+			return r, err
+		}
+	}
+}
+
+func (r *observedReplica) GetStages() [replica.StageCount]replica.Stage {
+	stages := r.Replica.GetStages()
+	for id, stage := range stages {
+		stages[id] = observedStage{stage, replica.StageID(id), r}
+	}
+	return stages
+}
+
+func (r *observedReplica) SetHostState(state replica.HostState) {
+	for field, value := range reflect.ValueOf(state).Fields() {
+		if !value.IsZero() {
+			r.signals.Store(field.Name, true)
+		}
+	}
+	r.Replica.SetHostState(state)
+}
+
+func (s observedStage) SetConnected(peer int, connected bool) {
+	s.owner.signals.Store(fmt.Sprintf("stage %d: peer %d connected: %v", s.id, peer, connected), true)
+	s.Stage.SetConnected(peer, connected)
+}
+
+func (s observedStage) Advance(now time.Duration) (replica.Output, error) {
+	s.owner.signals.Store(fmt.Sprintf("stage %d: advance", s.id), true)
+	if gate := &s.owner.executorGate; s.id == replica.ExecutorStage {
+		if !gate.TryLock() {
+			s.owner.signals.Store("executor blocked", true)
+			gate.Lock()
+		}
+		defer gate.Unlock()
+	}
+	output, err := s.Stage.Advance(now)
+	for _, message := range output.Messages {
+		if message.Peer == replica.Broadcast && message.Content.GetBlock() != nil {
+			s.owner.signals.Store("proposal", true)
+		}
+	}
+	return output, err
+}
+
+func (r *observedReplica) waitForSignal(t *testing.T, name string) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		_, found := r.signals.Load(name)
+		return found
+	}, time.Minute, 5*time.Millisecond, "signal %q has not arrived", name)
+}
+
+// The endpoint of node 0 has one slot and then fails. Its next reply finds no quorum of holders.
+func TestEverySignalOfTheHostReachesTheReplica(t *testing.T) {
+	t.Parallel()
+	var isFailing atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		time.Sleep(50 * time.Millisecond)
+		if writer.Header().Set("Content-Type", "application/json"); isFailing.Load() {
+			writer.WriteHeader(http.StatusInternalServerError)
+		}
+		fmt.Fprintf(writer, `{"choices":[{"finish_reason":"stop","message":{"content":%q}}]}`, `{"verdict":"deny","reason_codes":["EXCLUDED_PERIL"]}`)
+	}))
+	t.Cleanup(server.Close)
+	path := filepath.Join(t.TempDir(), "model.json")
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, `{"version":1,"base_url":%q,"model":"m","prompt_version":"v1","max_concurrency":1}`, server.URL), 0o600))
+	observed := &observedReplica{}
+	c := testcluster.Start(t, testcluster.Options{Expiry: overloadTimeout, ConfigureNode: func(nodeIndex int, options *node.Options) {
+		if nodeIndex == 0 {
+			var err error
+			options.Model, err = model.OpenReloadable(path, false)
+			require.NoError(t, err)
+		}
+		observed.observeFirstNode(nodeIndex, options)
+	}})
+	submitter := c.NewClient()
+	submitClaim := func(index int) { _, _ = submitter.Decide(t.Context(), testcluster.NewClaim(index)) }
+	for index := range 16 {
+		go submitClaim(index)
+	}
+	observed.waitForSignal(t, "IsModelQueuing")
+	c.StopNode(3)
+	isFailing.Store(true)
+	go submitClaim(16)
+	observed.waitForSignal(t, "IsHoldingBallots")
+	c.StopNode(2)
+	isFailing.Store(false)
+	for field := range reflect.TypeFor[replica.HostState]().Fields() {
+		observed.waitForSignal(t, field.Name)
+	}
+	for id := range replica.StageCount {
+		observed.waitForSignal(t, fmt.Sprintf("stage %d: peer 3 connected: true", id))
+		observed.waitForSignal(t, fmt.Sprintf("stage %d: peer 3 connected: false", id))
+	}
+
+	// The server has no timer, so only a wakeup advances it.
+	advance := fmt.Sprintf("stage %d: advance", replica.ServerStage)
+	observed.signals.Delete(advance)
+	observed.wake(replica.ServerStage)
+	observed.waitForSignal(t, advance)
+}
+
+func TestBlockedExecutorDelaysNeitherReadsNorOrdering(t *testing.T) {
+	t.Parallel()
+	observed := &observedReplica{}
+	c := testcluster.Start(t, testcluster.Options{ConfigureNode: observed.observeFirstNode})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	result, err := c.NewClient().Decide(ctx, testcluster.NewClaim(0))
+	require.NoError(t, err)
+	service, recordIndex := dialFirstNode(t, c, c.Gateway.Key), result.Certificate.Index
+	_, err = service.ReadLog(ctx, &wire.ReadLogRequest{FirstIndex: recordIndex})
+	require.NoError(t, err)
+
+	observed.executorGate.Lock()
+	defer observed.executorGate.Unlock()
+	observed.waitForSignal(t, "executor blocked")
+	lookup, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: []string{result.Decision.ClaimID}})
+	require.NoError(t, err)
+	require.Equal(t, recordIndex, lookup.States[0].GetLatestRecordIndex())
+	_, err = service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: recordIndex})
+	require.NoError(t, err)
+	_, err = service.ListQueue(ctx, &wire.QueueRequest{LogSize: recordIndex + 1})
+	require.NoError(t, err)
+	_, err = service.GetStatus(ctx, &wire.StatusRequest{})
+	require.NoError(t, err)
+	observed.signals.Delete("proposal")
+	observed.waitForSignal(t, "proposal")
+}
