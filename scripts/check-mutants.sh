@@ -164,5 +164,48 @@ expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCann
 replace_text internal/gateway/routes.go 'h.confirmToken(r, current); err != nil' 'h.confirmToken(r, current); err != nil && false'
 expect_failure unconfirmed-token ./internal/gateway TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation
 
+replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\t\to.sendMessage(Broadcast, wrapSignature(' 'o.sendMessage(Broadcast, wrapSignature('
+expect_violation checkpoint-before-fsync durability 4
+
+replace_text internal/core/replica/executor_handoff.go 'work.commit.dagNumber == e.dagNumber' 'true'
+expect_failure commit-after-end-of-epoch ./internal/core/replica TestCommitsAfterTheEndOfADAGAreDiscardedAndTheirOwnItemsProposedAgain
+
+replace_text internal/core/replica/vote_queue.go 'q.reports[dueCount].voteCount <= q.poppedCount' 'true'
+expect_failure report-overtakes-votes ./internal/core/replica TestReportFollowsTheVotesThatPrecedeIt
+
+replace_text internal/core/ledger/view_publisher.go 'p.rowVersion.Add(1)' ''
+expect_failure view-reads-newer-rows ./internal/core/ledger TestViewAnswersAsOfItsCommitUntilASnapshotReplacesItsRows
+
+replace_text internal/node/storage/write_order.go 'f.ordering.syncPredecessor != nil' 'false'
+expect_failure store-ahead-of-block-log ./internal/node/storage TestStoreIsNeverDurableAheadOfItsLog
+
+for signal in '!n.rationales.CanDisperse()' '!modelState.IsAvailable' modelState.IsHoldingBallots modelState.IsQueuing; do
+  signal_name=${signal##*.}
+  replace_text internal/node/host_state.go "$signal" false
+  expect_failure "host-omits-${signal_name%()}" ./internal/node TestEverySignalOfTheHostReachesTheReplica
+done
+
+replace_text internal/node/loop.go 'isConnected: connected' 'isConnected: true'
+expect_failure host-omits-disconnections ./internal/node TestEverySignalOfTheHostReachesTheReplica
+
+replace_text internal/node/service.go 'err := read(current)' 's.node.executor.mutex.Lock(); err := read(current); s.node.executor.mutex.Unlock()'
+expect_failure reads-wait-for-executor ./internal/node TestBlockedExecutorDelaysNeitherReadsNorOrdering
+
+replace_text internal/node/service.go 'case !s.node.isClientKey(transport.GetCallerKey(ctx)):' 'case false:'
+expect_failure replica-key-reads-claims ./internal/node TestClientServiceRefusesInvalidCalls
+
+replace_text internal/transport/tls.go 'return checkKey(remoteKey)' 'return nil'
+expect_failure unpinned-keys ./internal/transport TestBothKeysArePinned
+
+replace_text internal/transport/genesis.go 'presented[0] == o.digest' 'true'
+expect_failure any-genesis ./internal/transport TestCallerWithAnotherGenesisIsRefused
+
+replace_text internal/gateway/authorization.go '!slices.Contains(r.token.Scopes, scope)' 'false'
+expect_failure any-scope ./internal/gateway TestScopesAndRevocations
+
+replace_text internal/gateway/authorization.go 'err == nil && h.revocations.isRevoked(token.Digest)' 'false'
+replace_text internal/gateway/routes.go 'h.confirmToken(r, current)' 'error(nil)'
+expect_failure revocation-stays-local ./internal/gateway TestRevocationReachesEveryGateway
+
 echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
 ((mutant_count > 0 && survivor_count == 0))
