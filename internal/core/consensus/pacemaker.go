@@ -3,11 +3,13 @@ package consensus
 import (
 	"slices"
 	"time"
-
-	"github.com/lorvane/quorate/internal/core/timing"
 )
 
 const (
+	// gracePeriod is how long after the quorum of a round a proposal waits for the blocks of that
+	// round that are held but not yet accepted. A block that only some replicas reference delays
+	// the commit by two rounds.
+	gracePeriod = 20 * time.Millisecond
 	// leaderTimeoutSlack is added to the median round delay, for jitter.
 	leaderTimeoutSlack    = 20 * time.Millisecond
 	roundDelaySampleCount = 15
@@ -79,7 +81,7 @@ func (c *Core) computeWaitEnd() time.Duration {
 	case c.isLeaderAwaited():
 		return c.quorumTime + c.computeLeaderTimeout()
 	case state.held&^state.accepted&^c.excluded != 0 && !c.hasFailedAnchor():
-		return c.quorumTime + timing.GracePeriod
+		return c.quorumTime + gracePeriod
 	default:
 		return 0
 	}

@@ -13,7 +13,7 @@ type Proposal struct {
 	Parents []replicaset.Set
 	// Budget bounds the sum of Config.ComputeItemCost over the block's items.
 	Budget int
-	// IsBackfill is set when a proposal of a higher round follows at once.
+	// IsBackfill leaves the items to a proposal of a higher round, which follows at once.
 	IsBackfill bool
 }
 
@@ -22,9 +22,16 @@ type Proposal struct {
 //
 // A replica that is behind proposes in every uncommitted round, and does not jump to the newest:
 // a leader slot is committed by a quorum of the next round, which may need every honest author.
+// After a short lag its items go into the round after its last block, even if that is committed. Peers
+// may not have reached a later round, and timing.OrderingMargin does not allow for that wait.
 func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	c.proposalDeadline = NoDeadline
 	round := max(c.ownRound, c.committedRound) + 1
+	keepsNextRound := hasWork && c.pacemaker.proposedRound == c.ownRound && now > c.pacemaker.proposalTime &&
+		c.ownRound > c.dag.garbageRound && c.ownRound+c.config.GarbageDepth/4 > c.committedRound
+	if keepsNextRound {
+		round = c.ownRound + 1
+	}
 	if round > c.genesisRound+1 && c.dag.getRound(round-1).accepted.Count() < c.quorum {
 		return Proposal{}, false
 	}
@@ -40,7 +47,7 @@ func (c *Core) NextProposal(now time.Duration, hasWork bool) (Proposal, bool) {
 	c.pacemaker.previousProposalTime = c.pacemaker.proposalTime
 	c.ownRound, c.pacemaker.proposedRound, c.pacemaker.proposalTime = round, round, now
 	return Proposal{
-		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound,
+		Round: round, Parents: c.selectParents(round), IsBackfill: round < c.quorumRound && !keepsNextRound,
 		Budget: c.computeBudget(now, c.config.Self),
 	}, true
 }

@@ -25,7 +25,7 @@ func TestProposalTime(t *testing.T) {
 		"work of a peer":      {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil, nil)) }, false, config.MinRoundInterval},
 		"report of a peer":    {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil)) }, false, quorumTime + config.HeartbeatInterval},
 		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},
-		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + timing.GracePeriod},
+		"uncertified block":   {0b0111, func(f *fixture) { f.AddBlock(0, 3, f.signBlock(1, 3, nil)) }, true, quorumTime + gracePeriod},
 		"missing leader":      {0b1101, func(*fixture) {}, true, config.MinRoundInterval},
 	} {
 		f := newFixture(4, nil)
@@ -201,5 +201,21 @@ func TestLateReplicaProposesInEveryUncommittedRound(t *testing.T) {
 		proposal, _ := f.NextProposal(0, false)
 		require.Equal(t, round, proposal.Round)
 		require.Equal(t, round < 3, proposal.IsBackfill)
+	}
+}
+
+func TestItemsOfALateReplicaGoIntoTheRoundAfterItsLastBlock(t *testing.T) {
+	const peers replicaset.Set = 0b1110
+	f := newFixture(4, nil)
+	f.NextProposal(0, true)
+	f.addRound(1, f.all)
+	for round := uint64(2); round <= 6; round++ {
+		f.addRound(round, peers, peers)
+	}
+	f.takeCommits()
+	for _, expectedRound := range []uint64{2, 6} {
+		proposal, _ := f.NextProposal(time.Second, true)
+		require.Equal(t, expectedRound, proposal.Round)
+		require.False(t, proposal.IsBackfill)
 	}
 }

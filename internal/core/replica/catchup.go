@@ -15,7 +15,7 @@ import (
 const (
 	// maxLagRounds is the distance to the peers beyond which a replica fetches from one at a time.
 	maxLagRounds = 16
-	// syncTimeout is how long a lagging or congested replica waits for one peer before it also asks the next.
+	// syncTimeout is how long a replica waits for a round, or for a peer while it lags or is congested.
 	syncTimeout = 500 * time.Millisecond
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes, maxSyncBytes = 16 << 10, 128 << 10, 4 << 20
@@ -39,7 +39,7 @@ const (
 	catchUpBacklogged
 	// catchUpFollowing asks a peer only for the missing ancestors of that peer's own blocks.
 	catchUpFollowing
-	// catchUpStalled asks every peer once a tick, because a round that does not complete may have
+	// catchUpStalled asks every peer once in each syncTimeout, because a round that does not complete may have
 	// lost messages.
 	catchUpStalled
 	// catchUpLagging asks the peers that are ahead in turn, one at a time, so that a slow link
@@ -63,11 +63,15 @@ type catchUp struct {
 	deadline time.Duration
 }
 
-// syncChannel allows one outstanding request to one peer.
+// syncChannel holds the requests to one peer. Only one for withheld blocks may follow an unanswered one.
 type syncChannel struct {
 	isOutstanding bool
 	requestNumber uint64
 	requestTime   time.Duration
+	// waitStartTime is at or after the time of the oldest unanswered request.
+	waitStartTime time.Duration
+	// coveredRound is the last round of the newest request if that was for withheld blocks, and otherwise 0.
+	coveredRound uint64
 	// requestRound is the quorum round at requestTime.
 	requestRound uint64
 	maxBytes     uint64
@@ -103,7 +107,7 @@ func (c *catchUp) isDue(now, dueTime time.Duration) bool {
 // recordResponse returns the bytes that would arrive in half of syncTimeout at the speed of response, if
 // that was limited by its size, and otherwise 0.
 func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) (provenBytes uint64) {
-	if !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
+	if c.waitStartTime = c.requestTime; !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
 		return 0
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
@@ -119,14 +123,18 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	return provenBytes
 }
 
+func (c *syncChannel) isLate(now time.Duration) bool {
+	return c.isOutstanding && now-c.waitStartTime-c.minRoundTrip > timing.MaxRoundTrip ||
+		now-c.responseTime <= time.Second && c.queueingDelay > timing.MaxRoundTrip
+}
+
 // isCongested reports whether more than f peers have answered late within the last second, which never
 // happens on a timely network. What seems to be missing is then usually queued, and duplicates would keep
 // the link congested.
 func (c *catchUp) isCongested(now time.Duration) bool {
 	lateCount := 0
 	for _, channel := range c.channels {
-		if channel.isOutstanding && now-channel.requestTime-channel.minRoundTrip > timing.MaxRoundTrip ||
-			now-channel.responseTime <= time.Second && channel.queueingDelay > timing.MaxRoundTrip {
+		if channel.isLate(now) {
 			lateCount++
 		}
 	}
@@ -165,7 +173,7 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 	case !hasRecovered || c.isFarBehind(now):
 		c.state = catchUpLagging
 		return c.requestFromNextPeer(now, isLogCurrent)
-	case c.isDue(now, c.dag.core.GetRoundStartTime()+tickInterval):
+	case c.isDue(now, c.dag.core.GetRoundStartTime()+syncTimeout):
 		c.state = catchUpStalled
 	default:
 		c.state = catchUpFollowing
@@ -213,18 +221,26 @@ func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 // findNeededRound returns the last round of the request that is due to peer, or 0.
 func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
 	channel := &c.channels[peer]
-	if !c.peers[peer].connected.Load() || channel.isOutstanding {
+	if !c.peers[peer].connected.Load() {
 		return 0
 	}
-	if channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+tickInterval) {
+	if !channel.isOutstanding && (channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+syncTimeout)) {
 		return math.MaxUint64
 	}
 	blockedRound, deadline := c.dag.core.FindBlockedRound(now, peer)
 	c.deadline = min(c.deadline, deadline)
-	if blockedRound == 0 || !c.isDue(now, channel.requestTime+timing.FetchDelay) {
+	if blockedRound == 0 || channel.isOutstanding && (blockedRound-1 <= channel.coveredRound || !c.lacksWithheldBlocks(now, peer)) ||
+		!c.isDue(now, channel.requestTime+timing.FetchDelay) {
 		return 0
 	}
 	return blockedRound - 1
+}
+
+// lacksWithheldBlocks reports whether Byzantine authors may have withheld what the blocks of peer lack.
+// timing.MaxPropagation then allows for one round trip, so the request has no adaptive size limit and does
+// not wait for an earlier one.
+func (c *catchUp) lacksWithheldBlocks(now time.Duration, peer int) bool {
+	return !c.channels[peer].isLate(now) && !c.isCongested(now) && c.dag.core.MayLackOnlyWithheldParents(peer)
 }
 
 func (c *catchUp) requestFromNextPeer(now time.Duration, isLogCurrent bool) []Message {
@@ -268,16 +284,16 @@ func (c *catchUp) selectPeer(now time.Duration, candidates replicaset.Set) (sele
 }
 
 func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Message {
-	channel := &c.channels[peer]
-	c.lastPeer = peer
-	channel.requestNumber, channel.receivedBytes = channel.requestNumber+1, 0
-	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
-	request := c.dag.core.BuildSyncRequest(lastRound)
-	request.MaxBytes, request.RequestNumber = channel.maxBytes, channel.requestNumber
-	if lastRound != math.MaxUint64 && c.dag.core.MayLackOnlyWithheldParents(peer) && !c.isCongested(now) {
-		// timing.MaxPropagation allows for one response.
-		request.MaxBytes = maxSyncResponseBytes
+	channel, request := &c.channels[peer], c.dag.core.BuildSyncRequest(lastRound)
+	request.MaxBytes, request.RequestNumber, request.IsPipelined = channel.maxBytes, channel.requestNumber+1, channel.isOutstanding
+	if channel.coveredRound = 0; lastRound != math.MaxUint64 && c.lacksWithheldBlocks(now, peer) {
+		request.MaxBytes, channel.coveredRound = maxSyncResponseBytes, lastRound
 	}
+	if !channel.isOutstanding {
+		channel.waitStartTime = now
+	}
+	c.lastPeer, channel.requestNumber, channel.receivedBytes = peer, request.RequestNumber, 0
+	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
 	return Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }
 

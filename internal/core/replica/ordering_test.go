@@ -255,3 +255,35 @@ func TestOwnBlockIsRepeatedOnlyAfterItMustHaveArrived(t *testing.T) {
 	require.False(t, isRepeated(), "the request may have crossed the broadcast")
 	require.True(t, isRepeated())
 }
+
+// Replica 3 withholds its blocks. The second block of replica 1 arrives before the response for its first.
+func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
+	source, f := newOrderingFixture(t), newOrderingFixture(t)
+	f.recovery.state = recoverySettled
+	source.peerItems = [][]byte{make([]byte, initialSyncBytes)}
+	f.peerItems = source.peerItems
+	source.completeRounds(2)
+	w := &responseWriter{peers: source.orderer.peers, peer: faultyPeer}
+	for round := uint64(1); round <= 3; round++ {
+		for _, author := range []int{1, 2} {
+			f.dag.core.AddBlock(f.orderer.now, author, f.signBlock(round, author))
+		}
+		if request := f.takeSyncRequests(timing.FetchDelay)[1]; round > 1 {
+			require.Equal(t, round == 3, request.IsPipelined)
+			source.syncServer.serveSync(w, request)
+		}
+		require.Empty(t, f.takeSyncRequests(timing.FetchDelay))
+	}
+	require.Len(t, slices.DeleteFunc(w.messages, func(m Message) bool { return m.Content.GetBlock() == nil }), 2)
+}
+
+// The proof of timing.MaxPropagation needs a replica to keep following, and one response to suffice.
+func TestFetchLimitsCoverTheProvedPropagation(t *testing.T) {
+	config := newOrderingFixture(t).orderer.config.Consensus
+	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + timing.OrderingRounds
+	require.Less(t, lagRounds, min(maxLagRounds, config.GarbageDepth/4))
+	require.Less(t, int(time.Second/timing.FetchDelay), requestsPerSecond)
+	// A certificate needs five of the nine honest replicas, so four authors can each use 9/5 of a ceiling.
+	ceilingBytes := float64(config.CeilingBurstCost)*5/4 + float64(config.CeilingCostPerSecond)*timing.MaxPropagation.Seconds()
+	require.Less(t, 4*ceilingBytes*9/5, float64(maxSyncResponseBytes))
+}

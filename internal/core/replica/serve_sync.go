@@ -50,7 +50,7 @@ func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
 	response := &wire.SyncResponse{RequestNumber: request.GetRequestNumber()}
 	if request.GetMaxBytes() > 0 {
 		response.IsTruncated = s.sendCertifiedBlocks(w, request)
-		if !response.IsTruncated {
+		if !response.IsTruncated && !request.IsPipelined {
 			s.sendUncertifiedMessages(w, request, s.peers[w.peer].answeredOwnRound)
 			s.returnLostBlocks(w, request)
 		}
@@ -64,13 +64,16 @@ func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
 func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
 	remainingBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), s.peers[w.peer].served
 	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage, isInDAG bool) bool {
-		// The authors' budgets bound the first copies of recent slots, and an honest peer may need all of them.
-		isFree := isInDAG && authors&^*sent != 0
+		isNew := authors&^*sent != 0
+		if request.IsPipelined && !isNew {
+			return true
+		}
 		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
 			return false
 		}
 		remainingBytes -= message.SizeVT()
-		if isFree {
+		// The authors' budgets bound the first copies of recent slots, and an honest peer may need all of them.
+		if isNew && isInDAG {
 			w.messages = append(w.messages, Message{Peer: w.peer, Content: message})
 		} else {
 			w.addResponse(message)

@@ -17,10 +17,6 @@ const (
 	// AcknowledgementDelay is how long an acknowledgement waits for the last blocks of its round, so
 	// that one signature, one fsync and one broadcast usually cover all of them.
 	AcknowledgementDelay = 10 * time.Millisecond
-	// GracePeriod is how long after the quorum of a round a proposal waits for the blocks of that
-	// round that are held but not yet accepted. A block that only some replicas reference delays
-	// the commit by two rounds.
-	GracePeriod = 20 * time.Millisecond
 	// SealInterval is the longest time that a rationale waits for others to share its segment.
 	SealInterval = 50 * time.Millisecond
 )
@@ -30,14 +26,14 @@ const (
 	// MaxRoundTrip bounds a fetch.
 	MaxRoundTrip = 2 * MaxDelay
 	// MaxPropagation bounds the time from an honest proposal until every honest replica has accepted its
-	// parents: the block arrives, an earlier request to its author ends, and the next one is answered.
-	MaxPropagation = MaxDelay + max(MaxRoundTrip, FetchDelay) + MaxRoundTrip
+	// parents: the block arrives, and one fetch from its author brings them.
+	MaxPropagation = MaxDelay + FetchDelay + MaxRoundTrip
 	// MaxDispersal bounds the dispersal of a rationale from the end of its window. The rationale may
 	// have to leave a segment in the high-rate code for one in the base code.
 	MaxDispersal = 2*SealInterval + MaxRoundTrip
-	// MaxAcceptance bounds the time from an honest proposal in a complete round until every honest replica
-	// has accepted it: all of them propose in that round, receive those blocks, and acknowledge them.
-	MaxAcceptance = MaxPropagation + GracePeriod + MaxDelay + AcknowledgementDelay + MaxDelay
+	// MaxCertification bounds the time from an honest proposal in a round that all honest replicas have
+	// completed until they all have its certificate.
+	MaxCertification = MaxDelay + AcknowledgementDelay + MaxDelay
 )
 
 // A replica starts a window at its first proposal after the admission. Before it reports the end, it
@@ -50,7 +46,7 @@ const (
 	// replace these rounds, because a leader timeout can last seconds.
 	OrderingRounds = 3
 	// OrderingMargin lets every honest replica propose that block, and the reporter accept it.
-	OrderingMargin = MaxPropagation + MaxAcceptance
+	OrderingMargin = MaxPropagation + max(MaxPropagation, MaxCertification)
 	// WindowMargin is the time that a replica adds to the answer window.
 	WindowMargin = VoteMargin + OrderingMargin
 )

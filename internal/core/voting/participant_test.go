@@ -195,7 +195,7 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 func TestWindowAwaitsOwnProposalsAtItsStartAndEnd(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), 0)
-	for _, duration := range []time.Duration{window + time.Second, windowEnd - window - time.Second - tick} {
+	for _, duration := range []time.Duration{window + 9*tick, windowEnd - window - 10*tick} {
 		f.isRoundStalled = true
 		f.advanceTime(4 * time.Second)
 		require.True(t, f.IsReportUrgent(), "an idle committee would propose only once a second")

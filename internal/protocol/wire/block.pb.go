@@ -411,8 +411,10 @@ type SyncRequest struct {
 	// The first 8 bytes of the digest of each block up to last_round that the sender has without a
 	// certificate. The receiver sends the certified block of such a slot if it is another one.
 	UncertifiedDigests []uint64 `protobuf:"fixed64,8,rep,packed,name=uncertified_digests,json=uncertifiedDigests,proto3" json:"uncertified_digests,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An earlier response may still be on its way, so this one must repeat nothing.
+	IsPipelined   bool `protobuf:"varint,9,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncRequest) Reset() {
@@ -499,6 +501,13 @@ func (x *SyncRequest) GetUncertifiedDigests() []uint64 {
 		return x.UncertifiedDigests
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetIsPipelined() bool {
+	if x != nil {
+		return x.IsPipelined
+	}
+	return false
 }
 
 // SyncResponse follows the certificates and blocks that answer a SyncRequest.
@@ -589,7 +598,7 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\adigests\x18\x05 \x01(\fB\x05\x88\xb5\x18\x80\x10R\adigests\x12\"\n" +
 	"\tsignature\x18\x06 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"b\n" +
 	"\x10RoundCertificate\x12N\n" +
-	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementB\x05\x90\xb5\x18\x80 R\x10acknowledgements\"\xbf\x02\n" +
+	"\x10acknowledgements\x18\x01 \x03(\v2\x1b.quorate.v1.AcknowledgementB\x05\x90\xb5\x18\x80 R\x10acknowledgements\"\xe2\x02\n" +
 	"\vSyncRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vfirst_round\x18\x02 \x01(\x04R\n" +
@@ -600,7 +609,8 @@ const file_quorate_v1_block_proto_rawDesc = "" +
 	"\fheld_authors\x18\x05 \x03(\x04B\x06\x90\xb5\x18\x80\x80\x04R\vheldAuthors\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\x04R\bmaxBytes\x12%\n" +
 	"\x0erequest_number\x18\a \x01(\x04R\rrequestNumber\x126\n" +
-	"\x13uncertified_digests\x18\b \x03(\x06B\x05\x90\xb5\x18\x80\bR\x12uncertifiedDigests\"X\n" +
+	"\x13uncertified_digests\x18\b \x03(\x06B\x05\x90\xb5\x18\x80\bR\x12uncertifiedDigests\x12!\n" +
+	"\fis_pipelined\x18\t \x01(\bR\visPipelined\"X\n" +
 	"\fSyncResponse\x12!\n" +
 	"\fis_truncated\x18\x01 \x01(\bR\visTruncated\x12%\n" +
 	"\x0erequest_number\x18\x02 \x01(\x04R\rrequestNumberB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"

@@ -246,6 +246,9 @@ func (this *SyncRequest) EqualVT(that *SyncRequest) bool {
 			return false
 		}
 	}
+	if this.IsPipelined != that.IsPipelined {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -629,6 +632,16 @@ func (m *SyncRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPipelined {
+		i--
+		if m.IsPipelined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if len(m.UncertifiedDigests) > 0 {
 		for iNdEx := len(m.UncertifiedDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -923,6 +936,9 @@ func (m *SyncRequest) SizeVT() (n int) {
 	}
 	if len(m.UncertifiedDigests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.UncertifiedDigests)*8)) + len(m.UncertifiedDigests)*8
+	}
+	if m.IsPipelined {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2146,6 +2162,26 @@ func (m *SyncRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncertifiedDigests", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPipelined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPipelined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3444,6 +3480,26 @@ func (m *SyncRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field UncertifiedDigests", wireType)
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPipelined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPipelined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
