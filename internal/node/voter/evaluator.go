@@ -10,13 +10,12 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
 const (
 	updateInterval = 250 * time.Millisecond
-	// The clock is read every updateInterval, so a gap above maxClockStep is a pause of the process.
-	maxClockStep = time.Second
 	// logInterval is the minimum time between two log lines for one abstention reason.
 	logInterval = 10 * time.Second
 )
@@ -58,9 +57,10 @@ type ModelEvaluator struct {
 	mutex    sync.Mutex
 	settings *model.CallSettings
 	// now excludes the pauses of the process, and timeoutTime also those in which an outage
-	// held the ballots. Both were last advanced at lastReadTime.
+	// held the ballots.
 	now, timeoutTime time.Duration
-	lastReadTime     time.Time
+	startTime        time.Time
+	pauses           timing.PauseDetector
 	limiter          concurrencyLimiter
 	hedging          hedgingState
 	outage           outageDetector
@@ -71,7 +71,7 @@ func NewModelEvaluator(config EvaluatorConfig) *ModelEvaluator {
 	ctx, cancel := context.WithCancel(context.Background())
 	e := &ModelEvaluator{
 		config: config, logSamplers: map[string]*rate.Sometimes{}, ctx: ctx, stopWorkers: cancel,
-		lastReadTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
+		startTime: time.Now(), limiter: concurrencyLimiter{timeout: config.Timeout},
 	}
 	for _, reason := range ListAbstentionReasons() {
 		e.logSamplers[reason] = &rate.Sometimes{Interval: logInterval}
@@ -95,9 +95,7 @@ func (e *ModelEvaluator) Close() {
 // lockState locks e.mutex and advances the two clocks.
 func (e *ModelEvaluator) lockState() {
 	e.mutex.Lock()
-	readTime := time.Now()
-	step := min(readTime.Sub(e.lastReadTime), maxClockStep)
-	e.lastReadTime = readTime
+	step, _ := e.pauses.MeasureStep(time.Since(e.startTime))
 	e.now += step
 	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
 	if !e.outage.isHoldingBallots(e.now) {

@@ -420,6 +420,6 @@ func TestPauseOfTheProcessDoesNotCountTowardTimeouts(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		f.lockState()
 		defer f.mutex.Unlock()
-		require.Equal(t, maxClockStep, f.timeoutTime)
+		require.Zero(t, f.timeoutTime)
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -187,7 +188,7 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context) {
 	case isTimeout:
 		// The probe proves nothing if it was queued behind other calls, or if the process was paused.
 		isQueued := e.limiter.servedCount > servedCount || isOverLimit
-		if !isQueued && e.now-startTime >= e.config.Timeout-maxClockStep {
+		if !isQueued && e.now-startTime >= e.config.Timeout-timing.PauseThreshold {
 			e.recordFailedProbe(err)
 		}
 	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
