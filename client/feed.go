@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/verify"
 )
 
@@ -161,8 +162,8 @@ func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint
 	}
 	// Such a record may well have been made before instant, so it proves no bound of a period.
 	if !instant.IsZero() && time.Until(followingTime) > maxRecordTimeLead {
-		return 0, newUnavailableError(fmt.Errorf("record %d of committee %d has the future time %s, so this clock or the nodes' clocks "+
-			"have been wrong; select the records without this bound", count, c.index, followingTime.Format(time.RFC3339)))
+		return 0, &claim.FieldError{Field: "period", Problem: fmt.Sprintf("record %d of committee %d has the future time %s, so this clock "+
+			"or the nodes' clocks have been wrong; select the records without this bound", count, c.index, followingTime.Format(time.RFC3339))}
 	}
 	return count, nil
 }
