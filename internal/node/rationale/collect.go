@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 )
@@ -24,6 +25,8 @@ type collectRequest struct {
 	holders    []int
 	firstCount int
 	hedgeDelay time.Duration
+	// retryInterval, unless it is 0, is the pause after which a needed holder whose call has failed is asked again.
+	retryInterval time.Duration
 	// spareCount is the number of shards that a set needs beyond those that rebuild its segment.
 	spareCount int
 	// decode receives each shard set that suffices for its code, and reports whether it is usable.
@@ -79,20 +82,27 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 	}
 	unasked := request.holders
 	answers := make(chan holderAnswer, len(unasked))
+	pauses := make([]time.Duration, len(s.peers))
 	hedge := time.After(request.hedgeDelay)
 	minPendingCount, pendingCount := 1, 0
 	for neededCount := max(request.firstCount, s.coder.base.dataShardCount); neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
 			unasked = unasked[1:]
-			go func() { answers <- holderAnswer{holder, s.fetchShards(ctx, holder, request.segments)} }()
+			go func() {
+				if delay.Sleep(ctx, pauses[holder]) {
+					answers <- holderAnswer{holder, s.fetchShards(ctx, holder, request.segments)}
+				}
+			}()
 		}
 		if pendingCount == 0 {
 			break
 		}
 		select {
 		case answer := <-answers:
-			pendingCount--
+			if pendingCount--; len(answer.shards) == 0 && request.retryInterval > 0 {
+				unasked, pauses[answer.holder] = append(unasked, answer.holder), request.retryInterval
+			}
 			neededCount = s.applyAnswer(collections, answer, &request)
 		case <-hedge:
 			minPendingCount = len(s.peers)

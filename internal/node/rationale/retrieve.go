@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -74,21 +73,16 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
 	// The answers of a quorum rebuild a segment of either code or show its absence, in one round trip.
 	quorum := cluster.ComputeQuorum(len(s.peers))
-	var result collection
 	collectContext, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	decode := func(set []*wire.Shard) bool {
 		text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
 		return err == nil
 	}
-	for {
-		result = s.collectShards(collectContext, collectRequest{
-			segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: retrievalHedgeDelay, decode: decode,
-		})[0]
-		if err != nil || result.isSettled() || !delay.Sleep(collectContext, transport.StreamRetryInterval) {
-			break
-		}
-	}
+	result := s.collectShards(collectContext, collectRequest{
+		segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: retrievalHedgeDelay,
+		retryInterval: transport.StreamRetryInterval, decode: decode,
+	})[0]
 	switch {
 	case result.isComplete:
 		return text, nil
