@@ -138,7 +138,6 @@ func newConfiguredFixture(t testing.TB, committeeCount, replicaCount int, option
 		Version:      cluster.FormatVersion, ID: "test", AdminKey: signing.GetPublicKey(adminKey), Policy: checker.GetDefaultPolicy().GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "gateway", PublicKey: signing.GetPublicKey(clientKey)}},
 	}}
-	configure(f.config)
 	for committee := range committeeCount {
 		c := &fakeCommittee{round: 1, logGrew: make(chan struct{}), statusCounts: map[wire.AdmissionStatus]int{}}
 		var replicas []cluster.Replica
@@ -154,6 +153,7 @@ func newConfiguredFixture(t testing.TB, committeeCount, replicaCount int, option
 		f.committees = append(f.committees, c)
 		f.config.Committees = append(f.config.Committees, cluster.Committee{Replicas: replicas})
 	}
+	configure(f.config)
 	for index, c := range f.committees {
 		c.ledger = mustGet(options.Open(f.config, index, memstore.New()))
 		for _, n := range c.nodes {

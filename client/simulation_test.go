@@ -54,6 +54,10 @@ type simulationOptions struct {
 	rulesVersion uint32
 	// The models of the last deadCount replicas never run, and their nodes report no room.
 	deadCount int
+	// replicaCount replaces the flag -overload-replicas.
+	replicaCount int
+	// hasModelErrors keeps the errors of the scenario. Without them, every outcome but a semantic commit is the result of overload.
+	hasModelErrors bool
 }
 
 type askFunction func(context.Context, model.Call) (model.Reply, error)
@@ -94,14 +98,21 @@ func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (rationale
 
 func startSimulation(t *testing.T, options simulationOptions) *simulation {
 	s := &simulation{startTime: time.Now(), random: rand.New(rand.NewPCG(*simulationSeed, 0))}
-	s.fixture = newConfiguredFixture(t, 1, *simulatedReplicaCount, ledger.Options{}, func(config *cluster.Config) {
+	parsed := mustGet(scenario.Parse([]byte(options.scenario)))
+	s.fixture = newConfiguredFixture(t, 1, cmp.Or(options.replicaCount, *simulatedReplicaCount), ledger.Options{}, func(config *cluster.Config) {
+		if options.hasModelErrors {
+			replicas := config.Committees[0].Replicas
+			for index, replica := range parsed.ListReplicas() {
+				replicas[index].Family, replicas[index].Temperature = replica.Family, replica.Temperature
+			}
+		}
 		config.RulesVersion = cmp.Or(options.rulesVersion, config.RulesVersion)
 		config.ClientKeys = append(config.ClientKeys, cluster.ClientKey{Name: "second", PublicKey: signing.GetPublicKey(secondClientKey)})
 	})
-	parsed := mustGet(scenario.Parse([]byte(options.scenario)))
-	// Models that always agree make every outcome but a semantic commit the result of overload.
-	parsed.Seed, parsed.Models.RationaleBytes, parsed.Models.Defaults.Divergence = *simulationSeed, 0, *simulatedDivergence
-	parsed.Models.Defaults.MalformedRate, parsed.Models.SharedDivergence = 0, 0
+	parsed.Seed, parsed.Models.RationaleBytes = *simulationSeed, 0
+	if !options.hasModelErrors {
+		parsed.Models.Defaults.Divergence, parsed.Models.Defaults.MalformedRate, parsed.Models.SharedDivergence = *simulatedDivergence, 0, 0
+	}
 	sampler := simmodel.NewSampler(parsed)
 	for index, n := range s.nodes[:len(s.nodes)-options.deadCount] {
 		replica := s.startReplica(t, index, sampler.NewModel(index, s.getTime), options)

@@ -91,7 +91,7 @@ const (
 
 // These are the values of CallSettings.CallsPerBallot that Hedging selects, and its maximum.
 const (
-	balancedCallsPerBallot = 1.67
+	balancedCallsPerBallot = 1.68
 	fastCallsPerBallot     = 3.5
 	highestCallsPerBallot  = 16
 )

@@ -8,7 +8,7 @@ const (
 	initialBudget  = budgetCapacity / 2
 	revoteReserve  = 24
 	// The ballots that are still in flight are the slower ones, so each is expected to need inFlightCostFactor times its share.
-	inFlightCostFactor = 2
+	inFlightCostFactor = 3
 )
 
 // callBudget bounds a node's extra calls by what its first ballots have earned. Its zero value is ready.

@@ -7,7 +7,7 @@
 //     replica therefore never signs evidence against itself.
 //   - A vote is released only after a quorum has stored its rationale.
 //   - When several calls race for one ballot, the first valid reply wins, whatever it says. The
-//     model never sees another replica's answer.
+//     model never sees another replica's answer, and no call answers two ballots.
 //   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
 //     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.
 //   - The model reads only claims that a client has signed and consensus has ordered. The reply on a waiting

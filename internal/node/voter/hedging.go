@@ -21,6 +21,8 @@ const (
 type hedgingState struct {
 	latency latencyEstimator
 	budget  callBudget
+	// wasLastBallotLate is set by a ballot that exceeds the answer window, and cleared by an answer within it.
+	wasLastBallotLate bool
 	// lostRaceCount is the number of races since a hedge last won, up to maxLostRaceCount. The last
 	// of them ended at lostRaceTime.
 	lostRaceCount int

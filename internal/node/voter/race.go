@@ -129,6 +129,9 @@ func (r *race) finishRace(evaluation Evaluation) (_ Evaluation, hasSpareCall boo
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.limiter.ballotCount--
+	if isLate := e.now-r.startTime > r.attempt.Policy.GetAnswerWindow(); isLate || evaluation.AbstentionReason == "" {
+		e.hedging.wasLastBallotLate = isLate
+	}
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
 		// A hedge that starts with the call wins half of the races even at equal latencies, so its wins
 		// and losses say nothing about the gain.
@@ -286,13 +289,14 @@ func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 }
 
 // handleDecision ends the extra calls. The primary call ends too if the settings say so, or if other
-// ballots wait for the endpoint, because those can still affect their outcomes.
+// ballots wait for the endpoint, because those can still affect their outcomes. A model that misses the
+// answer window ignores the settings: its prompt abstentions would hide both its slowness and its dissent.
 func (r *race) handleDecision() {
 	e := r.evaluator
 	e.mutex.Lock()
-	isEndpointScarce := e.isEndpointScarce()
+	shouldStop := e.isEndpointScarce() || (r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast) && !e.hedging.wasLastBallotLate
 	e.mutex.Unlock()
-	if isEndpointScarce || r.attempt.isSecondBallot() || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast {
+	if shouldStop || r.attempt.isSecondBallot() {
 		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision}, 0)
 		return
 	}

@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+var (
+	hedgingScenarioPath = flag.String("hedging-scenario", "", "scenario file whose models TestPrintHedging measures")
+	hedgingDeadCount    = flag.Int("hedging-dead", 0, "dead replicas in TestPrintHedging")
+	hedgingDuration     = flag.Duration("hedging-duration", 30*time.Minute, "virtual duration of the load in TestPrintHedging")
+	hedgingBurstCount   = flag.Int("hedging-burst", 0, "claims that arrive together after the load in TestPrintHedging")
+)
+
+const (
+	// localRoundInterval gives the delays of a committee in one site.
+	localRoundInterval = 40 * time.Millisecond
+	// Rounds of testRoundInterval take less CPU time, and add serviceSeconds to a wait.
+	testRoundInterval = 100 * time.Millisecond
+	serviceSeconds    = 0.5
+)
+
+// hedgingLoad is the peak rate for a duration, and then a burst, on 13 replicas whose models disagree.
+type hedgingLoad struct {
+	simulationOptions
+	duration   time.Duration
+	burstCount int
+}
+
+// hedgingResult has its costs per claim.
+type hedgingResult struct{ p99Seconds, callCount, modelSeconds, payableShare float64 }
+
+func (load hedgingLoad) measureHedging(t *testing.T) (result hedgingResult) {
+	if testing.Short() && load.burstCount == 0 {
+		t.Skip("minutes of virtual load are slow under the race detector")
+	}
+	var nanoseconds atomic.Int64
+	load.replicaCount, load.hasModelErrors = 13, true
+	load.wrapModel = func(ask askFunction) askFunction {
+		return func(ctx context.Context, call model.Call) (model.Reply, error) {
+			defer func(start time.Time) { nanoseconds.Add(int64(time.Since(start))) }(time.Now())
+			return ask(ctx, call)
+		}
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, load.simulationOptions)
+		var group claimGroup
+		s.submitLoad(&group, peakRate, load.duration)
+		s.submitBurst(&group, load.burstCount)
+		s.waitForClaims(&group)
+		require.Zero(t, group.refusedCount)
+		claimCount := float64(group.claimCount)
+		result = hedgingResult{
+			p99Seconds: group.getWait(99).Seconds(), callCount: float64(s.callCount.Load()) / claimCount,
+			modelSeconds: time.Duration(nanoseconds.Load()).Seconds() / claimCount, payableShare: 1 - float64(group.weakCount)/claimCount,
+		}
+	})
+	return result
+}
+
+func TestDefaultHedgingCutsTheTailWithinItsCost(t *testing.T) {
+	t.Parallel()
+	options := simulationOptions{roundInterval: testRoundInterval}
+	for _, load := range []hedgingLoad{{options, 27 * time.Second, 1200}, {options, 135 * time.Second, 0}} {
+		result := load.measureHedging(t)
+		require.Less(t, result.p99Seconds, 4.9+serviceSeconds)
+		require.Less(t, result.callCount, 18.0)
+		require.Less(t, result.modelSeconds, 34.0)
+	}
+}
+
+func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
+	t.Parallel()
+	options := simulationOptions{scenario: string(mustGet(os.ReadFile("../scenarios/hard-claims/healthy.yaml"))), roundInterval: testRoundInterval}
+	for _, options.deadCount = range []int{0, 4} {
+		result := hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t)
+		require.Less(t, result.p99Seconds, 7+serviceSeconds)
+		// The initial budgets add up to 1.1 calls for each of these 1,500 claims.
+		require.Less(t, result.callCount, 13*1.68+1.1)
+		require.Greater(t, result.payableShare, 0.9)
+	}
+}
+
+func TestSlowOrderingAddsNoHedges(t *testing.T) {
+	t.Parallel()
+	require.Less(t, hedgingLoad{simulationOptions{roundInterval: 325 * time.Millisecond}, 45 * time.Second, 0}.measureHedging(t).callCount, 19.0)
+}
+
+func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
+	t.Parallel()
+	options := simulationOptions{scenario: "models: {defaults: {latency_persistence: 1}}", roundInterval: testRoundInterval}
+	require.Less(t, hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t).callCount, 15.5)
+}
+
+// TestPrintHedging prints one point of the plot that scripts/plot_hedging.py draws.
+func TestPrintHedging(t *testing.T) {
+	if *hedgingScenarioPath == "" {
+		t.Skip("a measurement; set -hedging-scenario to run it")
+	}
+	options := simulationOptions{scenario: string(mustGet(os.ReadFile(*hedgingScenarioPath))), deadCount: *hedgingDeadCount, roundInterval: localRoundInterval}
+	result := hedgingLoad{options, *hedgingDuration, *hedgingBurstCount}.measureHedging(t)
+	fmt.Printf(`{"p99_seconds": %.2f, "calls": %.1f, "model_seconds": %.1f, "payable_percent": %.1f}`+"\n",
+		result.p99Seconds, result.callCount, result.modelSeconds, 100*result.payableShare)
+}
