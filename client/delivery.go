@@ -49,6 +49,8 @@ type delivery struct {
 	sendCount, refusalCount int
 	// unorderedCount is the number of links that lack isOrdered.
 	unorderedCount int
+	// startOrderedCount is the submitter's orderedCount when unorderedCount last rose.
+	startOrderedCount int
 	// wake is signalled when a batch is resolved, and when unorderedCount reaches 0.
 	wake chan struct{}
 }
@@ -79,8 +81,9 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 	l.batch.links = append(l.batch.links, l)
 	l.batch.unresolvedCount++
 	l.batch.byteCount += size
-	d.byteCount += size
+	d.byteCount, d.startOrderedCount = d.byteCount+size, b.orderedCount
 	d.unorderedCount++
+	b.sentCount++
 }
 
 func (b *submitter) signBatch(unsigned *batch) {
@@ -125,7 +128,7 @@ func (b *submitter) deliverBatch(d *delivery) {
 		isOrdered := b.sendAndWait(d, unresolved, entry)
 		entry.entryBytes.Add(-int64(d.byteCount))
 		if isOrdered {
-			b.recordAdmission(start, sendTime)
+			b.recordAdmission(d, start, sendTime)
 			b.waitInLine(d)
 			start, tried = time.Now(), 0
 		}
@@ -153,11 +156,13 @@ func (b *submitter) waitInLine(d *delivery) {
 func (b *submitter) forgetWaitingReceipts(d *delivery) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	d.startOrderedCount = b.orderedCount
 	for _, sent := range d.batches {
 		for _, l := range sent.links {
 			if !l.isResolved {
 				l.isOrdered, l.tally.waiting = false, 0
 				d.unorderedCount++
+				b.sentCount++
 			}
 		}
 	}
@@ -166,6 +171,7 @@ func (b *submitter) forgetWaitingReceipts(d *delivery) {
 func (b *submitter) markOrderedLocked(l *link) {
 	if d := l.batch.delivery; !l.isOrdered {
 		l.isOrdered = true
+		b.orderedCount++
 		if d.unorderedCount--; d.unorderedCount == 0 {
 			wakeup.Send(d.wake)
 		}
@@ -295,11 +301,13 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 	return unresolved, isOrdered
 }
 
-func (b *submitter) recordAdmission(firstSendTime, lastSendTime time.Time) {
+func (b *submitter) recordAdmission(d *delivery, firstSendTime, lastSendTime time.Time) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.lastAdmissionTime = time.Now()
-	b.admissionLatency += (min(b.lastAdmissionTime.Sub(firstSendTime), maxResendTimeout) - b.admissionLatency) / 8
+	latency := max(b.lastAdmissionTime.Sub(firstSendTime), time.Microsecond)
+	b.admissionLatency += (min(latency, maxResendTimeout) - b.admissionLatency) / 8
+	b.orderingRate += (float64(b.orderedCount-d.startOrderedCount)/latency.Seconds() - b.orderingRate) / 8
 	if lastSendTime.After(b.newestAdmittedSendTime) {
 		b.newestAdmittedSendTime = lastSendTime
 	}

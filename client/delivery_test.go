@@ -16,11 +16,11 @@ func TestOverdueDeliveryIsResentOnlyOnEvidenceOfLoss(t *testing.T) {
 	oldSendTime := sendTime.Add(-maxQueuedTimeouts * timeout)
 	require.False(t, b.tryReserveResend(oldSendTime, timeout), "a long stall queues no second copy of a delivery")
 
-	b.recordAdmission(sendTime, sendTime)
+	b.recordAdmission(&delivery{}, sendTime, sendTime)
 	b.lastProbeTime = oldSendTime
 	require.False(t, b.tryReserveResend(sendTime, timeout), "a delivery of the same age was only queued")
 	require.True(t, b.tryReserveResend(oldSendTime, timeout), "the wait is bounded")
 
-	b.recordAdmission(sendTime, time.Now())
+	b.recordAdmission(&delivery{}, sendTime, time.Now())
 	require.True(t, b.tryReserveResend(sendTime, timeout), "a later send has overtaken the delivery")
 }

@@ -93,7 +93,7 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 		claimCount     int
 		callsPerSecond float64
 	}{
-		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1}}"}, 40, 0.42},
+		"1 slot":            {simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"}, 40, 0.5},
 		"64 slots":          {simulationOptions{scenario: "models: {defaults: {slots: 64}}"}, 600, 27},
 		"16 slots, f dead":  {simulationOptions{scenario: "models: {defaults: {slots: 16}}", deadCount: (*simulatedReplicaCount - 1) / 3}, 300, 6.7},
 		"25 calls a second": {simulationOptions{wrapModel: limitCallRate(25)}, 600, 25},
@@ -106,8 +106,7 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 				s, burst := startSimulation(t, test.simulationOptions), claimGroup{isRetried: true}
 				s.submitBurst(&burst, test.claimCount)
 				s.waitForClaims(&burst)
-				// A few of the claims that start before any measurement can expire, whatever the size of the burst.
-				require.LessOrEqual(t, burst.weakCount, max(4, test.claimCount/200))
+				require.LessOrEqual(t, burst.weakCount, test.claimCount/100)
 				require.Less(t, burst.lastDecisionTime.Seconds(), 20+1.15*float64(test.claimCount)/test.callsPerSecond)
 			})
 		})

@@ -10,6 +10,13 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
+const (
+	// maxOrderingTime is what the wait timeout and the expiry leave of the promised 30 s.
+	maxOrderingTime = 2 * time.Second
+	// minTransitLimit exceeds the claims in flight at peak load, so that a stall refuses none of them.
+	minTransitLimit = 2500
+)
+
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
 type submitter struct {
 	committee *committee
@@ -24,6 +31,9 @@ type submitter struct {
 	unadmittedCount, unadmittedBytes int
 	// admissionLatency is a moving average of the time in which a delivery is ordered.
 	admissionLatency time.Duration
+	// Of the sentCount submissions so far, orderedCount have been ordered. orderingRate is a moving average.
+	sentCount, orderedCount int
+	orderingRate            float64
 	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
@@ -82,10 +92,16 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight, s.resolution != nil && !isFull:
 		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
-	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
+	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount) || b.isOrderingBacklogged():
 		return ErrOverloaded
 	}
 	return nil
+}
+
+// isOrderingBacklogged reports whether the submissions in transit need more than maxOrderingTime. No node's
+// room covers them, and they cannot be refused before they are ordered.
+func (b *submitter) isOrderingBacklogged() bool {
+	return b.admissionLatency >= maxOrderingTime/2 && float64(b.sentCount-b.orderedCount) > max(minTransitLimit, b.orderingRate*maxOrderingTime.Seconds())
 }
 
 func (b *submitter) finishPreparation(s *submission, hint historyHint, err error) {
