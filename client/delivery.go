@@ -305,9 +305,9 @@ func (b *submitter) recordAdmission(d *delivery, firstSendTime, lastSendTime tim
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.lastAdmissionTime = time.Now()
-	latency := max(b.lastAdmissionTime.Sub(firstSendTime), time.Microsecond)
+	latency := b.lastAdmissionTime.Sub(firstSendTime)
 	b.admissionLatency += (min(latency, maxResendTimeout) - b.admissionLatency) / 8
-	b.orderingRate += (float64(b.orderedCount-d.startOrderedCount)/latency.Seconds() - b.orderingRate) / 8
+	b.orderingRate += (float64(b.orderedCount-d.startOrderedCount)/max(latency, maxOrderingTime/2).Seconds() - b.orderingRate) / 8
 	if lastSendTime.After(b.newestAdmittedSendTime) {
 		b.newestAdmittedSendTime = lastSendTime
 	}

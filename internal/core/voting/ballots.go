@@ -137,7 +137,6 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 		return requests, nil
 	}
 	requests.Waiting = effects.Waiting
-	p.startWaitTimers()
 	var window time.Duration
 	for _, attempt := range effects.Admitted {
 		window = max(window, attempt.Policy.GetAnswerWindow())
@@ -181,7 +180,6 @@ func (p *Participant) CloseSkippedSubjects() Requests {
 // whenever its archive has grown.
 func (p *Participant) Resume() (Requests, error) {
 	p.isAwaitingClaims = false
-	p.startWaitTimers()
 	attempts, err := p.ledger.ListUnvoted(p.config.Self)
 	if err != nil {
 		return Requests{}, err

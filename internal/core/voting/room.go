@@ -26,16 +26,16 @@ type roomReporter struct {
 	reportedWaitWatermark uint64
 }
 
-// startWaitTimers covers every claim that has joined the waiting line since the last call.
-func (p *Participant) startWaitTimers() {
-	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: p.clock.elapsed})
-}
-
-// advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends.
+// advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends. The timer itself
+// runs on the host's clock, because an overload can stop the voting clock, and only returns relieve it.
 func (p *Participant) advanceWaitTimer() time.Duration {
-	return p.room.waitTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
-		return mark.startTime + GetWaitTimeout(p.config.Expiry)
-	})
+	now := p.clock.GetLastReading()
+	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
+	deadline := p.room.waitTimer.passMarks(now, func(mark admissionMark) time.Duration { return mark.startTime + GetWaitTimeout(p.config.Expiry) })
+	if deadline == noDeadline {
+		return noDeadline
+	}
+	return p.clock.elapsed + deadline - now
 }
 
 // countRoom deducts the attempts that were admitted after the host's estimate.

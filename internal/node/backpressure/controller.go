@@ -116,6 +116,10 @@ func (c *Controller) computeReplyWindow(now time.Duration) int {
 	return window
 }
 
+func (c *Controller) isSaturated(backlog Backlog) bool {
+	return backlog.UnexecutedCount+backlog.EarlyCount > peakBallotCount*3/2 && c.votes.meanLatency >= saturatedVoteLatency
+}
+
 // ComputeLimits returns what the measurements allow at the time now.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}
@@ -128,10 +132,13 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 		}
 		// One burst at peak load may queue for longer, so that a slow machine takes it whole.
 		voteWindow = max(voteWindow, bounds.InitialWindow, min(c.votes.computeWindow(now, c.timeout*13/20), peakBallotCount))
-		limits.EarlyCallRoom = max(0, min(earlyCallFactor*replyWindow-backlog.CallCount, maxEarlyReplyBytes/max(1, c.meanReplyBytes)-backlog.EarlyCount))
-		if backlog.UnexecutedCount+backlog.EarlyCount <= peakBallotCount*3/2 || c.votes.meanLatency < saturatedVoteLatency {
+		earlyLimit := maxEarlyReplyBytes / max(1, c.meanReplyBytes)
+		if c.isSaturated(backlog) {
+			earlyLimit = min(earlyLimit, voteWindow)
+		} else {
 			limits.ExtraCallLimit = replyWindow
 		}
+		limits.EarlyCallRoom = max(0, min(earlyCallFactor*replyWindow-backlog.CallCount, earlyLimit-backlog.EarlyCount))
 	}
 	limits.Window = min(replyWindow, voteWindow)
 	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount))
