@@ -11,9 +11,6 @@ type Ledger struct {
 	MaxOpenClaimBytes uint64
 	// With HasWaitingLine, a claim becomes an attempt only once a quorum reports room for it.
 	HasWaitingLine bool
-	// The claims that become attempts in an interval on a quorum's clocks have at most StartBurstBytes, plus
-	// StartBytesPerSecond for its length.
-	StartBurstBytes, StartBytesPerSecond uint64
 	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
@@ -85,7 +82,6 @@ func newLedgerVersion3() Ledger {
 	version3 := ledgerVersion2
 	version3.MaxRevocationsPerClient, version3.RevokedTokensPerMicrosecond = wire.MaxRevocationsPerClient, 100
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
-	version3.StartBurstBytes, version3.StartBytesPerSecond = 4<<20, 16<<20
 	version3.MaxClockStepMilliseconds = 60_000
 	version3.DecidesEarly = true
 	return version3

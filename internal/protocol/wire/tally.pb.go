@@ -240,17 +240,13 @@ func (x *Timeliness) GetSlow() bool {
 	return false
 }
 
-// ReplicaRoom is what one replica's reports allow to start.
+// ReplicaRoom is the part of a replica's reports that moves the waiting line.
 type ReplicaRoom struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These are the values of the newest report.
-	AdmissionLimit     uint64 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
-	WaitWatermark      uint64 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
-	UptimeMilliseconds uint64 `protobuf:"varint,3,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
-	// A token bucket of claim bytes, which the replica's clock fills and every admission drains.
-	AllowedBytes  uint64 `protobuf:"varint,4,opt,name=allowed_bytes,json=allowedBytes,proto3" json:"allowed_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	AdmissionLimit uint64                 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
+	WaitWatermark  uint64                 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaRoom) Reset() {
@@ -293,20 +289,6 @@ func (x *ReplicaRoom) GetAdmissionLimit() uint64 {
 func (x *ReplicaRoom) GetWaitWatermark() uint64 {
 	if x != nil {
 		return x.WaitWatermark
-	}
-	return 0
-}
-
-func (x *ReplicaRoom) GetUptimeMilliseconds() uint64 {
-	if x != nil {
-		return x.UptimeMilliseconds
-	}
-	return 0
-}
-
-func (x *ReplicaRoom) GetAllowedBytes() uint64 {
-	if x != nil {
-		return x.AllowedBytes
 	}
 	return 0
 }
@@ -1162,12 +1144,10 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +
 	"\vprobe_index\x18\x02 \x01(\x04R\n" +
 	"probeIndex\x12\x12\n" +
-	"\x04slow\x18\x03 \x01(\bR\x04slow\"\xb3\x01\n" +
+	"\x04slow\x18\x03 \x01(\bR\x04slow\"]\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
-	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12/\n" +
-	"\x13uptime_milliseconds\x18\x03 \x01(\x04R\x12uptimeMilliseconds\x12#\n" +
-	"\rallowed_bytes\x18\x04 \x01(\x04R\fallowedBytes\"g\n" +
+	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\"g\n" +
 	"\tLineEntry\x12\x1d\n" +
 	"\n" +
 	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +

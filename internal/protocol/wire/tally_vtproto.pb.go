@@ -122,12 +122,6 @@ func (this *ReplicaRoom) EqualVT(that *ReplicaRoom) bool {
 	if this.WaitWatermark != that.WaitWatermark {
 		return false
 	}
-	if this.UptimeMilliseconds != that.UptimeMilliseconds {
-		return false
-	}
-	if this.AllowedBytes != that.AllowedBytes {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -727,16 +721,6 @@ func (m *ReplicaRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.AllowedBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllowedBytes))
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.UptimeMilliseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UptimeMilliseconds))
-		i--
-		dAtA[i] = 0x18
 	}
 	if m.WaitWatermark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitWatermark))
@@ -1566,12 +1550,6 @@ func (m *ReplicaRoom) SizeVT() (n int) {
 	}
 	if m.WaitWatermark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitWatermark))
-	}
-	if m.UptimeMilliseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UptimeMilliseconds))
-	}
-	if m.AllowedBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AllowedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2506,44 +2484,6 @@ func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMilliseconds", wireType)
-			}
-			m.UptimeMilliseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UptimeMilliseconds |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowedBytes", wireType)
-			}
-			m.AllowedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AllowedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5319,44 +5259,6 @@ func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UptimeMilliseconds", wireType)
-			}
-			m.UptimeMilliseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UptimeMilliseconds |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AllowedBytes", wireType)
-			}
-			m.AllowedBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AllowedBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
