@@ -45,11 +45,12 @@ func TestCommitOnFirstBallotsAwaitsNoSecondBallot(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
 	f.executeRound(nineReplicas[:8], encodeVote(subject, approval))
-	f.executeRound(fourReplicas, encodeVote(subject, abstention))
+	f.executeRound(fourReplicas[:3], encodeVote(subject, abstention))
 	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 1})
 	require.EqualValues(t, decision.SecondOrdinal, f.GetNeededOrdinal(subject, fourReplicas[0]))
-	require.Equal(t, []claim.Digest{subject}, f.executeRound(nineReplicas[8:], encodeVote(subject, approval)).Decided)
-	require.Equal(t, nineReplicas, f.verifyAudit(0).Result.Decision.Supporters)
+	require.Empty(t, f.executeRound(nineReplicas[8:], encodeVote(subject, approval)).Decided)
+	require.Equal(t, []claim.Digest{subject}, f.executeRound(fourReplicas[3:], encodeVote(subject, approval)).Decided)
+	require.Len(t, f.verifyAudit(0).Result.Decision.Supporters, 10)
 }
 
 func TestVerdictCommitAwaitsASecondBallotThatCouldCompleteAForm(t *testing.T) {
