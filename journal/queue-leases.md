@@ -1,0 +1,36 @@
+# Leases on items of the queue
+
+## Problem
+
+Twenty adjusters who each take the oldest item resolve the same claim: 90 of 100 resolutions were conflicts.
+
+## Where the leases live
+
+| option | verdict |
+|---|---|
+| In each gateway | Two gateways hand out the same items. Not built. |
+| A random item among the oldest | Conflicts return when the queue is short, and the order is lost. Not built. |
+| In the log | A certified record for each click, for state that is only advice. Not built. |
+| In one chosen node | That node could hide every item. Not built. |
+| In every node's memory | Chosen. |
+
+A node grants an item to the first holder that asks. A caller loses if f+1 nodes refuse, so faulty nodes cannot withhold an item, and two
+callers that hear from the same 2f+1 honest nodes cannot both win. Requiring a quorum of grants was the first idea. With four nodes
+dead, one node's orphaned lease would then block an item for 15 minutes.
+
+An item with a later admission is skipped. That covers running retries, and the moment in which a second gateway still lists a resolved item.
+
+## After a lost request
+
+The first version read the queue again and asked for the oldest free item, where the next newcomer competed too. The second continues down its
+page. Twenty adjusters on two gateways and 13 nodes took ten items each, with up to 0.3 s of thought. The runs alternated on a shared
+32-core machine with a load average of 50 to 110. Each cell is the median and the maximum of `POST /v1/queue/next` in milliseconds.
+
+| | run 1 | run 2 | run 3 | conflicts |
+|---|---|---|---|---|
+| start again | 65, 434 | 492, 4,695 | 79, 760 | 0 of 600 |
+| continue | 94, 273 | 119, 491 | 32, 126 | 0 of 600 |
+
+A later run of the second version had no conflict in 200 resolutions each on one gateway, on two, on two without any time for thought, and
+on two with four nodes dead. Its slowest request took 132 ms. A lone request had a median of 13 ms on a queue of 20 items, and of 19 ms on
+one of 3,020 while the machine was busier. The first version took 23 ms on 20 items and 22 ms on 10,020.
