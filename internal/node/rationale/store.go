@@ -19,6 +19,14 @@ const (
 	syncBurst    = 2
 )
 
+// A group of under batchBytes whose fsync takes over slowSyncDuration shows a disk that is limited by its
+// operations and not by its bandwidth. The writer then leaves that disk to the block log for as long as
+// the fsync took, up to maxSyncPause.
+const (
+	slowSyncDuration = 50 * time.Millisecond
+	maxSyncPause     = stallTimeout / 2
+)
+
 type appendRequest struct {
 	shards []*wire.Shard
 	// result receives whether each shard was accepted, once the accepted ones are durable.
@@ -46,6 +54,8 @@ type shardStore struct {
 	// The remaining fields belong to runWriter. writer is nil until a file is needed.
 	writer     *fileWriter
 	lastNumber uint64
+	// syncPause follows the last fsync. It is 0 unless that was slow.
+	syncPause time.Duration
 }
 
 // openShardStore calls fail at most once, with the first storage failure after it has returned.
@@ -177,6 +187,7 @@ func (s *shardStore) runWriter() {
 			s.index.fail(err)
 			return
 		}
+		time.Sleep(s.syncPause)
 	}
 }
 
@@ -212,8 +223,12 @@ func (s *shardStore) commitGroup(group []appendRequest) (err error) {
 			}
 		}
 	}
+	start := time.Now()
 	if err := s.writer.syncRecords(); err != nil {
 		return err
+	}
+	if s.syncPause = min(time.Since(start), maxSyncPause); s.syncPause < slowSyncDuration || sumLengths(entries) >= batchBytes {
+		s.syncPause = 0
 	}
 	if err := s.index.addEntries(entries, s.writer.end); err != nil {
 		return err
