@@ -171,7 +171,7 @@ func (e *execution) executeItem(position itemPosition, checked *checkedVote) (re
 	if !e.isItemDecodable(encoded) {
 		return false, nil
 	}
-	item := e.decoder.decodeItem(encoded)
+	item := e.decoder.decodeItem(e.removeUnsupportedFields(encoded))
 	if item.GetRevocation() != nil && e.GetRules().Ledger.MaxRevocationsPerClient == 0 {
 		return false, nil
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"github.com/planetscale/vtprotobuf/protohelpers"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -26,6 +27,33 @@ func (l *Ledger) isItemDecodable(encoded []byte) bool {
 		return err == nil
 	}
 	return true
+}
+
+// removeUnsupportedFields removes from a decodable report the fields that the active rules lack. A node of an
+// earlier release skips them, whereas the decoder would refuse the whole report if one has another wire type.
+func (l *Ledger) removeUnsupportedFields(encoded []byte) []byte {
+	const admissionLimitFieldNumber, waitWatermarkFieldNumber = 20, 21
+	number, _, tagLength := protowire.ConsumeTag(encoded)
+	if number != wire.ReportFieldNumber || l.GetRules().Ledger.HasWaitingLine {
+		return encoded
+	}
+	var supported []byte
+	for content, _ := protowire.ConsumeBytes(encoded[tagLength:]); len(content) > 0; {
+		// The decoder accepts tags that protowire refuses, and keeps 32 bits of their field numbers.
+		fieldLength, err := protohelpers.Skip(content)
+		if err != nil || fieldLength > len(content) {
+			return encoded
+		}
+		var tag uint64
+		for index, isContinued := 0, true; isContinued; index++ {
+			tag, isContinued = tag|uint64(content[index]&0x7f)<<(7*index), content[index] >= 0x80
+		}
+		if fieldNumber := int32(tag >> 3); fieldNumber != admissionLimitFieldNumber && fieldNumber != waitWatermarkFieldNumber {
+			supported = append(supported, content[:fieldLength]...)
+		}
+		content = content[fieldLength:]
+	}
+	return protowire.AppendBytes(encoded[:tagLength:tagLength], supported)
 }
 
 // itemDecoder decodes votes without allocating. Each call overwrites the result of the previous one.
