@@ -182,3 +182,19 @@ func TestCreateNodeAndGatewayReturnTheirNewKeys(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, clientKey, gateway.Key.Public())
 }
+
+func TestRestrictedTokenHasNoScopeForAnEarlierRelease(t *testing.T) {
+	store, err := OpenTokenStore(GetGatewayDirectory(initCluster(t, InitOptions{Replicas: listReplicas("abcd")})))
+	require.NoError(t, err)
+	scopes := []Scope{ScopeResolve}
+	for _, token := range []Token{{Name: "limited", Scopes: scopes, MaxPayoutCents: new(int64(0))}, {Name: "expiring", Scopes: scopes, Expires: time.Now().Add(time.Hour)}} {
+		secret, err := store.AddToken(token, false)
+		require.NoError(t, err)
+		found, err := store.FindToken(secret)
+		require.NoError(t, err)
+		require.Equal(t, scopes, found.Scopes)
+		content, err := os.ReadFile(store.getTokenPath(found.Digest, tokenExtension))
+		require.NoError(t, err)
+		require.Contains(t, string(content), `"scopes":[]`)
+	}
+}

@@ -70,6 +70,14 @@ type Token struct {
 	Digest claim.Digest `json:"-"`
 }
 
+// tokenFile is the stored form of a Token.
+type tokenFile struct {
+	Token
+	// RestrictedScopes replaces Scopes if the token has an expiry or a payout limit. A gateway of an
+	// earlier release ignores both, and so must find no scope.
+	RestrictedScopes []Scope `json:"restricted_scopes,omitzero"`
+}
+
 // GetAuthority returns the restrictions that the committee enforces on the token's requests.
 func (t Token) GetAuthority() claim.Authority {
 	return claim.Authority{MaxPayoutCents: t.MaxPayoutCents, FixedTerms: !slices.Contains(t.Scopes, ScopeSubmit)}
@@ -140,11 +148,12 @@ func (s TokenStore) readToken(digest claim.Digest, extension string) (Token, err
 	if err != nil {
 		return Token{}, err
 	}
-	token := Token{Digest: digest}
-	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &token); err != nil {
+	var stored tokenFile
+	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &stored); err != nil {
 		return Token{}, fmt.Errorf("token file %s: %w", path, err)
 	}
-	return token, nil
+	stored.Digest, stored.Scopes = digest, append(stored.Scopes, stored.RestrictedScopes...)
+	return stored.Token, nil
 }
 
 // readTokens returns the readable files that have extension, and an error for each of the others.
@@ -169,7 +178,11 @@ func (s TokenStore) readTokens(extension string, isSkipped func(claim.Digest) bo
 }
 
 func (s TokenStore) writeToken(token Token, extension string) error {
-	content, err := json.Marshal(token)
+	stored := tokenFile{Token: token}
+	if !token.Expires.IsZero() || token.MaxPayoutCents != nil {
+		stored.Scopes, stored.RestrictedScopes = nil, token.Scopes
+	}
+	content, err := json.Marshal(stored)
 	if err != nil {
 		return err
 	}
