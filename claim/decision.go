@@ -65,7 +65,7 @@ type Decision struct {
 	FollowsDissent bool `json:"follows_dissent,omitzero"`
 	// SuggestedCents is the median payout of the approvals of an approving verdict commit. It authorizes no payment.
 	SuggestedCents *int64 `json:"suggested_cents,omitzero"`
-	// Ballots is set on an abort whose dissent the next attempt can close.
+	// Ballots is set on an abort whose dissent a later attempt can close.
 	Ballots *Ballots `json:"ballots,omitzero"`
 	// RulesVersion is the version of the replicated rules that the attempt pinned.
 	RulesVersion uint32 `json:"rules_version,omitzero"`

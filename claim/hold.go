@@ -30,7 +30,7 @@ func (d Decision) GetProposedCents() (cents int64, isSet bool) {
 	return 0, false
 }
 
-// Ballots holds the answers that a decision has counted. The next attempt is evaluated together with
+// Ballots holds the answers that a decision has counted. A later attempt is evaluated together with
 // them, and every node has them in the record even if it lacks the archived votes.
 type Ballots struct {
 	// Caution is the support margin that applied to the decision.

@@ -43,6 +43,8 @@ const (
 	testTimeout  = 30 * time.Second
 	// abortNarrative makes the replicas split between the verdicts.
 	abortNarrative = "abort"
+	// abstentionNarrative causes an abort that opens no dissent.
+	abstentionNarrative = "abstain"
 )
 
 var (
@@ -77,6 +79,12 @@ func newClaim(claimID string) *claim.Claim {
 		},
 		Narrative: strings.Repeat("Rear-ended at a red light. ", 37),
 	}
+}
+
+func newUnansweredClaim(claimID string) *claim.Claim {
+	subject := newClaim(claimID)
+	subject.Narrative = abstentionNarrative
+	return subject
 }
 
 func newAbortingClaim(claimID string, attempt int) *claim.Claim {
@@ -278,7 +286,7 @@ func (c *fakeCommittee) castVotesLocked() {
 			if attempt.Claim.Narrative == abortNarrative && replica%2 == 0 {
 				// The denials differ in their codes, so that no form is close enough to a commit for a revote.
 				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica/2%2]}
-			} else {
+			} else if attempt.Claim.Narrative != abstentionNarrative {
 				vote.Verdict, vote.PayoutCents, vote.ReasonCodes = uint32(claim.Approve), 400_000, []string{"COVERED_LOSS"}
 			}
 			payloads[replica] = append(payloads[replica], wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: vote}}))

@@ -15,7 +15,7 @@ import (
 
 // Get returns the commit of claimID, or else its latest abort, with the resolution that settled it
 // and any late dissent against it. SupersededBy names the claim ID of
-// the history's newest commit or resolution if that is a later one. Like every read, Get is
+// the history's newest resolution or commit without a hold if that is a later one. Like every read, Get is
 // linearizable, and returns ErrNotFound, ErrPending or, within Options.ReadTimeout, ErrUnavailable.
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
@@ -210,10 +210,10 @@ func (r *provenRecord) getHistoryPosition() (originalID string, sequence uint64)
 	return claim.GetOriginalID(claimID), sequence
 }
 
-// isSuperseding reports whether the record is a commit or a resolution, either of which supersedes
+// isSuperseding reports whether the record is a commit without a hold or a resolution, either of which supersedes
 // the earlier claim IDs of its history.
 func (r *provenRecord) isSuperseding() bool {
-	return r.entry.Resolution != nil || r.entry.Decision != nil && r.entry.Decision.IsCommit()
+	return r.entry.Resolution != nil || r.entry.Decision != nil && r.entry.Decision.IsCommit() && r.entry.Decision.Hold == ""
 }
 
 func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...selector) ([]*provenRecord, error) {

@@ -49,7 +49,7 @@ func TestReadsFollowTheHistory(t *testing.T) {
 		}
 		require.Equal(t, ErrNotFound.Error(), describeReads("A"))
 		f.holdVotes()
-		_, err := writer.Submit(f.ctx, newAbortingClaim("A", 1))
+		_, err := writer.Submit(f.ctx, newUnansweredClaim("A"))
 		require.NoError(t, err)
 		require.Equal(t, ErrPending.Error(), describeReads("A"))
 		require.Equal(t, ErrNotFound.Error(), describeReads("A~1"))
@@ -60,12 +60,15 @@ func TestReadsFollowTheHistory(t *testing.T) {
 		second.Attempt = 2
 		f.decideClaim(writer, second)
 		require.Equal(t, `get=2 superseded="" latest=2 length=2`, describeReads("A"))
-		f.decideClaim(writer, newAbortingClaim("A~1", 1))
+		f.decideClaim(writer, newUnansweredClaim("A~1"))
 		require.Equal(t, `get=2 superseded="" latest=2 length=3`, describeReads("A"))
 		require.Equal(t, `get=3 superseded="" latest=2 length=3`, describeReads("A~1"))
 		f.decideClaim(writer, newClaim("A~2"))
 		require.Equal(t, `get=2 superseded="A~2" latest=4 length=4`, describeReads("A"))
 		require.Equal(t, `get=4 superseded="" latest=4 length=4`, describeReads("A~2"))
+		f.decideClaim(writer, newAbortingClaim("A~3", 1))
+		require.Equal(t, claim.EarlierDissent, f.decideClaim(writer, newClaim("A~4")).Decision.Hold)
+		require.Equal(t, `get=2 superseded="A~2" latest=6 length=6`, describeReads("A"))
 	})
 }
 
@@ -312,7 +315,7 @@ func TestReadDoesNotCombineTwoMoments(t *testing.T) {
 		} {
 			f := newFixture(t)
 			writer := f.newClient(clientKey, Options{})
-			f.decideClaim(writer, newAbortingClaim("A", 1))
+			f.decideClaim(writer, newUnansweredClaim("A"))
 			old := copyMessage(f.getState("A"))
 			f.decideClaim(writer, secondAttempt)
 			f.decideClaim(writer, test.last)

@@ -20,7 +20,7 @@ func (c *checker) checkHolds() {
 				c.assertTrue(promiseHolds, e.Hold == "", "index %d cannot be held", e.index)
 			default:
 				expected := findAmountHold(prefix, e)
-				if dissentLength > 1 || dissentLength == 1 && (e.Hold == earlierDissent || !mayCloseDissent(prefix[position-1], e)) {
+				if dissentLength > 0 && (e.Hold == earlierDissent || !mayCloseDissent(prefix[position-dissentLength:], e)) {
 					expected = earlierDissent
 				}
 				c.assertTrue(promiseHolds, e.Hold == expected, "index %d has the hold %q, expected %q", e.index, e.Hold, expected)
@@ -30,7 +30,7 @@ func (c *checker) checkHolds() {
 			}
 			if !e.needsPerson() {
 				dissentLength = 0
-			} else if dissentLength > 0 || e.Outcome != abort || e.isDisagreement() {
+			} else if dissentLength > 0 || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {
 				dissentLength++
 			}
 		}
@@ -41,10 +41,11 @@ func (r *record) isCommit() bool { return r.Outcome == semanticCommit || r.Outco
 
 func isResolution(e *entry) bool { return e.Kind == recordResolution }
 
-// mayCloseDissent reports whether commit is the next attempt after an abort that lacked an answer.
-func mayCloseDissent(previous, commit *entry) bool {
-	return previous.Outcome == abort && previous.ClaimID == commit.ClaimID && previous.RulesVersion >= 3 &&
-		previous.Explanation != nil && previous.Explanation.Abstentions+previous.Explanation.Missing > 0
+// mayCloseDissent reports whether all records of the dissent are attempts of commit's claim ID that lacked an answer.
+func mayCloseDissent(dissent []*entry, commit *entry) bool {
+	return !slices.ContainsFunc(dissent, func(e *entry) bool {
+		return e.Outcome != abort || e.ClaimID != commit.ClaimID || e.RulesVersion < 3 || e.Explanation.Abstentions+e.Explanation.Missing == 0
+	})
 }
 
 // findAmountHold returns the hold of commit after prefix, if prefix has no open dissent.

@@ -105,7 +105,7 @@ func isReadExplained(o *operation, prefix []*entry) bool {
 	}
 	isSuperseded := false
 	for _, e := range prefix {
-		if e.index > expected.index && e.Outcome != abort && e.Kind != recordLateDissent {
+		if e.index > expected.index && e.Outcome != abort && e.Hold == "" && e.Kind != recordLateDissent {
 			if e.ClaimID == o.entries[0].supersededBy {
 				return true
 			}

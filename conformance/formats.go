@@ -122,6 +122,8 @@ type submitter struct {
 
 type explanation struct {
 	Disagreement bool `json:"disagreement"`
+	Approvals    int  `json:"approvals"`
+	Denials      int  `json:"denials"`
 	Abstentions  int  `json:"abstentions"`
 	Missing      int  `json:"missing"`
 }

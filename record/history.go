@@ -88,10 +88,10 @@ func (e Entry) NeedsResolution() bool { return e.GetQueueCause() != "" }
 // GetOpenDissent reports whether the history has open dissent after this record. If isKnown is false,
 // the answer is that of the previous record. A history starts without dissent.
 //
-// Every record that needs a person opens dissent, except an abort for lack of answers, which leaves it.
+// Every record that needs a person opens dissent, except an abort with fewer than two answers, which leaves it.
 // Every other record closes it.
 func (e Entry) GetOpenDissent() (isOpen, isKnown bool) {
-	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.IsDisagreement() {
+	if decided := e.Decision; decided != nil && decided.Outcome == claim.Abort && !decided.IsDisagreement() && decided.Ballots == nil {
 		return decided.FollowsDissent, decided.SupportsHolds()
 	}
 	return e.NeedsResolution(), true

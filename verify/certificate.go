@@ -42,7 +42,7 @@ type Certificate struct {
 type Result struct {
 	Decision    claim.Decision `json:"decision"`
 	Certificate Certificate    `json:"certificate"`
-	// SupersededBy names a later committed claim of the same history. It is not certified.
+	// SupersededBy names a later claim of the same history with a resolution or a commit without a hold. It is not certified.
 	SupersededBy string `json:"superseded_by,omitzero"`
 	// Resolution is a person's answer in the same history.
 	Resolution *Event `json:"resolution,omitzero"`

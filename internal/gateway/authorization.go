@@ -14,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
 )
 
 // authenticateCaller returns the token that the Authorization header holds.
@@ -72,8 +73,17 @@ func (h *handler) confirmToken(r *request, current route) error {
 	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
 		return err
 	}
-	r.confirmationDelay = time.Since(start)
+	r.confirmationDelay += time.Since(start)
 	return h.checkRevocation(r)
+}
+
+// reconfirmToken repeats the checks of the caller's token, which may have been revoked or have expired since.
+func (h *handler) reconfirmToken(r *request, current route) error {
+	if err := h.confirmToken(r, current); err != nil {
+		return err
+	}
+	_, err := h.authenticateCaller(r.Request)
+	return err
 }
 
 func (h *handler) checkRevocation(r *request) error {
@@ -98,6 +108,17 @@ func (r *request) redactConflict(err error) error {
 		return &client.ConflictError{Code: conflict.Code, Detail: conflict.Detail}
 	}
 	return err
+}
+
+// redactResult removes what a repeated submission discloses beyond its own vote, unless the caller may read it.
+func (r *request) redactResult(result *verify.Result) *verify.Result {
+	if r.requireScope(deployment.ScopeRead) != nil {
+		result.Resolution = nil
+		if dissent := result.LateDissent; dissent != nil && dissent.Record.LateDissent.ClaimID != result.Decision.ClaimID {
+			result.LateDissent = nil // It holds the terms of an amendment.
+		}
+	}
+	return result
 }
 
 func describeToken(r *request) (any, error) { return r.token, nil }

@@ -2,17 +2,23 @@ package gateway_test
 
 import (
 	"bytes"
+	"cmp"
+	"io"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
+	"github.com/lorvane/quorate/verify"
 )
 
 func TestScopesAndRevocations(t *testing.T) {
@@ -80,4 +86,58 @@ func TestScopesAndRevocations(t *testing.T) {
 		f.requireProblem(received, http.StatusForbidden, api.CodeClientKeyRevoked)
 		require.Empty(t, received.header.Get("Retry-After"))
 	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (read readerFunc) Read(buffer []byte) (int, error) { return read(buffer) }
+
+func TestRevocationAppliesToARequestWhoseBodyIsLate(t *testing.T) {
+	f := newFixture(t, testcluster.Options{})
+	authorization := "Bearer " + f.addToken("intake", deployment.ScopeSubmit)
+	tokens := f.openTokens()
+	// The transport reads the body only once the gateway has accepted the token and asked for it.
+	revoke := readerFunc(func([]byte) (int, error) {
+		_, err := tokens.RevokeTokens("intake", false)
+		return 0, cmp.Or(err, io.EOF)
+	})
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.GatewayURL+"/v1/claims", io.MultiReader(revoke, strings.NewReader(validClaim)))
+	require.NoError(t, err)
+	request.Header = http.Header{"Authorization": {authorization}, "Expect": {"100-continue"}}
+	request.ContentLength = int64(len(validClaim))
+	transport := &http.Transport{ExpectContinueTimeout: time.Hour}
+	defer transport.CloseIdleConnections()
+	response, err := transport.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	require.Equal(t, http.StatusUnauthorized, response.StatusCode)
+}
+
+func TestHeldCommitSupersedesNothingAndItsResolutionNeedsTheReadScope(t *testing.T) {
+	f := newFixture(t, testcluster.Options{})
+	applied, held := newClaim("A~1", 1, payNarrativePrefix+"6000"), newClaim("A~3", 1, denyNarrative)
+	for _, subject := range []*claim.Claim{newClaim("A", 1, payNarrativePrefix+"5000"), applied, newClaim("A~2", 1, denyNarrative), held} {
+		f.decideClaim(subject)
+	}
+	requireSuccessors := func(expectedIDs ...string) {
+		t.Helper()
+		var history client.History
+		require.NoError(t, json.Unmarshal(f.sendRequest(http.MethodGet, "/v1/claims/A/history", "").body, &history))
+		for index, listed := range history.Results {
+			var result verify.Result
+			require.NoError(t, json.Unmarshal(f.sendRequest(http.MethodGet, "/v1/claims/"+listed.Decision.ClaimID, "").body, &result))
+			require.Equal(t, []string{expectedIDs[index], expectedIDs[index]}, []string{listed.SupersededBy, result.SupersededBy})
+		}
+		require.Equal(t, expectedIDs[1], f.decideClaim(applied).SupersededBy)
+	}
+	requireSuccessors("A~1", "", "", "")
+
+	_, err := f.api.Resolve(t.Context(), record.ResolutionRequest{ClaimID: held.ID, ExpectedSequence: 4, Action: record.AcceptDecision, Note: "Confidential."}, nil)
+	require.NoError(t, err)
+	requireSuccessors("A~3", "A~3", "A~3", "")
+	require.NotNil(t, f.decideClaim(held).Resolution)
+	authorization := "Bearer " + f.addToken("intake", deployment.ScopeSubmit)
+	received := f.sendWithAuthorization(authorization, http.MethodPost, "/v1/claims", bytes.NewReader(held.Encode()))
+	require.Equal(t, http.StatusOK, received.status)
+	require.NotContains(t, string(received.body), `"resolution"`)
 }

@@ -45,7 +45,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	} else if err != nil {
 		return newPendingResponse(subject.ID), nil //nolint:nilerr // The admission is proven, whatever ended the wait.
 	}
-	return result, nil
+	return r.redactResult(result), nil
 }
 
 func serveClaimRead[Body any](read func(ctx context.Context, claimID string) (Body, error)) func(*request) (any, error) {

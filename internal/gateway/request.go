@@ -28,6 +28,8 @@ type request struct {
 	token  deployment.Token
 	// confirmationDelay is how long the request has waited for a read of the revocations.
 	confirmationDelay time.Duration
+	// reconfirmToken is called after the upload of the body, whose duration the caller chooses.
+	reconfirmToken func() error
 }
 
 func newParameterProblem(name, format string, arguments ...any) error {
@@ -151,5 +153,5 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
 	}
 	// An expired read deadline would cancel the request while it waits for its decision.
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, nil
+	return body, r.reconfirmToken()
 }

@@ -142,6 +142,7 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	if err := h.confirmToken(r, current); err != nil {
 		return nil, err
 	}
+	r.reconfirmToken = func() error { return h.reconfirmToken(r, current) }
 	r.Request = r.WithContext(client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority()))
 	r.Request = r.WithContext(h.readPool.NewContext(r.Context(), r.token.Name))
 	body, err := current.serve(r)

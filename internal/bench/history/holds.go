@@ -39,11 +39,11 @@ func (r *Recorder) checkHolds(history *claimHistory) {
 		}
 	}
 	var totalCents int64
-	hasDissent, previous := false, &Decision{}
+	hasDissent, mayCloseDissent, previous := false, false, &Decision{}
 	for _, decision := range history.decisions {
 		hasLateDissent := history.countLateDissents(previous, decision) > 0
 		hasDissent = hasDissent || hasLateDissent
-		mayCloseDissent := previous.Ballots != nil && previous.ClaimID == decision.ClaimID && !hasLateDissent
+		mayCloseDissent = mayCloseDissent && previous.ClaimID == decision.ClaimID && !hasLateDissent
 		cents, isSet := decision.GetProposedCents()
 		var expected claim.Hold
 		if decision.IsCommit() && hasDissent && (!mayCloseDissent || decision.Hold == claim.EarlierDissent) {
@@ -54,10 +54,11 @@ func (r *Recorder) checkHolds(history *claimHistory) {
 		if decision.SupportsHolds() && decision.Hold != expected {
 			r.addViolation(2, "wrong_hold", "%s has the hold %q; expected %q", decision, decision.Hold, expected)
 		}
+		mayCloseDissent = (mayCloseDissent || !hasDissent) && !decision.IsCommit() && (decision.Ballots != nil || !decision.IsDisagreement())
 		if isSet && decision.Hold == "" {
 			totalCents, hasDissent = cents, false
 		} else {
-			hasDissent = hasDissent || decision.IsCommit() || decision.IsDisagreement()
+			hasDissent = hasDissent || decision.IsCommit() || decision.IsDisagreement() || decision.Ballots != nil
 		}
 		previous = decision
 	}

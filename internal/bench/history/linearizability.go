@@ -64,15 +64,17 @@ type historyIndex struct {
 	decisionCount  int
 	ordinals       map[*Decision]int
 	commitOrdinals []int
-	claims         map[string]*claimSummary
+	// supersedingOrdinals omits the held commits.
+	supersedingOrdinals []int
+	claims              map[string]*claimSummary
 	// admittedAt is the first proof of any admission in the history.
 	admittedAt time.Duration
 }
 
 type claimSummary struct {
-	ordinals    []int
-	isCommitted bool
-	admittedAt  time.Duration
+	ordinals      []int
+	isSuperseding bool
+	admittedAt    time.Duration
 }
 
 func newHistoryIndex(history *claimHistory) *historyIndex {
@@ -82,8 +84,11 @@ func newHistoryIndex(history *claimHistory) *historyIndex {
 		index.ordinals[decision] = position + 1
 		summary.ordinals = append(summary.ordinals, position+1)
 		if decision.IsCommit() {
-			summary.isCommitted = true
 			index.commitOrdinals = append(index.commitOrdinals, position+1)
+		}
+		if decision.IsCommit() && decision.Hold == "" {
+			summary.isSuperseding = true
+			index.supersedingOrdinals = append(index.supersedingOrdinals, position+1)
 		}
 	}
 	for _, submission := range history.submissions {
@@ -128,10 +133,10 @@ func (h *historyIndex) findDecidedRange(read *Read) (lowest, highest int) {
 	}
 	highest = h.findLastBefore(summary.ordinals, ordinal)
 	if read.SupersededBy == "" {
-		return ordinal, min(highest, h.findLastBefore(h.commitOrdinals, ordinal))
+		return ordinal, min(highest, h.findLastBefore(h.supersedingOrdinals, ordinal))
 	}
 	successor := h.getSummary(read.SupersededBy)
-	if !successor.isCommitted || slices.Max(successor.ordinals) < ordinal {
+	if !successor.isSuperseding || slices.Max(successor.ordinals) < ordinal {
 		return 1, 0
 	}
 	return slices.Max(successor.ordinals), highest

@@ -187,7 +187,7 @@ func TestHistoryIsDecidedInAdmissionOrder(t *testing.T) {
 	}
 	state := f.getState("A~1")
 	require.Equal(t, uint64(3), state.GetLatestRecordIndex())
-	require.Equal(t, uint64(2), state.GetLatestCommitRecordIndex())
+	require.Equal(t, uint64(1), state.GetLatestCommitRecordIndex(), "the denial of A~1 is held")
 	for _, test := range []struct {
 		firstSequence uint64
 		maxCount      int

@@ -72,7 +72,7 @@ func (l *Ledger) indexHistoryRecord(entry record.Entry, recordIndex uint64) erro
 			row.DisagreementCount++
 		}
 		history.LatestRecordIndex = recordIndex
-		if row.Committed = decided.IsCommit(); row.Committed {
+		if row.Committed = decided.IsCommit(); row.Committed && decided.Hold == "" {
 			history.LatestCommitRecordIndex = new(recordIndex)
 		}
 	} else {

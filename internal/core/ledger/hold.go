@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/record"
@@ -10,8 +12,8 @@ import (
 type priorHistory struct {
 	record.HistoryState
 	recordCount uint64
-	// newestDecision is the newest record if that is a decision that needs a person, and otherwise nil.
-	newestDecision *claim.Decision
+	// closableBallots holds the ballots of the aborts behind the open dissent, unless the decision cannot close it.
+	closableBallots []*claim.Ballots
 }
 
 func (t *tally) hasHolds() bool { return getNearestRules(t.RulesVersion).Histories.HasHolds }
@@ -23,7 +25,7 @@ func (t *tally) isMissingRetryBallots(awaitedMask uint64) bool {
 }
 
 // readPriorHistory takes the dissent from the records, because a row may have been stored by a release
-// without holds. It reads more than one record only after aborts of earlier rules versions.
+// without holds. It reads more than one record only after several aborts.
 func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
 	history, err := l.readRow(open.getOriginalID())
 	if history == nil {
@@ -36,12 +38,33 @@ func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
 		if err != nil {
 			return prior, err
 		}
-		if sequence == history.DecidedCount {
-			prior.newestDecision = entry.Decision
-		}
 		prior.HasOpenDissent, isDissentKnown = entry.GetOpenDissent()
 	}
-	return prior, nil
+	if prior.HasOpenDissent && claim.Outcome(open.Pending.Outcome) != claim.Abort {
+		prior.closableBallots, err = l.readClosableBallots(open, history.DecidedCount)
+	}
+	return prior, err
+}
+
+// readClosableBallots returns nil unless all records from the opening of the dissent to newestSequence are
+// earlier attempts of open, with the same claim and policy. Only then do their ballots answer the same question.
+func (l *Ledger) readClosableBallots(open *tally, newestSequence uint64) (ballots []*claim.Ballots, err error) {
+	for facts, sequence := open.facts, newestSequence; facts.Attempt > 1; sequence-- {
+		facts.Attempt--
+		entry, err := l.readHistoryEntry(open.getOriginalID(), sequence)
+		earlier := entry.Decision
+		if err != nil || earlier == nil || earlier.ClaimDigest != facts.ComputeDigest() || earlier.PolicyDigest != open.policy.GetDigest() ||
+			earlier.IsDisagreement() && earlier.Ballots == nil {
+			return nil, err
+		}
+		if earlier.Ballots != nil {
+			ballots = append(ballots, earlier.Ballots)
+		}
+		if !earlier.FollowsDissent && earlier.SupportsHolds() {
+			return ballots, nil
+		}
+	}
+	return nil, nil
 }
 
 // applyHoldRules completes decided, which is the record of open, with the members of rules version 3.
@@ -49,16 +72,10 @@ func (l *Ledger) applyHoldRules(decided *claim.Decision, open *tally, input deci
 	decided.FollowsDissent = prior.HasOpenDissent
 	decided.SuggestedCents = decision.ComputeSuggestedCents(input, decided.Outcome, decided.Verdict)
 	decided.Ballots = decision.ExtractBallots(input, decided)
-	if earlier := prior.newestDecision; earlier != nil && earlier.Ballots != nil && open.isRepetitionOf(earlier) {
-		prior.HasOpenDissent = !l.rule.ConfirmsCommit(earlier.Ballots, input, open.policy, &open.facts)
+	if prior.closableBallots != nil {
+		prior.HasOpenDissent = slices.ContainsFunc(prior.closableBallots, func(earlier *claim.Ballots) bool {
+			return !l.rule.ConfirmsCommit(earlier, input, open.policy, &open.facts)
+		})
 	}
 	decided.Hold = prior.FindHold(decided)
-}
-
-// isRepetitionOf reports whether t is the next attempt after earlier, with the same claim and policy.
-// Only then do the ballots of both answer the same question.
-func (t *tally) isRepetitionOf(earlier *claim.Decision) bool {
-	previous := t.facts
-	previous.Attempt--
-	return previous.ComputeDigest() == earlier.ClaimDigest && t.policy.GetDigest() == earlier.PolicyDigest
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/rules"
@@ -143,6 +144,13 @@ func TestHoldsOfAHistory(t *testing.T) {
 		"earlier ballots commit otherwise": {[]string{"A -DLLLLLLLL---", "A LAAAAAAAAA---"}, 0, "earlier_dissent"},
 		"copy instead of the next attempt": {[]string{"A ----DAAAAAAAA", "A~1 " + allApprove}, 0, "earlier_dissent"},
 		"second dispute during an outage":  {[]string{"A " + evenSplit, "A ----DAAAAAAAA", "A " + allApprove}, 0, "earlier_dissent"},
+		"retry of too few, split answers":  {[]string{"A -----ADADADAD", "A " + allApprove}, 0, "earlier_dissent"},
+		"retry of too few denials":         {[]string{"A ---------DDDD", "A " + allApprove}, 0, "earlier_dissent"},
+		"copy of too few denials":          {[]string{"A ---------DDDD", "A~1 " + allApprove}, 0, "earlier_dissent"},
+		"denials before two outages":       {[]string{"A ---------DDDD", "A " + allAbstain, "A ---------AAAA", "A " + allApprove}, 0, "earlier_dissent"},
+		"denials in the second outage":     {[]string{"A ---------AAAA", "A ---------DDDD", "A " + allApprove}, 0, "earlier_dissent"},
+		"retries during a long outage":     {[]string{"A ---------AAAA", "A " + allAbstain, "A ----DAAAAAAAA", "A " + allApprove}, 400_000, ""},
+		"amendment after a single answer":  {[]string{"A ------------D", "A~1 " + allApprove}, 400_000, ""},
 		"confirmed decrease":               {[]string{"A " + allApprove, "A~1 ----DLLLLLLLL", "A~1 " + allLower}, 400_000, "payout_decrease"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -350,4 +358,16 @@ func TestRulesVersion2RefusesTheInputsOfVersion3(t *testing.T) {
 	f.decidePattern(longID+"~"+strings.Repeat("1", claim.MaxAmendmentIDLength-claim.MaxIDLength-1), allApprove)
 	f.executeRound([]int{0}, item)
 	require.True(t, f.IsExcluded(5))
+}
+
+// A node of the earlier release skips these fields as unknown, so ignoring the report would fork the state.
+func TestRulesVersion2SkipsTheReportFieldsOfVersion3(t *testing.T) {
+	// The decoder truncates a field number to 32 bits.
+	for _, fieldNumber := range []uint64{20, 21, 1<<32 + 20} {
+		f := newVersion2Fixture(t)
+		report := append(protowire.AppendVarint(nil, fieldNumber<<3|uint64(protowire.BytesType)), 0)
+		report = append(report, wire.Encode(&wire.Report{UnixMilliseconds: 7})...)
+		f.executeRound([]int{0}, protowire.AppendBytes(protowire.AppendTag(nil, wire.ReportFieldNumber, protowire.BytesType), report))
+		require.EqualValues(t, 7, f.state.Replicas[0].Report.GetUnixMilliseconds(), fieldNumber)
+	}
 }

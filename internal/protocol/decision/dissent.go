@@ -22,9 +22,9 @@ func ComputeSuggestedCents(input Input, outcome claim.Outcome, verdict claim.Ver
 }
 
 // ExtractBallots returns the member Ballots of decided, whose input is given. It is nil unless decided
-// alone opens dissent by an abort, and some replica has not answered.
+// is an abort that lacks the answer of some replica, and has the two answers that a contest needs.
 func ExtractBallots(input Input, decided *claim.Decision) *claim.Ballots {
-	if !decided.IsDisagreement() || decided.FollowsDissent {
+	if decided.Outcome != claim.Abort {
 		return nil
 	}
 	extracted := &claim.Ballots{Caution: uint64(input.SupportMargin)}
@@ -35,7 +35,7 @@ func ExtractBallots(input Input, decided *claim.Decision) *claim.Ballots {
 			})
 		}
 	}
-	if len(extracted.Answers) == len(input.Ballots) {
+	if len(extracted.Answers) < 2 || len(extracted.Answers) == len(input.Ballots) {
 		return nil
 	}
 	return extracted

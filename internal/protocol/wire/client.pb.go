@@ -598,7 +598,7 @@ type ClaimState struct {
 	// Both counts include the resolutions and the records of late dissent.
 	AdmittedCount uint64 `protobuf:"varint,3,opt,name=admitted_count,json=admittedCount,proto3" json:"admitted_count,omitempty"`
 	DecidedCount  uint64 `protobuf:"varint,4,opt,name=decided_count,json=decidedCount,proto3" json:"decided_count,omitempty"`
-	// The newest decision, the newest commit and the newest resolution.
+	// The newest decision, the newest commit without a hold and the newest resolution.
 	LatestRecordIndex           *uint64 `protobuf:"varint,5,opt,name=latest_record_index,json=latestRecordIndex,proto3,oneof" json:"latest_record_index,omitempty"`
 	LatestCommitRecordIndex     *uint64 `protobuf:"varint,6,opt,name=latest_commit_record_index,json=latestCommitRecordIndex,proto3,oneof" json:"latest_commit_record_index,omitempty"`
 	LatestResolutionRecordIndex *uint64 `protobuf:"varint,7,opt,name=latest_resolution_record_index,json=latestResolutionRecordIndex,proto3,oneof" json:"latest_resolution_record_index,omitempty"`

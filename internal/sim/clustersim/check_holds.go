@@ -12,7 +12,7 @@ type holdState struct {
 	history    *history
 	totalCents int64
 	hasDissent bool
-	// closableClaimID is set if the newest record is an abort of that ID which alone has opened the dissent.
+	// closableClaimID is set if the dissent consists of aborts of that ID which lacked an answer.
 	closableClaimID string
 }
 
@@ -40,9 +40,10 @@ func (s *simulation) checkHold(decided *submission) {
 		s.countCoverage(CoverageHold, 1)
 	case isSet:
 		next.totalCents, next.hasDissent = cents, false
-	case !decision.IsCommit() && !decision.IsDisagreement():
+	case !decision.IsCommit() && decision.Explanation.Approvals+decision.Explanation.Denials < 2:
 		next.hasDissent = state.hasDissent
-	case !state.hasDissent && decision.Explanation.Missing+decision.Explanation.Abstentions > 0:
+	}
+	if !decision.IsCommit() && decision.Explanation.Missing+decision.Explanation.Abstentions > 0 && (!state.hasDissent || state.closableClaimID == decision.ClaimID) {
 		next.closableClaimID = decision.ClaimID
 	}
 	s.log.holdStates[decided.history.originalID] = next
