@@ -119,6 +119,6 @@ func newCalibrationVersion3() Calibration {
 	version3 := calibrationVersion2
 	version3.BlockingShortfall, version3.MinOutlierRate, version3.SkipsAmbiguousClaims = 1, 25*percent, true
 	version3.HasCorrelatedPairs, version3.PairDetector = true, Detector{ToleratedRate: percent / 10, Limit: 3 * OneVote}
-	version3.FormBlockingDetector.Release = 0
+	version3.FormBlockingMargin, version3.FormBlockingDetector.Release = percent, 0
 	return version3
 }
