@@ -1,46 +1,44 @@
 #!/usr/bin/env python3
-"""Plot the table that TestPrintHedgingFrontier prints, with matplotlib.
+"""Plot the p99 of the wait against the model calls, with matplotlib.
 
-Usage: plot_hedging.py TABLE.tsv OUTPUT.svg
+Usage: plot_hedging.py OUTPUT.svg SERIES...
+
+Each SERIES file holds the output of several runs of TestPrintHedging, and its name is its label.
 """
 
-import csv
+import json
 import sys
 from pathlib import Path
 
 import matplotlib.pyplot as plt
 
-# Label, format and color of each series.
-SERIES_STYLES = {
-    "by time only": ("up to three hedges for every slow call, at varied delays", ".--", "#777777"),
-    "by tally": ("hedges for claims that are behind, at varied delays", ".-", "#56b4e9"),
-    "hedging: off": ("hedging: off", "s", "#d55e00"),
-    "hedging: balanced": ("hedging: balanced (default)", "o", "#0072b2"),
-    "stop_at_decision: true": ("balanced with stop_at_decision", "D", "#009e73"),
-    "hedging: fast": ("hedging: fast", "^", "#cc79a7"),
-}
+CALL_TICKS = [13, 17, 22, 30, 46, 65, 104]
 
 
-def plot_table(table_path: Path, output_path: Path) -> None:
-    """Draw the rows for a healthy committee with the default models."""
-    lines = [line for line in table_path.read_text().splitlines() if "\t" in line]
-    rows = [row for row in csv.DictReader(lines, delimiter="\t") if (row["models"], row["dead"]) == ("default", "0")]
+def read_points(path: Path) -> list[tuple[float, float]]:
+    """Return the calls and the p99 of each run in the file, sorted by calls."""
+    runs = [json.loads(line) for line in path.read_text().splitlines() if line.startswith("{")]
+    return sorted((run["calls"], run["p99_seconds"]) for run in runs)
+
+
+def plot_series(output_path: Path, series_paths: list[Path]) -> None:
+    """Draw one line for each file."""
     figure, axes = plt.subplots(figsize=(7, 4), layout="constrained")
-    for series, (label, line_format, color) in SERIES_STYLES.items():
-        points = [row for row in rows if row["series"] == series]
-        costs = [float(row["model_seconds"]) for row in points]
-        waits = [float(row["p99_seconds"]) for row in points]
-        axes.plot(costs, waits, line_format, color=color, label=label)
-    axes.set_xlabel("model-seconds per claim")
-    axes.set_ylabel("p99 of the wait for the models (s)")
-    axes.set_ylim(0, 8)
+    for path in series_paths:
+        axes.plot(*zip(*read_points(path)), "o-", label=path.stem)
+    axes.set_xscale("log")
+    axes.set_xticks(CALL_TICKS, labels=[str(tick) for tick in CALL_TICKS])
+    axes.minorticks_off()
+    axes.set_xlabel("model calls per claim")
+    axes.set_ylabel("p99 from submission to certificate (s)")
+    axes.set_ylim(0, 10)
     axes.grid(alpha=0.3)
     axes.legend(fontsize=9)
     figure.savefig(output_path, metadata={"Date": None})
 
 
 if __name__ == "__main__":
-    if len(sys.argv) != 3:
+    if len(sys.argv) < 3:
         sys.exit(__doc__)
     plt.rcParams["svg.fonttype"] = "none"
-    plot_table(Path(sys.argv[1]), Path(sys.argv[2]))
+    plot_series(Path(sys.argv[1]), [Path(argument) for argument in sys.argv[2:]])
