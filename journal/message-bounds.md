@@ -1,0 +1,51 @@
+# Bounding what a replica's bytes cost
+
+## The problem
+
+Messages had a size limit, but what they decoded to had none. A 16 MiB reply of `{"epochs":[{},{},...]}` grew a client's heap by
+1.6 GiB, under a lock that every call needed. Four replicas that sent 1 MiB of it to one honest dissenter delayed its votes until contested
+claims committed. The simulator could not see this, because it charges nothing for decoding.
+
+## Options
+
+| Option | Result |
+|---|---|
+| A size cap on the one field | Rejected without a trial: every other field has the same fault. |
+| A check method for each message, or one table in Go | Rejected without a trial: both sit apart from the schema, and a method runs after the decoder has allocated. |
+| Options in the `.proto` files, checked by one pass | Chosen. A bound is one annotation, and a test over the service descriptors finds a missing one. |
+
+Counts alone were not enough, because nested counts multiply: 8,192 batch receipts of 32,768 receipts each. The pass therefore also sums the
+sizes of the Go structs. For JSON, a count of values fails likewise, since `{}` can become a struct of 400 bytes, so a hook in the decoder
+charges each array element by its type.
+
+A message beyond a bound is dropped without ending the peer's stream, so a later release can add a kind. Blocks keep their own check, because
+their validity must equal that of the previous release. For the same reason the ledger's new limits need rules version 3, and version 2 got only the changes
+that keep every result.
+
+## What the fuzzers found
+
+Go's fuzzer keeps an input only for new coverage, so it does not climb toward a cost. The search here mutates a short description of a message, and keeps the
+best one for each of three objectives. The figures are allocations, as multiples of the limit of 20 times the size plus 1 MiB.
+
+| Input | Before | Fix |
+|---|---|---|
+| Many small accusations, each within a fixed allowance of 256 KiB | 1.2 | The allowance is 16 KiB. |
+| Facts with 1,000 distinct names, for which each pass builds a map; 37 ms | 3.2 | An object has at most 64 members. |
+| A wide record inside an audit's `result`, which the client replaces anyway | 1.9 | It is skipped. |
+| A time of 256,000 newlines, which the parser's error quotes | 1.02 | A text value has at most 128 bytes. |
+
+The first limit for JSON, 8 decoded bytes for each byte, was wrong in the other direction. An abstention may carry 2,000 empty reason codes, and
+the honest audit of such votes needs 13. Faulty replicas could have made audits fail.
+
+The search does not build valid signatures other than a block's, and its replica has an empty log. Requests that make a node read much data are bounded by the serving budget instead.
+
+## The adversary
+
+The first `exhaust` sent bursts of 20 MiB behind its own messages. Its p99 was 9.60, 9.70 and 8.47 s, against 8.21 s three times without the flood. Honest
+nodes used one of four cores and at most 1,038 MiB, while the adversaries reached 1,783 MiB. Sending the same rate evenly, on a later commit, gave 8.25 to 8.30 s against 8.23 s. The
+likely cause of the difference is that the adversaries' own blocks waited behind their bursts. They can vote late without any flood, so the even sender is the one that was kept.
+
+## Readers of the feed
+
+With 200 concurrent readers of 600 full pages, on a busy machine, the released gateway reached 6.8 GiB and answered 480 with 503. With reservations it reached 571 MiB and
+answered all. Streaming the JSON was rejected, since it leaves the records unbounded. Fixed slots were rejected, since they would also limit the many small reads of histories.
