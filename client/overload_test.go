@@ -230,3 +230,14 @@ func TestOverloadUnderRulesVersion2IsRefusedBeforeSigning(t *testing.T) {
 		require.Zero(t, steady.refusedCount+steady.weakCount+burst.weakCount)
 	})
 }
+
+func TestOverloadThatStopsTheVotingClockStillReturnsClaims(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 1, " + formatConstantLatency(2) + "}}"})
+		s.isDispersalStalled.Store(true)
+		var burst claimGroup
+		s.submitBurst(&burst, 40)
+		s.waitForClaims(&burst)
+		require.Positive(t, burst.refusedCount)
+	})
+}

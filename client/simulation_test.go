@@ -72,6 +72,8 @@ type simulation struct {
 	clients   [2]*Client
 	random    *rand.Rand
 	callCount atomic.Int64
+	// isDispersalStalled stops the voting clock of every replica.
+	isDispersalStalled atomic.Bool
 
 	claimCount uint64
 	claims     sync.WaitGroup
@@ -193,6 +195,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 			state := r.evaluator.GetState()
 			r.participant.AdvanceTimers(s.getTime(), voting.State{CanOrder: true, HostState: voting.HostState{
 				Room:               &r.UpdateAdmission(s.ledger, index).Report,
+				IsDispersalStalled: s.isDispersalStalled.Load(),
 				IsModelUnavailable: !state.IsAvailable, IsHoldingBallots: state.IsHoldingBallots, IsModelQueuing: state.IsQueuing,
 			}})
 			report, watermark := r.participant.BuildReport(true)

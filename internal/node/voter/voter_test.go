@@ -65,7 +65,7 @@ func newFixture(t *testing.T, reply string, modelTimeout time.Duration) *fixture
 	})
 	t.Cleanup(evaluator.Close)
 	f.voter = New(Config{
-		Evaluator: evaluator, Disperser: f, Timeout: modelTimeout, GetModelState: evaluator.GetState,
+		Evaluator: evaluator, Disperser: f, Timeout: modelTimeout, GetModelState: evaluator.GetState, RequestUpdate: func() {},
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
 	})
 	t.Cleanup(f.voter.Close)
