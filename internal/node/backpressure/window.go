@@ -55,8 +55,16 @@ func (w *windowEstimator) recordCompletion(now, latency time.Duration) {
 		w.previousRate, w.rate, w.periodStartTime = w.rate, 0, now
 	}
 	interval := max(latency, w.meanLatency, minRateInterval)
-	count := w.completedCount - w.history[w.searchHistory(now-interval)].completedCount
-	w.rate, w.lastCompletionTime = max(w.rate, float64(count)/interval.Seconds()), now
+	w.rate, w.lastCompletionTime = max(w.rate, w.countCompletions(now-interval)/interval.Seconds()), now
+	// The first completions of a burst show a higher rate over their own latency. So does chance, which
+	// three standard deviations cover.
+	interval = max(latency, minRateInterval/2)
+	count := w.countCompletions(now - interval)
+	w.rate = max(w.rate, (count-3*math.Sqrt(count))/interval.Seconds())
+}
+
+func (w *windowEstimator) countCompletions(startTime time.Duration) float64 {
+	return float64(w.completedCount - w.history[w.searchHistory(startTime)].completedCount)
 }
 
 // searchHistory returns the index of the first point after startTime.
