@@ -53,12 +53,13 @@ func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration)
 }
 
 func (p *Participant) advanceWatermarks() {
+	waitDeadline := p.advanceWaitTimer()
 	if !p.clock.isRunning {
 		return
 	}
 	p.answers.updateHeldIndex(p.state.IsModelQueuing)
 	p.nextDeadline = min(
-		p.advanceWaitTimer(),
+		waitDeadline,
 		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
 			return mark.startTime + p.answers.lengthenWindow(mark.window)/2
 		}),

@@ -50,7 +50,7 @@ type Limits struct {
 	Room, Window int
 	// EarlyCallRoom is the number of further calls for waiting claims.
 	EarlyCallRoom int
-	// IsOverloaded holds from the return of a claim until the waiting line has stayed empty for a while.
+	// IsOverloaded holds from the return of a claim, or a long queue of votes, until the waiting line has stayed empty for a while.
 	IsOverloaded bool
 	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
 	ExtraCallLimit int
@@ -122,6 +122,10 @@ func (c *Controller) isSaturated(backlog Backlog) bool {
 
 // ComputeLimits returns what the measurements allow at the time now.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
+	// Votes that queue this long leave no doubt, and further claims would only take processor time from them.
+	if c.isSaturated(backlog) && c.GetVoteLatency(now) >= c.timeout/10 {
+		c.RecordReturn(now)
+	}
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}
 	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
 	// Votes may queue for a fifth of the timeout.
