@@ -13,12 +13,12 @@ import matplotlib.pyplot as plt
 from matplotlib.axes import Axes
 
 CASE_TITLES = {
-    "healthy": "Healthy",
-    "drift": "One family at 25%",
-    "two-drifts": "Two families at 25%",
-    "collude-drift": "4 colluders, one per family; drift",
-    "collude-drift-pairs": "4 colluders in two pairs; drift",
-    "collude-shared-pairs": "4 colluders in two pairs; 1% shared errors",
+    "hard-healthy": "Hard claims",
+    "hard-drift": "Hard claims; one family drifts",
+    "hard-collude": "Hard claims; 4 colluders",
+    "healthy": "Independent errors",
+    "drift": "Independent errors; one family drifts",
+    "collude-drift-pairs": "Independent errors; drift; 4 colluders in pairs",
 }
 # Label, marker and color of each rule.
 RULE_STYLES = {

@@ -1,0 +1,35 @@
+# Deciding weaker outcomes early
+
+## Problem
+
+Under rules version 2, an abort or a verdict commit waited for every reachable replica. On the recorded answers of real
+models, 5% of claims end that way, and they are also the slowest, so they made up the slowest 1%. An amendment that
+the policy forbids waited for the slowest of 13 abstentions. Two kinds of second ballots added to the wait:
+
+- A contested form that lacked one supporter got a revote, only so that calibration could charge its rivals.
+- After half of the window, every dissenter of an undecided form is asked again, in case supporters equivocate later.
+  The commit then awaited those ballots, because they could contest it.
+
+## When an outcome is certain
+
+Dissent is never erased, and only first ballots settle a contest. A form is therefore *viable* only if it can reach
+f+1 supporters, which a revote needs, and no cast contest survives the support of every awaited ballot. Without a viable form,
+no semantic commit and no further revote can follow. Only the awaited ballots then matter, and the verdict counts decide.
+
+`TestWeakerOutcomeIsCertainExactlyIfEveryCompletionYieldsIt` compares this with every completion of up to three awaited
+ballots, in both directions. The rule is conservative in two cases that the test does not draw: an amount less than one tolerance above a payout tier,
+and a revote that could succeed only with replicas that are down.
+
+The abort reason must be certain too. With 7 approvals, 3 denials and 3 awaited ballots, a cautious committee must abort,
+but the reason may be `split_verdict` or `contested`, so the claim waits. The explanation's obstacle is one that holds in every completion.
+
+## Second ballots
+
+| option | result |
+|---|---|
+| Keep the revote of a contested form. | Rejected: it cannot change the outcome. Calibration now charges the rivals of a form with t−1 supporters directly. |
+| Request no precautionary ballot, and wait beyond the window once a ballot is discarded. | Rejected by reasoning: an equivocator could then delay the claims in flight beyond their window. |
+| Request it, but do not await it once t first ballots support the commit. | Colluders reach exactly t. On 100,000 claims of recorded answers with four of them, wrong commits rose from 1,814 to 1,830. |
+| The same from t+1 first ballots (chosen). | 1,814, as before; without liars 1,270, as before. On the simulated hard claims with colluders, 1,192 against 1,189. |
+
+The cost in calls of a precautionary ballot is the voter's concern; see [hedging.md](hedging.md).
