@@ -23,6 +23,20 @@ and a revote that could succeed only with replicas that are down.
 The abort reason must be certain too. With 7 approvals, 3 denials and 3 awaited ballots, a cautious committee must abort,
 but the reason may be `split_verdict` or `contested`, so the claim waits. The explanation's obstacle is one that holds in every completion.
 
+## Standings that are about to change
+
+A ballot is not the only thing that can change an outcome: dissenters can become abstaining. The first version ignored that. These are the
+aborts among 3,300 claims when four replicas start to flip their verdicts 2 s into a burst of 2,000, on six seeds.
+
+| option | aborts |
+|---|---|
+| rules version 2 | 1.1% to 1.3% |
+| always decide early | 2.7% to 8.4% |
+| not while an active replica has diverged on 10 of its newest 20 votes | 1.1% to 5.0% |
+| not while one has diverged on its newest 4 (chosen) | 1.1% to 1.3% |
+
+A liar can keep that condition true, but it can delay the same claims by withholding its ballots.
+
 ## Second ballots
 
 | option | result |

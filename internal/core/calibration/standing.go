@@ -94,6 +94,17 @@ func (s *State) addNewestVote(replica *wire.ReplicaCalibration, sequence uint64,
 	return divergentCount
 }
 
+// IsStandingChanging reports whether the newest votes of an active replica among replicas all diverge.
+func (s *State) IsStandingChanging(replicas replicaset.Set) bool {
+	for index := range (replicas &^ s.abstaining).All() {
+		votes := s.stored.Replicas[index].NewestVotes
+		if first := len(votes) - s.parameters.SuspectStreak; first >= 0 && !slices.ContainsFunc(votes[first:], func(entry uint64) bool { return entry&1 == 0 }) {
+			return true
+		}
+	}
+	return false
+}
+
 // computeExpectedRate returns the divergence rate that a replica's family and temperature predict.
 // The baseline says nothing about another prompt version, as in a staged rollout.
 func (s *State) computeExpectedRate(index int, promptVersion string) (rate int64, isKnown bool) {

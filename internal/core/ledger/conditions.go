@@ -6,6 +6,7 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -20,6 +21,8 @@ type conditions struct {
 	slowMask        uint64
 	supportMargin   decision.SupportMargin
 	correlatedPairs *wire.CorrelatedPairs
+	// While isStandingChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
+	isStandingChanging bool
 }
 
 // watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
@@ -55,6 +58,7 @@ func (l *Ledger) computeConditions() conditions {
 	current.slowMask = l.selectSlowReplicas(current)
 	current.reachableMask &^= current.slowMask
 	current.recentMask &^= current.slowMask
+	current.isStandingChanging = l.GetRules().Ledger.DecidesEarly && l.calibration.IsStandingChanging(replicaset.Set(current.reachableMask))
 	return current
 }
 

@@ -68,10 +68,10 @@ func (e *evaluation) evaluateTally(open *tally) {
 func (t *tally) decidesEarly() bool { return getNearestRules(t.RulesVersion).Ledger.DecidesEarly }
 
 // mayHaveWeakerOutcome is a quick test that is false while the ballots of awaitedMask determine
-// whether the tally gets t answers.
+// whether the tally gets t answers, or a change of standing could still let those commit.
 func (e *evaluation) mayHaveWeakerOutcome(open *tally, awaitedMask uint64) bool {
 	answeredMask := (open.approvingMask | open.denyingMask) &^ open.DiscardedMask
-	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() ||
+	return bits.OnesCount64(answeredMask) >= e.rule.GetThreshold() && !e.conditions.isStandingChanging ||
 		bits.OnesCount64(answeredMask|open.getOutstandingMask()&awaitedMask) < e.rule.GetThreshold()
 }
 

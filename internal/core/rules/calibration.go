@@ -54,6 +54,8 @@ type Calibration struct {
 	BlockingShortfall int
 	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
 	NewestVoteCount int
+	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
+	SuspectStreak int
 
 	// DriftedBaseline is the baseline from which a family counts as drifted.
 	DriftedBaseline int64
@@ -120,5 +122,6 @@ func newCalibrationVersion3() Calibration {
 	version3.BlockingShortfall, version3.MinOutlierRate, version3.SkipsAmbiguousClaims = 1, 25*percent, true
 	version3.HasCorrelatedPairs, version3.PairDetector = true, Detector{ToleratedRate: percent / 10, Limit: 3 * OneVote}
 	version3.FormBlockingMargin, version3.FormBlockingDetector.Release = percent, 0
+	version3.SuspectStreak = 4
 	return version3
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/sim/frontier"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 )
 
 func runCase(t testing.TB, name string, claimCount int) *frontier.Report {
@@ -80,6 +81,15 @@ func TestCopiedDissentCountsTowardTheBlockingLimit(t *testing.T) {
 	report := runCase(t, "poison-revote", 5000)
 	require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 5000*80/100)
 	require.Zero(t, report.HonestAbstainingShare)
+}
+
+func TestLiarsThatStartInABurstAbortFewClaims(t *testing.T) {
+	t.Parallel()
+	parsed, err := scenario.Parse([]byte("{seed: 1, events: [{at: 30s, burst: 2000}], adversaries: [{replicas: [3, 6, 9, 12], behavior: flip, from: 32s}]}"))
+	require.NoError(t, err)
+	report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed}, 3300)
+	require.NoError(t, err)
+	require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*2/100)
 }
 
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }
