@@ -60,7 +60,7 @@ func (c *Core) selectParents(round uint64) []replicaset.Set {
 	}
 	parents := []replicaset.Set{c.dag.getRound(round - 1).accepted}
 	// The slot of an excluded author is skipped at once if no honest block supports it.
-	if others := parents[0] &^ c.excluded; others.Count() >= c.quorum {
+	if others := parents[0] &^ c.excluded; others.Count() >= c.quorum && c.showsDecisions(round-2, others) {
 		parents[0] = others
 	}
 	length := 1
@@ -71,4 +71,16 @@ func (c *Core) selectParents(round uint64) []replicaset.Set {
 		}
 	}
 	return parents[:length]
+}
+
+// showsDecisions reports whether the next-round blocks of voters suffice for every direct decision in
+// round. A block must show its author's commits to every replica that accepts its parents.
+func (c *Core) showsDecisions(round uint64, voters replicaset.Set) bool {
+	state := c.dag.getRound(round)
+	for author := range state.decided.All() {
+		if supporters := state.slots[author].supporters; max((voters&supporters).Count(), (voters&^supporters).Count()) < c.quorum {
+			return false
+		}
+	}
+	return true
 }

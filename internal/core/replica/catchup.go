@@ -19,6 +19,8 @@ const (
 	syncTimeout = 500 * time.Millisecond
 	// The size limit of the responses to open-ended requests adapts, so that one takes about syncTimeout.
 	minSyncBytes, initialSyncBytes, maxSyncBytes = 16 << 10, 128 << 10, 4 << 20
+	// minTimelyBytesPerSecond is the share of one of 12 peers in a link of 400 Mbit/s.
+	minTimelyBytesPerSecond = 4 << 20
 	// maxBacklogBytes lets a replica under load fetch the rounds that it has missed during its replay.
 	maxBacklogBytes = 192 << 20
 
@@ -68,21 +70,20 @@ type syncChannel struct {
 	isOutstanding bool
 	requestNumber uint64
 	requestTime   time.Duration
-	// waitStartTime is at or after the time of the oldest unanswered request.
+	// waitStartTime is the time of the oldest unanswered request, or of the last response if that is later.
 	waitStartTime time.Duration
 	// coveredRound is the last round of the newest request if that was for withheld blocks, and otherwise 0.
 	coveredRound uint64
 	// requestRound is the quorum round at requestTime.
 	requestRound uint64
 	maxBytes     uint64
-	// receivedBytes counts the blocks and certificates from the peer since requestTime.
+	// receivedBytes counts the blocks and certificates from the peer since waitStartTime.
 	receivedBytes uint64
 	// hasMore is set by a truncated response that has extended the DAG.
 	hasMore bool
 	// usedTime is by how much the peer's turns have taken longer than those of the last selected peer.
 	usedTime time.Duration
-	// queueingDelay is by how much the response at responseTime was slower than minRoundTrip.
-	minRoundTrip, queueingDelay, responseTime time.Duration
+	minRoundTrip, lateUntil time.Duration
 }
 
 func newCatchUp(config Config, execution *executionState, dag *dag, peers peerTable) *catchUp {
@@ -107,15 +108,19 @@ func (c *catchUp) isDue(now, dueTime time.Duration) bool {
 // recordResponse returns the bytes that would arrive in half of syncTimeout at the speed of response, if
 // that was limited by its size, and otherwise 0.
 func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncResponse, quorumRound uint64) (provenBytes uint64) {
-	if c.waitStartTime = c.requestTime; !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
+	if c.isOverdue(now) {
+		c.lateUntil = now + time.Second
+	}
+	isFull := c.receivedBytes >= c.maxBytes
+	c.waitStartTime, c.receivedBytes = now, 0
+	if !c.isOutstanding || response.GetRequestNumber() != c.requestNumber {
 		return 0
 	}
 	c.isOutstanding, c.hasMore = false, response.GetIsTruncated() && quorumRound > c.requestRound
 	elapsed := now - c.requestTime
 	c.minRoundTrip = min(c.minRoundTrip, elapsed)
-	c.queueingDelay, c.responseTime = elapsed-c.minRoundTrip, now
-	if c.receivedBytes >= c.maxBytes {
-		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(c.queueingDelay, time.Millisecond))
+	if isFull {
+		provenBytes = c.maxBytes * uint64(syncTimeout/2) / uint64(max(elapsed-c.minRoundTrip, time.Millisecond))
 	}
 	if elapsed > syncTimeout {
 		c.maxBytes = max(c.maxBytes/2, minSyncBytes)
@@ -123,9 +128,12 @@ func (c *syncChannel) recordResponse(now time.Duration, response *wire.SyncRespo
 	return provenBytes
 }
 
-func (c *syncChannel) isLate(now time.Duration) bool {
-	return c.isOutstanding && now-c.waitStartTime-c.minRoundTrip > timing.MaxRoundTrip ||
-		now-c.responseTime <= time.Second && c.queueingDelay > timing.MaxRoundTrip
+// isLate reports whether the outstanding response, or one of the last second, has taken longer than its size explains.
+func (c *syncChannel) isLate(now time.Duration) bool { return c.isOverdue(now) || now < c.lateUntil }
+
+func (c *syncChannel) isOverdue(now time.Duration) bool {
+	transferTime := time.Duration(c.receivedBytes) * time.Second / minTimelyBytesPerSecond
+	return c.isOutstanding && now-c.waitStartTime > c.minRoundTrip+timing.MaxRoundTrip+transferTime
 }
 
 // isCongested reports whether more than f peers have answered late within the last second, which never
@@ -290,9 +298,9 @@ func (c *catchUp) requestSync(now time.Duration, peer int, lastRound uint64) Mes
 		request.MaxBytes, channel.coveredRound = maxSyncResponseBytes, lastRound
 	}
 	if !channel.isOutstanding {
-		channel.waitStartTime = now
+		channel.waitStartTime, channel.receivedBytes = now, 0
 	}
-	c.lastPeer, channel.requestNumber, channel.receivedBytes = peer, request.RequestNumber, 0
+	c.lastPeer, channel.requestNumber = peer, request.RequestNumber
 	channel.isOutstanding, channel.hasMore, channel.requestTime, channel.requestRound = true, false, now, c.dag.core.GetQuorumRound()
 	return Message{Peer: peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: request}}}
 }

@@ -38,7 +38,7 @@ var orderingVersion2 = Ordering{
 	CostPerSecond: 256 << 10,
 	BurstCost:     256 << 10,
 
-	CeilingCostPerSecond: 4 << 20,
+	CeilingCostPerSecond: 3 << 20,
 	CeilingBurstCost:     512 << 10,
 
 	RefundFactor:            2,

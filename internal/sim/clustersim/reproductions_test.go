@@ -76,7 +76,7 @@ func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measu
 	plan.Seed = options.Seed
 	result := evaluatePlan(plan, options)
 	t.Logf("%+v", result.measurement)
-	if *corpusDirectory != "" && len(plan.Rules) <= maxRuleCount {
+	if *corpusDirectory != "" && len(plan.Rules) <= maxRuleCount && plan.MaxNetworkDelay+plan.DistantDelay <= maxSiteDelay {
 		path := filepath.Join(*corpusDirectory, fmt.Sprintf("test.%d.json", plan.Seed))
 		require.NoError(t, errors.Join(os.MkdirAll(*corpusDirectory, 0o755), os.WriteFile(path, requireValue(json.Marshal(result)), 0o644)))
 	}
