@@ -47,6 +47,8 @@ type submission struct {
 	// replies and requestTimes are indexed by replica and ballot.
 	replies      []ballotReplies
 	requestTimes [productionReplicaCount][2]time.Duration
+	// admissionRounds holds the result of GetRoundAtCommit at each replica's admission.
+	admissionRounds [productionReplicaCount]uint64
 	// isOrdered is set by the first receipt of an honest replica, and isAdmitted by a quorum of receipts.
 	isOrdered   bool
 	isAdmitted  bool

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -18,6 +19,27 @@ type usedMargins struct {
 	// could have ended a window ahead of an honest first ballot. It assumes that they report at once, and
 	// that every honest replica begins its timing.OrderingRounds at the moment at which the ballot is finished.
 	UsedOrderingMargin time.Duration
+	// IsTimely holds if no message between honest replicas took longer than timing.MaxDelay. Large blocks can
+	// cause that on the simulated links.
+	IsTimely bool
+}
+
+// sumMargins includes the dispersal, which the simulation omits.
+func (u usedMargins) sumMargins() time.Duration {
+	return u.UsedPropagation + timing.MaxDispersal + u.UsedOrderingMargin
+}
+
+// exceedsBound compares each term with the proof if its premise has held, and otherwise only their sum.
+func (u usedMargins) exceedsBound() bool {
+	return u.sumMargins() > timing.WindowMargin ||
+		u.IsTimely && (u.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || u.UsedOrderingMargin > timing.OrderingMargin)
+}
+
+func (u usedMargins) getSecondsIfTimely(term time.Duration) float64 {
+	if !u.IsTimely {
+		return 0
+	}
+	return term.Seconds()
 }
 
 // blockSequence holds the blocks of one honest replica in the order in which it sent them.
@@ -30,13 +52,13 @@ func (r *timedRun) measureUsedMargins() (used usedMargins) {
 	}) {
 		sequences[signed.header.Author] = append(sequences[signed.header.Author], signed)
 	}
+	used.IsTimely = r.network.maxHonestDelay <= timing.MaxDelay
 	reportTimes, honest := r.listLastReportTimes(), allReplicas&^r.byzantine
 	for _, c := range r.claims {
 		startTime := r.now
 		for reporter := range honest.All() {
 			if admissionTime := c.requestTimes[reporter][0]; admissionTime != 0 {
-				// The block that follows the commit can precede its execution.
-				startTime = min(startTime, max(admissionTime, sequences[reporter].findProposalTime(admissionTime-timing.MaxDelay, 1)))
+				startTime = min(startTime, max(admissionTime, sequences[reporter].findProposalTime(c.admissionRounds[reporter]+1)))
 			}
 		}
 		for voter := range (honest &^ r.impaired).All() {
@@ -48,7 +70,8 @@ func (r *timedRun) measureUsedMargins() (used usedMargins) {
 			// margins holds how long after its rounds each replica sent a report that preceded the ballot.
 			var margins []time.Duration
 			for reporter := range honest.All() {
-				endTime := sequences[reporter].findProposalTime(c.requestTimes[voter][0]+c.replies[voter][0].Latency, timing.OrderingRounds)
+				startRound := sequences[reporter].findRoundAt(c.requestTimes[voter][0] + c.replies[voter][0].Latency)
+				endTime := sequences[reporter].findProposalTime(startRound + timing.OrderingRounds)
 				margins = append(margins, reportTimes[carrier.commitRound-1][reporter]-endTime)
 			}
 			slices.Sort(margins)
@@ -58,14 +81,15 @@ func (r *timedRun) measureUsedMargins() (used usedMargins) {
 	return used
 }
 
-// findProposalTime returns when the replica first proposed roundCount rounds above its last block before
-// startTime, or infiniteLatency.
-func (s blockSequence) findProposalTime(startTime time.Duration, roundCount uint64) time.Duration {
-	index, _ := slices.BinarySearchFunc(s, startTime, func(signed *signedBlock, target time.Duration) int { return cmp.Compare(signed.sendTime, target) })
-	for _, signed := range s[index:] {
-		if index == 0 || signed.header.Round >= s[index-1].header.Round+roundCount {
-			return signed.sendTime
-		}
+// findRoundAt returns the round of the last block before endTime.
+func (s blockSequence) findRoundAt(endTime time.Duration) uint64 {
+	return s[max(0, sort.Search(len(s), func(index int) bool { return s[index].sendTime >= endTime })-1)].header.Round
+}
+
+// findProposalTime returns when the replica first proposed in round or above, or infiniteLatency.
+func (s blockSequence) findProposalTime(round uint64) time.Duration {
+	if index := sort.Search(len(s), func(index int) bool { return s[index].header.Round >= round }); index < len(s) {
+		return s[index].sendTime
 	}
 	return infiniteLatency
 }

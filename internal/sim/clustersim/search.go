@@ -28,8 +28,9 @@ var objectives = map[string]func(planResult) float64{
 	"localwait": planResult.getLocalWait,
 	"pause":     func(r planResult) float64 { return r.MaxPause.Seconds() },
 	"admission": func(r planResult) float64 { return r.MaxAdmissionDelay.Seconds() },
-	"spread":    func(r planResult) float64 { return r.UsedPropagation.Seconds() },
-	"margin":    func(r planResult) float64 { return r.UsedOrderingMargin.Seconds() },
+	"spread":    func(r planResult) float64 { return r.getSecondsIfTimely(r.UsedPropagation) },
+	"margin":    func(r planResult) float64 { return r.getSecondsIfTimely(r.UsedOrderingMargin) },
+	"sum":       func(r planResult) float64 { return r.sumMargins().Seconds() },
 	"mismatch":  func(r planResult) float64 { return float64(len(r.Mismatches) + r.FalselySlow.Count()) },
 	"traffic":   func(r planResult) float64 { return float64(r.MaxSentBytes) / r.Duration.Seconds() },
 	"cpu":       func(r planResult) float64 { return r.MaxCPUTime.Seconds() / r.Duration.Seconds() },
@@ -172,7 +173,7 @@ func readPlan(path string) (attackPlan, error) {
 func (c *corpus) drawCandidate(random *rand.Rand) attackPlan {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	objective := drawElement(random, []string{"wait", "localwait", "pause", "admission", "spread", "spread", "spread", "margin", "margin", "margin", "mismatch", "traffic", "cpu"})
+	objective := drawElement(random, []string{"wait", "localwait", "pause", "admission", "spread", "spread", "margin", "margin", "sum", "sum", "mismatch", "traffic", "cpu"})
 	ranked := c.rankResults(objective)
 	if len(ranked) == 0 || random.IntN(6) == 0 {
 		return drawPlan(random)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -256,7 +255,7 @@ func (m measurement) listCountingFailures() (failures []string) {
 	if len(m.Mismatches) > 0 {
 		failures = append(failures, fmt.Sprintf("%d decisions differ from the oracle, such as %s", len(m.Mismatches), m.Mismatches[0]))
 	}
-	if m.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || m.UsedOrderingMargin > timing.OrderingMargin {
+	if m.exceedsBound() {
 		failures = append(failures, fmt.Sprintf("an honest ballot needs the margins %+v", m.usedMargins))
 	}
 	if m.FalselySlow != 0 {

@@ -86,6 +86,9 @@ func (s *simulation) scheduleVote(p *process, attempt *ledger.Attempt) {
 	submitted := s.client.submissions[facts.ComputeDigest()]
 	reply := submitted.replies[p.machine.index][attempt.Ordinal-1]
 	submitted.subject, submitted.requestTimes[p.machine.index][attempt.Ordinal-1] = attempt.Subject, s.now
+	if attempt.Ordinal == 1 {
+		submitted.admissionRounds[p.machine.index] = p.GetRoundAtCommit()
+	}
 	payoutCents := s.admin.maxPayoutsByPolicy[attempt.Policy.GetDigest()] - s.random.Int64N(100)
 	if a := p.machine.adversary; a != nil {
 		switch {
