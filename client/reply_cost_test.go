@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -42,5 +43,12 @@ func TestCostliestMessages(t *testing.T) {
 			n.connection.Store(&connection{service: rpc.NewClientServiceClient(fixedReply{encoded: encoded})})
 			return costfuzz.Processing{RunPrivately: func() { readReply(n) }}
 		})
+	}
+}
+
+func TestStatusReportOfAnotherTypeIsRefusedAlone(t *testing.T) {
+	for _, report := range []string{`{"commit_index":10.5}`, `{"epoch":-1}`, `{"replicas":[{"standing":"x"}]}`, `{"time":"2027-01-01T00:00:00+24:00"}`} {
+		_, err := decodeStatusReport([]byte(report))
+		require.Error(t, err, report)
 	}
 }

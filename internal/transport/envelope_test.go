@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 func TestInboundBudgetSlowsOnlyAFlood(t *testing.T) {
@@ -39,4 +42,26 @@ func TestInboundBudgetSlowsOnlyAFlood(t *testing.T) {
 			require.Equal(t, test.isSlowed, time.Since(start) > 0, name)
 		})
 	}
+}
+
+func TestMessageBeyondItsBoundsIsDroppedAlone(t *testing.T) {
+	oversized := &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: make([]byte, 1<<20)}}
+	encoded := wire.Encode(&wire.Envelope{Messages: slices.Repeat([]*wire.PeerMessage{oversized, newSignatureMessage(1)}, 10)})
+	var messageCounts []int
+	require.NoError(t, decodeEnvelope(t.Context(), newCostBudget(PeerCostPerSecond, PeerCostPerSecond), encoded, func(part *wire.Envelope) error {
+		messageCounts = append(messageCounts, len(part.Messages))
+		return nil
+	}))
+	require.Equal(t, []int{3, 4, 3}, messageCounts, "the dropped messages count toward maxPartCost")
+}
+
+func TestRepliesAreChargedToTheirServer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service, start := rpc.NewClientServiceClient(startEchoServer(t, acceptAnyKey).dialServer(simkeys.DeriveReplicaKey(1))), time.Now()
+		for range (connectionBurstCost+replyCostPerSecond)/largeResponseBytes + 1 {
+			_, err := service.GetAudit(t.Context(), &wire.AuditRequest{})
+			require.NoError(t, err)
+		}
+		require.Greater(t, time.Since(start), documentByteCost*time.Second)
+	})
 }
