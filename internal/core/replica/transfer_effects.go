@@ -73,7 +73,7 @@ func (e *executor) installSnapshot() {
 	}
 	e.requestSync()
 	e.counters.StateTransfers++
-	e.addBallotRequests(e.voting.CloseSkippedSubjects())
+	e.addBallotRequests(e.voting.AdoptSnapshot())
 	e.adoptSnapshot()
 	e.certifier.adoptCertified(target)
 	e.storeCertified()

@@ -163,8 +163,11 @@ func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 	delete(p.ballots, subject)
 }
 
-// CloseSkippedSubjects closes the subjects whose tallies ended in commits that a snapshot skipped.
-func (p *Participant) CloseSkippedSubjects() Requests {
+// AdoptSnapshot closes the subjects whose tallies ended in commits that a snapshot skipped. It also discards
+// the timers, which Resume starts again, because after an accepted loss their indexes can name other claims.
+func (p *Participant) AdoptSnapshot() Requests {
+	p.revoteTimer, p.expiryTimer, p.room.waitTimer, p.windowTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}, windowTimer{}
+	p.observed = observations{health: p.observed.health}
 	var requests Requests
 	compareSubjects := func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) }
 	for _, subject := range slices.SortedFunc(maps.Keys(p.ballots), compareSubjects) {

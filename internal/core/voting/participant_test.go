@@ -298,3 +298,27 @@ func TestRestartedReplicaDeclinesASecondBallot(t *testing.T) {
 	f.executeItem(0, f.items[1])
 	require.Zero(t, f.ledger.GetNeededOrdinal(revote.Subject, 0))
 }
+
+// After an accepted loss, a snapshot can have fewer admissions than the replica has executed.
+func TestTimersOfVoidAdmissionsDoNotEndLaterWindows(t *testing.T) {
+	f, restored := newFixture(t), newFixture(t)
+	restored.admitClaim()
+	restored.executeItem(1, nil)
+	info, err := restored.ledger.SaveSnapshot(nil)
+	require.NoError(t, err)
+	body, err := restored.ledger.ReadSnapshot(info.CommitIndex, 0)
+	require.NoError(t, err)
+	f.answerAfter(f.admitClaim(), 0)
+	f.answerAfter(f.admitClaim(), 0)
+	f.advanceTime(expiry)
+
+	require.NoError(t, f.ledger.InstallSnapshot(body))
+	f.AdoptSnapshot()
+	_, err = f.Resume()
+	require.NoError(t, err)
+	f.answerAfter(f.admitClaim(), 0)
+	require.Zero(t, f.advanceTime(window).WindowWatermark)
+	_, expiryWatermark := f.BuildReport(true)
+	require.Zero(t, expiryWatermark)
+	require.EqualValues(t, 2, f.advanceTime(windowEnd-window).WindowWatermark)
+}

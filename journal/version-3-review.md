@@ -1,0 +1,81 @@
+# Hostile reading of version 3
+
+A reader who wrote none of the code examined the changes from 4aa2214 to a4e6de7: who can change what is owed, what four
+Byzantine replicas or one client key can do, whether rules version 2 is unchanged, and whether the fault tests are as strict.
+The model adapter, the rationale store, the archive's scrub and erasure, and the console were not read.
+
+## Faults
+
+| Fault | Fix | Test |
+|---|---|---|
+| One replica could fork a committee of both releases. The old decoder skips a report's fields 20 and 21; the new one refused the report if they had another wire type. | Rules version 2 removes them before decoding. Every new field of an ordered message has this hazard. | `TestRulesVersion2SkipsTheReportFieldsOfVersion3` |
+| An abort for lack of votes opened no dissent. After four denials and four approvals, a retry paid $4,000. | Every abort with two answers opens dissent. | `TestHoldsOfAHistory` |
+| A gateway of the old release took a token with a payout limit or an expiry for an unrestricted one. | Its file has no scope that this release reads. | `TestRestrictedTokenHasNoScopeForAnEarlierRelease` |
+| A request could be opened before a revocation or an expiry and send its body 30 s later. | The token is checked again after the upload. | `TestRevocationAppliesToARequestWhoseBodyIsLate` |
+| `superseded_by` named held commits, so the decision that was still owed looked void. | It skips them. | `TestReadsFollowTheHistory` |
+| A repeated submission showed a resolution, and an amendment's terms, to a token without `read`. | Both are removed. | `TestHeldCommitSupersedesNothingAndItsResolutionNeedsTheReadScope`, for the resolution |
+| A replica that survived an accepted loss kept its watermarks, and so reported the windows of new claims as ended at once. | Installing a snapshot discards the timers. | `TestTimersOfVoidAdmissionsDoNotEndLaterWindows` |
+
+Opening dissent only for conflicting answers was rejected, because a retry would still erase eight unanimous denials. The chosen
+rule alone would make lasting work of an outage that spans two attempts, so a commit now closes the dissent of any run of its ID's aborts
+if it confirms each. The price is that an amendment after such an abort is held, like a retry with other content or another policy.
+
+`/latest` still returns a held commit, because promise 3 asks for the latest committed decision. It has `hold` and `owed_cents`.
+
+## Tokens on a running cluster
+
+Four nodes with scripted endpoints started as two of each release, behind one gateway of each. They were upgraded, and rules version 3
+was activated. The same requests ran in the mixed committee and after the activation, by HTTP and one by the CLI, on a history that owed $4,000.
+
+| Token and request | Mixed, rules 2 | Rules 3 |
+|---|---|---|
+| `read` or `resolve` submits; `submit` overturns | 403 | 403 |
+| `resolve` overturns to $9,000,000 with own terms; with the claim's | 409; 409 | 403; 422 |
+| A limit of $5,000 overturns, accepts or answers above it | 409 | 403 |
+| That limit submits a claim that commits at $9,000 | 409, and 403 on the old gateway | held |
+| `submit` sends a copy, a higher amendment, a denial | applied, as released | all held |
+| Expired | 401, and 403 on the old gateway | 401 |
+| Revoked, on the other gateway | accepted, as the changelog says | 401 |
+
+Both gateways read from the mixed committee, and each had a burst of 150 claims decided by upgraded nodes without a refusal.
+
+## Examined without a finding
+
+- The window's proof. A reporter's round reaches its executor before the block leaves, so the three rounds never start from a stale one.
+- Slow replicas. A timely vote is recorded before the watermarks of its commit, and absence needs five honest reports.
+- The waiting line. A return voids every earlier signing in the session, and the loop over client keys ends.
+- Early decisions, and retained hedges: one call cannot supply both ballots.
+- Revocation reads, clock steps, the order of fsyncs, views, the end of an epoch, and the block log's recovery.
+
+## Left as it is
+
+These follow from the code, and were not run.
+
+- A token that may submit can send one claim under many original IDs until it commits. The copies also count toward correlated pairs. Only the submitting system knows that they are one claim.
+- A node whose endpoint is scarce ends its calls at the decision, and so gives no late dissent. With `stop_at_decision`, neither does its first late call.
+- A payout limit does not keep a token from lowering a larger total with `allow_decrease`.
+- The ceiling on an author's budget also applies under rules version 2. It changes no log, but can delay the blocks of an old node that orders more than 4 MiB a second.
+
+## Seed 805521
+
+The replacement (f429dbf, 4bf0f28) is as strict as a correct check can be. A signature that was seen only in a certificate never makes
+its machine a holder, so that machine's own acknowledgement is still checked. It excuses only other replicas, only if the certificate
+has a quorum, and the check for two certifiable blocks is unchanged.
+
+## Changed and deleted tests
+
+| Test | Verdict |
+|---|---|
+| A congested cluster | Restored: none of a burst of 2,000 may be refused. Refusals are now tested in the client's simulation. |
+| A burst on a slow machine | Restored: 100 votes a second, and no refusal. |
+| Brief pauses of leaders | The old test was wrong. On 4aa2214 it fails for 9 of the 12 choices of the first paused replica in one run, and on version 3 for 5. The replacement bounds each round and tries three. |
+| Queuing endpoints | Lost: nothing tested any more that a queue is detected, which holds the windows. `TestOnlyAnEndpointWithAQueueIsReportedAsQueuing` restores it. |
+| A burst on 64 slots | The client's simulation allows 1% of weak outcomes. `TestBurstOnAQueuingEndpointIsAnswered` keeps the 0.5% of the deleted test. |
+| The simulation's limit on a wait | Weaker by design: 11 s for 10 s, and 13 s for 11.5 s across sites, because the margin is now proved. |
+| The durability check | It counts only the block log, which holds all that is signed. `TestStoreIsNeverDurableAheadOfItsLog` covers the store. |
+| The golden replay | As strict for rules version 2. It skipped version 3 while that was changing, and must include it. |
+| Held claims, announcements, shares, prefetches, the row cache, shared blocks, the window's allowances | Deleted with their mechanisms. |
+| Payer, random histories, conformance | As strict, with holds added. |
+
+This review changed `TestReadDoesNotCombineTwoMoments` and `TestReadsFollowTheHistory` to aborts without answers, so that their commits
+still supersede. It changed the three checkers of holds and the two of reads to the rules above.
