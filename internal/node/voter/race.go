@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/internal/node/model"
@@ -34,6 +35,8 @@ type race struct {
 	timer *time.Timer
 	// Of the extraCallCount extra calls, runningCount have not ended.
 	extraCallCount, runningCount int
+	// failedCheckCount is the number of replies that the policy has rejected.
+	failedCheckCount atomic.Int32
 	// hasFailedCall is set when the primary call fails. A hedge would then ignore its back-off.
 	hasFailedCall bool
 	// hasAbstained is set when the primary call has ended without an answer, after any retries.
@@ -57,6 +60,7 @@ func (e *ModelEvaluator) raceCalls(ctx context.Context, attempt *Attempt) Evalua
 	r := e.startRace(ctx, attempt)
 	evaluation := r.callWithRetries()
 	if evaluation.AbstentionReason != "" {
+		r.countFailedCheck(evaluation)
 		r.waitForExtraCalls()
 	}
 	evaluation, hasSpareCall := r.finishRace(evaluation)
@@ -66,6 +70,14 @@ func (e *ModelEvaluator) raceCalls(ctx context.Context, attempt *Attempt) Evalua
 		r.cancelExtraCalls()
 	}
 	return evaluation
+}
+
+// countFailedCheck ends a first ballot at its second reply that the policy rejects. The cause is then the
+// claim and not chance, so the ballot would otherwise take as long as the slowest of its calls.
+func (r *race) countFailedCheck(evaluation Evaluation) {
+	if evaluation.AbstentionReason == ReasonFailedCheck && !r.attempt.isSecondBallot() && r.failedCheckCount.Add(1) > 1 {
+		r.endRace(evaluation, 0)
+	}
 }
 
 // waitForExtraCalls returns once an extra call has answered, all of them have failed, or the race has ended.
@@ -268,6 +280,8 @@ func (r *race) runExtraCall(kind callKind, number int) {
 	reply, err := r.evaluator.callInSlot(r.extraContext, kind, call)
 	if evaluation := EvaluateReply(call, reply, err); evaluation.AbstentionReason == "" {
 		r.endRace(evaluation, number)
+	} else {
+		r.countFailedCheck(evaluation)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
