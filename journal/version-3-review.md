@@ -10,7 +10,7 @@ The model adapter, the rationale store, the archive's scrub and erasure, and the
 |---|---|---|
 | One replica could fork a committee of both releases. The old decoder skips a report's fields 20 and 21; the new one refused the report if they had another wire type. | Rules version 2 removes them before decoding. Every new field of an ordered message has this hazard. | `TestRulesVersion2SkipsTheReportFieldsOfVersion3` |
 | An abort for lack of votes opened no dissent. After four denials and four approvals, a retry paid $4,000. | Every abort with two answers opens dissent. | `TestHoldsOfAHistory` |
-| A gateway of the old release took a token with a payout limit or an expiry for an unrestricted one. | Its file has no scope that this release reads. | `TestRestrictedTokenHasNoScopeForAnEarlierRelease` |
+| A gateway of the old release took a token with a payout limit or an expiry for an unrestricted one. | Its file has no scope that the old release reads. | `TestRestrictedTokenHasNoScopeForAnEarlierRelease` |
 | A request could be opened before a revocation or an expiry and send its body 30 s later. | The token is checked again after the upload. | `TestRevocationAppliesToARequestWhoseBodyIsLate` |
 | `superseded_by` named held commits, so the decision that was still owed looked void. | It skips them. | `TestReadsFollowTheHistory` |
 | A repeated submission showed a resolution, and an amendment's terms, to a token without `read`. | Both are removed. | `TestHeldCommitSupersedesNothingAndItsResolutionNeedsTheReadScope`, for the resolution |

@@ -152,6 +152,9 @@ expect_violation cross-incarnation-evidence exclusion 7
 replace_text record/hold.go 'case s.HasOpenDissent:' 'case false:'
 expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
 
+replace_text record/history.go ' && decided.Ballots == nil' ''
+expect_failure retry-erases-too-few-answers ./internal/core/ledger TestHoldsOfAHistory
+
 replace_text internal/core/ledger/hold.go 't.facts.Attempt > 1' 'false'
 expect_failure retry-ignores-missing-replicas ./internal/core/ledger TestRetryWaitsForTheReplicasThatCanCloseTheDissent
 
