@@ -106,7 +106,8 @@ func TestOverloadOfASmallEndpointReachesNoAdjuster(t *testing.T) {
 				s, burst := startSimulation(t, test.simulationOptions), claimGroup{isRetried: true}
 				s.submitBurst(&burst, test.claimCount)
 				s.waitForClaims(&burst)
-				require.LessOrEqual(t, burst.weakCount, test.claimCount/100)
+				// With f replicas dead, every decision needs the slowest of the others.
+				require.LessOrEqual(t, burst.weakCount, test.claimCount*(1+min(test.deadCount, 1))/200)
 				require.Less(t, burst.lastDecisionTime.Seconds(), 20+1.15*float64(test.claimCount)/test.callsPerSecond)
 			})
 		})

@@ -62,6 +62,7 @@ type Controller struct {
 	replies, votes  windowEstimator
 	base            baseLatencyEstimator
 	meanReplyBytes  int
+	voteLatency     time.Duration
 	overloadEndTime time.Duration
 }
 
@@ -78,7 +79,11 @@ func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyByt
 }
 
 // RecordVote takes a first ballot that the ledger has executed, latency after it had both its reply and its admission.
-func (c *Controller) RecordVote(now, latency time.Duration) { c.votes.recordCompletion(now, latency) }
+// One commit can execute the votes of many seconds, so the newest of them must not shorten the measured interval.
+func (c *Controller) RecordVote(now, latency time.Duration) {
+	c.voteLatency = max(latency, c.voteLatency-(now-c.votes.lastCompletionTime))
+	c.votes.recordCompletion(now, c.voteLatency)
+}
 
 // RecordReturn takes a claim that has left the waiting line without an admission.
 func (c *Controller) RecordReturn(now time.Duration) { c.overloadEndTime = now + c.timeout/4 }
@@ -123,7 +128,7 @@ func (c *Controller) isSaturated(backlog Backlog) bool {
 // ComputeLimits returns what the measurements allow at the time now.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	// Votes that queue this long leave no doubt, and further claims would only take processor time from them.
-	if c.isSaturated(backlog) && c.GetVoteLatency(now) >= c.timeout/10 {
+	if c.isSaturated(backlog) && c.GetVoteLatency(now) >= c.timeout*3/40 {
 		c.RecordReturn(now)
 	}
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}

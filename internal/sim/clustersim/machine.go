@@ -46,7 +46,9 @@ type process struct {
 	*replica.Replica
 	machine     *machine
 	incarnation uint64
-	startTime   time.Duration
+	// requestCount is the number of ballots that the replica has requested.
+	requestCount uint64
+	startTime    time.Duration
 	// clockOffset makes the monotonic clocks of processes unrelated.
 	clockOffset time.Duration
 	resumeTime  time.Duration
@@ -201,6 +203,7 @@ func (s *simulation) performOutput(p *process, output replica.Output) {
 		s.observeProcess(p)
 	}
 	for _, attempt := range output.Attempts {
+		p.requestCount++
 		s.scheduleVote(p, attempt)
 	}
 	for _, receipt := range output.Receipts {

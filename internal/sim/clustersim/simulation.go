@@ -24,6 +24,8 @@ type Options struct {
 	Seed uint64
 	// ReplicaCount is 4, 7 or 13; 0 derives it from the seed.
 	ReplicaCount int
+	// HasScarceRoom makes the hosts report little room, so that claims wait and are returned.
+	HasScarceRoom bool
 	// Trace, if not nil, receives a line for each fault and each change of a replica's stage.
 	Trace io.Writer
 }

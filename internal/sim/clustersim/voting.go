@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -129,8 +130,17 @@ type dispersalOutage struct{ startTime, endTime time.Duration }
 func (s *simulation) buildHostState(p *process) replica.HostState {
 	outage := p.machine.dispersalOutage
 	return replica.HostState{
+		Room:      s.buildRoom(p),
 		WallClock: startOfSimulation.Add(s.getClock(p)), IsDispersalStalled: outage.startTime+time.Second <= s.now && s.now < outage.endTime,
 	}
+}
+
+// buildRoom returns room for one attempt during half of the time, or nil unless the room is scarce.
+func (s *simulation) buildRoom(p *process) *voting.Room {
+	if !s.options.HasScarceRoom {
+		return nil
+	}
+	return &voting.Room{AttemptCount: int(s.now / (s.parameters.expiry * 3 / 4) % 2), RequestCount: p.requestCount}
 }
 
 func buildVote(attempt *ledger.Attempt, verdict claim.Verdict, payoutCents int64) *wire.Vote {
