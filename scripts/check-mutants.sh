@@ -206,8 +206,7 @@ expect_failure any-genesis ./internal/transport TestCallerWithAnotherGenesisIsRe
 replace_text internal/gateway/authorization.go '!slices.Contains(r.token.Scopes, scope)' 'false'
 expect_failure any-scope ./internal/gateway TestScopesAndRevocations
 
-replace_text internal/gateway/authorization.go 'err == nil && h.revocations.isRevoked(token.Digest)' 'false'
-replace_text internal/gateway/routes.go 'h.confirmToken(r, current)' 'error(nil)'
+replace_text internal/gateway/revocations.go 'return t.revoked[digest]' 'return false'
 expect_failure revocation-stays-local ./internal/gateway TestRevocationReachesEveryGateway
 
 echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
