@@ -11,9 +11,13 @@ const decisionTimeout = 30 * time.Second
 
 // checkLiveness checks that every admitted attempt is decided, and 99% of all attempts within 30 s.
 // An outage that begins before an attempt's deadline restarts its 30 s at the end of the outage.
+// An overload does so too, but not for the time from the first submission that was not refused with 429.
 // Attempts that were refused with 409, or abandoned by the client, have no deadline.
 func (c *checker) checkLiveness() {
-	slices.SortFunc(c.outages, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	outagesAndOverloads := slices.Concat(c.outages, c.overloads)
+	for _, periods := range [][]interval{c.outages, outagesAndOverloads} {
+		slices.SortFunc(periods, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
+	}
 	var latencies, acceptedLatencies, decisionTimes []time.Duration
 	for _, sent := range c.contents {
 		if sent.admissionTime != never {
@@ -25,16 +29,18 @@ func (c *checker) checkLiveness() {
 			decisionTimes = append(decisionTimes, decisionTime)
 		}
 		if !sent.isRefused && !sent.isAbandoned {
-			latencies = append(latencies, c.computeLatency(sent.firstStart, decisionTime))
+			latencies = append(latencies, computeLatency(sent.firstStart, decisionTime, outagesAndOverloads))
 			if sent.acceptedStart != never {
-				acceptedLatencies = append(acceptedLatencies, c.computeLatency(sent.acceptedStart, decisionTime))
+				acceptedLatencies = append(acceptedLatencies, computeLatency(sent.acceptedStart, decisionTime, c.outages))
 			}
 		}
 	}
 	timelyCount, summary := summarizeLatencies(latencies)
 	c.assertTrue(promiseLive, len(decisionTimes) > 0 && timelyCount*100 >= len(latencies)*99, "%s", summary)
 	c.measurements = append(c.measurements, summary)
-	if _, acceptedSummary := summarizeLatencies(acceptedLatencies); acceptedSummary != summary {
+	timelyCount, acceptedSummary := summarizeLatencies(acceptedLatencies)
+	c.assertTrue(promiseAdmitted, timelyCount*100 >= len(acceptedLatencies)*99, "%s", acceptedSummary)
+	if acceptedSummary != summary {
 		c.measurements = append(c.measurements, "without the retries after 429, "+acceptedSummary)
 	}
 	slices.Sort(decisionTimes)
@@ -46,8 +52,8 @@ func (c *checker) checkLiveness() {
 	}
 }
 
-func (c *checker) computeLatency(start, decisionTime time.Duration) time.Duration {
-	for _, outage := range c.outages {
+func computeLatency(start, decisionTime time.Duration, outages []interval) time.Duration {
+	for _, outage := range outages {
 		if outage.start < decisionTime && outage.start-decisionTimeout < start {
 			start = max(start, min(outage.end, decisionTime))
 		}

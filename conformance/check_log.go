@@ -166,9 +166,12 @@ func (c *checker) checkExclusions() {
 		}
 	}
 	for _, o := range c.operations {
-		for _, replica := range o.excludedReplicas {
-			c.assertTrue(promiseEvidence, slices.ContainsFunc(exclusions, func(e *entry) bool { return e.Replica == replica }),
-				"%v reports replica %d as excluded, and the log has no evidence", o, replica)
+		for _, replica := range o.status.Replicas {
+			if replica.Standing != "excluded" {
+				continue
+			}
+			c.assertTrue(promiseEvidence, slices.ContainsFunc(exclusions, func(e *entry) bool { return e.Replica == replica.Index }),
+				"%v reports replica %d as excluded, and the log has no evidence", o, replica.Index)
 		}
 	}
 }

@@ -12,6 +12,9 @@ func (o *operation) hasNewGeneration() bool {
 }
 
 func (o *operation) dependsOnLog() bool {
+	if o.Kind == kindReadiness || o.Kind == kindSecondToken {
+		return false
+	}
 	return o.Kind == kindTransfers || slices.Contains([]int{http.StatusOK, http.StatusAccepted, http.StatusNotFound,
 		http.StatusConflict, http.StatusUnprocessableEntity}, o.Status)
 }

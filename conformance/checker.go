@@ -25,6 +25,12 @@ type checkOptions struct {
 	outages           []interval
 	// gatewayOutages holds the periods in which a gateway was stopped, by gateway index.
 	gatewayOutages map[int][]interval
+	// replicaOutages holds the periods in which a replica was stopped, isolated or without its model, by replica index.
+	replicaOutages map[int][]interval
+	// overloads are the periods in which a burst or a slowed resource can have made the load exceed the capacity.
+	overloads []interval
+	// revocation is the period in which `token revoke` ran for the second token.
+	revocation interval
 	// upgradeTime is the time until which the gateways ran the release of format 1, or 0.
 	upgradeTime time.Duration
 	// acceptedLoss runs from before the restored backups until the gateways adopted the new generation.
@@ -85,7 +91,10 @@ func newChecker(options checkOptions) (*checker, error) {
 // verifyResponse verifies every certificate in the response of o. It is safe for concurrent use.
 func (c *checker) verifyResponse(o *operation) {
 	o.Transfers = slices.DeleteFunc(o.Transfers, func(t transfer) bool { return !c.ownsClaim(t.ClaimID) })
-	if o.Status == 0 || c.isOtherCommitteeOperation(o) {
+	if o.Kind == kindReadiness {
+		o.Error += string(o.Body)
+	}
+	if o.Status == 0 || o.Kind == kindReadiness || c.isOtherCommitteeOperation(o) {
 		o.Body = nil
 		return
 	}
@@ -93,15 +102,12 @@ func (c *checker) verifyResponse(o *operation) {
 		document
 		batchResult
 		responseSummary
+		committeeStatus
 		Results, Events, Evidence, Resolutions []document
 		Result, Standing, Resolution           *document
 		LateDissents                           []document `json:"late_dissents"`
 		LateDissent                            *document  `json:"late_dissent"`
 		Code                                   string
-		Replicas                               []struct {
-			Index    int
-			Standing string
-		}
 	}
 	o.verificationErr = json.Unmarshal(o.Body, &body)
 	o.code, o.batchResult = cmp.Or(body.Code, body.Problem.Code), body.batchResult
@@ -137,11 +143,7 @@ func (c *checker) verifyResponse(o *operation) {
 	if len(body.Events)+len(body.Resolutions)+len(body.LateDissents) > 0 {
 		slices.SortStableFunc(o.entries, func(a, b *entry) int { return cmp.Compare(a.index, b.index) })
 	}
-	for _, replica := range body.Replicas {
-		if replica.Standing == "excluded" {
-			o.excludedReplicas = append(o.excludedReplicas, replica.Index)
-		}
-	}
+	o.status = body.committeeStatus
 	if o.Kind != kindAudit {
 		o.Body = nil
 	}
@@ -169,6 +171,10 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkAudits()
 	c.checkErrors()
 	c.checkLiveness()
+	c.checkRefusals()
+	c.checkHealth()
+	c.checkRevocation()
+	c.countAdjusterWork()
 	return c.report
 }
 
@@ -212,6 +218,10 @@ func (c *checker) checkErrors() {
 	for _, o := range c.operations {
 		expectedStatuses := []int{http.StatusOK, http.StatusTooManyRequests, http.StatusServiceUnavailable}
 		switch o.Kind {
+		case kindReadiness:
+			continue
+		case kindSecondToken:
+			expectedStatuses = append(expectedStatuses, http.StatusUnauthorized)
 		case kindInvalid:
 			expectedStatuses = []int{o.ExpectedStatus}
 		case kindSubmit:

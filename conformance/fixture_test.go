@@ -221,6 +221,14 @@ func (f *fixture) createOperations() {
 	f.appendOperation("feed", kindFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3, 4, 5, 6))
 	f.appendOperation("filtered feed", kindFilteredFeed, &claim{}, http.StatusOK, f.encodeList(0, 1))
 	f.appendOperation("final feed", kindFinalFeed, &claim{}, http.StatusOK, f.encodeList(0, 1, 2, 3, 4, 5, 6))
+	f.appendOperation("readiness", kindReadiness, &claim{}, http.StatusOK, nil)
+	f.appendOperation("final status", kindStatus, &claim{}, http.StatusOK, []byte(`{"replicas":[{"index":0,"responsive":true,"model_available":true}]}`))
+	f.appendOperation("second token", kindSecondToken, &claim{}, http.StatusUnauthorized, []byte(`{"code":"unauthorized"}`))
+	f.options.revocation = interval{time.Second, 2 * time.Second}
+	f.appendOperation("overloaded", kindSubmit, &claim{ID: "REFUSED"}, http.StatusTooManyRequests, []byte(`{"code":"overloaded"}`))
+	refusal := f.operations["overloaded"]
+	refusal.RetryAfter, refusal.IsAbandoned = "1", true
+	f.options.overloads = []interval{{refusal.Start, refusal.End}}
 }
 
 func (f *fixture) runChecks() *report {

@@ -126,6 +126,16 @@ type explanation struct {
 	Denials      int  `json:"denials"`
 	Abstentions  int  `json:"abstentions"`
 	Missing      int  `json:"missing"`
+
+	Obstacle          string       `json:"obstacle"`
+	Threshold         int          `json:"threshold"`
+	LargestAgreement  int          `json:"largest_agreement"`
+	AbstentionReasons []namedCount `json:"abstention_reasons,omitempty"`
+}
+
+type namedCount struct {
+	Name  string `json:"name"`
+	Count int    `json:"count"`
 }
 
 // countsTowardAttemptLimit reports whether an abort counts toward max_attempts. Under rules

@@ -12,11 +12,13 @@ import (
 
 // gatewayClient sends requests and appends each one to the recording.
 type gatewayClient struct {
-	urls       []string
-	token      string
-	httpClient *http.Client
-	startTime  time.Time
-	operations chan<- *operation
+	urls  []string
+	token string
+	// secondToken authenticates the operations of kindSecondToken.
+	secondToken string
+	httpClient  *http.Client
+	startTime   time.Time
+	operations  chan<- *operation
 }
 
 func (g *gatewayClient) readClock() time.Duration {
@@ -59,7 +61,9 @@ func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) erro
 	if err != nil {
 		return err
 	}
-	if !o.OmitsToken {
+	if o.Kind == kindSecondToken {
+		request.Header.Set("Authorization", "Bearer "+g.secondToken)
+	} else if !o.OmitsToken {
 		request.Header.Set("Authorization", "Bearer "+g.token)
 	}
 	response, err := g.httpClient.Do(request)

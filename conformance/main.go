@@ -36,6 +36,9 @@ func runRecord(arguments []string) error {
 	duration := flags.Duration("duration", time.Minute, "duration of the load")
 	drainTimeout := flags.Duration("drain-timeout", time.Minute, "time limit for outstanding requests, and again for the final reads")
 	hasFacts := flags.Bool("facts", false, "send the fact currency, which the policy must declare")
+	secondTokenPath := flags.String("second-token-file", "", "`file` with a token that will be revoked during the load")
+	burstCount := flags.Int("burst", 0, "number of further claims that arrive together")
+	burstOffset := flags.Duration("burst-offset", 0, "time of the burst, from the start of the load")
 	seed := flags.Uint64("seed", 1, "seed of the workload")
 	if err := flags.Parse(arguments); err != nil {
 		return err
@@ -47,6 +50,12 @@ func runRecord(arguments []string) error {
 	if err != nil {
 		return fmt.Errorf("-token-file: %w", err)
 	}
+	var secondToken []byte
+	if *secondTokenPath != "" {
+		if secondToken, err = os.ReadFile(*secondTokenPath); err != nil {
+			return fmt.Errorf("-second-token-file: %w", err)
+		}
+	}
 	output, err := os.OpenFile(*outputPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("-output: %w", err)
@@ -56,6 +65,7 @@ func runRecord(arguments []string) error {
 		urls: strings.Split(*gateways, ","), token: strings.TrimSpace(string(token)), startTime: time.Now(), operations: operations,
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}},
 	}}
+	w.burstCount, w.burstOffset, w.client.secondToken = *burstCount, *burstOffset, strings.TrimSpace(string(secondToken))
 	go func() {
 		defer close(operations)
 		w.runLoad(*rate, *duration, *drainTimeout)
@@ -70,8 +80,27 @@ func parseInterval(value string) (interval, error) {
 	return interval{start * time.Second, end * time.Second}, err
 }
 
+func newIntervalAppender(intervals *[]interval) func(string) error {
+	return func(value string) error {
+		parsed, err := parseInterval(value)
+		*intervals = append(*intervals, parsed)
+		return err
+	}
+}
+
+// newIndexedIntervalAppender returns a parser of INDEX:START-END.
+func newIndexedIntervalAppender(intervals map[int][]interval) func(string) error {
+	return func(value string) error {
+		indexText, period, _ := strings.Cut(value, ":")
+		index, indexErr := strconv.Atoi(indexText)
+		parsed, err := parseInterval(period)
+		intervals[index] = append(intervals[index], parsed)
+		return errors.Join(indexErr, err)
+	}
+}
+
 func runCheck(arguments []string) error {
-	options := checkOptions{gatewayOutages: map[int][]interval{}}
+	options := checkOptions{gatewayOutages: map[int][]interval{}, replicaOutages: map[int][]interval{}}
 	flags := flag.NewFlagSet("check", flag.ExitOnError)
 	clusterPath := flags.String("cluster", "", "cluster.json `file` (required)")
 	recordingPath := flags.String("recording", "", "recording `file` (required)")
@@ -96,18 +125,16 @@ func runCheck(arguments []string) error {
 		options.laterPolicies = append(options.laterPolicies, text)
 		return err
 	})
-	flags.Func("outage", "`START-END` in Unix seconds of a period without a connected quorum; repeatable", func(value string) error {
-		outage, err := parseInterval(value)
-		options.outages = append(options.outages, outage)
+	flags.Func("revocation", "`START-END` in Unix seconds of the command that revoked the second token", func(value string) (err error) {
+		options.revocation, err = parseInterval(value)
 		return err
 	})
-	flags.Func("gateway-outage", "`INDEX:START-END` in Unix seconds of a period in which that gateway was stopped; repeatable", func(value string) error {
-		index, period, _ := strings.Cut(value, ":")
-		gateway, indexErr := strconv.Atoi(index)
-		outage, err := parseInterval(period)
-		options.gatewayOutages[gateway] = append(options.gatewayOutages[gateway], outage)
-		return errors.Join(indexErr, err)
-	})
+	flags.Func("outage", "`START-END` in Unix seconds of a period without a connected quorum that has models; repeatable", newIntervalAppender(&options.outages))
+	flags.Func("overload", "`START-END` in Unix seconds of a burst, or of a slowdown of every quorum; repeatable", newIntervalAppender(&options.overloads))
+	flags.Func("gateway-outage", "`INDEX:START-END` in Unix seconds of a period in which that gateway was stopped; repeatable",
+		newIndexedIntervalAppender(options.gatewayOutages))
+	flags.Func("replica-outage", "`INDEX:START-END` in Unix seconds of a period in which that replica could not vote; repeatable",
+		newIndexedIntervalAppender(options.replicaOutages))
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}

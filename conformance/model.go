@@ -20,7 +20,9 @@ type modelServer struct {
 	// Each rationale is a range of corpus, because generating one costs as much CPU as a node spends on it.
 	corpus []byte
 	// callCounts holds an *atomic.Uint64 for each claim, family and temperature.
-	callCounts sync.Map
+	callCounts    sync.Map
+	faults        providerFaults
+	inFlightCount atomic.Int64
 }
 
 // corpusBytes is so large that the rationales which a node compresses together rarely overlap.
@@ -38,10 +40,12 @@ func runModel(arguments []string) error {
 	flags := flag.NewFlagSet("model", flag.ExitOnError)
 	address := flags.String("listen", "127.0.0.1:8490", "listen `address`")
 	rationaleBytes := flags.Uint("rationale-bytes", 20000, "size of a rationale")
+	handler := &modelServer{}
+	handler.faults.defineFlags(flags)
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
-	handler := &modelServer{rationaleBytes: *rationaleBytes, corpus: generateWords(corpusBytes + *rationaleBytes)}
+	handler.rationaleBytes, handler.corpus = *rationaleBytes, generateWords(corpusBytes+*rationaleBytes)
 	server := &http.Server{Addr: *address, Handler: handler, ReadHeaderTimeout: time.Minute}
 	return server.ListenAndServe()
 }
@@ -61,8 +65,29 @@ func drawAnswer(c *claim, random *rand.Rand) answer {
 	return answer{"approve", c.computeMaxPayout(), []string{"COVERED_LOSS"}}
 }
 
-// ServeHTTP answers after a log-normal delay of 0.5 to 8 s. A family shares an error on 1.5% of the
-// claims, and 1.5% of the calls err independently. Every draw repeats on a restarted server.
+func newKeyedRandom(keys ...any) *rand.Rand {
+	return rand.New(rand.NewChaCha8(hashParts(fmt.Appendln(nil, keys...))))
+}
+
+// drawReply returns an answer and a log-normal latency of 0.5 to 8 s. A call errs if a standard normal
+// score exceeds errorThreshold. The claim's difficulty has 75% of that score's variance and the family 19%,
+// so models err together on hard claims, which also take longer. Another 0.8% of the calls err independently.
+func drawReply(c *claim, family string, callRandom *rand.Rand) (drawn answer, latencySeconds float64) {
+	const errorThreshold = 1.76 // 3.9% of the calls
+	claimRandom, familyRandom := newKeyedRandom(c.ID), newKeyedRandom(c.ID, family)
+	difficulty := claimRandom.NormFloat64()
+	latencyScore := 0.23*difficulty + 0.35*claimRandom.NormFloat64() + 0.91*callRandom.NormFloat64()
+	var divergence *rand.Rand
+	if 0.87*difficulty+0.44*familyRandom.NormFloat64()+0.23*callRandom.NormFloat64() > errorThreshold {
+		// Half of the families that err on a claim give the same wrong answer.
+		divergence = []*rand.Rand{claimRandom, familyRandom}[familyRandom.IntN(2)]
+	} else if callRandom.Float64() < 0.008 {
+		divergence = callRandom
+	}
+	return drawAnswer(c, divergence), min(8, max(0.5, 2*math.Exp(0.6*latencyScore)))
+}
+
+// ServeHTTP answers one call. Every draw repeats on a restarted server.
 func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	var body struct {
 		Model       string
@@ -78,17 +103,21 @@ func (m *modelServer) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	key := hashParts(fmt.Appendln(nil, c.ID, body.Model, body.Temperature))
 	callCount, _ := m.callCounts.LoadOrStore(key, new(atomic.Uint64))
 	random := rand.New(rand.NewChaCha8(hashParts(key[:], encodeUint64(callCount.(*atomic.Uint64).Add(1)))))
-	var divergence *rand.Rand
-	if familyRandom := rand.New(rand.NewChaCha8(hashParts(fmt.Appendln(nil, c.ID, body.Model)))); familyRandom.Float64() < 0.015 {
-		divergence = familyRandom
-	} else if random.Float64() < 0.015 {
-		divergence = random
+	defer m.inFlightCount.Add(-1)
+	if float64(m.inFlightCount.Add(1)) > m.faults.slotCount.getCurrent(math.Inf(1)) ||
+		newKeyedRandom("refusal", c.ID, body.Model).Float64() < m.faults.refusedShare.getCurrent(0) {
+		http.Error(response, "rate limit exceeded", http.StatusTooManyRequests)
+		return
 	}
-	drawn := drawAnswer(&c, divergence)
+	if random.Float64() < m.faults.failedShare.getCurrent(0) {
+		http.Error(response, "the model is unavailable", http.StatusServiceUnavailable)
+		return
+	}
+	drawn, latencySeconds := drawReply(&c, body.Model, random)
 	select {
 	case <-request.Context().Done():
 		return
-	case <-time.After(time.Duration(min(8, max(0.5, 2*math.Exp(0.6*random.NormFloat64()))) * float64(time.Second))):
+	case <-time.After(time.Duration(latencySeconds * m.faults.latencyFactor.getCurrent(1) * float64(time.Second))):
 	}
 	response.Header().Set("Content-Type", "application/json")
 	fmt.Fprintf(response, `{"choices":[{"finish_reason":"stop","message":{"role":"assistant","content":`+

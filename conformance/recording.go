@@ -25,6 +25,8 @@ const (
 	kindAudit        = "audit"
 	kindEvidence     = "evidence"
 	kindStatus       = "status"
+	kindReadiness    = "readiness"
+	kindSecondToken  = "second_token"
 	kindFeed         = "feed"
 	kindFilteredFeed = "filtered_feed"
 	kindPayments     = "payments"
@@ -64,12 +66,12 @@ type operation struct {
 	// The checker derives these fields from Body.
 	entries []*entry
 	// lateDissent belongs to the first of entries.
-	lateDissent      *entry
-	code             string
-	batchResult      batchResult
-	summary          responseSummary
-	excludedReplicas []int
-	verificationErr  error
+	lateDissent     *entry
+	code            string
+	batchResult     batchResult
+	summary         responseSummary
+	status          committeeStatus
+	verificationErr error
 	// queueItemCount includes the items of other committees.
 	queueItemCount int
 	// isVoid is true if an accepted loss has voided the response.

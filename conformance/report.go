@@ -20,6 +20,9 @@ const (
 	promiseEvidence    = "4 evidence"
 	promiseLive        = "5a live"
 	promiseDecided     = "5b decided"
+	promiseAdmitted    = "5c admitted"
+	promiseRefused     = "5d refused"
+	promiseCapacity    = "5e capacity"
 	promiseFeed        = "6 feed"
 	promiseAudit       = "7a audit"
 	promiseRationales  = "7b rationales"
@@ -30,11 +33,16 @@ const (
 	promiseQueue       = "9c queue"
 	promiseTime        = "9d time"
 	promiseHolds       = "9e holds"
+	promiseReadiness   = "10a readiness"
+	promiseStatus      = "10b status"
+	promiseRevocation  = "11 revocation"
 )
 
 var promises = []string{promiseCertified, promiseUnique, promiseDurable, promiseIdempotent, promiseChecked, promisePolicy,
-	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseFeed, promiseAudit, promiseRationales,
-	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds}
+	promiseOrdered, promiseFresh, promiseEvidence, promiseLive, promiseDecided, promiseAdmitted, promiseRefused, promiseCapacity,
+	promiseFeed, promiseAudit, promiseRationales,
+	promiseErrors, promiseReadTimeout, promiseResolutions, promisePayments, promiseQueue, promiseTime, promiseHolds,
+	promiseReadiness, promiseStatus, promiseRevocation}
 
 const maxPrintedViolations = 4
 

@@ -24,6 +24,9 @@ type workload struct {
 	originals map[string]claim
 	// hasFacts is true if the policy declares the fact currency.
 	hasFacts bool
+	// burstCount new claims arrive together, at burstOffset from the start of the load.
+	burstCount  int
+	burstOffset time.Duration
 	// requests tracks the goroutines of the submissions and reads.
 	requests sync.WaitGroup
 }
@@ -221,6 +224,12 @@ func (w *workload) startPeriodicRequests(ctx context.Context, tick int) {
 		w.startRequest(ctx, createRead(kindAudit, w.claims[w.random.IntN(len(w.claims))].ID, tick))
 	}
 	w.startRequest(ctx, operation{Kind: kindStatus, Gateway: tick, Path: "/v1/status"})
+	for gateway := range w.client.urls {
+		w.startRequest(ctx, operation{Kind: kindReadiness, Gateway: gateway, Path: "/readyz"})
+		if w.client.secondToken != "" {
+			w.startRequest(ctx, operation{Kind: kindSecondToken, Gateway: gateway, Path: "/v1/token"})
+		}
+	}
 	w.startRequest(ctx, operation{Kind: kindEvidence, Gateway: tick, Path: "/v1/evidence"})
 	w.startRequest(ctx, operation{Kind: kindQueue, Gateway: tick, Path: "/v1/queue?limit=20"})
 	const validClaim = `{"claim_id":"INVALID","loss_date":"2027-01-03","claimed_cents":5,"narrative":"x","coverage":{"type":"auto",` +
@@ -258,6 +267,9 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 		time.Sleep(time.Until(w.client.startTime.Add(offset)))
 		w.startArrival(loadContext)
 		w.startRead(loadContext)
+		for ; offset >= w.burstOffset && w.burstCount > 0; w.burstCount-- {
+			w.startSubmission(loadContext, w.createClaim(""), "burst")
+		}
 		if offset > time.Duration(tick)*time.Second {
 			w.startPeriodicRequests(loadContext, tick)
 			tick++
@@ -273,6 +285,7 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 	followers.Go(func() { w.client.followFeed(finalContext, kindFinalFeed, "limit=2000", isDrained.Load) })
 	w.readFinalState(finalContext)
 	w.readFinalQueue(finalContext)
+	w.client.sendUntilAnswered(finalContext, operation{Kind: kindStatus, IsFinal: true, Path: "/v1/status"})
 	followers.Wait()
 }
 
