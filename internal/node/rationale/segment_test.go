@@ -26,8 +26,22 @@ func hasVocabularyLocator(segment []byte) bool { return binary.BigEndian.Uint64(
 
 func requireTokenRoundTrip(t *testing.T, sample, text []byte) {
 	vocabulary, stored := buildVocabulary(sample)
-	var streams tokenStreams
+	// Each stream has exactly the capacity that encodeText reserves, and zeros after it.
+	const guardBytes = 256
+	allocateStream := func() (stream, guard []byte) {
+		buffer := make([]byte, len(text)+guardBytes)
+		return buffer[:0:len(text)], buffer[len(text):]
+	}
+	var streams, guards tokenStreams
+	streams.symbols, guards.symbols = allocateStream()
+	streams.offsets, guards.offsets = allocateStream()
+	streams.literals, guards.literals = allocateStream()
 	vocabulary.encodeText(&streams, text)
+	zeros := make([]byte, guardBytes)
+	require.Equal(t, tokenStreams{zeros, zeros, zeros}, guards, "encodeText wrote beyond the capacity of a stream")
+	expected := tokenStreams{[]byte{}, []byte{}, []byte{}}
+	vocabulary.encodeTokens(&expected, text)
+	require.Equal(t, expected, streams, "encodePrefix differs from encodeTokens")
 	decoded, err := decodeTokens(streams, stored)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(text, decoded), "sample %q, text %q, decoded %q", sample[:min(len(sample), 200)], text[:min(len(text), 200)], decoded[:min(len(decoded), 200)])

@@ -23,6 +23,10 @@ const (
 	firstLiteralSymbol = 256 - tokenBytes
 	maxEntryCount      = firstPageSymbol + (firstLiteralSymbol-firstPageSymbol)<<8
 	slotBits           = 16
+	// hashMultiplier is odd, so no two tokens have the same hash.
+	hashMultiplier = 0x9e3779b97f4a7c15
+	// A code is a symbol plus 256 times its offset, and is below codeLimit.
+	codeLimit = 1<<slotBits - 1
 )
 
 // tokenStreams holds an encoded text. Each stream has its own distribution of bytes.
@@ -33,10 +37,9 @@ type vocabulary struct {
 	locator Locator
 	// segmentByteLimit is the size from which a segment is smaller without the vocabulary.
 	segmentByteLimit int
-	// codes is indexed by hashToken. A code is a symbol, or a page symbol times 256 plus an offset.
-	codes [1 << slotBits]uint16
-	// tokens is indexed by code. An unused slot of codes refers to entry 0.
-	tokens [1 << 16]uint64
+	// slots is indexed by the first slotBits bits of a token's hash. A used slot holds the other bits
+	// of that hash, and then the complement of the code.
+	slots [1 << slotBits]uint64
 }
 
 // readToken returns the token at the start of the 8 bytes of window, zero-padded, and its length.
@@ -47,7 +50,11 @@ func readToken(window uint64) (token uint64, length int) {
 	return window & ((delimiters&-delimiters)>>7 - 1), bits.TrailingZeros64(delimiters) >> 3
 }
 
-func hashToken(token uint64) uint64 { return token * 0x9e3779b97f4a7c15 >> (64 - slotBits) }
+// findCode returns the code of token, or at least codeLimit if it has none.
+func (v *vocabulary) findCode(token uint64) uint64 {
+	hash := token * hashMultiplier
+	return v.slots[hash>>(64-slotBits)] ^ hash<<slotBits ^ codeLimit
+}
 
 // buildVocabulary returns the vocabulary of sample and its stored form.
 func buildVocabulary(sample []byte) (v *vocabulary, stored []byte) {
@@ -59,14 +66,14 @@ func buildVocabulary(sample []byte) (v *vocabulary, stored []byte) {
 		sample = sample[length:]
 	}
 	v = &vocabulary{}
-	var isSlotUsed [1 << slotBits]bool
 	for _, token := range slices.SortedFunc(maps.Keys(counts), func(a, b uint64) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) }) {
-		// Of two tokens with one hash, the rarer remains a literal.
-		if code, slot := len(stored)/tokenBytes, hashToken(token); code < maxEntryCount && !isSlotUsed[slot] {
+		// Of two tokens with one slot, the rarer remains a literal.
+		code, hash := uint64(len(stored)/tokenBytes), token*hashMultiplier
+		if slot := &v.slots[hash>>(64-slotBits)]; code < maxEntryCount && *slot == 0 {
 			if code >= firstPageSymbol {
-				code += firstPageSymbol<<8 - firstPageSymbol
+				code = firstPageSymbol + uint64(bits.ReverseBytes16(uint16(code-firstPageSymbol)))
 			}
-			v.codes[slot], v.tokens[code], isSlotUsed[slot] = uint16(code), token, true
+			*slot = hash<<slotBits | code ^ codeLimit
 			stored = binary.LittleEndian.AppendUint64(stored, token)
 		}
 	}
@@ -75,21 +82,26 @@ func buildVocabulary(sample []byte) (v *vocabulary, stored []byte) {
 
 // encodeText appends text to streams.
 func (v *vocabulary) encodeText(streams *tokenStreams, text []byte) {
-	symbols, offsets := growUnused(&streams.symbols, len(text)), growUnused(&streams.offsets, len(text))
+	v.encodeTokens(streams, v.encodePrefix(streams, text))
+}
+
+// encodeTokens is encodeText without vector instructions.
+func (v *vocabulary) encodeTokens(streams *tokenStreams, text []byte) {
+	streams.reserveBytes(len(text))
+	symbols, offsets := streams.symbols[len(streams.symbols):][:len(text)], streams.offsets[len(streams.offsets):][:len(text)]
 	symbolCount, offsetCount, position := 0, 0, 0
 	for ; position+tokenBytes <= len(text); symbolCount++ {
 		token, length := readToken(binary.LittleEndian.Uint64(text[position : position+tokenBytes]))
 		position += length
-		code := uint(v.codes[hashToken(token)])
-		if v.tokens[code] != token {
+		code := v.findCode(token)
+		if code >= codeLimit {
 			symbols[symbolCount] = byte(firstLiteralSymbol - 1 + length)
 			streams.literals = binary.LittleEndian.AppendUint64(streams.literals, token)[:len(streams.literals)+length]
 			continue
 		}
 		// Half of the tokens have an offset, so a branch would be mispredicted.
-		hasOffset := code >> 15
-		symbols[symbolCount], offsets[offsetCount] = byte(code>>(hasOffset*8)), byte(code)
-		offsetCount += int(hasOffset)
+		symbols[symbolCount], offsets[offsetCount] = byte(code), byte(code>>8)
+		offsetCount += int(byte(code) / firstPageSymbol)
 	}
 	streams.symbols, streams.offsets = streams.symbols[:len(streams.symbols)+symbolCount], streams.offsets[:len(streams.offsets)+offsetCount]
 	if tail := text[position:]; len(tail) > 0 {
@@ -97,10 +109,9 @@ func (v *vocabulary) encodeText(streams *tokenStreams, text []byte) {
 	}
 }
 
-// growUnused returns byteCount bytes of capacity after the end of *buffer.
-func growUnused(buffer *[]byte, byteCount int) []byte {
-	*buffer = slices.Grow(*buffer, byteCount)
-	return (*buffer)[len(*buffer):][:byteCount]
+// reserveBytes ensures byteCount bytes of unused capacity in each stream.
+func (s *tokenStreams) reserveBytes(byteCount int) {
+	*s = tokenStreams{slices.Grow(s.symbols, byteCount), slices.Grow(s.offsets, byteCount), slices.Grow(s.literals, byteCount)}
 }
 
 // decodeTokens returns the text in streams, given the stored form of its vocabulary.

@@ -1,0 +1,19 @@
+package rationale
+
+import "golang.org/x/sys/cpu"
+
+var hasVectorInstructions = cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+
+// encodePrefix appends the first tokens of text to streams, as encodeTokens would, and returns the remaining text.
+func (v *vocabulary) encodePrefix(streams *tokenStreams, text []byte) []byte {
+	if !hasVectorInstructions {
+		return text
+	}
+	streams.reserveBytes(len(text))
+	return text[encodeWindows(&v.slots, streams, text):]
+}
+
+// encodeWindows requires len(text) bytes of unused capacity in each stream.
+//
+//go:noescape
+func encodeWindows(slots *[1 << slotBits]uint64, streams *tokenStreams, text []byte) (consumedBytes int)
