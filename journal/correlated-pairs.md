@@ -52,3 +52,12 @@ their contests raised both: from 89.4% and 0.37% wrong to 91.3% and 0.71%. A hea
 Two bounds now protect honest replicas from the other two detectors. They skip a claim on which no form has most answers, or on which
 f+1 replicas agree on another form, since honest replicas disagree there. The outlier detector tolerates at least 25%, because two liars in a
 family of three can set its baseline to 0. A liar could always claim another prompt version and get 55%, so it gains nothing.
+
+One false alarm remains. In a million claims of `hard-drift`, the drifted family's hottest member was abstaining three times for under 3 s, by
+`diverges_on_most_claims`. A higher limit would no longer stop a flipping replica within 20 claims.
+
+## Result
+
+On a million claims of seed 7, no `poison` case has fewer semantic commits or more wrong ones than under rules version 2. `poison` rose from 88.6% to 89.4%, and
+`poison-copy` from 80.0% to 82.7%. Three cases of collusion gained wrong commits: `collude-shared-pairs` from 277 to 290, `collude-drift-pairs` from 61
+to 63, and `collude-shared` from 184 to 185. The cause was not isolated.
