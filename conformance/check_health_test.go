@@ -33,6 +33,10 @@ func TestViolationsOfAdmissionHealthAndRevocationAreDetected(t *testing.T) {
 		{"working replica reported as unresponsive", promiseStatus, func(f *fixture) {
 			f.operations["final status"].Body = []byte(`{"replicas":[{"index":0,"model_available":true}]}`)
 		}},
+		{"invalid request answered with 503 without an outage", promiseErrors, func(f *fixture) {
+			f.appendOperation("invalid", kindInvalid, &claim{}, http.StatusServiceUnavailable, []byte(`{"code":"unavailable"}`))
+			f.operations["invalid"].RetryAfter = "1"
+		}},
 		{"revoked token accepted", promiseRevocation, func(f *fixture) { f.operations["second token"].Status = http.StatusOK }},
 		{"token refused before its revocation", promiseRevocation, func(f *fixture) { f.options.revocation = interval{time.Hour, 2 * time.Hour} }},
 	} {

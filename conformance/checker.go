@@ -224,6 +224,10 @@ func (c *checker) checkErrors() {
 			expectedStatuses = append(expectedStatuses, http.StatusUnauthorized)
 		case kindInvalid:
 			expectedStatuses = []int{o.ExpectedStatus}
+			// A gateway accepts no token without a recent quorum read of the revocations.
+			if !o.OmitsToken && o.isAffectedBy(c.outages) {
+				expectedStatuses = append(expectedStatuses, http.StatusServiceUnavailable)
+			}
 		case kindSubmit:
 			expectedStatuses = append(expectedStatuses, http.StatusAccepted, http.StatusConflict)
 		case kindBatch:
