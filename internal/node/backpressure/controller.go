@@ -24,6 +24,8 @@ const (
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
 	maxEarlyReplyBytes = 256 << 20
+	// In an overload, one report admits at most one part in overloadStepCount of the window of votes.
+	overloadStepCount = 4
 	// Votes that take saturatedVoteLatency under more than the peak load show that the processors are the limit.
 	saturatedVoteLatency = 400 * time.Millisecond
 )
@@ -133,8 +135,11 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	}
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}
 	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
-	// Votes may queue for a fifth of the timeout.
-	voteWindow := max(c.votes.computeWindow(now, c.replies.meanLatency+c.timeout/5), int(assumedVoteRate*c.timeout.Seconds()), 1)
+	queuingTime := c.timeout / 5
+	if limits.IsOverloaded {
+		queuingTime = c.timeout / 8
+	}
+	voteWindow := max(c.votes.computeWindow(now, c.replies.meanLatency+queuingTime), int(assumedVoteRate*c.timeout.Seconds()), 1)
 	if !limits.IsOverloaded {
 		if !c.HasMeasuredModel(now) || backlog.CallCount <= bounds.InitialWindow {
 			replyWindow = max(replyWindow, bounds.InitialWindow)
@@ -151,5 +156,9 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	}
 	limits.Window = min(replyWindow, voteWindow)
 	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount))
+	if limits.IsOverloaded {
+		// The line is long, so all room would be taken at once. Its votes would then delay the next reports.
+		limits.Room = min(limits.Room, (voteWindow+overloadStepCount-1)/overloadStepCount)
+	}
 	return limits
 }

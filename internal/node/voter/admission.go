@@ -13,6 +13,8 @@ import (
 const (
 	// maxReplyBytes bounds the replies that await dispersal. From it, the node has no room and takes no batch.
 	maxReplyBytes = 160 << 20
+	// maxOverloadLineLength keeps an endpoint busy. A longer line would only add to the wait.
+	maxOverloadLineLength = 256
 	// initialWindowWithoutLine applies under rules without a waiting line, where the claims beyond the room
 	// are refused at once. It is what 64 slots serve in 14 s.
 	initialWindowWithoutLine = 384
@@ -36,13 +38,13 @@ type Admission struct {
 }
 
 // GetHeadroom returns the number of further claims that clientKey should submit. In an overload each key
-// keeps half a window in the waiting line, and its client refuses the rest before they cost any ordering.
+// keeps up to half a window in the waiting line, and its client refuses the rest before they cost any ordering.
 func (a *Admission) GetHeadroom(clientKey string) uint32 {
 	switch {
 	case !a.hasWaitingLine:
 		return uint32(a.Room)
 	case a.IsOverloaded:
-		return uint32(max(0, a.Room+(a.Window+1)/2-a.waitingCounts[clientKey]))
+		return uint32(max(0, a.Room+min((a.Window+1)/2, maxOverloadLineLength)-a.waitingCounts[clientKey]))
 	}
 	return math.MaxInt32
 }
