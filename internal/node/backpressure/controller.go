@@ -52,7 +52,7 @@ type Limits struct {
 	Room, Window int
 	// EarlyCallRoom is the number of further calls for waiting claims.
 	EarlyCallRoom int
-	// IsOverloaded holds from the return of a claim, or a long queue of votes, until the waiting line has stayed empty for a while.
+	// IsOverloaded holds from the return of a claim, or the certainty of one, until the waiting line has stayed empty for a while.
 	IsOverloaded bool
 	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
 	ExtraCallLimit int
@@ -90,9 +90,11 @@ func (c *Controller) RecordVote(now, latency time.Duration) {
 // RecordReturn takes a claim that has left the waiting line without an admission.
 func (c *Controller) RecordReturn(now time.Duration) { c.overloadEndTime = now + c.timeout/4 }
 
-// RecordWaitingClaims takes a time at which the waiting line is not empty.
-func (c *Controller) RecordWaitingClaims(now time.Duration) {
-	if now < c.overloadEndTime {
+// RecordWaitingClaims takes the length of the waiting line. Once votes queue, their rate is the capacity. A line
+// that it cannot serve in time is then an overload before any return, and further claims would only slow the votes.
+func (c *Controller) RecordWaitingClaims(now time.Duration, waitingCount int) {
+	isTooLong := c.GetVoteLatency(now) >= c.timeout*3/40 && waitingCount > max(peakBallotCount, c.votes.computeWindow(now, c.timeout/5))
+	if isTooLong || waitingCount > 0 && now < c.overloadEndTime {
 		c.RecordReturn(now)
 	}
 }
@@ -129,10 +131,6 @@ func (c *Controller) isSaturated(backlog Backlog) bool {
 
 // ComputeLimits returns what the measurements allow at the time now.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
-	// Votes that queue this long leave no doubt, and further claims would only take processor time from them.
-	if c.isSaturated(backlog) && c.GetVoteLatency(now) >= c.timeout*3/40 {
-		c.RecordReturn(now)
-	}
 	limits := Limits{IsOverloaded: now < c.overloadEndTime}
 	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
 	queuingTime := c.timeout / 5

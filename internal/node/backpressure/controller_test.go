@@ -125,16 +125,15 @@ func (w workload) simulateLoad() (result outcome) {
 	measuredCount := 0
 	for n.now = step; n.now < w.duration; n.now += step {
 		for range int(w.arrivalRate * step.Seconds()) {
-			if limits.IsOverloaded && len(n.line) >= limits.Room+limits.Window/2 {
+			if limits.IsOverloaded && len(n.line) >= limits.Room+min(limits.Window/2, 256) {
 				result.refusedCount++
 			} else {
 				n.line = append(n.line, &ballot{arrivalTime: n.now})
 			}
 		}
 		n.finishCalls()
-		if result.refusedCount += n.advanceLine(); len(n.line) > 0 {
-			n.RecordWaitingClaims(n.now)
-		}
+		result.refusedCount += n.advanceLine()
+		n.RecordWaitingClaims(n.now, len(n.line))
 		for budget := int(w.capacity(n.now) * step.Seconds()); budget > 0 && len(n.votes) > 0 && n.now-n.votes[0].voteTime >= w.consensusLatency; budget-- {
 			n.RecordVote(n.now, n.now-n.votes[0].voteTime)
 			n.backlog.UnexecutedCount--

@@ -64,9 +64,7 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 		v.controller.RecordVote(now, now-v.unexecuted[0].startTime)
 		v.backlog.UnexecutedCount--
 	}
-	if state.GetWaitingCount() > 0 {
-		v.controller.RecordWaitingClaims(now)
-	}
+	v.controller.RecordWaitingClaims(now, state.GetWaitingCount())
 	v.hasWaitingLine, v.modelState = state.GetRules().Ledger.HasWaitingLine, v.config.GetModelState()
 	current := &Admission{
 		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: v.controller.GetVoteLatency(now),
