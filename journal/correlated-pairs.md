@@ -61,3 +61,8 @@ One false alarm remains. In a million claims of `hard-drift`, the drifted family
 On a million claims of seed 7, no `poison` case has fewer semantic commits or more wrong ones than under rules version 2. `poison` rose from 88.6% to 89.4%, and
 `poison-copy` from 80.0% to 82.7%. Three cases of collusion gained wrong commits: `collude-shared-pairs` from 277 to 290, `collude-drift-pairs` from 61
 to 63, and `collude-shared` from 184 to 185. The cause was not isolated.
+
+## Open
+
+At 7,000 claims a second, with three replicas 10 to 30 s late, one honest family was abstaining for 9 s. The suspected cause is that tallies
+with dissent wait for the late replicas and then close together, so that the detectors see a biased run of samples. That is neither verified nor fixed.

@@ -47,3 +47,17 @@ A liar can keep that condition true, but it can delay the same claims by withhol
 | The same from t+1 first ballots (chosen). | 1,814, as before; without liars 1,270, as before. On the simulated hard claims with colluders, 1,192 against 1,189. |
 
 The cost in calls of a precautionary ballot is the voter's concern; see [hedging.md](hedging.md).
+
+## Amendments that the policy forbids
+
+The workload of `conformance/` ran at 11 claims a second on 13 machines of 4 cores, in three sites 80 ms apart, with an MTU of 60,000. Several clusters
+shared those machines and one client machine, so only the first two rows are comparable. Traffic was tunnelled, and the machines' speeds vary.
+
+| build | clusters at once; load | p99 of three seeds |
+|---|---|---|
+| 4aa2214 | 6; 200 s | 10.8, 11.0, 11.1 s |
+| early decisions and the new hedging | 6; 200 s | 8.1, 8.0, 7.7 s |
+| a first ballot also ends at its second failed check | 3; 150 s | 5.9, 5.7, 5.7 s |
+
+In the second row's first run, 22 of the 28 claims above 7.5 s were aborts for `insufficient_votes`. Nine abstentions decide one, but a ballot
+abstained only after all of its calls had failed, so hedging made it slower.
