@@ -165,6 +165,7 @@ func TestOverloadEndsSoonAfterItsCause(t *testing.T) {
 func TestOverloadIsNotAssumedForSlowModels(t *testing.T) {
 	for name, document := range map[string]string{
 		"12 s":          "models: {defaults: {" + formatConstantLatency(12) + "}}",
+		"long tail":     "models: {defaults: {latency: {min: 2s, median: 7s, p99: 17s, max: 18s}}}",
 		"slows to 12 s": "events: [" + formatSlowdown(12) + "]",
 	} {
 		t.Run(name, func(t *testing.T) {

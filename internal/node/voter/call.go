@@ -96,13 +96,21 @@ func (r *race) waitForSlot() (abstentionReason string) {
 	}
 	select {
 	case <-request.granted:
-		return ""
 	case <-r.ctx.Done():
-		e.lockState()
-		defer e.mutex.Unlock()
-		e.limiter.withdrawRequest(e.now, request)
-		return ReasonModelTimeout
 	}
+	e.lockState()
+	defer e.mutex.Unlock()
+	switch {
+	case r.ctx.Err() != nil:
+		abstentionReason = ReasonModelTimeout
+	case r.attempt.isDecided.Load() && e.now-r.startTime > (r.attempt.Policy.GetAnswerWindow()+e.config.Timeout)/2:
+		// In a queue that keeps growing, every call would otherwise start just before its timeout.
+		abstentionReason = ReasonStoppedAtDecision
+	default:
+		return ""
+	}
+	e.limiter.withdrawRequest(e.now, request)
+	return abstentionReason
 }
 
 // callInSlot makes one call in a slot that the caller has taken. It releases the slot, and updates

@@ -21,7 +21,8 @@ const (
 	minRejectedBallotCount = 4
 	// limitIncrease is the growth of the limit for each reply: a quarter per round trip.
 	limitIncrease = 0.25
-	// limitLifetime is the time without a rate-limit response after which the limit is forgotten.
+	// limitLifetime is the time without a rate-limit response after which the limit doubles at each update,
+	// until no call waits for it.
 	limitLifetime = 10 * time.Second
 )
 
@@ -162,7 +163,10 @@ func (l *concurrencyLimiter) updateLimit(now time.Duration, ceiling int) {
 	l.canceledCount *= math.Exp(-5 * float64(now-l.lastUpdateTime) / float64(l.timeout))
 	l.ceiling, l.lastUpdateTime = ceiling, now
 	if now-l.lastRejectionTime > limitLifetime {
-		l.learnedLimit = 0
+		// If all queued calls started at once, the endpoint would accept a random few instead of the oldest.
+		if l.learnedLimit *= 2; len(l.requests) == 0 || l.getLimit() == ceiling {
+			l.learnedLimit = 0
+		}
 	}
 	l.grantRequests(now)
 }
@@ -182,9 +186,4 @@ func (e *ModelEvaluator) hasSpareCapacity() bool {
 	}
 	callCount := max(l.inFlightCount, l.ballotCount) + int(math.Round(l.canceledCount))
 	return callCount < limit && l.queuedCount < minQueuedCount && !e.outage.isConfirmed()
-}
-
-// isEndpointScarce reports whether a call for a decided attempt would delay an undecided one. It requires e.mutex.
-func (e *ModelEvaluator) isEndpointScarce() bool {
-	return e.limiter.ballotCount > e.limiter.getLimit() || e.config.GetAdmission != nil && e.config.GetAdmission().IsOverloaded
 }

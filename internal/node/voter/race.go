@@ -302,13 +302,11 @@ func (e *ModelEvaluator) takeSpareSlot(kind callKind) bool {
 	return true
 }
 
-// handleDecision ends the extra calls. The primary call ends too if the settings say so, or if other
-// ballots wait for the endpoint, because those can still affect their outcomes. A model that misses the
-// answer window ignores the settings: its prompt abstentions would hide both its slowness and its dissent.
+// handleDecision ends the extra calls, and the primary call if shouldStopAtDecision says so.
 func (r *race) handleDecision() {
 	e := r.evaluator
 	e.mutex.Lock()
-	shouldStop := e.isEndpointScarce() || (r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast) && !e.hedging.wasLastBallotLate
+	shouldStop := r.shouldStopAtDecision()
 	e.mutex.Unlock()
 	if shouldStop || r.attempt.isSecondBallot() {
 		r.endRace(Evaluation{AbstentionReason: ReasonStoppedAtDecision}, 0)
@@ -319,4 +317,20 @@ func (r *race) handleDecision() {
 	if r.extraCallCount > 0 {
 		r.cancelExtraCalls()
 	}
+}
+
+// shouldStopAtDecision is true if the settings say so, or if other ballots wait for the endpoint, because those
+// can still affect their outcomes. A node that misses the answer window stops only while claims wait for the
+// whole committee. Its prompt abstentions would count as timely votes, and hide both its slowness and its
+// dissent. It requires the evaluator's mutex.
+func (r *race) shouldStopAtDecision() bool {
+	e, admission := r.evaluator, &Admission{}
+	if e.config.GetAdmission != nil {
+		admission = e.config.GetAdmission()
+	}
+	isEndpointScarce := e.limiter.ballotCount > e.limiter.getLimit()
+	if admission.IsOverloaded || isEndpointScarce && admission.WaitingCount > 0 {
+		return true
+	}
+	return !e.hedging.wasLastBallotLate && (isEndpointScarce || r.settings.StopAtDecision || r.settings.Hedging == model.HedgingFast)
 }
