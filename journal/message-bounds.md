@@ -37,6 +37,9 @@ best one for each of three objectives. The figures are allocations, as multiples
 The first limit for JSON, 8 decoded bytes for each byte, was wrong in the other direction. An abstention may carry 2,000 empty reason codes, and
 the honest audit of such votes needs 13. Faulty replicas could have made audits fail.
 
+After those fixes, 1.5 million inputs reached 0.92 of the allocation limit. The slowest was a block of accusations that fills its author's burst: up to 10.6 ms on
+one thread of a busy machine. The ledger's first harness retained every block, and exhausted the machine's memory.
+
 The search does not build valid signatures other than a block's, and its replica has an empty log. Requests that make a node read much data are bounded by the serving budget instead.
 
 ## The adversary

@@ -23,7 +23,7 @@ func TestCostliestMessages(t *testing.T) {
 			return costfuzz.Processing{}
 		}
 		author.WastedMicroseconds, author.WastedDocumentMicroseconds = 0, 0
-		f.round++
+		f.round, f.commits = f.round+1, nil // The fixture would otherwise retain every block of the search.
 		signed := f.signBlock(0, slices.Repeat([][]byte{item}, min(block.MaxItemCount, max(1, ordering.BurstCost/ordering.ComputeItemCost(item))))...)
 		return costfuzz.Processing{ByteCount: len(signed.Encoded), RunShared: func() { f.executeCommit(signed) }}
 	})
