@@ -178,3 +178,15 @@ func TestStateDoesNotGrowWithHistory(t *testing.T) {
 		require.Empty(t, state.slots[3].block.Encoded, "a delivered block keeps no payload")
 	}
 }
+
+// Replica 3 omits the slot of replica 2, which therefore commits only with the support of the excluded replica 1.
+func TestBlockReferencesAnExcludedAuthorThatACommitDependsOn(t *testing.T) {
+	f := newFixture(4, nil)
+	f.addRound(1, f.all)
+	f.addRound(2, 0b0111, f.all)
+	f.addRound(2, 0b1000, 0b1011)
+	f.SetExcluded(1, true)
+	require.Len(t, f.takeCommits(), 1)
+	proposal, _ := f.NextProposal(time.Second, true)
+	require.Equal(t, f.all, proposal.Parents[0])
+}

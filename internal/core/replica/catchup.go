@@ -82,7 +82,7 @@ type syncChannel struct {
 	// hasMore is set by a truncated response that has extended the DAG.
 	hasMore bool
 	// usedTime is by how much the peer's turns have taken longer than those of the last selected peer.
-	usedTime time.Duration
+	usedTime                time.Duration
 	minRoundTrip, lateUntil time.Duration
 }
 

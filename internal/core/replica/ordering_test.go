@@ -287,3 +287,17 @@ func TestFetchLimitsCoverTheProvedPropagation(t *testing.T) {
 	ceilingBytes := float64(config.CeilingBurstCost)*5/4 + float64(config.CeilingCostPerSecond)*timing.MaxPropagation.Seconds()
 	require.Less(t, 4*ceilingBytes*9/5, float64(maxSyncResponseBytes))
 }
+
+// Byzantine authors can make every peer send megabytes, which must not slow the next fetches.
+func TestOnlySlowResponsesOfFewBytesShowCongestion(t *testing.T) {
+	const elapsed = 300 * time.Millisecond
+	for byteCount, expectsCongestion := range map[int]bool{30 << 10: true, 3 << 20: false} {
+		c := newOrderingFixture(t).catchUp
+		for peer := range peerSet.All() {
+			c.requestSync(0, peer, 1)
+			c.countReceivedBytes(peer, byteCount)
+			c.addResponse(elapsed, peer, &wire.SyncResponse{RequestNumber: 1})
+		}
+		require.Equal(t, expectsCongestion, c.isCongested(elapsed))
+	}
+}
