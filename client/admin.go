@@ -134,7 +134,7 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 // broadcastItem gives item to f+1 nodes, so to at least one honest one.
 func (c *committee) broadcastItem(item *wire.Item) {
 	var chosen replicaset.Set
-	for range c.witnessCount {
+	for range c.weakQuorumSize {
 		n := c.entryRanking.chooseNode(chosen, len(c.nodes))
 		chosen.Add(n.index)
 		n.startCall(func(ctx context.Context) { _, _ = n.getService().Submit(ctx, item) })

@@ -74,7 +74,7 @@ func (c *committee) fetchFullAudit(ctx context.Context, result *verify.Result) (
 // fetchAuditBundle returns the verified bundle of result, without rationales.
 func (c *committee) fetchAuditBundle(ctx context.Context, result *verify.Result) (*verify.AuditBundle, error) {
 	bundle, err := hedgedCall[*verify.AuditBundle]{
-		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.witnessCount,
+		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.weakQuorumSize,
 		call: func(ctx context.Context, n *node) (*verify.AuditBundle, error) {
 			return n.readAuditBundle(ctx, *result)
 		},
@@ -158,6 +158,6 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	} else if status.Code(err) != codes.NotFound {
 		return err
 	}
-	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.witnessCount
+	vote.RationaleUnreachable = err != nil && bits.OnesCount64(absentMask.Load()) < c.weakQuorumSize
 	return nil
 }

@@ -27,8 +27,8 @@ type committee struct {
 	client *Client
 	index  int
 	origin string
-	// quorum is n-f. witnessCount is f+1, the fewest nodes that include an honest one.
-	quorum, witnessCount int
+	// quorum is n-f. weakQuorumSize is f+1, the fewest nodes that include an honest one.
+	quorum, weakQuorumSize int
 	// session routes the receipts of this client's batches.
 	session uint64
 	nodes   []*node
@@ -67,12 +67,12 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 	}
 	membership := chain.GetMembership()
 	c := &committee{
-		client:       client,
-		index:        index,
-		origin:       membership.Origin,
-		quorum:       membership.GetQuorum(),
-		witnessCount: membership.GetFaultLimit() + 1,
-		session:      rand.Uint64(),
+		client:         client,
+		index:          index,
+		origin:         membership.Origin,
+		quorum:         membership.GetQuorum(),
+		weakQuorumSize: membership.GetFaultLimit() + 1,
+		session:        rand.Uint64(),
 	}
 	c.epochs.Store(chain)
 	if err := c.loadWitness(client.options.EpochDirectory); err != nil {
@@ -125,7 +125,7 @@ func (c *committee) hasResponsiveQuorum() bool {
 // isOverloaded reports whether f+1 nodes, and so an honest one, have no headroom beyond the claims
 // that this client has already accepted.
 func (c *committee) isOverloaded(unadmittedCount int) bool {
-	return c.countNodes(func(n *node) bool { return n.isOverloaded(unadmittedCount) }) >= c.witnessCount
+	return c.countNodes(func(n *node) bool { return n.isOverloaded(unadmittedCount) }) >= c.weakQuorumSize
 }
 
 func (c *committee) waitForQuorum(ctx context.Context) error {
@@ -148,5 +148,5 @@ func (c *committee) getCertifiedSize() uint64 {
 		sizes[index] = node.certifiedSize.Load()
 	}
 	slices.Sort(sizes)
-	return max(sizes[len(sizes)-c.witnessCount], c.witnessed.Load().Size)
+	return max(sizes[len(sizes)-c.weakQuorumSize], c.witnessed.Load().Size)
 }

@@ -191,7 +191,7 @@ func (b *submitter) chooseEntryNode(d *delivery, tried replicaset.Set) *node {
 	c := b.committee
 	choiceCount := 1
 	if tried == 0 {
-		choiceCount = c.witnessCount
+		choiceCount = c.weakQuorumSize
 	}
 	entry := c.entryRanking.chooseNode(tried, choiceCount)
 	if entry == nil || !entry.isResponsive() || !c.hasResponsiveQuorum() {
@@ -296,7 +296,7 @@ func (b *submitter) inspectDelivery(d *delivery) (unresolved []*batch, isOrdered
 		if sent.unresolvedCount > 0 {
 			unresolved = append(unresolved, sent)
 		}
-		isOrdered = isOrdered && sent.executors.Count() >= b.committee.witnessCount
+		isOrdered = isOrdered && sent.executors.Count() >= b.committee.weakQuorumSize
 	}
 	return unresolved, isOrdered
 }

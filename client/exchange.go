@@ -26,7 +26,7 @@ func (c *committee) getWitnessError() error {
 		return *err
 	}
 	haltedCount := c.countNodes(func(n *node) bool { return n.isHalted.Load() })
-	if haltedCount < c.witnessCount {
+	if haltedCount < c.weakQuorumSize {
 		return nil
 	}
 	return fmt.Errorf("%w; %d of the %d nodes of committee %d have halted; follow \"Restore the whole cluster\" in docs/runbooks.md: "+

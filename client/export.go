@@ -144,7 +144,7 @@ func (c *committee) readExportLines(ctx context.Context, first, end uint64, incl
 // fetchOverturnClaim returns the claim that an overturning resolution carried.
 func (c *committee) fetchOverturnClaim(ctx context.Context, proven *provenRecord) (*claim.Claim, error) {
 	carried, err := hedgedCall[*claim.Claim]{
-		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.witnessCount,
+		ranking: c.readRanking, finalCode: codes.OutOfRange, finalCount: c.weakQuorumSize,
 		call: func(ctx context.Context, n *node) (*claim.Claim, error) {
 			response, err := n.getService().GetAudit(ctx, &wire.AuditRequest{RecordIndex: proven.certificate.Index})
 			if err != nil {

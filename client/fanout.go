@@ -82,7 +82,7 @@ func readAgreedReply[Reply proto.Message](ctx context.Context, c *committee, cal
 	err = pollNodes(ctx, c, call, func(replies []Reply) bool {
 		for _, agreed = range replies {
 			equal := slices.DeleteFunc(slices.Clone(replies), func(other Reply) bool { return !proto.Equal(agreed, other) })
-			if len(equal) >= c.witnessCount {
+			if len(equal) >= c.weakQuorumSize {
 				return true
 			}
 		}

@@ -187,7 +187,7 @@ func (c *committee) checkModels() error {
 			available.SetMember(n.index, !report.ModelUnavailable)
 			for replica := range replicaset.Set(report.ExcludedReplicas).All() {
 				exclusionCounts[replica]++
-				excluded.SetMember(replica, exclusionCounts[replica] >= c.witnessCount)
+				excluded.SetMember(replica, exclusionCounts[replica] >= c.weakQuorumSize)
 			}
 		} else {
 			available.SetMember(n.index, time.Since(*cmp.Or(n.modelAvailableTime.Load(), &n.creationTime)) < modelReportTimeout)

@@ -48,7 +48,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 	)
 	choiceCount := 1
 	if h.isSpread {
-		choiceCount = c.witnessCount
+		choiceCount = c.weakQuorumSize
 	}
 	askNextNode := func() {
 		newestStart = time.Now()

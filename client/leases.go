@@ -139,7 +139,7 @@ func (c *committee) readLeases(ctx context.Context, releasedHolder string) (leas
 		for _, reply := range replies {
 			for recordIndex, holder := range reply {
 				reported := lease{recordIndex, holder}
-				if reportCounts[reported]++; reportCounts[reported] >= c.witnessCount {
+				if reportCounts[reported]++; reportCounts[reported] >= c.weakQuorumSize {
 					agreed[recordIndex] = holder
 				}
 			}
@@ -159,7 +159,7 @@ func (c *committee) requestLease(ctx context.Context, holder string, recordIndex
 				grantCount++
 			}
 		}
-		isGranted = len(replies)-grantCount < c.witnessCount
+		isGranted = len(replies)-grantCount < c.weakQuorumSize
 		isComplete := len(replies) >= c.countNodes((*node).isResponsive) || time.Since(start) >= hedgeDelay
 		return !isGranted || grantCount >= c.quorum || isComplete && len(replies) >= c.quorum
 	})

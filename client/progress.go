@@ -78,5 +78,5 @@ func (c *committee) hasLaterAdmission(ctx context.Context, claimID string, seque
 		}
 		return true
 	})
-	return reportCount >= c.witnessCount, err
+	return reportCount >= c.weakQuorumSize, err
 }

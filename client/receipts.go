@@ -59,7 +59,7 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 		case l.isResolved:
 		case current.Status == wire.AdmissionStatus_ADMISSION_STATUS_WAITING || current.Status == wire.AdmissionStatus_ADMISSION_STATUS_STILL_WAITING:
 			l.tally.addAcceptance(n)
-			if l.tally.waiting.Add(n.index); l.tally.waiting.Count() >= b.committee.witnessCount {
+			if l.tally.waiting.Add(n.index); l.tally.waiting.Count() >= b.committee.weakQuorumSize {
 				b.markOrderedLocked(l)
 			}
 		case current.Status != wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED && current.Status != wire.AdmissionStatus_ADMISSION_STATUS_DUPLICATE:
@@ -104,7 +104,7 @@ func (b *submitter) countAdmissionLocked(n *node, l *link, receipt *wire.Receipt
 		return
 	}
 	s := l.submission
-	isUndecided := l.tally.undecided.Count() >= b.committee.witnessCount
+	isUndecided := l.tally.undecided.Count() >= b.committee.weakQuorumSize
 	l.provenHead, l.hasProvenHead = l.successor, isUndecided && l.successor != nil
 	s.isAttemptTaken, s.earlier = true, nil
 	b.finishLocked(s, true)
@@ -137,7 +137,7 @@ func (b *submitter) addEqualReceiptLocked(n *node, l *link, receipt *wire.Receip
 			equalCount++
 		}
 	}
-	return equalCount >= b.committee.witnessCount
+	return equalCount >= b.committee.weakQuorumSize
 }
 
 func areReceiptsEqual(first, second *wire.Receipt) bool {

@@ -69,7 +69,7 @@ func (c *committee) readStatus(ctx context.Context) (record.Status, error) {
 			return false
 		}
 		var err error
-		status, err = mergeStatus(reports, c.witnessCount)
+		status, err = mergeStatus(reports, c.weakQuorumSize)
 		return err == nil
 	})
 	if err != nil {

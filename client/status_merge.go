@@ -26,9 +26,9 @@ func decodeStatusReport(encoded []byte) (report any, err error) {
 	return report, err
 }
 
-func mergeStatus(reports []any, witnessCount int) (record.Status, error) {
+func mergeStatus(reports []any, weakQuorumSize int) (record.Status, error) {
 	var status record.Status
-	merged, err := mergeValues(reports, witnessCount)
+	merged, err := mergeValues(reports, weakQuorumSize)
 	if err != nil {
 		return status, err
 	}
@@ -44,9 +44,9 @@ func mergeStatus(reports []any, witnessCount int) (record.Status, error) {
 
 var errNoAgreement = errors.New("no value has enough witnesses")
 
-// mergeValues combines decoded JSON values, of which fewer than witnessCount are false. nil stands
+// mergeValues combines decoded JSON values, of which fewer than weakQuorumSize are false. nil stands
 // for an absent value. Nodes report at different commits, so equal reports cannot be required.
-func mergeValues(values []any, witnessCount int) (any, error) {
+func mergeValues(values []any, weakQuorumSize int) (any, error) {
 	var (
 		objects []map[string]any
 		arrays  [][]any
@@ -73,14 +73,14 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 		}
 	}
 	switch {
-	case len(objects) >= witnessCount:
-		return mergeObjects(objects, witnessCount)
-	case len(arrays) >= witnessCount:
-		return mergeArrays(arrays, witnessCount)
-	case len(numbers) >= witnessCount:
-		return findBoundedMedian(numbers, witnessCount, cmp.Compare)
-	case len(times) >= witnessCount:
-		return findBoundedMedian(times, witnessCount, time.Time.Compare)
+	case len(objects) >= weakQuorumSize:
+		return mergeObjects(objects, weakQuorumSize)
+	case len(arrays) >= weakQuorumSize:
+		return mergeArrays(arrays, weakQuorumSize)
+	case len(numbers) >= weakQuorumSize:
+		return findBoundedMedian(numbers, weakQuorumSize, cmp.Compare)
+	case len(times) >= weakQuorumSize:
+		return findBoundedMedian(times, weakQuorumSize, time.Time.Compare)
 	}
 	var mostCommon any
 	for value, count := range counts {
@@ -88,22 +88,22 @@ func mergeValues(values []any, witnessCount int) (any, error) {
 			mostCommon = value
 		}
 	}
-	if counts[mostCommon] < witnessCount {
+	if counts[mostCommon] < weakQuorumSize {
 		return nil, errNoAgreement
 	}
 	return mostCommon, nil
 }
 
-// findBoundedMedian returns the median if witnessCount values are at most, and as many at least, it.
-func findBoundedMedian[Value any](values []Value, witnessCount int, compare func(a, b Value) int) (median Value, err error) {
+// findBoundedMedian returns the median if weakQuorumSize values are at most, and as many at least, it.
+func findBoundedMedian[Value any](values []Value, weakQuorumSize int, compare func(a, b Value) int) (median Value, err error) {
 	slices.SortFunc(values, compare)
-	if compare(values[len(values)-witnessCount], values[witnessCount-1]) < 0 {
+	if compare(values[len(values)-weakQuorumSize], values[weakQuorumSize-1]) < 0 {
 		return median, errNoAgreement
 	}
 	return values[len(values)/2], nil
 }
 
-func mergeObjects(objects []map[string]any, witnessCount int) (any, error) {
+func mergeObjects(objects []map[string]any, weakQuorumSize int) (any, error) {
 	nameCounts := map[string]int{}
 	for _, object := range objects {
 		for name := range object {
@@ -112,7 +112,7 @@ func mergeObjects(objects []map[string]any, witnessCount int) (any, error) {
 	}
 	merged := map[string]any{}
 	for name, count := range nameCounts {
-		if count < witnessCount && len(objects)-count >= witnessCount {
+		if count < weakQuorumSize && len(objects)-count >= weakQuorumSize {
 			continue
 		}
 		members := make([]any, len(objects))
@@ -120,19 +120,19 @@ func mergeObjects(objects []map[string]any, witnessCount int) (any, error) {
 			members[position] = object[name]
 		}
 		var err error
-		if merged[name], err = mergeValues(members, witnessCount); err != nil {
+		if merged[name], err = mergeValues(members, weakQuorumSize); err != nil {
 			return nil, err
 		}
 	}
 	return merged, nil
 }
 
-func mergeArrays(arrays [][]any, witnessCount int) (any, error) {
+func mergeArrays(arrays [][]any, weakQuorumSize int) (any, error) {
 	lengths := make([]float64, len(arrays))
 	for position, array := range arrays {
 		lengths[position] = float64(len(array))
 	}
-	length, err := findBoundedMedian(lengths, witnessCount, cmp.Compare)
+	length, err := findBoundedMedian(lengths, weakQuorumSize, cmp.Compare)
 	if err != nil {
 		return nil, err
 	}
@@ -144,7 +144,7 @@ func mergeArrays(arrays [][]any, witnessCount int) (any, error) {
 				elements = append(elements, array[index])
 			}
 		}
-		if merged[index], err = mergeValues(elements, witnessCount); err != nil {
+		if merged[index], err = mergeValues(elements, weakQuorumSize); err != nil {
 			return nil, err
 		}
 	}

@@ -198,11 +198,11 @@ func (c *committee) readHistoryHint(ctx context.Context, key attemptKey) (histor
 			}
 			return count
 		}
-		hint.isAttemptTaken = countStates(selectAttempt(key.claimID, key.attempt).isAdmitted) >= c.witnessCount
+		hint.isAttemptTaken = countStates(selectAttempt(key.claimID, key.attempt).isAdmitted) >= c.weakQuorumSize
 		for _, candidate := range progress.states {
 			head := candidate.GetHeadDigest()
 			hasHead := func(state *wire.ClaimState) bool { return bytes.Equal(state.HeadDigest, head) }
-			if len(head) > 0 && countStates(hasHead) >= c.witnessCount {
+			if len(head) > 0 && countStates(hasHead) >= c.weakQuorumSize {
 				hint.head = head
 				break
 			}
