@@ -92,3 +92,8 @@ as an archive entry, each to the log and then to a blob file. That was 43% of al
 | CPU per claim, ms | 10.1, 8.6, 8.6 | 8.3, 8.5, 8.5 |
 
 I expected 4% less CPU and got about 1%. The change stays for the disk, which 4,000 claims/s nearly fills.
+
+## Size in format 2
+
+A claim of 1.3 KB with 13 votes takes 3,800 to 5,900 bytes of rows on each node before compression, depending on the load
+(`go test ./internal/core/ledger -run '^$' -bench Execute -benchtime 20000x`).

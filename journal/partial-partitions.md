@@ -53,4 +53,15 @@ margin within which a late vote counts.
 My first budget was 4 MiB/s for each origin and target. Copies turned that into 44 MiB/s for each Byzantine origin, on a
 healthy network. It is now 2.7 MiB/s over all targets.
 
-[docs/network.md](../docs/network.md#measurements) has the final measurements.
+## Final measurements
+
+For the network faults, thirteen virtual machines of one core formed three sites, 80 ms apart, at 11.1 claims a second.
+The simulated models took 0.5 to 8 s and never diverged, and every accepted claim committed. Each cell has two runs under rules
+version 2, at `fb2dd38` and `529d31d`. `scenarios/bridged-partition.yaml` and `two-sites-cut.yaml` apply similar faults on one machine.
+
+| Period | Busiest node (Mbit/s) | Wait p99 (s) | Longest pause (s) |
+|---|---|---|---|
+| No fault | 2.5, 2.1 | 5.4, 6.2 | 0.5, 0.6 |
+| Nodes 0–5 cut from 7–12, the first 10 s | 8.3, 8.8 | 5.9, 6.3 | 0.8, 1.6 |
+| Two sites cut from each other, the first 10 s | 4.4, 3.9 | 5.4, 5.5 | 0.5, 0.7 |
+| Links of 10 Mbit/s, after a burst of 2,000 of which a sixth was admitted | 3.8, 4.8 | 13.1, 12.6 | 6.4, 2.1 |

@@ -33,7 +33,7 @@ A burst of 1,000 on virtual time, before admission saw slow links. One run each;
 | Shard batches from 8 KiB that aim at 200 ms, which approximates a priority for blocks | 16.5, 25.0 | No. A saturated processor looks like a slow link to it, so it could hold a busy node at one shard for each fsync. |
 
 Blocks thus still have no priority over shards. It would shorten the pauses and not the transfer, and with admission
-limiting the queue, the accepted claims keep the promise without it. [docs/network.md](../docs/network.md#measurements) has the figures.
+limiting the queue, the accepted claims keep the promise without it. [partial-partitions.md](partial-partitions.md#final-measurements) has the figures.
 
 ## Batches
 

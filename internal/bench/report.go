@@ -12,8 +12,8 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// Report is the result of one run. docs/benchmarking.md defines each key. A nil pointer is a
-// figure that could not be measured.
+// Report is the result of one run. docs/benchmarking.md defines the main measures. Costs are sums
+// over all nodes. A nil pointer is a figure that could not be measured.
 type Report struct {
 	Scenario        string  `json:"scenario"`
 	Seed            uint64  `json:"seed"`
@@ -21,6 +21,7 @@ type Report struct {
 	Rate            float64 `json:"rate"`
 	DurationSeconds float64 `json:"duration_seconds"`
 
+	// Submitted counts the attempts that were not refused. The commits, Aborts and Undecided sum to it.
 	Submitted       int                       `json:"submitted"`
 	SemanticCommits int                       `json:"semantic_commits"`
 	VerdictCommits  int                       `json:"verdict_commits"`
@@ -32,36 +33,46 @@ type Report struct {
 	AbortReasons    map[claim.AbortReason]int `json:"abort_reasons"`
 	PayableFraction float64                   `json:"payable_fraction"`
 
-	DecidedPerSecond        float64     `json:"decided_per_second"`
-	Latency                 Percentiles `json:"latency_ms"`
-	Overhead                Percentiles `json:"overhead_ms"`
-	AdmissionLatency        Percentiles `json:"admission_latency_ms"`
-	Within30SecondsFraction float64     `json:"within_30s_fraction"`
-	MaxDecisionPause        float64     `json:"max_decision_pause_ms"`
-	Recoveries              []Recovery  `json:"recoveries"`
-	Reads                   ReadReport  `json:"reads"`
+	DecidedPerSecond float64     `json:"decided_per_second"`
+	Latency          Percentiles `json:"latency_ms"`
+	Overhead         Percentiles `json:"overhead_ms"`
+	AdmissionLatency Percentiles `json:"admission_latency_ms"`
+	// Within30SecondsFraction is relative to Submitted.
+	Within30SecondsFraction float64 `json:"within_30s_fraction"`
+	// MaxDecisionPause is the longest gap between two decisions within the scenario's duration.
+	MaxDecisionPause float64    `json:"max_decision_pause_ms"`
+	Recoveries       []Recovery `json:"recoveries"`
+	Reads            ReadReport `json:"reads"`
 
-	ReferenceMismatches int              `json:"reference_mismatches"`
-	OverpaidCents       int64            `json:"overpaid_cents"`
-	Excluded            []int            `json:"excluded"`
-	EverAbstaining      []int            `json:"ever_abstaining"`
-	Recalibrations      []Recalibration  `json:"recalibrations"`
-	StandingChanges     []StandingChange `json:"standing_changes"`
+	ReferenceMismatches int   `json:"reference_mismatches"`
+	OverpaidCents       int64 `json:"overpaid_cents"`
+	Excluded            []int `json:"excluded"`
+	EverAbstaining      []int `json:"ever_abstaining"`
+	// Recalibrations and StandingChanges are dated by the next decision.
+	Recalibrations  []Recalibration  `json:"recalibrations"`
+	StandingChanges []StandingChange `json:"standing_changes"`
 
-	LeaderTimeouts           *float64        `json:"leader_timeouts"`
-	CPUPerClaim              *float64        `json:"cpu_ms_per_claim"`
-	NodeCores                *float64        `json:"node_cores"`
-	ClientCPUPerClaim        *float64        `json:"client_cpu_ms_per_claim"`
-	DiskBytesPerClaim        *float64        `json:"disk_bytes_per_claim"`
-	ConsensusBytesPerClaim   *float64        `json:"consensus_bytes_per_claim"`
-	RationaleBytesPerClaim   *float64        `json:"rationale_bytes_per_claim"`
-	DiskWrittenBytesPerClaim *float64        `json:"disk_written_bytes_per_claim"`
-	ModelCallsPerClaim       *float64        `json:"model_calls_per_claim"`
-	ModelSecondsPerClaim     *float64        `json:"model_seconds_per_claim"`
-	Revotes                  *float64        `json:"revotes"`
-	MaxRSSBytes              *float64        `json:"max_rss_bytes"`
-	Resources                *ResourceReport `json:"resources"`
+	// LeaderTimeouts counts the rounds since the first arrival in which the leader timeout expired.
+	LeaderTimeouts *float64 `json:"leader_timeouts"`
+	CPUPerClaim    *float64 `json:"cpu_ms_per_claim"`
+	NodeCores      *float64 `json:"node_cores"`
+	// ClientCPUPerClaim covers the load generator, the client, the checker and any proxy.
+	ClientCPUPerClaim *float64 `json:"client_cpu_ms_per_claim"`
+	// DiskBytesPerClaim is the growth of the data directories.
+	DiskBytesPerClaim      *float64 `json:"disk_bytes_per_claim"`
+	ConsensusBytesPerClaim *float64 `json:"consensus_bytes_per_claim"`
+	RationaleBytesPerClaim *float64 `json:"rationale_bytes_per_claim"`
+	// DiskWrittenBytesPerClaim includes logs and compactions. It is 0 except on Linux.
+	DiskWrittenBytesPerClaim *float64 `json:"disk_written_bytes_per_claim"`
+	ModelCallsPerClaim       *float64 `json:"model_calls_per_claim"`
+	ModelSecondsPerClaim     *float64 `json:"model_seconds_per_claim"`
+	// Revotes counts the second ballots for which a node called its model.
+	Revotes *float64 `json:"revotes"`
+	// MaxRSSBytes and Resources describe the largest node, from one sample a second.
+	MaxRSSBytes *float64        `json:"max_rss_bytes"`
+	Resources   *ResourceReport `json:"resources"`
 
+	// Checked says how much was read back after the run. Violations has at most 20 findings of a kind.
 	Checked    Checked             `json:"checked"`
 	Violations []history.Violation `json:"violations"`
 }

@@ -11,19 +11,35 @@ import (
 // formatVersion covers every row of the ledger and the snapshot.
 const formatVersion = 2
 
-// The first byte of each key. docs/stored-formats.md describes the rows.
+// The first byte of each key. Integers in keys are big-endian. The claim, queue, snapshot and manifest rows are
+// written with a snapshot. The claim, sequence, queue and policy rows follow from the records alone.
 const (
-	prefixArchive     = 'a'
+	// prefixArchive + archive index holds an ArchiveEntry: a block or a closed tally.
+	prefixArchive = 'a'
+	// prefixSharedBlock + epoch + round + author + digest holds a block that an archive entry names instead of
+	// holding its items. Only formats 1 and 2 of the data directory wrote such rows.
 	prefixSharedBlock = 'b'
-	prefixClaim       = 'c'
-	prefixManifest    = 'm'
-	prefixTreeNode    = 'n'
-	prefixPolicy      = 'p'
-	prefixSequence    = 'q'
-	prefixRecord      = 'r'
-	prefixSnapshot    = 's'
-	prefixTally       = 't'
-	prefixQueue       = 'u'
+	// prefixClaim + claim ID holds a ClaimRow: the decided attempts, the resolution and, for an original ID,
+	// the history's head, counts and total.
+	prefixClaim = 'c'
+	// prefixManifest holds the LedgerManifest.
+	prefixManifest = 'm'
+	// prefixTreeNode + record index holds the leaf hash, and then the hash of each perfect subtree that ends at the leaf.
+	prefixTreeNode = 'n'
+	// prefixPolicy + policy digest holds the canonical policy document.
+	prefixPolicy = 'p'
+	// prefixSequence + original ID + 0 + sequence holds the index of that record as a varint. It is written with
+	// the history's next record.
+	prefixSequence = 'q'
+	// prefixRecord + record index holds the record's JSON, exactly as certified.
+	prefixRecord = 'r'
+	// prefixSnapshot + commit index + chunk index holds a chunk of a LedgerSnapshot.
+	prefixSnapshot = 's'
+	// prefixTally + record index holds, as a varint, the archive index of the closed tally of that decision or overturn.
+	prefixTally = 't'
+	// prefixQueue + cause (1 byte) + record index is empty, and exists while the history that ends with that record
+	// is in the queue.
+	prefixQueue = 'u'
 )
 
 func buildIndexKey(prefix byte, index uint64) []byte {

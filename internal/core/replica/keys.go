@@ -5,7 +5,8 @@ const logKeyPrefixes = string(prefixBlock) + string(prefixHeader) + string(keyRe
 
 // The replica's rows. The ledger owns the lower-case prefixes.
 const (
-	// prefixBlock + epoch + reference holds an encoded block.
+	// prefixBlock + epoch + reference holds an encoded block. With 0xff and a number in place of the
+	// author and the digest, it holds acknowledgements that certify blocks of that round.
 	prefixBlock = 'B'
 	// prefixEpoch + epoch holds the JSON certificate of the record that began the epoch.
 	prefixEpoch = 'E'

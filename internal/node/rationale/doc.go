@@ -19,4 +19,35 @@
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
 //     needs the segment, directly or as its vocabulary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.
+//
+// # Stored format
+//
+// A segment's number is the time of its sealing in Unix nanoseconds, and never less than the ledger's time, so
+// a wrong clock cannot have it dropped early. An author builds each vocabulary from its recent replies, and
+// stores it like a reply, in the base code and in a segment that uses none. That segment's number is 6 hours
+// later, so it outlives the segments that use it. Format 1 used only the base code.
+//
+// Shards 0 to k-1 are consecutive equal parts of the zero-padded segment. The code is Reed-Solomon over
+// GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.
+// Fixed-size integers are big-endian, sizes are in bytes, and a varint is unsigned LEB128.
+//
+//	segment:      version 1 (1) | body length (4) | vocabulary segment (8) | vocabulary SHA-256 (32) | body
+//	content:      the replies, each after its length as a varint
+//	body:         the content as a zstd frame if the vocabulary fields are zero, and otherwise
+//	              varint length, symbols as raw DEFLATE | varint length, offsets | literals as a zstd frame
+//	vocabulary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
+//	              Only its first byte can be zero.
+//	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
+//	              all shards, inclusion proof, data, and k unless it is f+1
+//	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
+//	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
+//
+// Each symbol byte s appends one token to the content:
+//
+//	0 to 127:    vocabulary entry s
+//	128 to 247:  vocabulary entry 128 + 256*(s-128) + the next offset byte
+//	248 to 255:  the next s-247 literal bytes
+//
+// A shard file is named by its creation time in Unix nanoseconds, and may hold zeros between and after its
+// records. index_rows.go lists the rows of the index.
 package rationale

@@ -76,7 +76,7 @@ func TestFullVocabularyRoundTrips(t *testing.T) {
 	requireTokenRoundTrip(t, text, text)
 }
 
-// The bytes follow docs/stored-formats.md, not the encoder.
+// The bytes follow doc.go, not the encoder.
 func TestDecodeTokensFollowsStoredFormat(t *testing.T) {
 	stored := make([]byte, 400*tokenBytes)
 	for index, token := range map[int]string{1: "The", 127: " claimant"[:8], 128: " was", 128 + 256 + 2: " paid"} {

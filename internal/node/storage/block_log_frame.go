@@ -11,8 +11,9 @@ import (
 //
 //	CRC-32C of the rest (4) | length (4) | sequence (8) | sequence of the oldest frame that the log needs (8) | operations
 //
-// An operation is kind (1) | key length (4) | value length (4) | key | value. The value of a range
-// deletion is its upper bound.
+// An operation is kind (1) | key length (4) | value length (4) | key | value. The kind is 1 for a put, and 2 for a
+// range deletion, whose value is its upper bound. A segment's file is named by its first frame and a random salt,
+// from which each CRC starts. Only the last frame can be torn, so any other gap in the sequence is corruption.
 const (
 	frameHeaderBytes     = 24
 	operationHeaderBytes = 9

@@ -32,6 +32,12 @@ func TestEmptyFileHasTheDefaults(t *testing.T) {
 	require.Len(t, GetDefault().ListReplicas(), 13)
 }
 
+func TestExampleFileStatesTheDefaults(t *testing.T) {
+	loaded, err := Load("../../../scenarios/example.yaml")
+	require.NoError(t, err)
+	require.Equal(t, GetDefault(), loaded)
+}
+
 func TestParseAppliesOverridesAndSortsEvents(t *testing.T) {
 	parsed, err := Parse([]byte(`
 load: {rate: 80, amendment_fraction: 0, retry_aborted: true}
