@@ -145,11 +145,10 @@ func (r *race) finishRace(evaluation Evaluation) (_ Evaluation, hasSpareCall boo
 		e.hedging.wasLastBallotLate = isLate
 	}
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
-		// A hedge that starts with the call wins half of the races even at equal latencies, so its wins
-		// and losses say nothing about the gain.
-		immediateCount := r.schedule.getImmediateCount()
-		if r.extraCallCount > immediateCount && (!isWonByExtraCall || r.winnerNumber > immediateCount) {
-			e.hedging.recordRace(e.now, isWonByExtraCall)
+		// A hedge that starts with the call wins half of the races even at equal latencies, so only the
+		// wins and losses of later hedges show the gain.
+		if immediateCount := r.schedule.getImmediateCount(); r.extraCallCount > immediateCount {
+			e.hedging.recordRace(e.now, r.winnerNumber > immediateCount)
 		}
 		if isWonByExtraCall {
 			e.metrics.hedgeWins.Inc()
