@@ -23,7 +23,7 @@ func RunNode(ctx context.Context, options node.Options) error {
 	config.ColdStartWait, err = Run(ctx, config, options.DataDirectory, logger)
 	switch {
 	case ctx.Err() != nil:
-		return nil
+		return nil //nolint:nilerr // A shutdown interrupts the migration, and the next start resumes it.
 	case err != nil:
 		return storage.AddRepairInstruction(fmt.Errorf("migrate %s from format 1: %w", options.DataDirectory, err))
 	}

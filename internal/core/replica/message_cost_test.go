@@ -21,7 +21,7 @@ func TestCostliestMessages(t *testing.T) {
 				advanceStage(t, stage, 0)
 			}
 		}
-		require.True(t, r.orderer.dag.isRunning())
+		require.True(t, r.dag.isRunning())
 		r.startTransfer()
 		var (
 			unsigned wire.PeerMessage

@@ -69,9 +69,9 @@ func (l *blockLog) startSegment(firstSequence uint64) *logFrame {
 }
 
 func (l *blockLog) startFrame(segment *logSegment, sequence uint64, offset int) *logFrame {
-	data := append(l.spareBuffer[:0], make([]byte, frameHeaderBytes)...)
+	buffer := l.spareBuffer[:0]
 	l.spareBuffer = nil
-	return &logFrame{segment: segment, sequence: sequence, offset: offset, data: data}
+	return &logFrame{segment: segment, sequence: sequence, offset: offset, data: append(buffer, make([]byte, frameHeaderBytes)...)}
 }
 
 // applyOperation updates the index. It requires mutex.
