@@ -1,4 +1,4 @@
-# Example Prometheus alert rules. docs/runbooks.md has a section for each alert.
+# Example Prometheus alert rules. docs/runbooks.md has the action for each alert.
 # They expect the jobs quorate-node and quorate-gateway of docs/deployment.md.
 groups:
   - name: quorate
