@@ -196,7 +196,7 @@ func TestRetriesOfDisputedClaimsAreNotScored(t *testing.T) {
 	require.NotEqual(t, expected, f.calibration.Encode())
 }
 
-func TestModelsDoNotOverruleAResolution(t *testing.T) {
+func TestModelsDoNotOverrideAResolution(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decidePattern("A", evenSplit)
 	f.requireResolution("ADMITTED", newAnswer("A", denial))

@@ -9,14 +9,14 @@ import (
 // signCheckpoints signs nothing while the log lacks a checkpoint that is known to be certified,
 // because the log may yet turn out to contradict it.
 func (e *executor) signCheckpoints() {
-	if !e.maySign() || !e.history.isLogCurrent() {
+	if !e.maySign() || !e.forkDetector.isLogCurrent() {
 		return
 	}
 	signed := e.certifier.signPending(e.now)
 	if len(signed) == 0 {
 		return
 	}
-	e.history.storeSignedCheckpoint(signed[len(signed)-1].text)
+	e.forkDetector.storeSignedCheckpoint(signed[len(signed)-1].text)
 	for _, pending := range signed {
 		e.work = append(e.work, ordererWork{signature: pending.ownSignature})
 	}
@@ -33,9 +33,9 @@ func (e *executor) storeCertified() {
 		if certified.StateLength > 0 {
 			e.store.putValue([]byte{keySnapshotNote}, certified.Note)
 			if encoded := e.epochs.buildNextCertificate(certified); encoded != nil {
-				e.store.checkError(e.history.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
+				e.store.checkError(e.forkDetector.extendChain(append(slices.Clip(e.GetEpochCertificates()), encoded)))
 			}
 		}
-		e.history.raiseLargestCertified(certified)
+		e.forkDetector.raiseLargestCertified(certified)
 	}
 }

@@ -45,10 +45,10 @@ func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Co
 
 // haltOnConflict keeps the replica from signing and from answering clients, also after a restart.
 // It keeps running, so that it can show the evidence to its peers and receive a loss acceptance.
-func (h *history) haltOnConflict(conflict *Conflict) {
-	if h.guard.conflict == nil {
-		h.guard.conflict, h.needsSync = conflict, true
-		h.store.putValue([]byte{keyConflict}, conflict.encodeJSON())
+func (d *forkDetector) haltOnConflict(conflict *Conflict) {
+	if d.guard.conflict == nil {
+		d.guard.conflict, d.needsSync = conflict, true
+		d.store.putValue([]byte{keyConflict}, conflict.encodeJSON())
 	}
 }
 
@@ -62,37 +62,37 @@ func (c *Conflict) encodeJSON() []byte {
 
 // failReplay ends this incarnation. Unlike haltOnConflict it leaves no mark, because the stored
 // data is intact and the previous binary can replay it.
-func (h *history) failReplay(signed checkpoint.Checkpoint) {
-	h.store.checkError(&Conflict{
+func (d *forkDetector) failReplay(signed checkpoint.Checkpoint) {
+	d.store.checkError(&Conflict{
 		Description:     fmt.Sprintf("the replay contradicts commit %d with %d records, which this node has signed: %s", signed.CommitIndex, signed.Size, replayInstruction),
-		LocalCheckpoint: string(h.epochs.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
+		LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()), SignedCheckpoint: string(signed.FormatText()),
 	})
 }
 
 // describeFailure returns the error that has ended this incarnation.
-func (h *history) describeFailure() error {
-	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](h.store.err); found {
+func (d *forkDetector) describeFailure() error {
+	if overwrite, found := errors.AsType[*ledger.RecordOverwriteError](d.store.err); found {
 		conflict := &Conflict{
-			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(h.epochs.buildCheckpoint().FormatText()),
+			Description: fmt.Sprintf("%v: %s", overwrite, replayInstruction), LocalCheckpoint: string(d.epochs.buildCheckpoint().FormatText()),
 			StoredRecord: overwrite.Stored, ReplayedRecord: overwrite.Replayed,
 		}
-		if signed := h.guard.unreplayed; signed != nil {
+		if signed := d.guard.unreplayed; signed != nil {
 			conflict.SignedCheckpoint = string(signed.FormatText())
 		}
 		return conflict
 	}
-	if _, found := errors.AsType[*Conflict](h.store.err); found || errors.Is(h.store.err, ledger.ErrUnsupportedRules) {
-		return h.store.err
+	if _, found := errors.AsType[*Conflict](d.store.err); found || errors.Is(d.store.err, ledger.ErrUnsupportedRules) {
+		return d.store.err
 	}
-	return fmt.Errorf("storage failed: %w", h.store.err)
+	return fmt.Errorf("storage failed: %w", d.store.err)
 }
 
 // getProblem returns the reason for which the replica is halted, or nil.
-func (h *history) getProblem() error {
+func (d *forkDetector) getProblem() error {
 	switch {
-	case h.guard.conflict != nil:
-		return h.guard.conflict
-	case h.logProgress.isStalled:
+	case d.guard.conflict != nil:
+		return d.guard.conflict
+	case d.logProgress.isStalled:
 		return errLogIncomplete
 	}
 	return nil

@@ -36,7 +36,7 @@
 //
 // The executor has:
 //
-//   - history, which compares the log with signed checkpoints and runs the cold start (coldStartState);
+//   - forkDetector, which compares the log with signed checkpoints and runs the cold start (coldStartState);
 //   - certifier, which gathers the signatures on checkpoints (signatureState), and epochStore;
 //   - transfer, which fetches a certified snapshot (transferState), and archiveBackfill for the commits that it skips;
 //   - refundPolicy, which computes what each commit adds to the ordering budgets of its authors;

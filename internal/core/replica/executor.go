@@ -17,15 +17,15 @@ type executor struct {
 	// ordering is the orderer's state as of the last Advance. Its progress is valid only through getProgress.
 	ordering orderingState
 
-	ledger    *ledger.Ledger
-	epochs    *epochStore
-	history   *history
-	transfer  *transfer
-	backfill  *archiveBackfill
-	certifier *certifier
-	snapshots *snapshotRetention
-	voting    *voting.Participant
-	refunds   *refundPolicy
+	ledger       *ledger.Ledger
+	epochs       *epochStore
+	forkDetector *forkDetector
+	transfer     *transfer
+	backfill     *archiveBackfill
+	certifier    *certifier
+	snapshots    *snapshotRetention
+	voting       *voting.Participant
+	refunds      *refundPolicy
 
 	// commits holds the commits that await execution, and work the inputs of the orderer that are not handed over yet.
 	commits []*orderedCommit
@@ -53,7 +53,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if e.epochs, err = openEpochStore(config, e.store, e.ledger); err != nil {
 		return nil, err
 	}
-	e.history = newHistory(config.ColdStartWait, e.store, log, e.ledger, e.epochs)
+	e.forkDetector = newForkDetector(config.ColdStartWait, e.store, log, e.ledger, e.epochs)
 	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
 	e.backfill = &archiveBackfill{ledger: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
 	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
@@ -66,7 +66,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
-	if err := errors.Join(e.history.loadState(), e.history.extendChain(config.EpochCertificates)); err != nil {
+	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.extendChain(config.EpochCertificates)); err != nil {
 		return nil, err
 	}
 	if e.ledger.IsImporting() {
@@ -110,7 +110,7 @@ func (e *executor) Receive(now time.Duration, peer int, message Inbound) {
 	case *wire.PeerMessage_CertifiedCheckpoint:
 		if e.peers.chargeRequest(now, peer) {
 			if conflict := e.certifier.addNote(now, content.CertifiedCheckpoint); conflict != nil {
-				e.history.haltOnConflict(conflict)
+				e.forkDetector.haltOnConflict(conflict)
 			}
 		}
 	case *wire.PeerMessage_HistoryReport:
@@ -170,10 +170,10 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 		e.runTick()
 	}
 	if e.store.err != nil {
-		return Output{}, e.history.describeFailure()
+		return Output{}, e.forkDetector.describeFailure()
 	}
 
-	if e.history.takeSyncRequest() {
+	if e.forkDetector.takeSyncRequest() {
 		e.requestSync()
 	}
 	state, output, work := e.buildState(), e.takeOutput(), e.work
@@ -188,7 +188,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 }
 
 func (e *executor) runTick() {
-	if e.history.advanceTick(e.now, e.maySign()) {
+	if e.forkDetector.advanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(Broadcast)
 	}
 	for _, signature := range e.certifier.advanceTick(e.now) {

@@ -44,7 +44,7 @@ func (e *executor) isOrderingLive() bool {
 }
 
 func (e *executor) allowsSigning() bool {
-	return e.history.hasCompletedColdStart() && e.history.getProblem() == nil && !e.epochs.isBeforeGeneration()
+	return e.forkDetector.hasCompletedColdStart() && e.forkDetector.getProblem() == nil && !e.epochs.isBeforeGeneration()
 }
 
 func (e *executor) maySign() bool { return e.allowsSigning() && e.getProgress().hasRecovered }
@@ -79,8 +79,8 @@ func (e *executor) buildState() executionState {
 			dagNumber: e.dagNumber, startPosition: e.startPosition, resetCount: e.resetCount,
 			rules: e.ledger.GetRules(), ledgerEpoch: e.ledger.GetMembership().Epoch,
 			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,
-			allowsRecovery: e.history.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
-			isLogCurrent: e.history.isLogCurrent(), isTransferring: e.transfer.isRunning(),
+			allowsRecovery: e.forkDetector.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
+			isLogCurrent: e.forkDetector.isLogCurrent(), isTransferring: e.transfer.isRunning(),
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),

@@ -10,23 +10,23 @@ import (
 
 // startGeneration stores next, whose loss acceptance voids the certified checkpoints that the replica has
 // seen. It halts the replica if its own log or signature is beyond the accepted commit.
-func (h *history) startGeneration(next *epochchain.Chain) {
-	h.guard = logGuard{ledger: h.ledger, unreplayed: h.guard.unreplayed}
-	h.logProgress, h.reporter.notes = stallDetector{}, [2][]byte{}
+func (d *forkDetector) startGeneration(next *epochchain.Chain) {
+	d.guard = logGuard{ledger: d.ledger, unreplayed: d.guard.unreplayed}
+	d.logProgress, d.reporter.notes = stallDetector{}, [2][]byte{}
 
-	batch := h.store.NewBatch()
+	batch := d.store.NewBatch()
 	batch.Put([]byte{keyLossAcceptance}, next.EncodedAcceptance)
 	batch.Delete([]byte{keyConflict})
-	if signed, last := h.guard.unreplayed, next.Acceptance.CommitIndex; h.ledger.GetCommitIndex() > last || signed != nil && signed.CommitIndex > last {
-		h.guard.conflict = h.buildVoidLogConflict(next.Acceptance)
-		batch.Put([]byte{keyConflict}, h.guard.conflict.encodeJSON())
+	if signed, last := d.guard.unreplayed, next.Acceptance.CommitIndex; d.ledger.GetCommitIndex() > last || signed != nil && signed.CommitIndex > last {
+		d.guard.conflict = d.buildVoidLogConflict(next.Acceptance)
+		batch.Put([]byte{keyConflict}, d.guard.conflict.encodeJSON())
 	}
-	h.epochs.commitChain(batch, next)
-	h.needsSync = true
+	d.epochs.commitChain(batch, next)
+	d.needsSync = true
 }
 
-func (h *history) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
-	local := h.epochs.buildCheckpoint()
+func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
+	local := d.epochs.buildCheckpoint()
 	return &Conflict{
 		Description: fmt.Sprintf("the admin has started log generation %d from commit %d with %d records, which voids this node's commit %d with %d records; %s",
 			acceptance.Generation, acceptance.CommitIndex, acceptance.Size, local.CommitIndex, local.Size, wipeInstruction),
@@ -36,18 +36,18 @@ func (h *history) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *C
 
 // checkGenerationStart returns the position from which the next DAG starts if the ledger is at the commit
 // that the admin has accepted, and otherwise nil. It halts the replica if that commit has another log.
-func (h *history) checkGenerationStart() *wire.ConsensusPosition {
-	acceptance := h.epochs.getChain().Acceptance
-	if acceptance == nil || h.ledger.GetCommitIndex() != acceptance.CommitIndex || h.ledger.IsImporting() ||
-		h.guard.conflict != nil || !h.epochs.isLedgerEpochCertified() {
+func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
+	acceptance := d.epochs.getChain().Acceptance
+	if acceptance == nil || d.ledger.GetCommitIndex() != acceptance.CommitIndex || d.ledger.IsImporting() ||
+		d.guard.conflict != nil || !d.epochs.isLedgerEpochCertified() {
 		return nil
 	}
-	hasLaterRecords, err := h.ledger.HasUnreplayedRecords()
-	if !h.store.checkError(err) {
+	hasLaterRecords, err := d.ledger.HasUnreplayedRecords()
+	if !d.store.checkError(err) {
 		return nil
 	}
-	if hasLaterRecords || h.ledger.GetLogRoot() != acceptance.Root {
-		h.haltOnConflict(h.buildVoidLogConflict(acceptance))
+	if hasLaterRecords || d.ledger.GetLogRoot() != acceptance.Root {
+		d.haltOnConflict(d.buildVoidLogConflict(acceptance))
 		return nil
 	}
 	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}

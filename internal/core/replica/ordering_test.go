@@ -60,7 +60,7 @@ func (f orderingFixture) executeAllCommits() {
 
 // skipRecovery lets the replica sign and vote.
 func (f orderingFixture) skipRecovery() {
-	f.history.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
+	f.forkDetector.coldStart.state, f.recovery.state = coldStartComplete, recoveryReady
 	runExecutor(f.t, f.Replica)
 }
 

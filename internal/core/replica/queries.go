@@ -12,7 +12,7 @@ import (
 // IsReady reports whether the ledger is recent enough to answer clients. A replica whose records
 // remain uncertified is not ready, because its peers may be on another ledger.
 func (e *executor) IsReady() bool {
-	return e.isVoting && e.history.getProblem() == nil && !e.history.certificationProgress.isStalled
+	return e.isVoting && e.forkDetector.getProblem() == nil && !e.forkDetector.certificationProgress.isStalled
 }
 
 // GetLedger returns the ledger for queries, which are meaningful only while IsReady.
@@ -41,7 +41,9 @@ func (e *executor) GetEpochCertificates() [][]byte { return e.epochs.getChain().
 func (e *executor) HasLostState() bool { return e.toExecutor.getState().hasLostBlocks }
 
 // IsInColdStartWait reports whether a quorum is running and the replica waits for the remaining peers.
-func (e *executor) IsInColdStartWait() bool { return e.history.coldStart.state == coldStartAwaitingAll }
+func (e *executor) IsInColdStartWait() bool {
+	return e.forkDetector.coldStart.state == coldStartAwaitingAll
+}
 
 // GetStatus returns the ledger's status, in which the peers that this replica does not hear are unresponsive.
 // While ordering is slow or stalled, no report of that reaches the ledger.
@@ -62,7 +64,7 @@ func (e *executor) GetRound() uint64 { return e.toExecutor.getState().round }
 // GetLogProblem returns nil unless the replica is halted because of its log. The error tells the
 // operator what to do. It is a *Conflict if the log contradicts a signed statement; otherwise the log
 // lacks certified records that no peer has supplied.
-func (e *executor) GetLogProblem() error { return e.history.getProblem() }
+func (e *executor) GetLogProblem() error { return e.forkDetector.getProblem() }
 
 // GetQueuedBytes returns the size of the votes that wait for a block. It omits the batches, because
 // the backlog of one client key must not count as load for the others.

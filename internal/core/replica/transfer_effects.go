@@ -19,7 +19,7 @@ func (e *executor) handleTransferResponse(peer int, response Inbound) {
 	case *wire.PeerMessage_SnapshotOffer:
 		switch offer := content.SnapshotOffer; {
 		case !e.transfer.screenOffer(e.now, peer, offer.GetCheckpoint()):
-		case e.history.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
+		case e.forkDetector.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
 		default:
 			e.applyTransferEffects(e.transfer.addOffer(e.epochs.verifyNote(offer.Checkpoint)))
@@ -56,7 +56,7 @@ func (e *executor) importRecords(verified *merklelog.Range) {
 func (e *executor) checkTransferRoot(expectedRoot [32]byte) bool {
 	isPrefix := e.transfer.checkLogRoot(expectedRoot)
 	if !isPrefix {
-		e.history.haltOnConflict(newCheckpointConflict(e.epochs.buildCheckpoint(), e.transfer.target))
+		e.forkDetector.haltOnConflict(newCheckpointConflict(e.epochs.buildCheckpoint(), e.transfer.target))
 	}
 	return isPrefix
 }

@@ -110,14 +110,14 @@ func CheckCorpus(t *testing.T, message wire.Message, receive Receiver) {
 	})
 }
 
-type champion struct {
+type scoredInput struct {
 	fields []costly.Field
 	score  float64
 }
 
 // searchMessages mutates the best message for each objective, and for each kind of a type that is a oneof.
 func searchMessages(t *testing.T, descriptor protoreflect.MessageDescriptor, receive Receiver, seeds []costly.Entry) (entries []costly.Entry) {
-	champions := map[string]champion{}
+	bestInputs := map[string]scoredInput{}
 	evaluateFields := func(fields []costly.Field) {
 		kind := ""
 		if descriptor.Oneofs().ByName("kind") != nil && len(fields) > 0 {
@@ -125,11 +125,11 @@ func searchMessages(t *testing.T, descriptor protoreflect.MessageDescriptor, rec
 		}
 		// The margin keeps noise from replacing a message with a longer one of equal cost.
 		listImproved := func(cost measurement) []string {
-			return slices.DeleteFunc(slices.Collect(maps.Keys(objectives)), func(name string) bool { return objectives[name](cost) <= 1.02*champions[kind+name].score })
+			return slices.DeleteFunc(slices.Collect(maps.Keys(objectives)), func(name string) bool { return objectives[name](cost) <= 1.02*bestInputs[kind+name].score })
 		}
 		cost := receive.measureCost(costly.Encode(fields, descriptor), func(m measurement) bool { return len(listImproved(m)) > 0 })
 		for _, name := range listImproved(cost) {
-			champions[kind+name] = champion{fields, objectives[name](cost)}
+			bestInputs[kind+name] = scoredInput{fields, objectives[name](cost)}
 		}
 	}
 	for _, seed := range append(seeds, costly.Entry{}) {
@@ -137,7 +137,7 @@ func searchMessages(t *testing.T, descriptor protoreflect.MessageDescriptor, rec
 	}
 	random, inputCount := rand.New(rand.NewPCG(rand.Uint64(), 0)), 0
 	for start := time.Now(); time.Since(start) < *searchDuration; inputCount++ {
-		parents := append(slices.Collect(maps.Values(champions)), champion{})
+		parents := append(slices.Collect(maps.Values(bestInputs)), scoredInput{})
 		fields := parents[random.IntN(len(parents))].fields
 		for range 1 + random.IntN(6) {
 			fields = costly.Mutate(random, fields, descriptor)
@@ -145,8 +145,8 @@ func searchMessages(t *testing.T, descriptor protoreflect.MessageDescriptor, rec
 		evaluateFields(fields)
 	}
 	t.Logf("measured %d inputs", inputCount)
-	for _, name := range slices.Sorted(maps.Keys(champions)) {
-		entries = append(entries, costly.Entry{Objective: name, Fields: champions[name].fields})
+	for _, name := range slices.Sorted(maps.Keys(bestInputs)) {
+		entries = append(entries, costly.Entry{Objective: name, Fields: bestInputs[name].fields})
 	}
 	return entries
 }

@@ -12,7 +12,7 @@ func (e *executor) advanceHistory() {
 		return
 	}
 	holderCount := e.peers.countStatuses(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
-	e.history.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holderCount > e.GetMembership().GetFaultLimit())
+	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holderCount > e.GetMembership().GetFaultLimit())
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
@@ -21,19 +21,19 @@ func (e *executor) advanceHistory() {
 }
 
 func (e *executor) sendHistoryReport(peer int) {
-	e.sendMessage(peer, wrapHistoryReport(e.history.buildReport(e.certifier.latest.Note, e.IsReady())))
+	e.sendMessage(peer, wrapHistoryReport(e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady())))
 }
 
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
-	if !e.history.chargeReport(e.now, peer) {
+	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
 	}
 	// A report that cannot be verified does not count, because it may describe the newest data.
 	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
-		e.history.coldStart.addReport(peer, report.GetIsStarting())
+		e.forkDetector.coldStart.addReport(peer, report.GetIsStarting())
 	}
-	switch reply := e.history.buildReport(e.certifier.latest.Note, e.IsReady()); {
+	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()
 		e.sendResponse(peer, wrapHistoryReport(reply))
@@ -47,13 +47,13 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 // through Decode first, and call Advance afterwards.
 func (e *executor) ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error) {
 	if e.store.err != nil {
-		return nil, e.history.describeFailure()
+		return nil, e.forkDetector.describeFailure()
 	}
 	includesCheckpoints, err := e.applyHistoryReport(report)
 	if err != nil {
 		return nil, err
 	}
-	return e.history.describeLog(includesCheckpoints), nil
+	return e.forkDetector.describeLog(includesCheckpoints), nil
 }
 
 // applyHistoryReport reports whether the log includes every checkpoint of report that is not void.
@@ -61,10 +61,10 @@ func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheck
 	if count := len(report.GetCheckpoints()); count > maxReportedCheckpoints {
 		return false, fmt.Errorf("checkpoints has %d entries; the limit is %d", count, maxReportedCheckpoints)
 	}
-	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.history.extendChain(report.GetEpochCertificates())); err != nil {
+	if err := errors.Join(e.acceptLoss(report.GetLossAcceptance()), e.forkDetector.extendChain(report.GetEpochCertificates())); err != nil {
 		return false, err
 	}
-	return e.history.checkShownNotes(report.GetCheckpoints())
+	return e.forkDetector.checkShownNotes(report.GetCheckpoints())
 }
 
 // acceptLoss adopts the generation that an encoded loss acceptance starts, if it is a new one. That
@@ -77,7 +77,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 	}
 	e.transfer.startGeneration()
 	e.certifier.startGeneration(next.GetGeneration())
-	e.history.startGeneration(next)
+	e.forkDetector.startGeneration(next)
 	e.sendHistoryReport(Broadcast)
 	return nil
 }
@@ -86,7 +86,7 @@ func (e *executor) acceptLoss(encoded []byte) error {
 // the snapshot from which the next DAG starts. It must follow every commit. A replica that is far
 // behind instead gets a later snapshot by state transfer.
 func (e *executor) enterGeneration() {
-	position := e.history.checkGenerationStart()
+	position := e.forkDetector.checkGenerationStart()
 	if position == nil {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 	for holderCount, expected := range []error{errLogIncomplete, errLogIncomplete, nil} {
 		r, _ := openReplica(t)
-		r.history.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+		r.forkDetector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
 		for now := time.Duration(0); now <= 2*stallTimeout; now += tickInterval {
 			for peer := 1; peer <= holderCount; peer++ {
 				r.orderer.SetConnected(peer, true)

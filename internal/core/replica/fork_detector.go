@@ -22,8 +22,8 @@ const (
 	maxReportedCheckpoints   = 2
 )
 
-// history keeps the committee on one log, whichever disks the operator has restored.
-type history struct {
+// forkDetector keeps the committee on one log, whichever disks the operator has restored.
+type forkDetector struct {
 	store *failStopStore
 	// log is the block log, which is synced far more often than store.
 	log    kv.Store
@@ -49,54 +49,54 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-func newHistory(coldStartWait time.Duration, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *history {
-	return &history{
+func newForkDetector(coldStartWait time.Duration, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
+	return &forkDetector{
 		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
 		coldStart: coldStart{wait: coldStartWait}, reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
 	}
 }
 
 // takeSyncRequest reports whether a write since its last call must be durable before any further message.
-func (h *history) takeSyncRequest() bool {
-	needsSync := h.needsSync
-	h.needsSync = false
+func (d *forkDetector) takeSyncRequest() bool {
+	needsSync := d.needsSync
+	d.needsSync = false
 	return needsSync
 }
 
 // storeSignedCheckpoint records the checkpoint text that the replay of the next incarnation must reproduce.
-func (h *history) storeSignedCheckpoint(text []byte) {
-	h.putLogValue(keySignedCheckpoint, text)
+func (d *forkDetector) storeSignedCheckpoint(text []byte) {
+	d.putLogValue(keySignedCheckpoint, text)
 }
 
-func (h *history) getLogValue(key byte) []byte {
-	value, err := h.log.Get([]byte{key})
-	h.store.checkError(err)
+func (d *forkDetector) getLogValue(key byte) []byte {
+	value, err := d.log.Get([]byte{key})
+	d.store.checkError(err)
 	return value
 }
 
 // putLogValue writes nothing after a failure, because value may follow from a write that has failed.
-func (h *history) putLogValue(key byte, value []byte) {
-	if h.store.err == nil {
-		batch := h.log.NewBatch()
+func (d *forkDetector) putLogValue(key byte, value []byte) {
+	if d.store.err == nil {
+		batch := d.log.NewBatch()
 		batch.Put([]byte{key}, value)
-		h.store.checkError(batch.Commit())
+		d.store.checkError(batch.Commit())
 	}
 }
 
 // loadState restores the checkpoints that bind this replica, and a conflict that has halted it.
-func (h *history) loadState() error {
-	if text := h.getLogValue(keySignedCheckpoint); text != nil {
+func (d *forkDetector) loadState() error {
+	if text := d.getLogValue(keySignedCheckpoint); text != nil {
 		signed, err := checkpoint.ParseText(text)
 		if err != nil {
 			return fmt.Errorf("the stored signed checkpoint is corrupt: %w", err)
 		}
-		h.guard.unreplayed = &signed
+		d.guard.unreplayed = &signed
 	}
-	if certified, isValid := h.epochs.verifyNote(h.getLogValue(keyLargestNote)); isValid {
-		h.guard.raiseLargest(certified)
+	if certified, isValid := d.epochs.verifyNote(d.getLogValue(keyLargestNote)); isValid {
+		d.guard.raiseLargest(certified)
 	}
-	if encoded := h.store.getValue(keyConflict); encoded != nil {
-		if err := json.Unmarshal(encoded, &h.guard.conflict); err != nil {
+	if encoded := d.store.getValue(keyConflict); encoded != nil {
+		if err := json.Unmarshal(encoded, &d.guard.conflict); err != nil {
 			return fmt.Errorf("the stored conflict is corrupt: %w", err)
 		}
 	}
@@ -105,54 +105,54 @@ func (h *history) loadState() error {
 
 // hasCompletedColdStart reports whether the replica has heard from its peers, and has since
 // reached every checkpoint that anyone has shown to it. Recovery completes only afterwards.
-func (h *history) hasCompletedColdStart() bool { return h.coldStart.state == coldStartComplete }
+func (d *forkDetector) hasCompletedColdStart() bool { return d.coldStart.state == coldStartComplete }
 
 // isLogCurrent reports whether the log includes everything that is known to be signed.
-func (h *history) isLogCurrent() bool {
-	return h.guard.getState() == logConsistent && !h.epochs.isBeforeGeneration()
+func (d *forkDetector) isLogCurrent() bool {
+	return d.guard.getState() == logConsistent && !d.epochs.isBeforeGeneration()
 }
 
 // checkLog checks the commits that have been executed since its last call. recoveryReporters holds
 // the peers that have reported their highest round. hasHonestHolder means that more than f peers have
 // further records, so that this replica only lags and must not report a loss.
-func (h *history) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set, hasHonestHolder bool) {
-	if signed, err := h.guard.checkReplay(); h.store.checkError(err) && signed != nil {
-		h.failReplay(*signed)
+func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set, hasHonestHolder bool) {
+	if signed, err := d.guard.checkReplay(); d.store.checkError(err) && signed != nil {
+		d.failReplay(*signed)
 	}
-	if isContradicted, err := h.guard.checkLargest(); h.store.checkError(err) && isContradicted {
-		h.haltOnConflict(newCheckpointConflict(h.epochs.buildCheckpoint(), h.guard.largest))
+	if isContradicted, err := d.guard.checkLargest(); d.store.checkError(err) && isContradicted {
+		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))
 	}
-	logSize := h.ledger.GetLogSize()
-	hasCaughtUp := h.isLogCurrent()
-	h.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
-	h.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
-	if !h.hasCompletedColdStart() {
-		h.coldStart.advanceState(now, h.epochs.getChain().GetMembership(), recoveryReporters, hasCaughtUp)
+	logSize := d.ledger.GetLogSize()
+	hasCaughtUp := d.isLogCurrent()
+	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
+	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
+	if !d.hasCompletedColdStart() {
+		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), recoveryReporters, hasCaughtUp)
 	}
 }
 
-func (h *history) raiseLargestCertified(certified Certified) {
-	if h.guard.raiseLargest(certified) {
-		h.putLogValue(keyLargestNote, certified.Note)
+func (d *forkDetector) raiseLargestCertified(certified Certified) {
+	if d.guard.raiseLargest(certified) {
+		d.putLogValue(keyLargestNote, certified.Note)
 	}
 }
 
 // advanceTick reports whether a history report to all peers is due.
-func (h *history) advanceTick(now time.Duration, maySign bool) (isReportDue bool) {
-	h.reporter.notes = [2][]byte{h.reporter.notes[1], h.guard.largest.Note}
-	if now < h.reporter.nextReportTime && maySign {
+func (d *forkDetector) advanceTick(now time.Duration, maySign bool) (isReportDue bool) {
+	d.reporter.notes = [2][]byte{d.reporter.notes[1], d.guard.largest.Note}
+	if now < d.reporter.nextReportTime && maySign {
 		return false
 	}
-	h.reporter.nextReportTime = now + historyReportInterval
+	d.reporter.nextReportTime = now + historyReportInterval
 	return true
 }
 
 // chargeReport reports whether minHistoryReportInterval has passed since the last report of peer that was processed.
-func (h *history) chargeReport(now time.Duration, peer int) bool {
-	if nextTime, found := h.reporter.nextReceiveTimes[peer]; found && now < nextTime {
+func (d *forkDetector) chargeReport(now time.Duration, peer int) bool {
+	if nextTime, found := d.reporter.nextReceiveTimes[peer]; found && now < nextTime {
 		return false
 	}
-	h.reporter.nextReceiveTimes[peer] = now + minHistoryReportInterval
+	d.reporter.nextReceiveTimes[peer] = now + minHistoryReportInterval
 	return true
 }
 
@@ -162,43 +162,43 @@ func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
 
 // buildReport includes both sides of a fork, so that the replicas on either side halt.
 // latestNote is the newest certified note of the executed log.
-func (h *history) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
+func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
 	report := &wire.HistoryReport{
-		LossAcceptance: h.epochs.getChain().EncodedAcceptance, Epoch: h.epochs.getChain().GetMembership().Epoch, IsStarting: !h.hasCompletedColdStart(),
+		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
 	}
-	switch conflict := h.guard.conflict; {
-	case conflict != nil && conflict.CertifiedCheckpoint == string(h.guard.largest.Note):
-		report.Checkpoints = [][]byte{latestNote, h.guard.largest.Note}
+	switch conflict := d.guard.conflict; {
+	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):
+		report.Checkpoints = [][]byte{latestNote, d.guard.largest.Note}
 	case conflict != nil:
-		report.Checkpoints = [][]byte{h.guard.largest.Note, []byte(conflict.CertifiedCheckpoint)}
-	case isReady && h.reporter.notes[0] != nil:
-		report.Checkpoints = [][]byte{h.reporter.notes[0]}
+		report.Checkpoints = [][]byte{d.guard.largest.Note, []byte(conflict.CertifiedCheckpoint)}
+	case isReady && d.reporter.notes[0] != nil:
+		report.Checkpoints = [][]byte{d.reporter.notes[0]}
 	default:
-		report.Checkpoints = [][]byte{h.guard.largest.Note}
+		report.Checkpoints = [][]byte{d.guard.largest.Note}
 	}
 	report.Checkpoints = slices.DeleteFunc(report.Checkpoints, func(note []byte) bool { return len(note) == 0 })
 	return report
 }
 
 // describeLog builds the answer to a client's report.
-func (h *history) describeLog(includesCheckpoints bool) *wire.HistoryState {
-	chain := h.epochs.getChain()
-	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: h.ledger.GetLogSize()}
-	if root := h.ledger.GetLogRoot(); !h.ledger.IsImporting() {
-		state.CommitIndex, state.LogRoot = h.ledger.GetCommitIndex(), root[:]
-		state.EpochDigests = chain.ListEpochDigests(h.ledger.GetMembership().Epoch)
+func (d *forkDetector) describeLog(includesCheckpoints bool) *wire.HistoryState {
+	chain := d.epochs.getChain()
+	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize()}
+	if root := d.ledger.GetLogRoot(); !d.ledger.IsImporting() {
+		state.CommitIndex, state.LogRoot = d.ledger.GetCommitIndex(), root[:]
+		state.EpochDigests = chain.ListEpochDigests(d.ledger.GetMembership().Epoch)
 	}
-	if problem := h.getProblem(); problem != nil {
+	if problem := d.getProblem(); problem != nil {
 		state.Problem = problem.Error()
 	}
 	return state
 }
 
 // checkShownNotes reports whether the log includes the checkpoint of every note that is not void.
-func (h *history) checkShownNotes(notes [][]byte) (includesCheckpoints bool, err error) {
+func (d *forkDetector) checkShownNotes(notes [][]byte) (includesCheckpoints bool, err error) {
 	includesCheckpoints = true
 	for index, note := range notes {
-		state, err := h.checkShownNote(note)
+		state, err := d.checkShownNote(note)
 		if err != nil {
 			return false, fmt.Errorf("checkpoints[%d]: %w", index, err)
 		}
@@ -208,40 +208,40 @@ func (h *history) checkShownNotes(notes [][]byte) (includesCheckpoints bool, err
 }
 
 // checkShownNote verifies the signatures of note only if it says something new, which is rare.
-func (h *history) checkShownNote(note []byte) (logState, error) {
-	chain := h.epochs.getChain()
+func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
+	chain := d.epochs.getChain()
 	asserted, err := checkpoint.ParseUnverified(note)
 	if err != nil || asserted.Generation < chain.GetGeneration() {
 		return logConsistent, err
 	}
-	state, err := h.guard.compareLog(asserted)
-	if !h.store.checkError(err) {
+	state, err := d.guard.compareLog(asserted)
+	if !d.store.checkError(err) {
 		return state, err
 	}
-	isNewConflict := state == logConflicting && h.guard.conflict == nil && h.guard.unreplayed == nil
-	if state == logConsistent || !isNewConflict && asserted.Size <= h.guard.largest.Size {
+	isNewConflict := state == logConflicting && d.guard.conflict == nil && d.guard.unreplayed == nil
+	if state == logConsistent || !isNewConflict && asserted.Size <= d.guard.largest.Size {
 		return state, nil
 	}
 	if _, err := chain.VerifyNote(note); err != nil {
 		return state, err
 	}
 	if isNewConflict {
-		h.haltOnConflict(newCheckpointConflict(h.epochs.buildCheckpoint(), Certified{asserted, note}))
-	} else if h.guard.conflict == nil {
-		h.raiseLargestCertified(Certified{asserted, note})
+		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), Certified{asserted, note}))
+	} else if d.guard.conflict == nil {
+		d.raiseLargestCertified(Certified{asserted, note})
 	}
 	return state, nil
 }
 
 // extendChain verifies and stores the certificates, from epoch 1, that the chain lacks.
-func (h *history) extendChain(encodedCertificates [][]byte) error {
-	previous := h.epochs.getChain()
+func (d *forkDetector) extendChain(encodedCertificates [][]byte) error {
+	previous := d.epochs.getChain()
 	next, err := previous.Extend(0, encodedCertificates)
 	if next != previous {
-		h.epochs.commitChain(h.store.NewBatch(), next)
-		h.needsSync = true
+		d.epochs.commitChain(d.store.NewBatch(), next)
+		d.needsSync = true
 		// The certificate holds a checkpoint too. It fails only if it is of a later generation.
-		_, _ = h.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
+		_, _ = d.checkShownNote([]byte(next.Certificates[len(next.Certificates)-1].Checkpoint))
 	}
 	return err
 }
