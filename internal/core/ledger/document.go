@@ -18,3 +18,11 @@ func (e *execution) decodeDocument(encoded []byte, target any) error {
 	}
 	return jsonbound.Unmarshal(encoded, target, json.RejectUnknownMembers(true))
 }
+
+// exceedsDocumentBudget reports whether an author that has wasted wastedMicroseconds on documents may not have
+// a further one of byteCount bytes decoded. An author without waste always may.
+func (e *execution) exceedsDocumentBudget(wastedMicroseconds uint64, byteCount int) bool {
+	limits := &e.GetRules().Voting
+	return limits.MaxDocumentMicroseconds > 0 && wastedMicroseconds > 0 &&
+		wastedMicroseconds+uint64(byteCount)/limits.DocumentBytesPerMicrosecond > limits.MaxDocumentMicroseconds
+}

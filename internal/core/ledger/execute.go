@@ -195,6 +195,8 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 	wasted := &author.WastedDocumentMicroseconds
 	if item.GetSubmissions() != nil || item.GetRevocation() != nil {
 		wasted = &author.WastedMicroseconds
+	} else if e.exceedsDocumentBudget(*wasted, byteCount) {
+		return false, nil
 	}
 	if *wasted > e.GetRules().Voting.MaxWastedMicroseconds {
 		return false, nil

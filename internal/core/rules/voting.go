@@ -8,6 +8,9 @@ type Voting struct {
 	// WastedMicrosecondsPerCommit.
 	MaxWastedMicroseconds       uint64
 	WastedMicrosecondsPerCommit uint64
+	// An author with waste in the second budget cannot exceed MaxDocumentMicroseconds by the decoding of a further
+	// document, which is ignored instead. That is the estimate for one accusation of the maximum size. 0 is no limit.
+	MaxDocumentMicroseconds uint64
 	// AccusationMicroseconds is the estimated time to check one piece of evidence.
 	AccusationMicroseconds uint64
 	// MaxAccusationBytes bounds an exclusion record. Evidence is two votes, or one vote with the facts
@@ -45,6 +48,7 @@ var votingVersion2 = Voting{
 func newVotingVersion3() Voting {
 	version3 := votingVersion2
 	version3.ChecksItemBounds, version3.DocumentBytesPerMicrosecond, version3.RequiresOneGeneration = true, 16, true
+	version3.MaxDocumentMicroseconds = uint64(version3.MaxAccusationBytes) / version3.DocumentBytesPerMicrosecond
 	version3.SlowWindowCount = 8
 	return version3
 }
