@@ -18,9 +18,10 @@ import (
 )
 
 type metrics struct {
-	registry  *prometheus.Registry
-	sentBytes *prometheus.CounterVec
-	votes     *prometheus.CounterVec
+	registry        *prometheus.Registry
+	sentBytes       *prometheus.CounterVec
+	droppedMessages *prometheus.CounterVec
+	votes           *prometheus.CounterVec
 }
 
 func newMetrics(n *node) *metrics {
@@ -83,6 +84,9 @@ func newMetrics(n *node) *metrics {
 	m := &metrics{
 		registry:  registry,
 		sentBytes: factory.NewCounterVec(prometheus.CounterOpts{Name: "quorate_sent_bytes_total", Help: "Bytes sent to peers."}, []string{"channel"}),
+		droppedMessages: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "quorate_dropped_peer_messages_total", Help: "Messages from or to a peer that were dropped, by reason: invalid, queue_full or disconnected.",
+		}, []string{"peer", "reason"}),
 		votes: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "quorate_votes_total", Help: "Votes of this replica, by result: answer, or the reason of an abstention.",
 		}, []string{"result"}),

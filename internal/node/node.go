@@ -214,6 +214,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 		Self: n.config.Replica, Key: n.config.Key, Addresses: n.config.PeerAddresses,
 		Relay: n.relay, DialOptions: n.listDialOptions(),
 		Receive: applyHook(hooks.WrapReceiver, Receiver(n.receiveMessages)), SetConnected: n.setConnected, SentBytes: n.metrics.sentBytes.WithLabelValues("consensus"),
+		DroppedMessages:   n.metrics.droppedMessages,
 		ReportUnreachable: func(peer int, err error) { n.logger.Warn("peer is unreachable", "peer", peer, "error", err) },
 	})
 	defer n.mesh.Close()
@@ -234,7 +235,7 @@ func (n *node) serveCommittee(ctx context.Context, fail func(error), listener ne
 		options.RegisterMigrationService(server, n.store, clients.observeMigratingPeer)
 	}
 	n.rationales.Register(server)
-	rpc.RegisterClientServiceServer(server, clients)
+	rpc.RegisterClientServiceServer(transport.DecodingRegistrar{Server: server}, clients)
 	n.connectPeers(n.replica.GetMembership())
 	go func() { fail(server.Serve(listener)) }()
 	go func() { fail(server.Serve(n.relay.GetListener())) }()

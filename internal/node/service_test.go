@@ -44,6 +44,7 @@ func TestClientServiceRefusesInvalidCalls(t *testing.T) {
 	requireCode(codes.InvalidArgument)(service.Submit(ctx, &wire.Item{Kind: &wire.Item_Submissions{Submissions: oversized}}))
 	_, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: make([]string, 5000)})
 	require.ErrorContains(t, err, "claim_ids: 4097 elements exceed the limit of 4096")
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
 	requireCode(codes.InvalidArgument)(service.GetRecords(ctx, &wire.RecordsRequest{}))
 	requireCode(codes.NotFound)(service.GetRecords(ctx, &wire.RecordsRequest{Indexes: []uint64{1 << 63}}))
 	requireCode(codes.NotFound)(service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: 1 << 63}))

@@ -19,9 +19,9 @@ func ComputeMessageCost(byteCount int, usage wire.Usage) int {
 }
 
 // decodeEnvelope passes the content of encoded to deliver in parts, each once budget covers it. That slows
-// the stream of one peer alone. A message outside its bounds is charged and dropped, and the stream continues,
+// the stream of one peer alone. A message outside its bounds is charged, counted and dropped, and the stream continues,
 // so a later release can add a kind of message.
-func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, deliver func(part *wire.Envelope) error) error {
+func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, countInvalid func(), deliver func(part *wire.Envelope) error) error {
 	for {
 		part, cost := &wire.Envelope{}, 0
 		for len(encoded) > 0 && cost < maxPartCost {
@@ -32,9 +32,9 @@ func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, del
 			var usage wire.Usage
 			switch number {
 			case messagesFieldNumber:
-				part.Messages, usage = appendDecoded(part.Messages, &wire.PeerMessage{}, content)
+				part.Messages, usage = appendDecoded(part.Messages, &wire.PeerMessage{}, content, countInvalid)
 			case framesFieldNumber:
-				part.Frames, usage = appendDecoded(part.Frames, &wire.RelayFrame{}, content)
+				part.Frames, usage = appendDecoded(part.Frames, &wire.RelayFrame{}, content, countInvalid)
 			}
 			encoded, cost = rest, cost+ComputeMessageCost(len(content), usage)
 		}
@@ -47,9 +47,10 @@ func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, del
 	}
 }
 
-func appendDecoded[Message wire.Message](messages []Message, message Message, encoded []byte) ([]Message, wire.Usage) {
+func appendDecoded[Message wire.Message](messages []Message, message Message, encoded []byte, countInvalid func()) ([]Message, wire.Usage) {
 	usage, err := wire.Decode(encoded, message)
 	if err != nil {
+		countInvalid()
 		return messages, usage
 	}
 	return append(messages, message), usage

@@ -37,7 +37,7 @@ func TestInboundBudgetSlowsOnlyAFlood(t *testing.T) {
 			budget, start := newCostBudget(PeerCostPerSecond, PeerCostPerSecond), time.Now()
 			encoded := wire.Encode(test.envelope)
 			for range test.count {
-				require.NoError(t, decodeEnvelope(t.Context(), budget, encoded, func(*wire.Envelope) error { return nil }))
+				require.NoError(t, decodeEnvelope(t.Context(), budget, encoded, func() {}, func(*wire.Envelope) error { return nil }))
 			}
 			require.Equal(t, test.isSlowed, time.Since(start) > 0, name)
 		})
@@ -48,11 +48,13 @@ func TestMessageBeyondItsBoundsIsDroppedAlone(t *testing.T) {
 	oversized := &wire.PeerMessage{Kind: &wire.PeerMessage_CertifiedCheckpoint{CertifiedCheckpoint: make([]byte, 1<<20)}}
 	encoded := wire.Encode(&wire.Envelope{Messages: slices.Repeat([]*wire.PeerMessage{oversized, newSignatureMessage(1)}, 10)})
 	var messageCounts []int
-	require.NoError(t, decodeEnvelope(t.Context(), newCostBudget(PeerCostPerSecond, PeerCostPerSecond), encoded, func(part *wire.Envelope) error {
+	invalidCount := 0
+	require.NoError(t, decodeEnvelope(t.Context(), newCostBudget(PeerCostPerSecond, PeerCostPerSecond), encoded, func() { invalidCount++ }, func(part *wire.Envelope) error {
 		messageCounts = append(messageCounts, len(part.Messages))
 		return nil
 	}))
 	require.Equal(t, []int{3, 4, 3}, messageCounts, "the dropped messages count toward maxPartCost")
+	require.Equal(t, 10, invalidCount)
 }
 
 func TestRepliesAreChargedToTheirServer(t *testing.T) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/ed25519"
+	"strconv"
 	"sync"
 	"time"
 
@@ -21,6 +22,16 @@ const StreamRetryInterval = 200 * time.Millisecond
 
 // unreachableTimeout exceeds a restart of a peer, which needs no warning.
 const unreachableTimeout = 10 * time.Second
+
+// dropReason is the cause for which a message from or to a peer was discarded.
+type dropReason string
+
+const (
+	notDropped          dropReason = ""
+	droppedInvalid      dropReason = "invalid"
+	droppedQueueFull    dropReason = "queue_full"
+	droppedDisconnected dropReason = "disconnected"
+)
 
 // Sender sends messages to peers, at most once each.
 type Sender interface {
@@ -47,6 +58,8 @@ type MeshConfig struct {
 	SetConnected func(peer int, connected bool)
 	// SentBytes counts the messages that are sent directly. It may be nil.
 	SentBytes prometheus.Counter
+	// DroppedMessages has two labels: the peer and the dropReason. It may be nil.
+	DroppedMessages *prometheus.CounterVec
 	// ReportUnreachable receives the last connection error, once for each outage of peer that lasts
 	// unreachableTimeout. It may be nil.
 	ReportUnreachable func(peer int, err error)
@@ -98,7 +111,15 @@ func (m *Mesh) Register(server *grpc.Server) {
 
 // Send implements Sender. Messages keep their order, except that consensus messages overtake
 // catch-up responses. A message to the node itself is dropped.
-func (m *Mesh) Send(peer int, message *wire.PeerMessage) { m.queues[peer].pushMessage(message) }
+func (m *Mesh) Send(peer int, message *wire.PeerMessage) {
+	m.countDrop(peer, m.queues[peer].pushMessage(message))
+}
+
+func (m *Mesh) countDrop(peer int, reason dropReason) {
+	if reason != notDropped && peer != m.config.Self && m.config.DroppedMessages != nil {
+		m.config.DroppedMessages.WithLabelValues(strconv.Itoa(peer), string(reason)).Inc()
+	}
+}
 
 // Close ends all streams. No callback is running once it returns, and none follows.
 func (m *Mesh) Close() {
@@ -112,7 +133,8 @@ func (m *Mesh) Close() {
 
 // receiveEnvelope fails once ctx has ended, which it does when the key of peer is replaced.
 func (m *Mesh) receiveEnvelope(ctx context.Context, peer int, encoded []byte, isRelayed bool) error {
-	return decodeEnvelope(ctx, m.budgets[peer], encoded, func(part *wire.Envelope) error {
+	countInvalid := func() { m.countDrop(peer, droppedInvalid) }
+	return decodeEnvelope(ctx, m.budgets[peer], encoded, countInvalid, func(part *wire.Envelope) error {
 		if isRelayed {
 			part.Frames = nil
 		}

@@ -48,7 +48,7 @@ type sendQueue struct {
 func newSendQueue() *sendQueue { return &sendQueue{ready: make(chan struct{}, 1)} }
 
 // pushMessage appends message, or drops it if the peer is disconnected or the lane is full.
-func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
+func (q *sendQueue) pushMessage(message *wire.PeerMessage) dropReason {
 	target := &q.consensus
 	switch message.GetKind().(type) {
 	case *wire.PeerMessage_LogResponse, *wire.PeerMessage_SnapshotOffer,
@@ -58,12 +58,16 @@ func (q *sendQueue) pushMessage(message *wire.PeerMessage) {
 	size := message.SizeVT() + messageOverheadBytes
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.streamCount == 0 || size > MaxMessageBytes || target.byteCount+size > laneBytes {
-		return
+	if q.streamCount == 0 {
+		return droppedDisconnected
+	}
+	if size > MaxMessageBytes || target.byteCount+size > laneBytes {
+		return droppedQueueFull
 	}
 	target.entries = append(target.entries, queuedMessage{message, size})
 	target.byteCount += size
 	wakeup.Send(q.ready)
+	return notDropped
 }
 
 // pushFrame appends frame, or drops it if the peer is disconnected or its origin has filled its share.

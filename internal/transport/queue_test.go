@@ -16,13 +16,15 @@ func drainQueue(t *testing.T, queue *sendQueue) (messageCount int) {
 
 func TestQueueDropsWhatItCannotSend(t *testing.T) {
 	queue, message := newSendQueue(), newBlockMessage(1<<20-100)
-	queue.pushMessage(message)
+	require.Equal(t, droppedDisconnected, queue.pushMessage(message))
 	require.Zero(t, drainQueue(t, queue), "disconnected")
 
 	queue.addStreams(1)
+	require.Equal(t, notDropped, queue.pushMessage(message))
 	for range 100 {
 		queue.pushMessage(message)
 	}
+	require.Equal(t, droppedQueueFull, queue.pushMessage(message))
 	require.Equal(t, laneBytes>>20, drainQueue(t, queue), "full")
 
 	queue.pushMessage(message)
