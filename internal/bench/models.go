@@ -19,6 +19,7 @@ func (r *run) compareWithModels(report *Report, decided []*history.Attempt) {
 	// The recorder has validated the membership, and init the rule.
 	membership, _ := r.target.config.NewMembership(0)
 	rule, _ := decision.NewRule(membership.GetFamilyIndexes())
+	r.countContestedCommits(report, decided, sampler, rule.GetThreshold())
 	var overheads []time.Duration
 	for _, attempt := range decided {
 		policy := r.recorder.GetPolicy(attempt.Decision.PolicyDigest)

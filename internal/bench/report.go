@@ -46,6 +46,8 @@ type Report struct {
 
 	ReferenceMismatches int   `json:"reference_mismatches"`
 	OverpaidCents       int64 `json:"overpaid_cents"`
+	ContestedClaims     int   `json:"contested_claims"`
+	ContestedCommits    int   `json:"contested_commits"`
 	Excluded            []int `json:"excluded"`
 	EverAbstaining      []int `json:"ever_abstaining"`
 	// Recalibrations and StandingChanges are dated by the next decision.

@@ -48,6 +48,9 @@ func (report *Report) WriteText(output io.Writer) error {
 		writeRow("refused", "%s", formatCounts(report.Refused))
 	}
 	writeRow("reference mismatches", "%d, overpaying %d cents", report.ReferenceMismatches, report.OverpaidCents)
+	if report.ContestedClaims > 0 {
+		writeRow("contested", "%d claims, of which %d committed", report.ContestedClaims, report.ContestedCommits)
+	}
 	writeRow("throughput", "%.1f decisions/s; longest pause %.0f ms", report.DecidedPerSecond, report.MaxDecisionPause)
 	writeRow("latency", "%s; %.2f%% within 30 s", report.Latency, 100*report.Within30SecondsFraction)
 	writeRow("overhead", "%s", report.Overhead)

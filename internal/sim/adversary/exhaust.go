@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,8 +19,8 @@ import (
 const (
 	// floodBudgetShare leaves room in each peer's budget for the replica's own blocks, so that it keeps voting.
 	floodBudgetShare = 0.95
-	// floodDuration exceeds the interval of a running node's messages, each of which can start the next flood.
-	floodDuration = 5 * time.Second
+	// Bursts cost honest nodes more memory than an even flood does. They can also delay the replica's own votes.
+	floodBurstCost = 20 << 20
 	// streamFloodDuration is the interval of a node's notifications.
 	streamFloodDuration = 200 * time.Millisecond
 )
@@ -58,9 +57,9 @@ func drawElement[Element any](elements []Element) Element { return elements[rand
 // newExhauster votes like an honest replica. It sends the costliest known messages to every honest peer as fast as that
 // peer reads them, orders the costliest items, gives them as half of its replies, and fills its streams with them.
 func newExhauster(self identity, s *scenario.Scenario) behavior {
-	isFlooded := map[int]*atomic.Bool{}
+	budgets := map[int]*rate.Limiter{}
 	for _, peer := range self.listHonestReplicas(s, self.getReplicaCount()) {
-		isFlooded[peer] = &atomic.Bool{}
+		budgets[peer] = rate.NewLimiter(floodBudgetShare*transport.PeerCostPerSecond, floodBurstCost)
 	}
 	var items []*wire.Item
 	for _, message := range listCostlyMessages(&wire.Item{}) {
@@ -72,11 +71,10 @@ func newExhauster(self identity, s *scenario.Scenario) behavior {
 	return behavior{
 		send: func(next transport.Sender, peer int, message *wire.PeerMessage) {
 			next.Send(peer, message)
-			if flag := isFlooded[peer]; flag != nil && !flag.Swap(true) {
-				go func() {
-					defer flag.Store(false)
-					floodPeer(next, peer)
-				}()
+			for budget := budgets[peer]; budget != nil && budget.Tokens() > 0; {
+				drawn := drawElement(listCostlyMessages(message))
+				budget.ReserveN(time.Now(), min(drawn.cost, floodBurstCost))
+				next.Send(peer, drawn.Message.(*wire.PeerMessage))
 			}
 		},
 		takeItems: func() []*wire.Item {
@@ -93,16 +91,6 @@ func newExhauster(self identity, s *scenario.Scenario) behavior {
 			return drawElement(listCostlyMessages(response.(wire.Message))).Message, nil
 		},
 		followReply: floodStream,
-	}
-}
-
-// floodPeer sends evenly, because the replica's own blocks would wait behind a burst.
-func floodPeer(sender transport.Sender, peer int) {
-	messages, start := listCostlyMessages(&wire.PeerMessage{}), time.Now()
-	for spent := time.Duration(0); spent < floodDuration; time.Sleep(spent - time.Since(start)) {
-		drawn := drawElement(messages)
-		sender.Send(peer, drawn.Message.(*wire.PeerMessage))
-		spent += time.Duration(float64(drawn.cost) / (floodBudgetShare * transport.PeerCostPerSecond) * float64(time.Second))
 	}
 }
 
