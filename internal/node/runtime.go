@@ -16,6 +16,7 @@ const (
 // ConfigureRuntime sets the garbage collector's defaults for a node process. The environment
 // variables GOGC and GOMEMLIMIT override them.
 func ConfigureRuntime() {
+	requestHugePages()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(memoryLimitBytes)
 	}
