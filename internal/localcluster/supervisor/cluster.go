@@ -106,7 +106,7 @@ func (c *Cluster) StartNode(node int) error {
 	arguments := append([]string{"node", c.configs[node].Directory}, c.options.NodeArguments...)
 	// A runtime that assumes it has every core spins and collects garbage on those of other nodes.
 	coreCount := runtime.GOMAXPROCS(0)
-	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 3*coreCount/len(c.nodes))))}
+	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 2*coreCount/len(c.nodes))))}
 	var err error
 	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), environment, arguments...)
 	return err
