@@ -167,7 +167,7 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 		GetProgress: func(attempt *voter.Attempt) voter.Progress {
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
-			return voter.Progress{Progress: s.ledger.MeasureProgress(attempt.Subject), VoteDelay: r.GetAdmission().VoteDelay}
+			return voter.Progress{Progress: s.ledger.GetView().MeasureProgress(attempt.Subject), VoteDelay: r.GetAdmission().VoteDelay}
 		},
 	})
 	t.Cleanup(r.evaluator.Close)

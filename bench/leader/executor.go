@@ -15,7 +15,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// maxItemsPerAdvance bounds the time for which a backlog of commits holds the node's lock.
+// maxItemsPerAdvance bounds the time for which a backlog of commits holds the executor's lock.
 const maxItemsPerAdvance = 20_000
 
 // executor implements node.Replica: it executes the orderer's decisions on the ledger.

@@ -27,7 +27,7 @@ const stepInterval = 5003 * time.Microsecond
 
 var clientKey = simkeys.DeriveKey("client")
 
-// testNodes runs an executor on each orderer, in place of the event loops of the nodes. Its models
+// testNodes runs an executor on each orderer, in place of the stage loops of the nodes. Its models
 // deny every claim at once.
 type testNodes struct {
 	*testCommittee

@@ -72,10 +72,10 @@ func (o *orderer) sendToPeers(frame *wire.PeerMessage) {
 // submitRequest ignores errors: a duplicate needs no action, and the author repeats its broadcast.
 func (o *orderer) submitRequest(request []byte) { _ = o.engine.SubmitRequest(request) }
 
-// wrapReceiver handles frames without the node's lock, and passes checkpoint
+// wrapReceiver handles frames without the executor's lock, and passes checkpoint
 // signatures to next.
 func (o *orderer) wrapReceiver(next node.Receiver) node.Receiver {
-	// next waits for the node's lock, which must not hold up the peer's consensus messages.
+	// next waits for the executor's lock, which must not hold up the peer's consensus messages.
 	queues := make([]chan []*wire.PeerMessage, o.membership.GetSize())
 	for peer := range queues {
 		queues[peer] = make(chan []*wire.PeerMessage, maxQueuedMessages)

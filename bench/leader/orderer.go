@@ -31,7 +31,7 @@ const (
 	heartbeatTickInterval = 20 * time.Millisecond
 )
 
-// orderer hosts SmartBFT. It runs beside the node's event loop and never takes the node's lock,
+// orderer hosts SmartBFT. It runs beside the node's executor and never takes its lock,
 // so the next proposal is ordered while the ledger executes the previous one.
 type orderer struct {
 	self       int

@@ -3,14 +3,19 @@ package node
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
 )
 
 const (
 	// At the runtime's default of 100, collection takes a sixth of a loaded node's CPU time.
 	gcPercent = 400
-	// memoryLimitBytes leaves room within 2 GiB for the block caches, which are outside the
+	// minMemoryLimitBytes leaves room within 2 GiB for the block caches, which are outside the
 	// Go heap in a build with cgo, and for the program text.
-	memoryLimitBytes = 1750 << 20
+	minMemoryLimitBytes = 1750 << 20
+	// A node on a large machine may use one part in memoryShareDivisor of it. Near the lower limit, the
+	// collector would take a third of the processors at 5,000 claims a second.
+	memoryShareDivisor, maxMemoryLimitBytes = 8, 4 << 30
 )
 
 // ConfigureRuntime sets the garbage collector's defaults for a node process. The environment
@@ -18,7 +23,9 @@ const (
 func ConfigureRuntime() {
 	requestHugePages()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(memoryLimitBytes)
+		// An unknown size is 0.
+		availableBytes, _ := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()
+		debug.SetMemoryLimit(int64(min(max(availableBytes/memoryShareDivisor, minMemoryLimitBytes), maxMemoryLimitBytes)))
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

@@ -36,7 +36,7 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		if authors == 0 {
 			continue
 		}
-		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+timing.AcknowledgementDelay)
+		state.acknowledgementDeadline = min(state.acknowledgementDeadline, now+c.config.computeAcknowledgementDelay())
 		awaited := c.dag.getRound(state.round-1).held &^ state.held &^ c.disconnected &^ c.excluded
 		// An undecided slot holds back every commit, and its author can also cause this wait in each round.
 		if awaited != 0 && c.countUndecidedRounds() <= anchorDistance && now < state.acknowledgementDeadline {
@@ -52,4 +52,10 @@ func (c *Core) NextAcknowledgement(now time.Duration) *block.Acknowledgement {
 		return draft
 	}
 	return nil
+}
+
+// computeAcknowledgementDelay grows above 30 replicas, whose blocks take longer to verify. Each late block
+// gets an acknowledgement of its own, whose verification makes the blocks of the next round later still.
+func (c *Config) computeAcknowledgementDelay() time.Duration {
+	return timing.AcknowledgementDelay * time.Duration(max(1, (c.ReplicaCount-19)/6))
 }

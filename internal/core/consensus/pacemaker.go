@@ -13,6 +13,8 @@ const (
 	// leaderTimeoutSlack is added to the median round delay, for jitter.
 	leaderTimeoutSlack    = 20 * time.Millisecond
 	roundDelaySampleCount = 15
+	// The round interval grows from batchingVoteRate own votes a second, and has tripled at twice that rate.
+	batchingVoteRate = 2500
 )
 
 // pacemaker holds the times that determine when this replica proposes.
@@ -22,6 +24,8 @@ type pacemaker struct {
 	proposalTime  time.Duration
 	// previousProposalTime is that of the proposal before the last.
 	previousProposalTime time.Duration
+	// extraInterval is what SetVoteRate adds to MinRoundInterval.
+	extraInterval time.Duration
 
 	// roundDelays is a ring of the times from an own proposal to the quorum of its round. Their
 	// median ignores an outage, and the minority of rounds that follow a Byzantine leader.
@@ -40,6 +44,13 @@ func (p *pacemaker) recordQuorum(now time.Duration, round uint64) {
 	sorted := p.roundDelays
 	slices.Sort(sorted[:])
 	p.medianRoundDelay = sorted[roundDelaySampleCount/2]
+}
+
+// SetVoteRate lengthens the rounds under a load that only clients can cause. Larger commits cost less per
+// claim and use more cores, without which the slowest executors fall behind.
+func (c *Core) SetVoteRate(votesPerSecond float64) {
+	factor := min(max(votesPerSecond/batchingVoteRate-1, 0), 1)
+	c.pacemaker.extraInterval = time.Duration(2 * factor * float64(c.config.MinRoundInterval))
 }
 
 // computeLeaderTimeout follows the network delay. Each faulty leader delays a commit by at most two
@@ -100,7 +111,7 @@ func (c *Core) computePacingEnd(hasWork bool) time.Duration {
 		// A peer that has proposed cannot propose new work until the round completes, and an undecided
 		// slot holds back the reports of all later blocks.
 		// An item needs two rounds, so they run in pairs, and the second follows the first at once.
-		return c.pacemaker.previousProposalTime + 2*c.config.MinRoundInterval
+		return c.pacemaker.previousProposalTime + 2*(c.config.MinRoundInterval+c.pacemaker.extraInterval)
 	default:
 		return c.quorumTime + c.config.HeartbeatInterval
 	}

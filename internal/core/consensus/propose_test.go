@@ -22,6 +22,8 @@ func TestProposalTime(t *testing.T) {
 	}{
 		"idle":                {0b1111, func(*fixture) {}, false, quorumTime + config.HeartbeatInterval},
 		"own work":            {0b0111, func(*fixture) {}, true, config.MinRoundInterval},
+		"votes of a burst":    {0b0111, func(f *fixture) { f.SetVoteRate(batchingVoteRate) }, true, config.MinRoundInterval},
+		"votes near capacity": {0b0111, func(f *fixture) { f.SetVoteRate(3 * batchingVoteRate) }, true, 5 * config.MinRoundInterval},
 		"work of a peer":      {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil, nil)) }, false, config.MinRoundInterval},
 		"report of a peer":    {0b0111, func(f *fixture) { f.addCertified(f.signBlock(1, 3, nil, nil)) }, false, quorumTime + config.HeartbeatInterval},
 		"a peer has proposed": {0b1111, func(f *fixture) { f.offerPayload(2, 3) }, false, config.MinRoundInterval},

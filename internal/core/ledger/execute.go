@@ -138,6 +138,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 	e.state.ReplayMicroseconds += limits.BlockMicroseconds
 	var retainedIndexes []uint32
 	checkedVotes := e.checkedVotes[delivered]
+	prefetchTallies(checkedVotes)
 	for index, encoded := range delivered.Items {
 		if author.Excluded {
 			break

@@ -61,3 +61,16 @@ func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []ch
 		results[offset] = checkedVote{open, l.newCountedVote(itemPosition{delivered, firstIndex + offset}, vote, sha256.Sum256(encoded))}
 	}
 }
+
+// prefetchTallies reads what executeCheckedVote needs in a loop whose cache misses overlap. They took
+// a tenth of the executor's time. The result keeps the compiler from removing the reads.
+//
+//go:noinline
+func prefetchTallies(votes []checkedVote) (sum uint64) {
+	for index := range votes {
+		if open := votes[index].tally; open != nil {
+			sum += open.votedMask + open.DiscardedMask + open.AdmissionIndex + open.checkedMask.Load()
+		}
+	}
+	return sum
+}

@@ -30,8 +30,3 @@ func (l *Ledger) HasModelQuorum() bool {
 	}
 	return availableCount >= l.membership.GetQuorum()
 }
-
-// MeasureProgress is that of the newest View.
-func (l *Ledger) MeasureProgress(subject claim.Digest) decision.Progress {
-	return l.GetView().MeasureProgress(subject)
-}

@@ -58,7 +58,10 @@ func (l *Ledger) writeSnapshot(parts iter.Seq[[]byte]) error {
 		chunk := pending.Next(SnapshotChunkBytes)
 		l.getBatch().Put(buildChunkKey(l.state.CommitIndex, length/SnapshotChunkBytes), chunk)
 		hasher.Write(chunk)
-		length += uint64(len(chunk))
+		// The store compresses the chunks of a batch concurrently.
+		if length += uint64(len(chunk)); length%(8*SnapshotChunkBytes) != 0 {
+			return nil
+		}
 		return l.commitBatch()
 	}
 	for part := range parts {

@@ -88,10 +88,17 @@ func (l *Ledger) countVote(open *tally, vote countedVote) {
 
 // isValidForm runs the checker, except for the rules that an earlier vote has passed with the same input.
 func (t *tally) isValidForm(form claim.Form) bool {
+	differsOnlyInPayout := false
 	for index := len(t.votes) - 1; index >= 0; index-- {
 		if other := &t.votes[index]; other.verdict == form.Verdict && slices.Equal(other.labels.reasonCodes, form.ReasonCodes) {
-			return other.payoutCents == form.PayoutCents || t.policy.CheckPayout(&t.facts, form) == nil
+			if other.payoutCents == form.PayoutCents {
+				return true
+			}
+			differsOnlyInPayout = true
 		}
+	}
+	if differsOnlyInPayout {
+		return t.policy.CheckPayout(&t.facts, form) == nil
 	}
 	return form.Verdict == claim.NoVerdict || t.policy.Check(&t.facts, form) == nil
 }

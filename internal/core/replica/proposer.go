@@ -13,6 +13,9 @@ import (
 // reservedCost is the part of a block's budget that is left for its report and one empty item.
 const reservedCost = 512
 
+// voteRateInterval is long enough that one burst at peak load does not lengthen the rounds.
+const voteRateInterval = 2 * time.Second
+
 // proposer builds this incarnation's blocks, and queues again the items of those that are never delivered.
 type proposer struct {
 	config    Config
@@ -28,6 +31,16 @@ type proposer struct {
 	hasExecutedBlock bool
 	// urgentReportCount is that of the executionState whose report the last block holds.
 	urgentReportCount uint64
+	// sampledVoteCount votes had been proposed at sampleTime.
+	sampledVoteCount int
+	sampleTime       time.Duration
+}
+
+func (p *proposer) sampleVoteRate(now time.Duration) {
+	if elapsed, voteCount := now-p.sampleTime, p.mempool.urgent.poppedCount; elapsed >= voteRateInterval {
+		p.dag.core.SetVoteRate(float64(voteCount-p.sampledVoteCount) / elapsed.Seconds())
+		p.sampledVoteCount, p.sampleTime = voteCount, now
+	}
 }
 
 // signNextBlock returns the next block if consensus calls for one, and otherwise nil.
@@ -39,6 +52,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	if !found {
 		return nil
 	}
+	p.sampleVoteRate(now)
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
 		draft.Items = p.mempool.takePayload(p.dag.core.GetConfig(), proposal.Budget-reservedCost)

@@ -84,6 +84,9 @@ func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) 
 // CountNodes returns the number of nodes that StartNodes found.
 func (c *Cluster) CountNodes() int { return len(c.nodes) }
 
+// sharedMachineMemoryLimit keeps each node from taking the share of a node that has the machine to itself.
+const sharedMachineMemoryLimit = "GOMEMLIMIT=1750MiB"
+
 func (c *Cluster) startChild(name string, environment []string, arguments ...string) (*process, error) {
 	var logPath string
 	if c.options.LogDirectory != "" {
@@ -106,7 +109,7 @@ func (c *Cluster) StartNode(node int) error {
 	arguments := append([]string{"node", c.configs[node].Directory}, c.options.NodeArguments...)
 	// A runtime that assumes it has every core spins and collects garbage on those of other nodes.
 	coreCount := runtime.GOMAXPROCS(0)
-	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 2*coreCount/len(c.nodes))))}
+	environment := []string{fmt.Sprintf("GOMAXPROCS=%d", min(coreCount, max(2, 2*coreCount/len(c.nodes)))), sharedMachineMemoryLimit}
 	var err error
 	c.nodes[node], err = c.startChild(fmt.Sprintf("node-%d", node), environment, arguments...)
 	return err

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"strings"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/minio/minlz"
@@ -18,11 +19,15 @@ const (
 	minLoggedValueBytes = 4 << 10
 )
 
+// minConcurrentValueBytes is the size from which a value is compressed while the caller fills its batch.
+const minConcurrentValueBytes = 512 << 10
+
 // databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
 type databaseBatch struct {
 	database         *Database
 	batch            *pebble.Batch
-	loggedValues     []loggedValue
+	loggedValues     []*loggedValue
+	compressions     sync.WaitGroup
 	hasRangeDeletion bool
 }
 
@@ -50,7 +55,14 @@ func (b *databaseBatch) Put(key, value []byte) {
 		return
 	}
 	_ = b.batch.Set(key, make([]byte, referenceBytes), nil)
-	b.loggedValues = append(b.loggedValues, loggedValue{bytes.Clone(key), encodeRecord(value), b.batch.Len()})
+	logged := &loggedValue{key: bytes.Clone(key), referenceEnd: b.batch.Len()}
+	b.loggedValues = append(b.loggedValues, logged)
+	if len(value) < minConcurrentValueBytes {
+		logged.record = encodeRecord(value)
+		return
+	}
+	copied := bytes.Clone(value)
+	b.compressions.Go(func() { logged.record = encodeRecord(copied) })
 }
 
 func (b *databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }
@@ -65,6 +77,7 @@ func (b *databaseBatch) DeleteRange(lower, upper []byte) {
 func (b *databaseBatch) Commit() error {
 	d := b.database
 	defer b.batch.Close()
+	b.compressions.Wait()
 	if d.values.pendingBytes.Load() > maxPendingBytes {
 		if err := d.values.syncRecords(); err != nil {
 			return d.describeError("write", err)

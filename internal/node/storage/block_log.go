@@ -158,8 +158,14 @@ type blockLogBatch struct {
 	encoded []byte
 }
 
+var blockLogBatches = sync.Pool{New: func() any { return &blockLogBatch{} }}
+
 // NewBatch implements kv.Store.
-func (l *blockLog) NewBatch() kv.Batch { return &blockLogBatch{log: l} }
+func (l *blockLog) NewBatch() kv.Batch {
+	batch := blockLogBatches.Get().(*blockLogBatch)
+	batch.log, batch.encoded = l, batch.encoded[:0]
+	return batch
+}
 
 func (b *blockLogBatch) Put(key, value []byte) {
 	b.encoded = appendOperation(b.encoded, operationPut, key, value)
@@ -177,6 +183,7 @@ func (b *blockLogBatch) Commit() error {
 	l.addOperations(b.encoded)
 	pendingBytes, err := len(l.pending.data), l.err
 	l.mutex.Unlock()
+	blockLogBatches.Put(b)
 	if pendingBytes > maxPendingBytes {
 		return l.Sync()
 	}
@@ -229,7 +236,7 @@ func (l *blockLog) writePendingFrame() error {
 	l.mutex.Lock()
 	frame.data = nil
 	l.mutex.Unlock()
-	if cap(buffer) <= 2*maxRetainedBatchBytes {
+	if cap(buffer) <= maxPendingBytes {
 		l.spareBuffer = buffer
 	}
 	return l.removeObsoleteFiles()

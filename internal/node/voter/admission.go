@@ -15,6 +15,9 @@ const (
 	maxReplyBytes = 160 << 20
 	// maxOverloadLineLength keeps an endpoint busy. A longer line would only add to the wait.
 	maxOverloadLineLength = 256
+	// bytesPerUndecidedAttempt is the part of the runtime's memory limit that each undecided attempt needs, also
+	// while it waits only for the votes of peers. It leaves room for decided attempts and for garbage.
+	bytesPerUndecidedAttempt = 56 << 10
 	// initialWindowWithoutLine applies under rules without a waiting line, where the claims beyond the room
 	// are refused at once. It is what 64 slots serve in 14 s.
 	initialWindowWithoutLine = 384
@@ -70,6 +73,7 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: v.controller.GetVoteLatency(now),
 		WaitingCount: state.GetWaitingCount(), hasWaitingLine: v.hasWaitingLine, waitingCounts: state.CountWaitingClaims(),
 	}
+	current.Room = max(0, min(current.Room, v.maxUndecidedCount-state.GetUndecidedCount()))
 	if current.MemoryLoad >= 1 {
 		current.Room = 0
 	}

@@ -3,6 +3,8 @@ package voter
 import (
 	"bytes"
 	"context"
+	"math"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -97,6 +99,8 @@ type Voter struct {
 	controller   *backpressure.Controller
 	backlog      backpressure.Backlog
 	requestCount uint64
+
+	maxUndecidedCount int
 	// These are current as of the last UpdateAdmission.
 	hasWaitingLine bool
 	modelState     ModelState
@@ -123,6 +127,8 @@ type task struct {
 // New returns a Voter, which the caller must Close.
 func New(config Config) *Voter {
 	v := &Voter{config: config, startTime: time.Now(), tasks: map[taskKey]*task{}, controller: backpressure.NewController(config.Timeout)}
+	// A negative argument only reads the limit.
+	v.maxUndecidedCount = int(min(debug.SetMemoryLimit(-1)/bytesPerUndecidedAttempt, math.MaxInt32))
 	v.admission.Store(&Admission{})
 	return v
 }
