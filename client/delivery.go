@@ -137,7 +137,10 @@ func (b *submitter) deliverBatch(d *delivery) {
 
 // waitInLine returns once d is resolved, or must be sent again.
 func (b *submitter) waitInLine(d *delivery) {
-	timeout := time.After(waitingResendTimeout)
+	// While ordering is slow, the receipts are late, and a resend would add to the load.
+	b.mutex.Lock()
+	timeout := time.After(waitingResendTimeout + 10*b.admissionLatency)
+	b.mutex.Unlock()
 	for {
 		if unresolved, _ := b.inspectDelivery(d); len(unresolved) == 0 {
 			return

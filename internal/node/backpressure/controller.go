@@ -24,7 +24,7 @@ const (
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
 	maxEarlyReplyBytes = 256 << 20
-	// In an overload, one report admits at most one part in overloadStepCount of the window of votes.
+	// While votes are slow, one report admits at most one part in overloadStepCount of the window of votes.
 	overloadStepCount = 4
 	// Votes that take saturatedVoteLatency under more than the peak load show that the processors are the limit.
 	saturatedVoteLatency = 400 * time.Millisecond
@@ -36,6 +36,8 @@ type Backlog struct {
 	UnansweredCount, UnexecutedCount int
 	// CallCount ballots await the model, admitted or not. EarlyCount have started and are not admitted.
 	CallCount, EarlyCount int
+	// OldestVoteAge is the time for which the oldest vote has been under way.
+	OldestVoteAge time.Duration
 }
 
 // ModelBounds is what is known about the model's window apart from its rate of replies.
@@ -154,8 +156,8 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	}
 	limits.Window = min(replyWindow, voteWindow)
 	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount))
-	if limits.IsOverloaded {
-		// The line is long, so all room would be taken at once. Its votes would then delay the next reports.
+	if limits.IsOverloaded || max(backlog.OldestVoteAge, c.GetVoteLatency(now)) >= c.timeout/10 {
+		// A long line would take all room at once. Its votes would then fill the links, and delay the next reports.
 		limits.Room = min(limits.Room, (voteWindow+overloadStepCount-1)/overloadStepCount)
 	}
 	return limits

@@ -209,3 +209,10 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 		t.Run(name, func(t *testing.T) { require.Zero(t, load.simulateLoad().refusedCount) })
 	}
 }
+
+func TestSlowVotesPaceTheAdmissionsBeforeAnyReturn(t *testing.T) {
+	bounds := ModelBounds{InitialWindow: 400, MaxWindow: math.MaxInt}
+	for age, expectedRoom := range map[time.Duration]int{time.Second: 400, 3 * time.Second: 100} {
+		require.Equal(t, expectedRoom, NewController(timeout).ComputeLimits(age, Backlog{OldestVoteAge: age}, bounds).Room)
+	}
+}

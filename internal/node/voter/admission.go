@@ -67,18 +67,18 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 		v.controller.RecordVote(now, now-v.unexecuted[0].startTime)
 		v.backlog.UnexecutedCount--
 	}
+	if v.backlog.OldestVoteAge = 0; len(v.unexecuted) > 0 {
+		v.backlog.OldestVoteAge = now - v.unexecuted[0].startTime
+	}
 	v.controller.RecordWaitingClaims(now, state.GetWaitingCount())
 	v.hasWaitingLine, v.modelState = state.GetRules().Ledger.HasWaitingLine, v.config.GetModelState()
 	current := &Admission{
-		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: v.controller.GetVoteLatency(now),
+		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: max(v.controller.GetVoteLatency(now), v.backlog.OldestVoteAge),
 		WaitingCount: state.GetWaitingCount(), hasWaitingLine: v.hasWaitingLine, waitingCounts: state.CountWaitingClaims(),
 	}
 	current.Room = max(0, min(current.Room, v.maxUndecidedCount-state.GetUndecidedCount()))
 	if current.MemoryLoad >= 1 {
 		current.Room = 0
-	}
-	if len(v.unexecuted) > 0 {
-		current.VoteDelay = max(current.VoteDelay, now-v.unexecuted[0].startTime)
 	}
 	current.Report = voting.Room{AttemptCount: current.Room, RequestCount: v.requestCount}
 	v.admission.Store(current)
