@@ -91,6 +91,12 @@ func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
 	}
 }
 
+func TestAdmissionLeavesALargeBudgetOfHedgesUsable(t *testing.T) {
+	t.Parallel()
+	options := simulationOptions{scenario: "models: {settings: {hedging: fast}}", roundInterval: testRoundInterval}
+	require.Greater(t, hedgingLoad{options, 90 * time.Second, 0}.measureHedging(t).callCount, 37.0, "nearly every ballot starts with three calls")
+}
+
 func TestSlowOrderingAddsNoHedges(t *testing.T) {
 	t.Parallel()
 	require.Less(t, hedgingLoad{simulationOptions{roundInterval: 325 * time.Millisecond}, 45 * time.Second, 0}.measureHedging(t).callCount, 19.0)

@@ -118,7 +118,8 @@ func (r *race) waitForSlot() (abstentionReason string) {
 func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
-	startTime, suspicion := e.now, e.outage.suspicion
+	e.limiter.startedCount++
+	startTime, callNumber, suspicion := e.now, e.limiter.startedCount, e.outage.suspicion
 	suspicion.addNewCalls(1)
 	if kind == firstCall {
 		e.hedging.latency.addSample(sample)
@@ -136,6 +137,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	suspicion.addNewCalls(-1)
 	switch {
 	case isServed:
+		e.limiter.dequeuedCount = max(e.limiter.dequeuedCount, callNumber)
 		e.limiter.recordReply(e.now, startTime)
 		e.recordEndpointSuccess(startTime)
 	case !isFailure:

@@ -52,7 +52,9 @@ type concurrencyLimiter struct {
 	// requests is sorted by priorityTime.
 	requests []*slotRequest
 
-	servedCount int
+	// Of the startedCount calls, the first dequeuedCount started no later than a call that has been served.
+	startedCount, dequeuedCount int
+	servedCount                 int
 	// lastProgressTime is the time of the last reply, or of the first call after an idle period.
 	lastProgressTime time.Duration
 	// baseLatency is the lowest latency so far.
@@ -180,10 +182,10 @@ func (l *concurrencyLimiter) isSilent(now time.Duration) bool {
 // new claims arrive while they run. Canceled calls count, because some servers finish them. It requires e.mutex.
 func (e *ModelEvaluator) hasSpareCapacity() bool {
 	l := &e.limiter
-	limit := (l.getLimit() + 1) / 2
-	if e.config.GetAdmission != nil {
-		limit = min(limit, e.config.GetAdmission().ExtraCallLimit)
-	}
 	callCount := max(l.inFlightCount, l.ballotCount) + int(math.Round(l.canceledCount))
-	return callCount < limit && l.queuedCount < minQueuedCount && !e.outage.isConfirmed()
+	// The admission window follows the rate of ballots, which understates a large endpoint. It therefore
+	// bounds only the calls that may still be in the endpoint's queue.
+	maxQueuedCount := min(callCount, l.startedCount-l.dequeuedCount)
+	return callCount < (l.getLimit()+1)/2 && l.queuedCount < minQueuedCount && !e.outage.isConfirmed() &&
+		(e.config.GetAdmission == nil || maxQueuedCount < e.config.GetAdmission().ExtraCallLimit)
 }
