@@ -229,7 +229,7 @@ func TestRestoredStateContinuesIdentically(t *testing.T) {
 	for range 1000 {
 		restored = c.restoreState(t, restored.Encode())
 		votes := c.drawVotes()
-		require.Equal(t, c.Observe(votes, checker.GetDefaultPolicy()), restored.Observe(votes, checker.GetDefaultPolicy()))
+		require.Equal(t, c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)), restored.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)))
 		require.Equal(t, c.Encode(), restored.Encode())
 	}
 }
@@ -251,6 +251,6 @@ func BenchmarkObserve(b *testing.B) {
 	}
 	b.ReportAllocs()
 	for index := 0; b.Loop(); index++ {
-		c.Observe(tallies[index%len(tallies)], checker.GetDefaultPolicy())
+		c.Observe(tallies[index%len(tallies)], checker.GetDefaultPolicy(), unvotedTallies(0))
 	}
 }

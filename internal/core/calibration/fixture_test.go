@@ -93,7 +93,7 @@ func (c *committee) drawVotes() []calibration.Observation {
 func (c *committee) observeClaims(claimCount int) calibration.Changes {
 	var all calibration.Changes
 	for range claimCount {
-		changes := c.Observe(c.drawVotes(), checker.GetDefaultPolicy())
+		changes := c.Observe(c.drawVotes(), checker.GetDefaultPolicy(), unvotedTallies(0))
 		all.Recalibrations = append(all.Recalibrations, changes.Recalibrations...)
 		all.Standings = append(all.Standings, changes.Standings...)
 	}
@@ -116,3 +116,10 @@ func (c *committee) listAbstaining() []int {
 }
 
 func (c *committee) getBaseline(family int) float64 { return c.GetReport().Families[family].Baseline }
+
+// unvotedTallies is a number of open tallies without votes.
+type unvotedTallies int
+
+func (u unvotedTallies) GetOpenCount() int { return int(u) }
+
+func (unvotedTallies) CountAgreeingVotes(int, uint64) int { return 0 }

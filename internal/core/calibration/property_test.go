@@ -48,7 +48,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 					input.Ballots = append(input.Ballots, ballot)
 					votes = append(votes, calibration.Observation{Cast: true, Form: ballot.Form, Sequence: random.Uint64N(1 << 40)})
 				}
-				c.Observe(votes, policy)
+				c.Observe(votes, policy, unvotedTallies(0))
 
 				result, _ := rule.Evaluate(input, policy, facts)
 				if result.Outcome == claim.Abort {

@@ -33,7 +33,7 @@ var detectorReasons = [detectorCount]string{ReasonDivergesOnMostClaims, ReasonAb
 
 // updateStanding adds one scored vote to each rules.Detector of a replica. The replica is abstaining, or a
 // frequent blocker, from when a sum of that kind reaches its limit until each is down to its release level.
-func (s *State) updateStanding(index int, vote *Observation, scores *claimScores) (StandingChange, bool) {
+func (s *State) updateStanding(index int, vote *Observation, scores *claimScores, open OpenTallies) (StandingChange, bool) {
 	events := [detectorCount]replicaset.Set{scores.divergent, scores.divergent, scores.verdictBlockers, scores.formBlockers}
 	outlierDetector, formBlockingDetector := s.parameters.OutlierDetector, s.parameters.FormBlockingDetector
 	if expectedRate, isKnown := s.computeExpectedRate(index, vote.PromptVersion); isKnown {
@@ -45,6 +45,9 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 	replica := s.stored.Replicas[index]
 	skipsDivergence := scores.isAmbiguous && s.parameters.SkipsAmbiguousClaims
 	isPersistent := !skipsDivergence && s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
+	if isPersistent && s.parameters.ToleratesReordering && !s.IsAbstaining(index) {
+		isPersistent = open.CountAgreeingVotes(index, replica.NewestVotes[0]>>1) < s.parameters.MinAgreeingOpenVotes
+	}
 	exceededReason, wasFrequentBlocker := "", replica.FrequentBlocker
 	replica.FrequentBlocker = false
 	for position, detector := range slices.Backward(detectors[:]) {
@@ -56,6 +59,10 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 			exceededReason = replica.AbstainingReason
 		case isPersistent && detectorReasons[position] == ReasonDivergesOnMostClaims:
 			*sum, exceededReason = detector.Limit, ReasonDivergesOnMostClaims
+		case s.parameters.ToleratesReordering:
+			if detector.AddReorderedSample(sum, isEvent, s.IsAbstaining(index), open.GetOpenCount()) {
+				exceededReason = detectorReasons[position]
+			}
 		case detector.AddSample(sum, isEvent, s.IsAbstaining(index)):
 			exceededReason = detectorReasons[position]
 		}

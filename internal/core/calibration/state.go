@@ -136,9 +136,16 @@ func (s *State) SetParameters(parameters *rules.Calibration) { s.parameters = pa
 // Encode serializes the state. Equal states give equal bytes.
 func (s *State) Encode() []byte { return wire.Encode(s.stored) }
 
+// OpenTallies describes the tallies that have not been observed yet, which may hold the rest of a biased sample.
+type OpenTallies interface {
+	GetOpenCount() int
+	// CountAgreeingVotes counts the votes of replica, from minSequence on, whose form has enough supporters for a commit.
+	CountAgreeingVotes(replica int, minSequence uint64) int
+}
+
 // Observe scores the votes of one closed tally, indexed by replica. The votes of excluded
 // replicas must have Cast false.
-func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
+func (s *State) Observe(votes []Observation, policy *checker.Policy, open OpenTallies) Changes {
 	var changes Changes
 	scores := new(s.scoreVotes(votes, policy))
 	s.updateCodivergence(scores)
@@ -152,7 +159,7 @@ func (s *State) Observe(votes []Observation, policy *checker.Policy) Changes {
 		}
 	}
 	for replica := range scores.scored.All() {
-		if change, changed := s.updateStanding(replica, &votes[replica], scores); changed {
+		if change, changed := s.updateStanding(replica, &votes[replica], scores, open); changed {
 			changes.Standings = append(changes.Standings, change)
 		}
 	}

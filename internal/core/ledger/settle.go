@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/core/calibration"
-	"github.com/lorvane/quorate/internal/protocol/block"
 )
 
 // touchTally schedules a tally for evaluation at the end of the commit.
@@ -136,6 +135,7 @@ func (e *execution) emitDecisions(originalID string) error {
 
 // closeTally judges the late ballots of an emitted tally, gives its votes to calibration and moves it to the archive.
 func (e *execution) closeTally(open *tally) error {
+	neighbors := &openSample{e.Ledger, open.element.Prev(), open.element.Next()}
 	e.openTallies.Remove(open.element)
 	open.element = nil
 	delete(e.talliesBySubject, open.subject)
@@ -148,13 +148,13 @@ func (e *execution) closeTally(open *tally) error {
 	}
 	// Disputed claims that are submitted again are a biased sample, which would demote honest dissenters.
 	if !open.FollowsDissent {
-		e.scoreVotes(open)
+		e.scoreVotes(open, neighbors)
 	}
 	e.archiveTally(open)
 	return nil
 }
 
-func (e *execution) scoreVotes(open *tally) {
+func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 	clear(e.observations)
 	for index := range open.votes {
 		switch vote := &open.votes[index]; {
@@ -164,9 +164,9 @@ func (e *execution) scoreVotes(open *tally) {
 		default:
 			e.observations[vote.replica] = calibration.Observation{
 				Cast: true, Form: vote.getForm(), PromptVersion: vote.labels.promptVersion,
-				Sequence: vote.archiveIndex*block.MaxItemCount + uint64(vote.itemIndex),
+				Sequence: vote.getSequence(),
 			}
 		}
 	}
-	e.appendCalibrationChanges(e.calibration.Observe(e.observations, open.policy))
+	e.appendCalibrationChanges(e.calibration.Observe(e.observations, open.policy, neighbors))
 }

@@ -52,6 +52,12 @@ type Calibration struct {
 	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
 	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
 	BlockingShortfall int
+	// With ToleratesReordering, MajorityDetector and OutlierDetector use AddReorderedSample. The order in which
+	// tallies close depends on their votes, and any replica can choose it by withholding its own.
+	ToleratesReordering bool
+	// The newest votes then count only if the replica has since cast fewer than MinAgreeingOpenVotes agreeing
+	// votes on the OpenSampleRadius open tallies to either side.
+	MinAgreeingOpenVotes, OpenSampleRadius int
 	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
 	NewestVoteCount int
 	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
@@ -76,6 +82,23 @@ func (d Detector) AddSample(sum *int64, isEvent, hadAlarm bool) (hasAlarm bool) 
 	}
 	*sum = min(max(*sum-d.ToleratedRate, 0), d.Limit)
 	return *sum == d.Limit || hadAlarm && *sum > d.Release
+}
+
+// AddReorderedSample is AddSample for a sample that may have overtaken, or been overtaken by, pendingCount others.
+// The alarm is raised only if it would be although none of those were an event, and samples without an event
+// leave a credit in case all of them are.
+func (d Detector) AddReorderedSample(sum *int64, isEvent, hadAlarm bool, pendingCount int) (hasAlarm bool) {
+	if hadAlarm {
+		return d.AddSample(sum, isEvent, hadAlarm)
+	}
+	if isEvent {
+		*sum += OneVote
+	}
+	*sum = max(*sum-d.ToleratedRate, -int64(pendingCount)*(OneVote-d.ToleratedRate))
+	if hasAlarm = *sum >= d.Limit+int64(pendingCount)*d.ToleratedRate; hasAlarm {
+		*sum = d.Limit
+	}
+	return hasAlarm
 }
 
 // BaselineFunction is a linear function of a family's baseline.
@@ -122,6 +145,7 @@ func newCalibrationVersion3() Calibration {
 	version3.BlockingShortfall, version3.MinOutlierRate, version3.SkipsAmbiguousClaims = 1, 25*percent, true
 	version3.HasCorrelatedPairs, version3.PairDetector = true, Detector{ToleratedRate: percent / 10, Limit: 3 * OneVote}
 	version3.FormBlockingMargin, version3.FormBlockingDetector.Release = percent, 0
-	version3.SuspectStreak = 4
+	version3.SuspectStreak, version3.ToleratesReordering = 4, true
+	version3.MinAgreeingOpenVotes, version3.OpenSampleRadius = 3, 1024
 	return version3
 }
