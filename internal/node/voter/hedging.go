@@ -10,7 +10,7 @@ import (
 const (
 	// After maxLostRaceCount consecutive races that the first call won, hedges evidently gain
 	// nothing. The node then hedges one attempt in gainSamplingInterval, to notice a change.
-	maxLostRaceCount     = 64
+	maxLostRaceCount     = 48
 	gainSamplingInterval = 32
 	// A race hedges only once the endpoint has served one call for every minServedShareDivisor
 	// ballots that were in flight at its start.
