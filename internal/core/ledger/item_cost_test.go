@@ -14,7 +14,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// Each block repeats the item until it has used its author's burst of the ordering budget.
+// Each block repeats the item until it has used the largest ordering budget that peers grant its author.
 func TestCostliestMessages(t *testing.T) {
 	f := newFixture(t, Options{})
 	costfuzz.CheckCorpus(t, &wire.Item{}, func(item []byte) costfuzz.Processing {
@@ -24,7 +24,7 @@ func TestCostliestMessages(t *testing.T) {
 		}
 		author.WastedMicroseconds, author.WastedDocumentMicroseconds = 0, 0
 		f.round, f.commits = f.round+1, nil // The fixture would otherwise retain every block of the search.
-		signed := f.signBlock(0, slices.Repeat([][]byte{item}, min(block.MaxItemCount, max(1, ordering.BurstCost/ordering.ComputeItemCost(item))))...)
+		signed := f.signBlock(0, slices.Repeat([][]byte{item}, min(block.MaxItemCount, max(1, ordering.CeilingBurstCost*5/4/ordering.ComputeItemCost(item))))...)
 		return costfuzz.Processing{ByteCount: len(signed.Encoded), RunShared: func() { f.executeCommit(signed) }}
 	})
 }
