@@ -24,6 +24,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [window-margin](window-margin.md): A margin that grew with each source of lag. **Replaced** by [a constant margin](../docs/guarantees.md#an-honest-answer-within-the-window-counts).
 - [revote](revote.md): Second ballots, and why they erase no dissent.
 - [early-decisions](early-decisions.md): Deciding aborts and verdict commits once they are certain.
+- [closing-order](closing-order.md): Why no order of closing tallies can make an honest replica abstaining.
 - [standing](standing.md): Baselines, and the detectors of divergent replicas. **Partly replaced** by [correlated-pairs](correlated-pairs.md).
 - [correlated-pairs](correlated-pairs.md): Ignoring the contests of a blocking pair instead of demoting a replica.
 - [divergence-runs](divergence-runs.md): The calibration of earlier rules versions on real processes.
