@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
@@ -50,7 +51,7 @@ type goldenBlock struct {
 // when a rules version was released, or if a tally asks for a revote, is decided or closes in another
 // commit. Such a change, in this module or in a library, needs a new version.
 func TestGoldenReplay(t *testing.T) {
-	for version := uint32(rules.InitialVersion); version < rules.LatestVersion; version++ {
+	for version := uint32(rules.InitialVersion); version <= rules.LatestVersion; version++ {
 		inputPath, expectedPath := fmt.Sprintf("testdata/rules-%d.json.gz", version), fmt.Sprintf("testdata/rules-%d.txt", version)
 		if *updatesGolden && version == rules.LatestVersion {
 			input := recordGoldenInput(t)
@@ -139,6 +140,35 @@ func (f *fixture) executeEveryEndOfAWait() {
 	}
 }
 
+// executeHoldsAndWaits produces a hold, late dissent, a revocation, slow replicas, and claims that leave the
+// waiting line in both ways.
+func (f *fixture) executeHoldsAndWaits() {
+	all := listRange(0, replicaCount)
+	f.decideClaim("split", 2, approval)
+	f.castBallots(f.decideWithoutSlowReplicas("late", nineApprove), fourDeny)
+	f.executeWatermarks(all, f.GetAdmissionCount())
+	f.executeRevocationItem(f.signRevocation(clientKey, 1))
+
+	f.executeReports(all, &wire.Report{})
+	for range 2 * f.GetRules().Voting.SlowWindowCount {
+		f.admitApprovedClaim(nineReplicas)
+		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+	}
+	require.EqualValues(f.t, fourReplicasMask, f.conditions.slowMask)
+	f.admitApprovedClaim(all)
+
+	f.reportRoom(replicaCount, 0, 0)
+	// A return voids the lower batch numbers of its session, and those of the fixture restart with each epoch.
+	batch := f.signBatch(clientKey, buildChain("started", "returned", "returned~1")...)
+	batch.Session++
+	batch.Signature = signing.Sign(clientKey, signing.DomainSubmission, f.GetMembership().Origin, signing.HashSubmissionBatch(batch))
+	f.executeBatch(batch)
+	require.Len(f.t, f.reportRoom(replicaCount, 1, 0).Admitted, 1)
+	require.NotEmpty(f.t, f.reportRoom(replicaCount, 0, math.MaxUint64).Returned)
+	f.reportRoom(replicaCount, math.MaxUint32, 0)
+	f.executeWatermarks(all, f.GetAdmissionCount())
+}
+
 func recordGoldenInput(t *testing.T) goldenInput {
 	f, all := newFixture(t, Options{SnapshotInterval: goldenSnapshotInterval}), listRange(0, replicaCount)
 	f.reportClocks(all, startTime)
@@ -147,6 +177,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	f.executeSubmissions(f.newResolution("verdict", 1, overpayment, nil), f.newResolution("verdict", 1, approval, nil))
 	f.executeSubmissions(f.newResolution("verdict~1", 2, denial, newClaim("verdict~1", 1)), f.newSubmission(newClaim("verdict", 2)))
 	f.executeEveryEndOfAWait()
+	f.executeHoldsAndWaits()
 
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string"}],"tiers":`)})
 	declared := newClaim("declared", 1)
@@ -176,7 +207,9 @@ func recordGoldenInput(t *testing.T) goldenInput {
 	for _, entry := range f.listEntries() {
 		kinds[entry.Kind] = true
 	}
-	for _, kind := range []string{record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch} {
+	for _, kind := range []string{
+		record.KindLateDissent, record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch,
+	} {
 		require.Contains(t, kinds, kind)
 	}
 	input := goldenInput{Config: f.config}
