@@ -31,8 +31,11 @@ func (u usedMargins) sumMargins() time.Duration {
 
 // exceedsBound compares each term with the proof if its premise has held, and otherwise only their sum.
 func (u usedMargins) exceedsBound() bool {
-	return u.sumMargins() > timing.WindowMargin ||
-		u.IsTimely && (u.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || u.UsedOrderingMargin > timing.OrderingMargin)
+	return u.sumMargins() > timing.WindowMargin || u.IsTimely && u.exceedsTermBound()
+}
+
+func (u usedMargins) exceedsTermBound() bool {
+	return u.UsedPropagation > timing.MaxPropagation+timing.MaxDelay || u.UsedOrderingMargin > timing.OrderingMargin
 }
 
 func (u usedMargins) getSecondsIfTimely(term time.Duration) float64 {

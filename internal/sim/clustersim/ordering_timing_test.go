@@ -67,6 +67,7 @@ func TestFaultyLeadersSlowOrderingLittle(t *testing.T) {
 			require.NoError(t, err)
 			t.Logf("round time %v, pause %v, admission delay %v", roundTime, result.MaxPause, result.MaxAdmissionDelay)
 			require.Empty(t, result.listFailures())
+			require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 			require.Less(t, roundTime, buildProductionParameters(0).minRoundInterval*3/2)
 			require.Less(t, result.MaxPause, test.pauseLimit)
 		})

@@ -81,6 +81,7 @@ func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measu
 		require.NoError(t, errors.Join(os.MkdirAll(*corpusDirectory, 0o755), os.WriteFile(path, requireValue(json.Marshal(result)), 0o644)))
 	}
 	require.Empty(t, result.listFailures())
+	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, map[claim.Outcome]int{expected: plan.BurstCount + int(plan.LoadDuration/peakClaimInterval)}, result.Outcomes)
 	return result.measurement
 }
@@ -219,6 +220,7 @@ func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("%+v", result)
 	require.Empty(t, result.listFailures())
+	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, 1, result.ExclusionCount)
 	require.Less(t, result.MaxPause, time.Second)
 }
