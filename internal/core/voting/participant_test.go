@@ -40,6 +40,7 @@ type fixture struct {
 	ledger             *ledger.Ledger
 	state              voting.State
 	incarnation, round uint64
+	isCutOff           bool
 	isRoundStalled     bool
 	now, lastHeardTime time.Duration
 	items              [][]byte
@@ -69,7 +70,7 @@ func (f *fixture) startIncarnation() {
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
 		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {
-			if peer != 3 {
+			if peer != 3 && !f.isCutOff {
 				return 0
 			}
 			return f.now - f.lastHeardTime
@@ -170,10 +171,11 @@ func TestInterruptionStopsTheTimersAndRestartsTheWindow(t *testing.T) {
 	} {
 		f := newFixture(t)
 		f.answerAfter(f.admitClaim(), 8*time.Second)
+		f.isCutOff = name != "pause"
 		interrupt(f)
-		f.state = voting.State{CanOrder: true}
-		require.Zero(t, f.advanceTime(voting.UnreachableTimeout).UnreachableMask, name)
-		require.Zero(t, f.advanceTime(windowEnd-voting.UnreachableTimeout).WindowWatermark, name)
+		f.state, f.isCutOff = voting.State{CanOrder: true}, false
+		require.Zero(t, f.advanceTime(voting.UnreachableTimeout-tick).UnreachableMask, name)
+		require.Zero(t, f.advanceTime(windowEnd-voting.UnreachableTimeout+tick).WindowWatermark, name)
 		require.EqualValues(t, 1, f.advanceTime(tick).WindowWatermark, name)
 		_, watermark := f.BuildReport(true)
 		require.Zero(t, watermark, name)
@@ -321,4 +323,14 @@ func TestTimersOfVoidAdmissionsDoNotEndLaterWindows(t *testing.T) {
 	_, expiryWatermark := f.BuildReport(true)
 	require.Zero(t, expiryWatermark)
 	require.EqualValues(t, 2, f.advanceTime(windowEnd-window).WindowWatermark)
+}
+
+// A slow disk at a needed holder stalls the dispersal again and again.
+func TestInterruptionsDoNotHideADeadPeerWhileAQuorumIsHeard(t *testing.T) {
+	f := newFixture(t)
+	for range 11 {
+		f.state.IsDispersalStalled = !f.state.IsDispersalStalled
+		f.advanceTime(time.Second)
+	}
+	require.EqualValues(t, 1<<3, f.advanceTime(0).AbsentMask)
 }

@@ -30,7 +30,7 @@ type health struct {
 func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.state = state
 	ownRound := p.config.GetRounds().Own
-	step, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
+	step, wasPaused, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
 	// The replica detects an interruption late, and its peers may recover from it later still. A new DAG,
 	// which starts at a lower round, is an interruption too.
 	if hasResumed || ownRound < p.ownRound {
@@ -38,7 +38,7 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	}
 	p.ownRound = ownRound
 	p.advanceWatermarks()
-	p.advanceSilences(step)
+	p.advanceSilences(step, wasPaused)
 	p.observed.health.isModelUnavailable = state.IsModelUnavailable
 	p.observed.health.isCertificationStalled = state.IsCertificationStalled
 }
@@ -70,9 +70,15 @@ func (p *Participant) advanceWatermarks() {
 		p.revoteTimer.watermark, p.windowTimer.watermark, p.expiryTimer.watermark
 }
 
-// advanceSilences adds step to the silence of each peer that has sent nothing meanwhile.
-func (p *Participant) advanceSilences(step time.Duration) {
-	window := p.ledger.GetPolicy().GetAnswerWindow()
+// advanceSilences adds step to the silence of each peer that has sent nothing meanwhile. That continues during
+// an interruption in which the replica hears a quorum, because a slow disk can cause one every few seconds.
+func (p *Participant) advanceSilences(step time.Duration, wasPaused bool) {
+	window, heardCount := p.ledger.GetPolicy().GetAnswerWindow(), 0
+	for peer := range p.silences {
+		if !wasPaused && p.config.GetSilenceDuration(peer) < UnreachableTimeout {
+			heardCount++
+		}
+	}
 	var current health
 	for peer := range p.silences {
 		silence := min(p.silences[peer]+step, p.config.GetSilenceDuration(peer))
@@ -80,7 +86,7 @@ func (p *Participant) advanceSilences(step time.Duration) {
 		case silence >= UnreachableTimeout+window:
 			current.absent.Add(peer)
 			current.unreachable.Add(peer)
-		case !p.clock.isRunning:
+		case !p.clock.isRunning && heardCount < p.ledger.GetMembership().GetQuorum():
 			// The interruption may be the cause of this silence.
 			silence = 0
 		case silence >= UnreachableTimeout:

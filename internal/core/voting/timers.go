@@ -14,16 +14,16 @@ type votingClock struct {
 	isRunning bool
 }
 
-// advanceTo moves the clock to the host's time now. It returns the duration that it has counted, and
-// whether an interruption has just ended.
-func (c *votingClock) advanceTo(now time.Duration, canVote bool) (step time.Duration, hasResumed bool) {
-	step, wasPaused := c.MeasureStep(now)
+// advanceTo moves the clock to the host's time now. It returns the duration for which the process has run
+// meanwhile, which is 0 after a pause, and whether an interruption has just ended.
+func (c *votingClock) advanceTo(now time.Duration, canVote bool) (step time.Duration, wasPaused, hasResumed bool) {
+	step, wasPaused = c.MeasureStep(now)
 	wasRunning := c.isRunning
 	if c.isRunning = canVote && !wasPaused; !wasRunning || !c.isRunning {
-		return 0, c.isRunning
+		return step, wasPaused, c.isRunning
 	}
 	c.elapsed += step
-	return step, false
+	return step, false, false
 }
 
 // admissionMark says when, on the voting clock, the ledger reached an admission count.
