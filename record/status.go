@@ -83,7 +83,7 @@ type ReplicaStatus struct {
 	// ModelAvailable is false if the replica reports that its model cannot answer.
 	ModelAvailable bool `json:"model_available"`
 	// Slow is true from the time that the replica has missed many answer windows in a row, or has returned
-	// from an absence, until its next timely vote.
+	// from an absence, until it votes in time again.
 	Slow bool `json:"slow"`
 	// Version is the software version that the replica reports, and MaxRulesVersion is the highest
 	// rules version that it supports. Both are zero until its first report.

@@ -15,7 +15,12 @@ import (
 func (l *Ledger) recordTimelyVote(open *tally, replica int) {
 	if state := l.state.Replicas[replica].Timeliness; state != nil && open.AdmissionIndex >= l.watermarks.window {
 		state.FirstMissableIndex = max(state.FirstMissableIndex, open.AdmissionIndex+1)
-		state.ProbeIndex, state.Slow = 0, false
+		// A returning replica starts its calls for all claims in flight together, and its first ballot is only the fastest.
+		if state.Slow = state.Slow && state.ProbeIndex == 0; state.Slow {
+			state.ResumptionIndex = cmp.Or(state.ResumptionIndex, l.state.AdmissionCount)
+			state.Slow = open.AdmissionIndex < state.ResumptionIndex
+		}
+		state.ProbeIndex = 0
 	}
 }
 

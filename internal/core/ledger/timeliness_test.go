@@ -103,3 +103,16 @@ func TestRestartEndsTheSlownessOfAReplicaInAnIdleCommittee(t *testing.T) {
 	f.executeCommit(f.signDraft(block.Draft{Round: f.round, Author: fourReplicas[0], Incarnation: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
 	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
 }
+
+func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
+	first, second := f.admitClaim("A", 1), f.admitClaim("B", 1)
+	f.executeReports(nineReplicas, &wire.Report{})
+	f.executeRound(fourReplicas, encodeVote(second, approval))
+	later := f.admitClaim("C", 1)
+	f.executeRound(fourReplicas, encodeVote(first, approval))
+	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+	f.executeRound(fourReplicas, encodeVote(later, approval))
+	require.Zero(t, f.GetStatus().FaultBudget.Slow)
+}

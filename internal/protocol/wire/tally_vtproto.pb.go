@@ -100,6 +100,9 @@ func (this *Timeliness) EqualVT(that *Timeliness) bool {
 	if this.Slow != that.Slow {
 		return false
 	}
+	if this.ResumptionIndex != that.ResumptionIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -668,6 +671,11 @@ func (m *Timeliness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ResumptionIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionIndex))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Slow {
 		i--
@@ -1535,6 +1543,9 @@ func (m *Timeliness) SizeVT() (n int) {
 	if m.Slow {
 		n += 2
 	}
+	if m.ResumptionIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumptionIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2399,6 +2410,25 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionIndex", wireType)
+			}
+			m.ResumptionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumptionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5174,6 +5204,25 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumptionIndex", wireType)
+			}
+			m.ResumptionIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumptionIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
