@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 var (
@@ -75,6 +76,7 @@ func TestSearchResumesFromCorpus(t *testing.T) {
 // The search found these plans, which paused ordering for 2.0 and 1.5 s, prevented a revote, and lost
 // a dissent. journal/attack-search.md describes them.
 func TestSearchedPlansKeepOutcomesAndOrdering(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for _, name := range []string{"released-backlog", "late-leaders", "retracted-ballot", "starved-dissenter", "spaced-fetches"} {
 		t.Run(name, func(t *testing.T) {
