@@ -79,3 +79,35 @@ has a quorum, and the check for two certifiable blocks is unchanged.
 
 This review changed `TestReadDoesNotCombineTwoMoments` and `TestReadsFollowTheHistory` to aborts without answers, so that their commits
 still supersede. It changed the three checkers of holds and the two of reads to the rules above.
+
+## Second reading
+
+Another reader, who wrote none of the code either, read the rationale store and its survey, the archive's scrub, erasure and quarantine,
+the truncation check, the console's DOM construction and forms, and the product changes from a4e6de7 to 372f123, except for renames.
+None showed lost data, a leak or a wrong answer. One fault cost time: [an overloaded minority](overloaded-minority.md) was awaited on most claims.
+
+Two releases word a rule's runtime error differently. That cannot fork a log, because the ledger uses only whether a check fails, and
+the text in a record comes from an ordered vote. It cannot hang a resolution, because f+1 of 2f+1 honest nodes run one release
+(`TestRefusalIsProvenAtEveryStepOfARollingUpgrade`).
+
+| Test | Verdict |
+|---|---|
+| `TestReadDoesNotCombineTwoMoments`, `TestReadsFollowTheHistory`, `TestHistoryIsDecidedInAdmissionOrder` | As strict. The forged reports and expected sequences are unchanged, and held commits are added. |
+| The two checkers of reads | As strict, and they now reject a held successor. |
+| The three checkers of holds | They follow the new rule. They accept either result if a commit may close the dissent, which now includes runs of aborts. `TestHoldsOfAHistory` checks those cases exactly. |
+| Slow models with a long tail | Lost: the row was deleted without a reason. It passed 12 of 12 runs, and is restored. |
+| Each margin against the proof | Was weaker for runs with a delayed message. Every scripted run passes the earlier check, which is restored. Only the search keeps the exemption. |
+| A burst on a small endpoint | Stricter: 0.5% of weak outcomes, and still 1% with f replicas dead. |
+| `TestInterruptionStopsTheTimersAndRestartsTheWindow` | As strict for the window. For silences it follows a changed rule: they now count while a quorum is heard. |
+| The budget of wasted documents | It counts decoded bytes instead of charged time. The bound is the same. |
+| Conformance: 503 for an invalid request | As the API documents, and only around a declared outage. |
+| Conformance: an overload restarts the 30 s | Weaker only for the time in which a claim is refused with 429. The 30 s from its accepted submission are now asserted. |
+
+`TestFastHedgingStopsWhenLatencyRepeats` failed in a tenth of its runs, because the scheduler decided which of two equal calls won, and only one
+result counted as a lost race. Both do now, and 200 runs pass.
+
+`TestHistoryReportsDoNotStallOrdering` limits a wait on the wall clock to 5 s. It took 3.7 s on one processor, and 6.5 s on two that other
+tests shared. It now runs alone in `.ci/run`, with the same limit and load. So do the searched plans and the two controls with small messages.
+
+`TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine` still fails about once in a hundred runs, with up to 11 of 2,380 claims refused.
+The end of its burst leaves the line within a round of being returned. A window of votes that was 8% larger still failed once, and was not kept.
