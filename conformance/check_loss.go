@@ -34,12 +34,16 @@ func (c *checker) voidLostResponses() {
 	c.counts["record before the loss"] = len(beforeLoss.log)
 	c.assertTrue(promiseCertified, len(beforeLoss.operations) < len(c.operations), "no checkpoint names a generation")
 
-	voidNotes := map[string]bool{}
+	voidNotes, isLastPageVoid := map[string]bool{}, map[string]bool{}
 	for _, o := range c.operations {
 		o.isVoid = c.acceptedLoss.contains(o.End) && o.dependsOnLog() && !o.hasNewGeneration()
 		// A resolution that answers a void decision can be refused for any cause.
 		if o.Kind == kindResolve && (o.isVoid || c.acceptedLoss.contains(o.Start) || voidNotes[o.Resolution.Note]) {
 			voidNotes[o.Resolution.Note], o.isVoid = true, o.isVoid || o.dependsOnLog() && o.Status != http.StatusOK
+		}
+		o.hasVoidCursor = isLastPageVoid[o.Kind]
+		if o.Status == http.StatusOK {
+			isLastPageVoid[o.Kind] = o.isVoid
 		}
 		if o.isVoid {
 			o.Status, o.code, o.IsAbandoned = 0, "void", true

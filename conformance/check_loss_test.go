@@ -43,3 +43,14 @@ func TestAcceptedLossVoidsOnlyEarlierResponses(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyTheCursorOfAVoidPageMayBeRefused(t *testing.T) {
+	for pageEnd, isAllowed := range map[time.Duration]bool{-8 * time.Second: true, -11 * time.Second: false} {
+		f, _ := newLossFixture(t)
+		f.operations["page"] = &operation{Kind: kindFeed, Start: pageEnd, End: pageEnd, Status: http.StatusOK, Body: []byte("{}")}
+		f.operations["refusal"] = &operation{Kind: kindFeed, Start: 1, End: 2, Status: http.StatusBadRequest, Body: []byte(`{"code":"invalid_cursor"}`)}
+		if violations := f.runChecks().violations[promiseErrors]; (len(violations) == 0) != isAllowed {
+			t.Errorf("page end %v: violations %v", pageEnd, violations)
+		}
+	}
+}

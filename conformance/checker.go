@@ -239,7 +239,7 @@ func (c *checker) checkErrors() {
 			c.assertTrue(promiseReadTimeout, o.End-o.Start <= readTimeout, "%v took %v", o, o.End-o.Start)
 		}
 		if o.Kind == kindTransfers || o.isVoid || o.code == "unknown_route" && o.Start < c.upgradeTime ||
-			o.code == codeInvalidCursor && c.acceptedLoss.contains(o.Start) {
+			o.code == codeInvalidCursor && o.hasVoidCursor {
 			continue
 		}
 		if o.Status == 0 && slices.ContainsFunc(c.gatewayOutages[o.Gateway], func(outage interval) bool { return outage.contains(o.End) }) {

@@ -76,6 +76,8 @@ type operation struct {
 	queueItemCount int
 	// isVoid is true if an accepted loss has voided the response.
 	isVoid bool
+	// hasVoidCursor is true if the previous page of the same reader is void.
+	hasVoidCursor bool
 }
 
 func (o *operation) String() string {
