@@ -55,5 +55,7 @@ The last row is within the noise here. The Monte Carlo model, whose runs share t
   slots that finishes canceled calls then refused up to 91 of 208 claims. A served call shows that all earlier ones have left a first-come queue, so only
   later ones count now: 4.8 s, and no refusal on six seeds.
 - **`stop_at_decision` hid a slow model,** because its prompt abstentions looked timely. A node now finishes its calls after a ballot that exceeded the window.
-- The median estimate drops calls that a hedge cancels early. With immediate hedges it is therefore too low on independent latencies, and too high on
-  equal ones. The budget's feedback absorbs that, and it was left.
+- **Large budgets stopped hedging by mistake.** Hedges that start with the first call win ties, so only later ones counted as evidence of a gain. Beside several
+  immediate hedges those rarely win, and 48 losses in a row switched all hedges off. Runs of 4 minutes had 4.8 s with `fast`, and one of 30 minutes 6.2 s. Immediate
+  hedges now start 1% of the median late, so they win no tie, and every race counts alike.
+- The median estimate drops calls that a hedge cancels early, so immediate hedges make it too low. The budget's feedback absorbs that, and it was left.

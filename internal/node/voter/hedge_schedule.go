@@ -9,6 +9,8 @@ import (
 
 // The schedule is the result of the search in journal/hard-claims.md. Its ages are in median latencies.
 const (
+	// Immediate hedges start at immediateAge, so that they win only if they are faster than the first call.
+	immediateAge = 0.01
 	// A ballot reads its tally every checkInterval, from firstCheckAge to lastCheckAge.
 	firstCheckAge = 0.6
 	checkInterval = 0.2
@@ -36,7 +38,7 @@ type Progress struct {
 // with the ballot's age, and all counts and rates are linear in that cost.
 type hedgeSchedule float64
 
-// getImmediateCount returns the number of hedges that start with the first call.
+// getImmediateCount returns the number of hedges that start just after the first call.
 func (s hedgeSchedule) getImmediateCount() int { return int(0.8*s - 0.7) }
 
 // getMaxCount bounds the hedges of a first ballot, and the calls of a second one.

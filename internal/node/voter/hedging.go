@@ -10,7 +10,7 @@ import (
 const (
 	// After maxLostRaceCount consecutive races that the first call won, hedges evidently gain
 	// nothing. The node then hedges one attempt in gainSamplingInterval, to notice a change.
-	maxLostRaceCount     = 48
+	maxLostRaceCount     = 64
 	gainSamplingInterval = 32
 	// A race hedges only once the endpoint has served one call for every minServedShareDivisor
 	// ballots that were in flight at its start.
@@ -29,14 +29,16 @@ type hedgingState struct {
 	lostRaceTime  time.Duration
 }
 
-// getTimeUntilCheck returns the time until a ballot of the given age next reads its tally. Without an
+// getTimeUntilCheck returns the time until a ballot of the given age next considers hedges. Without an
 // estimate of the latency, the ballot asks again after the next update.
-func (h *hedgingState) getTimeUntilCheck(age time.Duration) time.Duration {
+func (h *hedgingState) getTimeUntilCheck(schedule hedgeSchedule, age time.Duration) time.Duration {
 	switch median := float64(h.latency.median); {
 	case !h.latency.isReliable():
 		return updateInterval
 	case float64(age) >= lastCheckAge*median:
 		return math.MaxInt64
+	case age == 0 && schedule.getImmediateCount() > 0:
+		return time.Duration(immediateAge * median)
 	default:
 		return max(time.Duration(firstCheckAge*median)-age, time.Duration(checkInterval*median))
 	}

@@ -61,3 +61,14 @@ func TestBudgetBoundsTheCallsOfAClaimWithAndWithoutDeadReplicas(t *testing.T) {
 		require.InDelta(t, expectedCount, float64(voterCount*callCount)/claimCount, 0.2)
 	}
 }
+
+func TestLargeBudgetNeverStopsHedgingOnIndependentLatencies(t *testing.T) {
+	runWithLoadFixture(t, "models: {settings: {calls_per_ballot: 8}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 20*time.Second)
+		for range 20 {
+			extraCount := f.extraCount.Load()
+			f.offerLoad(peakInterval, 200*peakInterval)
+			require.Greater(t, f.extraCount.Load()-extraCount, int64(4*200))
+		}
+	})
+}

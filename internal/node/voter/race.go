@@ -107,7 +107,6 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 	r.schedule = hedgeSchedule(e.settings.GetCallsPerBallot())
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	firstDelay := r.getNextDelay()
-	mayHedge := r.isHedged() && e.hedging.shouldHedge(e.now, attempt.Subject)
 	e.mutex.Unlock()
 
 	extraCount := 0
@@ -115,8 +114,6 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 		e.metrics.revotes.Inc()
 		r.adoptHedges()
 		extraCount = r.countDueRevoteCalls()
-	} else if mayHedge {
-		extraCount = r.schedule.getImmediateCount()
 	}
 	r.mutex.Lock()
 	r.timer = time.AfterFunc(firstDelay, r.handleTimer)
@@ -145,11 +142,7 @@ func (r *race) finishRace(evaluation Evaluation) (_ Evaluation, hasSpareCall boo
 		e.hedging.wasLastBallotLate = isLate
 	}
 	if r.extraCallCount > 0 && evaluation.AbstentionReason == "" && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load() {
-		// A hedge that starts with the call wins half of the races even at equal latencies, so only the
-		// wins and losses of later hedges show the gain.
-		if immediateCount := r.schedule.getImmediateCount(); r.extraCallCount > immediateCount {
-			e.hedging.recordRace(e.now, r.winnerNumber > immediateCount)
-		}
+		e.hedging.recordRace(e.now, isWonByExtraCall)
 		if isWonByExtraCall {
 			e.metrics.hedgeWins.Inc()
 		}
@@ -196,7 +189,7 @@ func (r *race) getNextDelay() time.Duration {
 	if !r.isHedged() {
 		return nextDelay
 	}
-	return min(nextDelay, e.hedging.getTimeUntilCheck(e.now-r.startTime))
+	return min(nextDelay, e.hedging.getTimeUntilCheck(r.schedule, e.now-r.startTime))
 }
 
 func (r *race) isHedged() bool {
@@ -218,15 +211,19 @@ func (r *race) handleTimer() {
 	e := r.evaluator
 	e.mutex.Lock()
 	nextDelay := r.getNextDelay()
+	mayHedge := r.isHedged() && e.hasSpareCapacity() && e.hedging.shouldHedge(e.now, r.attempt.Subject)
 	// A hedge would only lengthen a queue at the endpoint. Without a queue, a share of the calls that
-	// were in flight at the start has ended by now.
-	mayHedge := r.isHedged() && e.limiter.servedCount >= r.minServedCount && e.hasSpareCapacity() && e.hedging.shouldHedge(e.now, r.attempt.Subject)
+	// were in flight at the start has ended by the first check.
+	mayReadTally := e.limiter.servedCount >= r.minServedCount && float64(e.now-r.startTime) > firstCheckAge/2*float64(e.hedging.latency.median)
 	e.mutex.Unlock()
 	extraCount := 0
 	if r.attempt.isSecondBallot() {
 		extraCount = r.countDueRevoteCalls()
 	} else if mayHedge {
-		extraCount = r.countDueHedges()
+		extraCount = r.schedule.getImmediateCount()
+		if mayReadTally {
+			extraCount = max(extraCount, r.countDueHedges())
+		}
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
