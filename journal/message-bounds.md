@@ -40,13 +40,33 @@ the honest audit of such votes needs 13. Faulty replicas could have made audits 
 After those fixes, 1.5 million inputs reached 0.92 of the allocation limit. The slowest was a block of accusations that fills its author's burst: up to 10.6 ms on
 one thread of a busy machine. The ledger's first harness retained every block, and exhausted the machine's memory.
 
+Rules version 3 now ignores a document that would take its author's waste beyond one accusation of the maximum size. A limit on JSON values was rejected, because
+valid evidence must always fit. A search of 20 minutes (197,757 inputs, one thread) then found 3.3 ms for accusations and 4.0 ms for any block.
+
+That search filled 256 KiB, but refunds allow a block of 640 KiB. At that size, empty reports allocated 1.18 of the limit, so the decoder now reuses their struct.
+Nine more minutes on four threads found 0.67 and 8.5 ms. On one thread, a block of 150 forged batches takes 12 to 13 ms for its signatures.
+A lower waste limit would also drop honest resends, so that remains.
+
 The search does not build valid signatures other than a block's, and its replica has an empty log. Requests that make a node read much data are bounded by the serving budget instead.
 
 ## The adversary
 
 The first `exhaust` sent bursts of 20 MiB behind its own messages. Its p99 was 9.60, 9.70 and 8.47 s, against 8.21 s three times without the flood. Honest
-nodes used one of four cores and at most 1,038 MiB, while the adversaries reached 1,783 MiB. Sending the same rate evenly, on a later commit, gave 8.25 to 8.30 s against 8.23 s. The
-likely cause of the difference is that the adversaries' own blocks waited behind their bursts. They can vote late without any flood, so the even sender is the one that was kept.
+nodes used one of four cores and at most 1,038 MiB, while the adversaries reached 1,783 MiB. Sending the same rate evenly, on a later commit, gave 8.25 to 8.30 s against 8.23 s.
+
+Each node's `quorate_vote_delay_seconds`, sampled every second, showed the cause. The table has the highest median of each group, for runs of 45 s in one site.
+
+| Four replicas | Wait p99 (s) | Honest vote delay (s) | Adversary's vote delay (s) |
+|---|---|---|---|
+| Colluding, with bursts | 9.33, 8.39 | 0.17, 0.17 | 1.37, 0.25 |
+| Mute, with bursts | 10.98, 11.04, 11.19 | 0.18, 0.19, 0.17 | |
+| Mute, without a flood | 10.92, 10.80 | 0.10, 0.10 | |
+
+The p99 follows the adversary's own delay, and the difference nearly vanishes if neither group votes. The flood adds 0.16 s to the median overhead.
+A third control was lost, because one node's port was still in use. The bursting sender is kept: honest nodes reached 820 MiB, against 699 MiB in one run of the even sender.
+
+`exhaust-contested.yaml` makes exactly two slow honest replicas dissent on known claims. The disputed answer committed on 0 of 70 and 0 of 87 with bursts, and on 0 of 91 with the even sender.
+On one machine without a flood it committed on 0 of 97, and on 97 of 97 once the dissenters could take 18 s, so the count can fail.
 
 ## Readers of the feed
 
