@@ -9,7 +9,8 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 simulation_package=./internal/sim/clustersim
 mutant_count=0
-survivor_count=0
+edit_count=0
+max_job_count=$(($(nproc) / 5 + 1))
 
 # replace_text FILE OLD NEW adds an edit to the next mutant. OLD must occur exactly once.
 replace_text() {
@@ -19,33 +20,40 @@ replace_text() {
     echo "$1 does not contain exactly one '$2'; update $0" >&2
     exit 1
   fi
-  local copy="$work_directory/${#overlay_entries[@]}.go"
+  edit_count=$((edit_count + 1))
+  local copy="$work_directory/$edit_count.go"
   printf '%s%s%s\n' "${content%%"$2"*}" "$3" "${content#*"$2"}" >"$copy"
   overlay_entries+=("\"$PWD/$1\": \"$copy\"")
 }
 overlay_entries=()
 
-# run_mutant NAME PACKAGE TEST_ARGUMENT... tests the pending edits and stores the output in log_path.
-# It returns 1 if the mutant is not selected.
-log_path="$work_directory/test.log"
-run_mutant() {
-  (IFS=,; echo "{\"Replace\": {${overlay_entries[*]}}}") >"$work_directory/overlay.json"
+# start_check CHECK NAME ARGUMENT... runs the function CHECK on the pending edits in the background, if the
+# mutant is selected. Some mutants are caught only by a timeout.
+start_check() {
+  local -r overlay_path="$work_directory/$2.json" log_path="$work_directory/$2.log"
+  (IFS=,; echo "{\"Replace\": {${overlay_entries[*]}}}") >"$overlay_path"
   overlay_entries=()
-  [[ $selected_mutants == "  " || $selected_mutants == *" $1 "* ]] || return 1
+  [[ $selected_mutants == "  " || $selected_mutants == *" $2 "* ]] || return 0
   mutant_count=$((mutant_count + 1))
-  go test -vet=off -count=1 -overlay "$work_directory/overlay.json" "${@:2}" >"$log_path" 2>&1 || true
+  while (($(jobs -pr | wc -l) >= max_job_count)); do wait -n || true; done
+  "$@" | tee "$work_directory/$2.result" &
 }
+
+expect_violation() { start_check check_violation "$@"; }
+expect_failure() { start_check check_failure "$@"; }
+
+# run_mutant PACKAGE TEST_ARGUMENT... tests the edits in overlay_path and stores the output in log_path.
+run_mutant() { go test -vet=off -count=1 -overlay "$overlay_path" "$@" >"$log_path" 2>&1 || true; }
 
 report_survivor() {
   echo "NOT CAUGHT $1: $2"
   tail -n 20 "$log_path"
-  survivor_count=$((survivor_count + 1))
 }
 
-# expect_violation NAME CHECK REPLICA_COUNT searches simulation seeds for a violation of CHECK.
-expect_violation() {
+# check_violation NAME CHECK REPLICA_COUNT searches simulation seeds for a violation of CHECK.
+check_violation() {
   local simulation=("$simulation_package" -run '^TestSeeds$' -replicas "$3") violation seed
-  run_mutant "$1" "${simulation[@]}" -seeds 600 -only-check "$2" || return 0
+  run_mutant "${simulation[@]}" -seeds 600 -only-check "$2"
   if ! violation=$(grep -m 1 -oE "seed [0-9]+, [0-9]+ replicas: violation of $2 .{0,110}" "$log_path"); then
     report_survivor "$1" "no seed violates $2"
     return
@@ -58,9 +66,9 @@ expect_violation() {
   fi
 }
 
-# expect_failure NAME PACKAGE TEST
-expect_failure() {
-  run_mutant "$1" "$2" -run "^$3\$" || return 0
+# check_failure NAME PACKAGE TEST
+check_failure() {
+  run_mutant "$2" -run "^$3\$"
   if ! grep -q -- "^--- FAIL: $3 " "$log_path"; then
     report_survivor "$1" "$3 does not fail"
   elif go test -count=1 "$2" -run "^$3\$" >"$log_path" 2>&1; then
@@ -215,5 +223,7 @@ expect_failure any-scope ./internal/gateway TestScopesAndRevocations
 replace_text internal/gateway/revocations.go 'return t.revoked[digest]' 'return false'
 expect_failure revocation-stays-local ./internal/gateway TestRevocationReachesEveryGateway
 
-echo "$((mutant_count - survivor_count)) of $mutant_count mutants caught"
-((mutant_count > 0 && survivor_count == 0))
+wait
+caught_count=$(cat "$work_directory"/*.result | grep -c '^caught ')
+echo "$caught_count of $mutant_count mutants caught"
+((caught_count == mutant_count))
