@@ -13,3 +13,6 @@ The run at 7,000 a second fits this cause, but its votes were not kept.
 
 The baselines and the detectors of blocking still take the closing order. A chosen order can therefore cause a needless recalibration, and probably
 a brief correlated pair during a burst of hard claims. Widening those detectors would let real blockers abort several times as many claims first.
+
+Six frontier rows of a million claims were run again: `poison`, `poison-pairs`, `poison-greedy`, `poison-revote-pairs`, `hard-poison` and `hard-drift`. Their
+shares and wrong commits did not change, and the 93 claims of `hard-drift` with an abstaining honest replica became none.
