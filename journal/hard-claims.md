@@ -47,6 +47,17 @@ A term was replaced by a constant. The four dead are the last four replicas. Dif
 The last row is within the noise here. The Monte Carlo model, whose runs share their draws, also gave it 0.05 s, so it stays. In that model,
 [early aborts and verdict commits](early-decisions.md) gain 0.37 s.
 
+## Wait against calls
+
+The same harness and a fresh seed gave the plot in the docs. Each cell is the p99 and the calls.
+
+| `calls_per_ballot` | off | 1.3 | 1.68 | 2.3 | 3.5 | 5 | 8 |
+|---|---|---|---|---|---|---|---|
+| healthy | 8.23 s, 13.6 | 7.53, 16.9 | 6.52, 21.8 | 5.65, 29.9 | 4.78, 45.4 | 4.23, 64.7 | 4.01, 102.6 |
+| four dead | 8.96 s, 9.9 | 7.58, 16.9 | 6.91, 21.8 | 5.89, 29.9 | 5.26, 45.5 | 4.84, 65.0 | 6.14, 101.9 |
+
+The last cell is slower than its neighbor. Each node then makes 125 calls a second, which probably reaches the bound on possibly queued calls below.
+
 ## What went wrong
 
 - **Admission capped the hedges.** It counted every running or recently canceled call against a window that follows the rate of ballots.
