@@ -10,6 +10,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [refunds](refunds.md): Ordering budgets that grow with useful work.
 - [leader-based-peer](leader-based-peer.md): The same node over SmartBFT, compared with the DAG.
 - [recovery](recovery.md): Why every start is a recovery. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
+- [stages](stages.md): Splitting ordering, execution and reads, and rounds on a slow disk.
 - [full-restart](full-restart.md): The timer that delayed decisions after a restart of all nodes.
 - [restart-under-load](restart-under-load.md): Where the time of a restart goes at 3,000 claims a second.
 - [transfer-turns](transfer-turns.md): Bounding a slow peer's effect on a state transfer.
@@ -86,9 +87,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [throughput](throughput.md): Capacity on the uncertified DAG. **Replaced** by [throughput-certified-dag](throughput-certified-dag.md).
 - [throughput-certified-dag](throughput-certified-dag.md): Capacity after the change to a certified DAG. **Replaced** by [concurrent-execution](concurrent-execution.md).
 - [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
+- [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split.
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.
-- [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Deleted**; see [deleted-optimizations](deleted-optimizations.md).
+- [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Replaced** by [staged-capacity](staged-capacity.md).
 - [deleted-optimizations](deleted-optimizations.md): Which optimizations gain anything by themselves.
 - [flat-memory](flat-memory.md): Memory and file descriptors in a long run.
 - [large-history](large-history.md): A cluster with ten million decisions.

@@ -1,0 +1,31 @@
+# Splitting ordering, execution and reads
+
+## Problem
+
+One event loop ordered, executed and answered queries under one lock, on one store. A snapshot or a query delayed a
+round, and a round's fsync waited for the ledger's tables.
+
+## Design
+
+- The orderer has its own block log. It hands at most 8 commits to the executor, and stops signing once that is 40 rounds behind.
+- The executor syncs its store with each snapshot. A restart replays the later blocks.
+- Queries read an immutable `ledger.View` of layered maps, which replaced the row cache. Publishing it takes 7% of the executor's time.
+- The simulator steps the stages from its seed, and stalls the executor.
+
+A block is now written twice, to the log and to the archive, so [shared blocks](shared-blocks.md) are gone. The bytes
+written per claim rose from 218 to 260 KB. That figure includes all other changes of the release.
+
+## A slow disk
+
+Nine machines with 2 vCPUs formed three sites, 80 ms apart, with four replicas dead and one disk at 20 IOPS. Each row is one run of 60 s.
+
+| Build | p50 | p99 |
+|---|---|---|
+| The block log alone | 39.6 s | 47.0 s |
+| Block log and shards append to zeroed space (`storage.Appender`) | 9.0 s | 18.7 s |
+
+A separate log was not enough. Its fsync took 100 ms alone, but about 500 ms behind the file system's journal commits for growing shard files.
+
+## Upgrade
+
+Four processes were killed and upgraded one at a time at 150 claims a second. The 3,565 claims showed no violation, and no node needed a state transfer.
