@@ -49,8 +49,6 @@ type delivery struct {
 	sendCount, refusalCount int
 	// unorderedCount is the number of links that lack isOrdered.
 	unorderedCount int
-	// startOrderedCount is the submitter's orderedCount when unorderedCount last rose.
-	startOrderedCount int
 	// wake is signalled when a batch is resolved, and when unorderedCount reaches 0.
 	wake chan struct{}
 }
@@ -70,7 +68,7 @@ type batch struct {
 }
 
 func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
-	size := l.submission.getByteCount() + submissionOverheadBytes
+	size := l.submission.getBatchByteCount()
 	if len(d.batches) == 0 || d.batches[len(d.batches)-1].byteCount+size > maxBatchBytes {
 		b.lastBatchNumber++
 		started := &batch{number: b.lastBatchNumber, creationTime: time.Now(), delivery: d}
@@ -81,9 +79,9 @@ func (b *submitter) addToDeliveryLocked(d *delivery, l *link) {
 	l.batch.links = append(l.batch.links, l)
 	l.batch.unresolvedCount++
 	l.batch.byteCount += size
-	d.byteCount, d.startOrderedCount = d.byteCount+size, b.orderedCount
+	d.byteCount += size
 	d.unorderedCount++
-	b.sentCount++
+	b.window.unorderedBytes += size
 }
 
 func (b *submitter) signBatch(unsigned *batch) {
@@ -159,13 +157,12 @@ func (b *submitter) waitInLine(d *delivery) {
 func (b *submitter) forgetWaitingReceipts(d *delivery) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	d.startOrderedCount = b.orderedCount
 	for _, sent := range d.batches {
 		for _, l := range sent.links {
 			if !l.isResolved {
 				l.isOrdered, l.tally.waiting = false, 0
 				d.unorderedCount++
-				b.sentCount++
+				b.window.unorderedBytes += l.submission.getBatchByteCount()
 			}
 		}
 	}
@@ -174,7 +171,7 @@ func (b *submitter) forgetWaitingReceipts(d *delivery) {
 func (b *submitter) markOrderedLocked(l *link) {
 	if d := l.batch.delivery; !l.isOrdered {
 		l.isOrdered = true
-		b.orderedCount++
+		b.window.unorderedBytes -= l.submission.getBatchByteCount()
 		if d.unorderedCount--; d.unorderedCount == 0 {
 			wakeup.Send(d.wake)
 		}
@@ -310,7 +307,7 @@ func (b *submitter) recordAdmission(d *delivery, firstSendTime, lastSendTime tim
 	b.lastAdmissionTime = time.Now()
 	latency := b.lastAdmissionTime.Sub(firstSendTime)
 	b.admissionLatency += (min(latency, maxResendTimeout) - b.admissionLatency) / 8
-	b.orderingRate += (float64(b.orderedCount-d.startOrderedCount)/max(latency, maxOrderingTime/2).Seconds() - b.orderingRate) / 8
+	b.window.recordDelivery(b.lastAdmissionTime, d.byteCount, latency)
 	if lastSendTime.After(b.newestAdmittedSendTime) {
 		b.newestAdmittedSendTime = lastSendTime
 	}

@@ -23,6 +23,11 @@ func TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes(t *testing.T) {
 			return call.serve()
 		}))
 		c := f.newClient(clientKey, Options{})
+		// The whole burst must fit the send window.
+		submitter := c.committees[0].submitter
+		submitter.mutex.Lock()
+		submitter.window.recordDelivery(time.Now(), minWindowBytes, time.Millisecond)
+		submitter.mutex.Unlock()
 		var pendings []*Pending
 		for index := range 2 * quorum * deliveriesPerNode {
 			subject := newClaim(fmt.Sprint("A", index))

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -58,6 +59,8 @@ type submission struct {
 
 func (s *submission) getByteCount() int { return len(s.encoded) + len(s.resolution) + len(s.tokenName) }
 
+func (s *submission) getBatchByteCount() int { return s.getByteCount() + submissionOverheadBytes }
+
 // history orders the submissions of one original claim ID.
 //
 // One run of submissions is in flight at a time. Each member of a run signs the head that the
@@ -75,8 +78,9 @@ type history struct {
 	// run is in flight until unresolvedCount is 0.
 	run             []*link
 	unresolvedCount int
-	// isScheduled is set while the history waits for the dispatcher.
-	isScheduled bool
+	// isScheduled is set while the history waits for the dispatcher, which it has done since scheduleTime.
+	isScheduled  bool
+	scheduleTime time.Time
 }
 
 // link is one signing of a submission.

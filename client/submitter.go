@@ -10,13 +10,6 @@ import (
 	"github.com/lorvane/quorate/internal/concurrency/wakeup"
 )
 
-const (
-	// maxOrderingTime is what the wait timeout and the expiry leave of the promised 30 s.
-	maxOrderingTime = 2 * time.Second
-	// minTransitLimit exceeds the claims in flight at peak load, so that a stall refuses none of them.
-	minTransitLimit = 2500
-)
-
 // submitter owns a committee's submissions from Enqueue until their admission or refusal.
 type submitter struct {
 	committee *committee
@@ -31,9 +24,7 @@ type submitter struct {
 	unadmittedCount, unadmittedBytes int
 	// admissionLatency is a moving average of the time in which a delivery is ordered.
 	admissionLatency time.Duration
-	// Of the sentCount submissions so far, orderedCount have been ordered. orderingRate is a moving average.
-	sentCount, orderedCount int
-	orderingRate            float64
+	window           sendWindow
 	// lastAdmissionTime is when a delivery was last resolved, and lastProbeTime when one was last
 	// resent in a stall. newestAdmittedSendTime is the latest time at which a resolved one was sent.
 	lastAdmissionTime, lastProbeTime, newestAdmittedSendTime time.Time
@@ -92,16 +83,10 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight, s.resolution != nil && !isFull:
 		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
-	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount) || b.isOrderingBacklogged():
+	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
 		return ErrOverloaded
 	}
 	return nil
-}
-
-// isOrderingBacklogged reports whether the submissions in transit need more than maxOrderingTime. No node's
-// room covers them, and they cannot be refused before they are ordered.
-func (b *submitter) isOrderingBacklogged() bool {
-	return b.admissionLatency >= maxOrderingTime/2 && float64(b.sentCount-b.orderedCount) > max(minTransitLimit, b.orderingRate*maxOrderingTime.Seconds())
 }
 
 func (b *submitter) finishPreparation(s *submission, hint historyHint, err error) {
@@ -121,7 +106,7 @@ func (b *submitter) finishPreparation(s *submission, hint historyHint, err error
 // scheduleLocked has the dispatcher examine h, unless a run of h is in flight.
 func (b *submitter) scheduleLocked(h *history) {
 	if !h.isScheduled && h.unresolvedCount == 0 {
-		h.isScheduled = true
+		h.isScheduled, h.scheduleTime = true, time.Now()
 		b.scheduled = append(b.scheduled, h)
 		wakeup.Send(b.wake)
 	}
@@ -212,6 +197,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 	var deliveries []*delivery
 	scheduled := b.scheduled
 	b.scheduled = nil
+	now := time.Now()
 	for _, h := range scheduled {
 		h.isScheduled = false
 		h.removeFinished()
@@ -221,6 +207,10 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 		}
 		if !canSend {
 			b.scheduleLocked(h)
+			continue
+		}
+		if b.window.isFull(now) {
+			b.deferHistoryLocked(h, now)
 			continue
 		}
 		h.startRun()
@@ -236,6 +226,21 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 		}
 	}
 	return deliveries
+}
+
+// deferHistoryLocked keeps h scheduled while the send window is full. After sendQueueTimeout it refuses the
+// submissions of h, unless the first may be admitted already or is a resolution.
+func (b *submitter) deferHistoryLocked(h *history, now time.Time) {
+	h.isScheduled = true
+	b.scheduled = append(b.scheduled, h)
+	wakeup.Send(b.wake)
+	s := h.queue[0]
+	if now.Sub(h.scheduleTime) < sendQueueTimeout || !s.isPrepared || s.wasSigned || s.isAttemptTaken || s.resolution != nil {
+		return
+	}
+	if _, isInFlight := b.committee.follower.inspectWaiters(s.digest); !isInFlight {
+		b.returnSubmissionLocked(s)
+	}
 }
 
 func (b *submitter) failAll() {

@@ -1,16 +1,13 @@
 package client
 
 import (
-	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -102,38 +99,5 @@ func TestRefusedDeliveryBacksOff(t *testing.T) {
 		require.LessOrEqual(t, callCount.Load(), int64(13))
 		f.setScript(0, replicaCount, script{})
 		require.NoError(t, pending.WaitAdmitted())
-	})
-}
-
-func TestLoadBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
-	runInVirtualTime(t, func(t *testing.T) {
-		const orderingRate = 500
-		f := newFixture(t)
-		c := f.newClient(clientKey, Options{})
-		f.holdVotes()
-		ordering := rate.NewLimiter(orderingRate, orderingRate)
-		var batchNumbers sync.Map
-		f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
-			batch := call.request.(*wire.Item).GetSubmissions()
-			if _, isCopy := batchNumbers.LoadOrStore(batch.BatchNumber, true); !isCopy {
-				time.AfterFunc(ordering.ReserveN(time.Now(), len(batch.Submissions)).Delay(), func() { _, _ = call.serve() })
-			}
-			return &wire.SubmitResponse{}, nil
-		}))
-		var last *Pending
-		for index := range 6 * 5 * orderingRate {
-			if index%(orderingRate/2) == 0 {
-				time.Sleep(100 * time.Millisecond)
-			}
-			if pending, err := c.Enqueue(f.ctx, newClaim(fmt.Sprint("A", index))); err == nil {
-				last = pending
-			} else {
-				require.ErrorIs(t, err, ErrOverloaded)
-			}
-		}
-		start := time.Now()
-		require.NoError(t, last.WaitAdmitted())
-		require.Less(t, time.Since(start), 6*time.Second, "ordering all claims would take another 24 s")
-		time.Sleep(time.Second)
 	})
 }

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// limitOrdering orders each batch after latency, plus its time in one queue of bytesPerSecond. It returns the count of signed submissions.
+func (f *fixture) limitOrdering(bytesPerSecond rate.Limit, latency time.Duration) *atomic.Int64 {
+	ordering := rate.NewLimiter(bytesPerSecond, 2*maxBatchBytes)
+	var signatures sync.Map
+	var signedCount atomic.Int64
+	f.holdVotes()
+	f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+		batch := call.request.(*wire.Item).GetSubmissions()
+		if _, isCopy := signatures.LoadOrStore(string(batch.Signature), true); !isCopy {
+			signedCount.Add(int64(len(batch.Submissions)))
+			time.AfterFunc(latency+ordering.ReserveN(time.Now(), batch.SizeVT()).Delay(), func() { _, _ = call.serve() })
+		}
+		return &wire.SubmitResponse{}, nil
+	}))
+	return &signedCount
+}
+
+func (f *fixture) enqueueBurst(c *Client, idPrefix string, claimCount, narrativeBytes int) (pendings []*Pending) {
+	for index := range claimCount {
+		subject := newClaim(fmt.Sprint(idPrefix, index))
+		subject.Narrative = strings.Repeat("a", narrativeBytes)
+		pendings = append(pendings, f.enqueueAll(f.ctx, c, subject)...)
+	}
+	return pendings
+}
+
+func TestLoadBeyondTheRateOfOrderingIsRefusedUnsigned(t *testing.T) {
+	const bytesPerSecond = 400_000
+	for name, test := range map[string]struct{ clientCount, burstCount, claimCount, narrativeBytes int }{
+		"first burst":    {1, 1, 2000, 1000},
+		"two clients":    {2, 1, 1000, 1000},
+		"large claims":   {1, 1, 200, 60_000},
+		"sustained load": {1, 60, 250, 1000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				f := newFixture(t)
+				signedCount := f.limitOrdering(bytesPerSecond, 800*time.Millisecond)
+				var clients []*Client
+				for range test.clientCount {
+					clients = append(clients, f.newClient(clientKey, Options{}))
+				}
+				var pendings []*Pending
+				for range test.burstCount {
+					time.Sleep(100 * time.Millisecond)
+					for _, c := range clients {
+						pendings = append(pendings, f.enqueueBurst(c, fmt.Sprint("A", len(pendings), "-"), test.claimCount, test.narrativeBytes)...)
+					}
+				}
+				start, admittedCount := time.Now(), 0
+				for _, pending := range pendings {
+					if err := pending.WaitAdmitted(); err == nil {
+						admittedCount++
+					} else {
+						require.ErrorIs(t, err, ErrOverloaded)
+					}
+				}
+				require.Less(t, time.Since(start), 5*time.Second)
+				require.Less(t, admittedCount, len(pendings)*3/4)
+				require.Greater(t, admittedCount*test.narrativeBytes, minWindowBytes)
+				require.EqualValues(t, admittedCount, signedCount.Load(), "a refused claim must not be signed")
+				time.Sleep(time.Second)
+			})
+		})
+	}
+}
+
+func TestFirstBurstOnFastLinksIsAdmittedInTwoRoundTrips(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const latency = 250 * time.Millisecond
+		f := newFixture(t)
+		f.limitOrdering(rate.Inf, latency)
+		c := f.newClient(clientKey, Options{})
+		start := time.Now()
+		for _, pending := range f.enqueueBurst(c, "A", burstCount, 1000) {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+		require.Less(t, time.Since(start), 3*latency)
+	})
+}
+
+func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.limitOrdering(rate.Inf, 2*sendQueueTimeout)
+		c := f.newClient(clientKey, Options{})
+		require.NoError(t, f.enqueueAll(f.ctx, c, newClaim("A"))[0].WaitAdmitted())
+		time.Sleep(time.Second)
+		f.enqueueBurst(c, "large", 10, 60_000)
+		pendings := f.enqueueAll(f.ctx, c, newClaim("A"), newClaim("B"), newClaim("B~1"))
+		require.NoError(t, pendings[0].WaitAdmitted())
+		require.ErrorIs(t, pendings[1].WaitAdmitted(), ErrOverloaded)
+		require.ErrorIs(t, pendings[2].WaitAdmitted(), ErrOverloaded)
+	})
+}
