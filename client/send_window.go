@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// minWindowBytes is what links of 10 Mbit/s order within sendQueueTimeout. At peak load it covers a stall of 25 s.
-	minWindowBytes = 384 << 10
+	// minWindowBytes is what links of 10 Mbit/s order within sendQueueTimeout. At peak load it covers a stall of 18 s.
+	minWindowBytes = 256 << 10
 	// A delivery that is ordered after targetOrderingLatency adds its own size to the window. That gain falls
 	// with the square of the latency, so the window grows only while ordering is fast.
 	targetOrderingLatency = 800 * time.Millisecond

@@ -61,12 +61,30 @@ The first five rows ran four real nodes against a scripted endpoint, once each o
 | 3,000 a second for 40 s, 13 nodes on 8 vCPUs, three runs each | 520, 692 and 695 decisions a second, with a p99 of 25.5, 18.6 and 19.9 s. Version 2 had 809, 692 and 712, with 9.3, 9.5 and 8.9 s. |
 | 700 a second there, which is about the capacity | 592 a second with a p99 of 9.8 s, against 672 and 5.2 s. |
 
+## The send window
+
+With all machines at 10 Mbit/s, a burst of 2,000 was ordered whole. That saturated the links, connections timed out, and the relay added its traffic.
+Two runs decided 294 and 5 claims in 35 s. Version 2 refused 1,477 unsigned, and decided the rest with a p99 of 21.8 s.
+
+The client's limit on claims in transit became a window of unordered bytes. Each ordered delivery adds its size times the square of 0.8 s over its latency,
+at most eight times its size, and the addition decays in 2 s. A claim that finds no room for 2 s is refused unsigned.
+Each row is one run on 13 fresh machines at 10 Mbit/s, with 35 ms added to each direction, and with 11 further claims a second for 6 s.
+
+| initial window | burst | result, from the start of the burst |
+|---|---|---|
+| 384 KiB | 2,000 | About 860 were sent. All but one had their answer after 28 s, and the last after 29.2 s. |
+| 384 KiB | 1,000 from each of two clients | About 830 were sent. All but one had their answer after 28 s. That one had none after 38 s. |
+| 384 KiB | 2,000 of 60 KB, and one further claim a second | 16 were decided within 10.3 s, and 1,988 refused. |
+| **256 KiB** | 2,000, on two clusters | About 450 and 590 were sent. The last answers came after 14.6 s and 18.8 s. |
+| **256 KiB** | 2,000 of 60 KB from each of two clients, on the used cluster | 20 were decided within 10.9 s, and 3,990 refused. |
+
+On one machine with a delay of 40 ms and no rate limit, a first burst of 2,000 is accepted whole. Its p99 is 6.03 s, and 6.02 s with a window that holds it all.
+
 ## Limits
 
-- A burst on very slow links is worse than under version 2. With all machines of the three sites at 10 Mbit/s, ordering 2,000 claims saturated the links,
-  connections timed out, and the relay added its traffic. Two runs decided 6 claims in 60 s and 46 in 35 s. With paced admissions while votes are slow,
-  and later resends, two runs decided 294 and 5 in 35 s. Version 2 refused 1,477 unsigned, and decided the rest with a p99 of 21.8 s. A slow start
-  in the client should repair this, at the price of one ordering latency in every burst. It is not built.
+- Links of 10 Mbit/s stay congested after a burst. A second one came 45 s after the first two rows above, during the reads that check a run.
+  Its first 200 claims took 14 to 20 s to be ordered, and its last answers 28 to 48 s. Peers were relayed and disconnected, and the relay
+  sent a quarter of one node's bytes. No limit in the client can repair that: the transport takes a congested link for a failed one.
 - When processors are the limit, accepted claims wait about twice as long as under version 2. The line adds up to 8 s, and its reports queue
   behind the votes. The last two rows also include every other change of version 3.
 - A committee whose models always take 12 s refuses the arrivals of about 8 s after a cold start. At 18 s it had not caught up after 100 s.
