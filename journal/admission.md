@@ -86,6 +86,7 @@ On one machine with a delay of 40 ms and no rate limit, a first burst of 2,000 i
   Its first 200 claims took 14 to 20 s to be ordered, and its last answers 28 to 48 s. Peers were relayed and disconnected, and the relay
   sent a quarter of one node's bytes. No limit in the client can repair that: the transport takes a congested link for a failed one.
 - When processors are the limit, accepted claims wait about twice as long as under version 2. The line adds up to 8 s, and its reports queue
-  behind the votes. The last two rows also include every other change of version 3.
+  behind the votes. Those two rows also include every other change of version 3. The send window does not help: at 3,000 a second on 8 shared cores,
+  one run each had a p99 of 19.4 s without it and 20.4 s with it.
 - A committee whose models always take 12 s refuses the arrivals of about 8 s after a cold start. At 18 s it had not caught up after 100 s.
 - Goroutines of the simulation run in any order, so a seed fixes the arrivals and the models but not every result.
