@@ -83,7 +83,7 @@ still supersede. It changed the three checkers of holds and the two of reads to 
 ## Second reading
 
 Another reader, who wrote none of the code either, read the rationale store and its survey, the archive's scrub, erasure and quarantine,
-the truncation check, the console's DOM construction and forms, and the product changes from a4e6de7 to 372f123, except for renames.
+the truncation check, the console's DOM construction and forms, and the product changes from a4e6de7 to 4170cc0, except for renames.
 None showed lost data, a leak or a wrong answer. One fault cost time: [an overloaded minority](overloaded-minority.md) was awaited on most claims.
 
 Two releases word a rule's runtime error differently. That cannot fork a log, because the ledger uses only whether a check fails, and
@@ -102,9 +102,11 @@ the text in a record comes from an ordered vote. It cannot hang a resolution, be
 | The budget of wasted documents | It counts decoded bytes instead of charged time. The bound is the same. |
 | Conformance: 503 for an invalid request | As the API documents, and only around a declared outage. |
 | Conformance: an overload restarts the 30 s | Weaker only for the time in which a claim is refused with 429. The 30 s from its accepted submission are now asserted. |
+| Conformance: `invalid_cursor` after a loss | As strict: it is allowed at any time, but only for the cursor of a void page. |
 
 `TestFastHedgingStopsWhenLatencyRepeats` failed in a tenth of its runs, because the scheduler decided which of two equal calls won, and only one
-result counted as a lost race. Both do now, and 200 runs pass.
+result counted as a lost race. Immediate hedges now start just after the first call.
+`TestConsoleInBrowser` expected all ballots in an abort that can be decided early. It now compares the page with the certified counts.
 
 `TestHistoryReportsDoNotStallOrdering` limits a wait on the wall clock to 5 s. It took 3.7 s on one processor, and 6.5 s on two that other
 tests shared. It now runs alone in `.ci/run`, with the same limit and load. So do the searched plans and the two controls with small messages.

@@ -283,10 +283,16 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("#queue td a", "SPLIT-1", "SPLIT-2", "SPLIT-3", "SPREAD")
 	s.checkPage("queue")
 	s.clickElement("#queue td a")
-	s.waitForTexts("#explanation dd", "6 approve and 6 deny; a verdict needs 9.", "6 approve, 6 deny, 0 abstain, 1 not counted", "6 × SUSPECTED_FRAUD")
+	// The abort is decided once it is certain, so the number of counted ballots varies.
+	aborted, err := s.submitClaim("SPLIT-1", 1)
+	require.NoError(t, err)
+	approvalCount, denialCount := aborted.Decision.Explanation.Approvals, aborted.Decision.Explanation.Denials
+	s.waitForTexts("#explanation dd", fmt.Sprintf("%d approve and %d deny; a verdict needs 9.", approvalCount, denialCount),
+		fmt.Sprintf("%d approve, %d deny, 0 abstain, %d not counted", approvalCount, denialCount, 13-approvalCount-denialCount),
+		fmt.Sprintf("%d × SUSPECTED_FRAUD", denialCount))
 
 	// Someone else retries the claim while this page is open.
-	_, err := s.submitClaim("SPLIT-1", 2)
+	_, err = s.submitClaim("SPLIT-1", 2)
 	require.NoError(t, err)
 	s.clickElement(`[value="deny"]`)
 	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
