@@ -89,6 +89,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
 - [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split.
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
+- [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.
 - [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Replaced** by [staged-capacity](staged-capacity.md).
 - [deleted-optimizations](deleted-optimizations.md): Which optimizations gain anything by themselves.
