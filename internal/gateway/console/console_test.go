@@ -278,21 +278,25 @@ func (s *session) verifyDownload(selector string) {
 	require.NoError(s.t, err)
 }
 
+// countBallots reads the first attempt of claimID. An abort is decided once it is certain, so its counts vary.
+func (s *session) countBallots(claimID string) (approvalCount, denialCount int) {
+	aborted, err := s.submitClaim(claimID, 1)
+	require.NoError(s.t, err)
+	return aborted.Decision.Explanation.Approvals, aborted.Decision.Explanation.Denials
+}
+
 func (s *session) checkAdjusterWork(t *testing.T) {
 	s.clickElement(`nav a[href="#/queue"]`)
 	s.waitForTexts("#queue td a", "SPLIT-1", "SPLIT-2", "SPLIT-3", "SPREAD")
 	s.checkPage("queue")
 	s.clickElement("#queue td a")
-	// The abort is decided once it is certain, so the number of counted ballots varies.
-	aborted, err := s.submitClaim("SPLIT-1", 1)
-	require.NoError(t, err)
-	approvalCount, denialCount := aborted.Decision.Explanation.Approvals, aborted.Decision.Explanation.Denials
+	approvalCount, denialCount := s.countBallots("SPLIT-1")
 	s.waitForTexts("#explanation dd", fmt.Sprintf("%d approve and %d deny; a verdict needs 9.", approvalCount, denialCount),
 		fmt.Sprintf("%d approve, %d deny, 0 abstain, %d not counted", approvalCount, denialCount, 13-approvalCount-denialCount),
 		fmt.Sprintf("%d × SUSPECTED_FRAUD", denialCount))
 
 	// Someone else retries the claim while this page is open.
-	_, err = s.submitClaim("SPLIT-1", 2)
+	_, err := s.submitClaim("SPLIT-1", 2)
 	require.NoError(t, err)
 	s.clickElement(`[value="deny"]`)
 	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
@@ -332,7 +336,8 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.clickElement("#take-next")
 	for _, claimID := range []string{"SPLIT-1", "SPLIT-3"} {
 		s.waitForTexts("h1, #decision", claimID+" Semantic commit Held", "Held: Approve $4,000.00")
-		require.Contains(t, s.readTexts("#hold dd"), claimID+", attempt 1: 6 approve and 6 deny; a verdict needs 9.")
+		approvalCount, denialCount := s.countBallots(claimID)
+		require.Contains(t, s.readTexts("#hold dd"), fmt.Sprintf("%s, attempt 1: %d approve and %d deny; a verdict needs 9.", claimID, approvalCount, denialCount))
 		s.checkPage("earlier-dissent")
 		s.clickElement(`[value="accept"]`)
 		s.clickElement("#resolve-next")
