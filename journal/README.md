@@ -22,7 +22,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [decision-rule](decision-rule.md): Thresholds, contests and caution against wrong commits.
 - [ledger-responsiveness](ledger-responsiveness.md): Whom a tally awaited, judged by rounds and votes. **Replaced** by [answer-window](answer-window.md).
 - [answer-window](answer-window.md): Waiting by a quorum's timers.
-- [window-margin](window-margin.md): A margin that grew with each source of lag. **Replaced** by [a constant margin](../docs/guarantees.md#an-honest-answer-within-the-window-counts).
+- [window-margin](window-margin.md): A margin that grew with each source of lag. **Replaced** by [proved-margin](proved-margin.md).
+- [proved-margin](proved-margin.md): A margin that follows from one delay bound, and why ballots are not carried.
+- [slow-replicas](slow-replicas.md): Reading from the log which replicas are not worth awaiting.
 - [revote](revote.md): Second ballots, and why they erase no dissent.
 - [early-decisions](early-decisions.md): Deciding aborts and verdict commits once they are certain.
 - [closing-order](closing-order.md): Why no order of closing tallies can make an honest replica abstaining.
