@@ -64,7 +64,8 @@ The last cell is slower than its neighbor. Each node then makes 125 calls a seco
   `fast` then made 33 calls and had a p99 of 7.3 s on real processes, worse than the default. The old test ran the voters without admission, so
   it now runs them with the ledger and the controller. Applying the window only after three slow replies in a row restored 4.8 s, but a server with 8
   slots that finishes canceled calls then refused up to 91 of 208 claims. A served call shows that all earlier ones have left a first-come queue, so only
-  later ones count now: 4.8 s, and no refusal on six seeds.
+  later ones count now: 4.8 s, and no refusal on six seeds. Repeats then showed refusals in 10 of 60 runs. Weighting that count by the
+  run of slow replies left none in 200, and changed the p99 on large endpoints by at most 0.03 s.
 - **`stop_at_decision` hid a slow model,** because its prompt abstentions looked timely. A node now finishes its calls after a ballot that exceeded the window.
 - **Large budgets stopped hedging by mistake.** Hedges that start with the first call win ties, so only later ones counted as evidence of a gain. Beside several
   immediate hedges those rarely win, and 48 losses in a row switched all hedges off. Runs of 4 minutes had 4.8 s with `fast`, and one of 30 minutes 6.2 s. Immediate

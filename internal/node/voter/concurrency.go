@@ -186,6 +186,8 @@ func (e *ModelEvaluator) hasSpareCapacity() bool {
 	// The admission window follows the rate of ballots, which understates a large endpoint. It therefore
 	// bounds only the calls that may still be in the endpoint's queue.
 	maxQueuedCount := min(callCount, l.startedCount-l.dequeuedCount)
+	// The more consecutive replies were slow, the likelier it is that those calls are queued.
+	maxQueuedCount += maxQueuedCount * l.queuedCount * l.queuedCount / minQueuedCount
 	return callCount < (l.getLimit()+1)/2 && l.queuedCount < minQueuedCount && !e.outage.isConfirmed() &&
 		(e.config.GetAdmission == nil || maxQueuedCount < e.config.GetAdmission().ExtraCallLimit)
 }
