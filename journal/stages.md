@@ -29,3 +29,12 @@ A separate log was not enough. Its fsync took 100 ms alone, but about 500 ms beh
 ## Upgrade
 
 Four processes were killed and upgraded one at a time at 150 claims a second. The 3,565 claims showed no violation, and no node needed a state transfer.
+
+## Restarts and reads
+
+`scale/restart-loaded` ran three times on 32 vCPUs, alternately. A busy host disturbed one run of `4aa2214`, which the table omits.
+
+| Build | Restart at 3,000 claims a second | p99 of reads |
+|---|---|---|
+| `4aa2214` | 1.8 to 4.2 s | 109 to 113 ms |
+| `de0df07` | 2.3 to 3.6 s, and once 5.4 s | 18 to 24 ms |
