@@ -55,7 +55,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	} else if _, err := fmt.Sscanf(cursor, exportCursorFormat, &index, &next, &end); err != nil || c.checkCommittee(index) != nil || next > end {
 		return page, ErrInvalidCursor
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	exported := c.committees[index]
 	// A cursor with no records left stands for the start of its committee.

@@ -76,7 +76,7 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	if err := checkLimit(limit); err != nil {
 		return logPage{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	positions, err := c.verifyCursor(ctx, feedCursorFormat, cursor)
 	if err != nil {
@@ -129,7 +129,7 @@ func (c *Client) FindTimeIndex(ctx context.Context, committee int, instant time.
 	if err := c.checkCommittee(committee); err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	searched := c.committees[committee]
 	if err := searched.waitForQuorum(ctx); err != nil {
@@ -185,7 +185,7 @@ func (c *Client) WaitFeed(ctx context.Context, cursor string) error {
 // GetTailCursor returns the cursor before the last recordCount records of each committee. With
 // recordCount 0 it is the current end of the feed.
 func (c *Client) GetTailCursor(ctx context.Context, recordCount uint64) (string, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	if err := c.WaitReady(ctx); err != nil {
 		return "", err

@@ -139,11 +139,11 @@ func (c *Client) ListNodeHealth() [][]NodeHealth {
 }
 
 // CheckReady returns nil if every committee can decide a new claim, and otherwise the error that
-// such a claim would get. Unlike IsReady, it also requires a quorum of available models.
+// such a claim would get. Unlike IsReady, it also requires a quorum of available models, and that ordering advances.
 func (c *Client) CheckReady() error {
 	err := c.CheckReadable()
 	for _, committee := range c.committees {
-		err = cmp.Or(err, committee.checkModels())
+		err = cmp.Or(err, committee.checkModels(), committee.checkOrdering())
 	}
 	return err
 }
@@ -171,6 +171,19 @@ func (c *committee) checkAccess() error {
 		return ErrGenesisMismatch
 	}
 	return c.getWitnessError()
+}
+
+// checkOrdering returns ErrUnavailable if f+1 nodes, and so an honest one, have completed no recent round.
+func (c *committee) checkOrdering() error {
+	stalledCount := c.countNodes(func(n *node) bool {
+		report := n.getReport()
+		return report != nil && report.OrderingStalled
+	})
+	if stalledCount < c.weakQuorumSize {
+		return nil
+	}
+	return newUnavailableError(fmt.Errorf("%d of the %d nodes of committee %d complete no rounds; check the links between the nodes",
+		stalledCount, len(c.nodes), c.index))
 }
 
 // checkModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.

@@ -80,3 +80,31 @@ func TestBrieflySilentNodeCausesNoRefusal(t *testing.T) {
 		require.ErrorIs(t, c.CheckReady(), ErrModelsUnavailable)
 	})
 }
+
+func TestNodesThatCompleteNoRoundAreReadableButNotReady(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		stall := script{editNotification: func(notification *wire.Notification) { notification.OrderingStalled = true }}
+		f.setScript(0, faultLimit, stall)
+		c := f.newClient(clientKey, Options{})
+		f.waitUntil(func() bool { return c.CheckReady() == nil })
+		f.setScript(0, faultLimit+1, stall)
+		f.waitUntil(func() bool { return c.CheckReady() != nil })
+		require.ErrorIs(t, c.CheckReady(), ErrUnavailable)
+		require.NoError(t, c.CheckReadable())
+	})
+}
+
+func TestElapsedTimeShortensTheReadTimeout(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{ReadTimeout: 8 * time.Second})
+		for _, n := range f.nodes {
+			n.stopServer()
+		}
+		start := time.Now()
+		_, err := c.GetLatestState(WithElapsedTime(f.ctx, 7*time.Second), "A")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Equal(t, time.Second, time.Since(start))
+	})
+}

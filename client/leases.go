@@ -45,7 +45,7 @@ func (c *Client) LeaseNext(ctx context.Context, holder, cursor string, causes ..
 	if err := claim.ValidateTokenName(holder); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	search := leaseSearch{client: c, holder: holder, causes: causes}
 	leased, err := search.scanQueue(ctx, cursor)

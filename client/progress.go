@@ -23,7 +23,7 @@ type HistoryProgress struct {
 // GetProgress returns who or what currently works on the history of claimID.
 func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryProgress, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
@@ -44,7 +44,7 @@ func (c *Client) GetProgress(ctx context.Context, claimID string) (_ *HistoryPro
 
 // AddProgress sets the Progress of the items of a QueuePage. That costs the nodes one lookup for each item.
 func (c *Client) AddProgress(ctx context.Context, items []QueueItem) error {
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	leases, err := c.readLeases(ctx, "")
 	if err != nil {

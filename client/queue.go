@@ -57,7 +57,7 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 		}
 	}
 	limit, causes = min(limit, maxLogReadCount), slices.Compact(slices.Sorted(slices.Values(causes)))
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	positions, err := c.verifyCursor(ctx, queueCursorFormat, cursor)
 	if err != nil {

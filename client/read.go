@@ -20,7 +20,7 @@ import (
 // For the ID of an overturning resolution it returns an *OverturnError with that record.
 func (c *Client) Get(ctx context.Context, claimID string) (_ *verify.Result, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	for isFirstRead := true; ; isFirstRead = false {
 		newest, err := c.readNewest(ctx, claimID, selectWithLaterRecords(claimID, selectClaim(claimID))...)
@@ -83,7 +83,7 @@ func (c *Client) GetLatest(ctx context.Context, claimID string) (*verify.Result,
 // derived from the newest record and the records before it, so it describes a single moment.
 func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestState, err error) {
 	defer c.guardGeneration()(&err)
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
@@ -220,7 +220,7 @@ func (c *Client) readNewest(ctx context.Context, claimID string, selectors ...se
 	if err := claim.ValidateID(claimID); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	return c.findCommittee(claimID).readNewest(ctx, claimID, selectors...)
 }
@@ -236,7 +236,7 @@ func markSuperseded(result *verify.Result, superseding *provenRecord) {
 
 // readHistoryPage returns the count records of a history from firstSequence, which must exist.
 func (c *committee) readHistoryPage(ctx context.Context, originalID string, firstSequence uint64, count int) ([]*provenRecord, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.client.options.ReadTimeout)
+	ctx, cancel := c.client.limitRead(ctx)
 	defer cancel()
 	request := &wire.HistoryRequest{OriginalId: originalID, FirstSequence: firstSequence, MaxCount: uint32(count)}
 	readPage := func(ctx context.Context, n *node) ([]*provenRecord, error) {

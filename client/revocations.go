@@ -52,7 +52,7 @@ func (c *Client) ReadRevocations(ctx context.Context, committee int) (_ []record
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.options.ReadTimeout)
+	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
 	return c.committees[committee].readRevocations(ctx)
 }

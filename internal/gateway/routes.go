@@ -144,6 +144,9 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	}
 	r.reconfirmToken = func() error { return h.reconfirmToken(r, current) }
 	r.Request = r.WithContext(client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority()))
+	if current.method == http.MethodGet {
+		r.Request = r.WithContext(client.WithElapsedTime(r.Context(), r.confirmationDelay))
+	}
 	r.Request = r.WithContext(h.readPool.NewContext(r.Context(), r.token.Name))
 	body, err := current.serve(r)
 	if current.method == http.MethodGet {

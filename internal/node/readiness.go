@@ -8,6 +8,9 @@ import (
 // commitTimeout exceeds the heartbeat of an idle committee together with the longest leader timeouts of a few rounds.
 const commitTimeout = 20 * time.Second
 
+// orderingStallTimeout exceeds the heartbeat together with the longest leader timeout of one round.
+const orderingStallTimeout = 6 * time.Second
+
 // describeUnreadiness returns the body of /readyz, which is empty if the node is ready.
 func (n *node) describeUnreadiness() string {
 	problem := n.describeReplicaProblem(n.view.Load())

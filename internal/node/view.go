@@ -42,6 +42,8 @@ type view struct {
 	// commitTime is when commitIndex or ready last changed.
 	commitIndex uint64
 	commitTime  time.Time
+	// roundTime is when round or ready last changed.
+	roundTime time.Time
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
 	certifiedNote     []byte
 	epochCertificates [][]byte
@@ -87,6 +89,9 @@ func (n *node) captureView(previous *view) *view {
 	}
 	if current.commitIndex, current.commitTime = state.GetCommitIndex(), previous.commitTime; current.commitIndex != previous.commitIndex || current.ready != previous.ready {
 		current.commitTime = time.Now()
+	}
+	if current.roundTime = previous.roundTime; current.round != previous.round || current.ready != previous.ready {
+		current.roundTime = time.Now()
 	}
 	if previous.certifiedChanged == nil || current.certifiedSize != previous.certifiedSize || current.ready != previous.ready {
 		current.certifiedChanged = make(chan struct{})

@@ -120,7 +120,7 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		notification := &wire.Notification{
 			Receipts: receipts, CertifiedLogSize: current.certifiedSize, Epoch: current.membership.Epoch,
 			Headroom: new(s.node.voter.GetAdmission().GetHeadroom(clientKey)), ModelUnavailable: !s.node.voter.getModelState().IsAvailable,
-			ExcludedReplicas: uint64(current.rationaleState.Excluded),
+			ExcludedReplicas: uint64(current.rationaleState.Excluded), OrderingStalled: time.Since(current.roundTime) >= orderingStallTimeout,
 		}
 		shards := s.node.rationales.GetHealth()
 		notification.LostSegmentCount, notification.AtRiskSegmentCount = shards.LostCount, shards.AtRiskCount

@@ -243,8 +243,10 @@ type Notification struct {
 	ModelUnavailable bool `protobuf:"varint,6,opt,name=model_unavailable,json=modelUnavailable,proto3" json:"model_unavailable,omitempty"`
 	// Bit i is set if the node's ledger has excluded replica i.
 	ExcludedReplicas uint64 `protobuf:"varint,7,opt,name=excluded_replicas,json=excludedReplicas,proto3" json:"excluded_replicas,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node has completed no round for several seconds.
+	OrderingStalled bool `protobuf:"varint,22,opt,name=ordering_stalled,json=orderingStalled,proto3" json:"ordering_stalled,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Notification) Reset() {
@@ -338,6 +340,13 @@ func (x *Notification) GetExcludedReplicas() uint64 {
 		return x.ExcludedReplicas
 	}
 	return 0
+}
+
+func (x *Notification) GetOrderingStalled() bool {
+	if x != nil {
+		return x.OrderingStalled
+	}
+	return false
 }
 
 // BatchReceipt is the ledger's response to one execution of a batch.
@@ -1537,7 +1546,7 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
 	"\x0eSubmitResponse\"(\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\xe1\x03\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\"\x8c\x04\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +
@@ -1547,7 +1556,8 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x12lost_segment_count\x18\x14 \x01(\x04R\x10lostSegmentCount\x121\n" +
 	"\x15at_risk_segment_count\x18\x15 \x01(\x04R\x12atRiskSegmentCount\x12+\n" +
 	"\x11model_unavailable\x18\x06 \x01(\bR\x10modelUnavailable\x12+\n" +
-	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicasB\v\n" +
+	"\x11excluded_replicas\x18\a \x01(\x04R\x10excludedReplicas\x12)\n" +
+	"\x10ordering_stalled\x18\x16 \x01(\bR\x0forderingStalledB\v\n" +
 	"\t_headroomB\x19\n" +
 	"\x17_shard_rebuild_progressJ\x04\b\b\x10\t\"\xde\x01\n" +
 	"\fBatchReceipt\x12\x18\n" +
