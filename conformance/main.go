@@ -37,8 +37,13 @@ func runRecord(arguments []string) error {
 	drainTimeout := flags.Duration("drain-timeout", time.Minute, "time limit for outstanding requests, and again for the final reads")
 	hasFacts := flags.Bool("facts", false, "send the fact currency, which the policy must declare")
 	secondTokenPath := flags.String("second-token-file", "", "`file` with a token that will be revoked during the load")
-	burstCount := flags.Int("burst", 0, "number of further claims that arrive together")
-	burstOffset := flags.Duration("burst-offset", 0, "time of the burst, from the start of the load")
+	burstCount := flags.Int("burst", 0, "number of further claims that arrive together at each -burst-offset")
+	var burstOffsets []time.Duration
+	flags.Func("burst-offset", "`time` of a burst, from the start of the load; repeatable in ascending order", func(value string) error {
+		offset, err := time.ParseDuration(value)
+		burstOffsets = append(burstOffsets, offset)
+		return err
+	})
 	seed := flags.Uint64("seed", 1, "seed of the workload")
 	if err := flags.Parse(arguments); err != nil {
 		return err
@@ -65,7 +70,7 @@ func runRecord(arguments []string) error {
 		urls: strings.Split(*gateways, ","), token: strings.TrimSpace(string(token)), startTime: time.Now(), operations: operations,
 		httpClient: &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1 << 14, IdleConnTimeout: 20 * time.Second}},
 	}}
-	w.burstCount, w.burstOffset, w.client.secondToken = *burstCount, *burstOffset, strings.TrimSpace(string(secondToken))
+	w.burstCount, w.burstOffsets, w.client.secondToken = *burstCount, burstOffsets, strings.TrimSpace(string(secondToken))
 	go func() {
 		defer close(operations)
 		w.runLoad(*rate, *duration, *drainTimeout)

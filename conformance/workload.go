@@ -24,9 +24,9 @@ type workload struct {
 	originals map[string]claim
 	// hasFacts is true if the policy declares the fact currency.
 	hasFacts bool
-	// burstCount new claims arrive together, at burstOffset from the start of the load.
-	burstCount  int
-	burstOffset time.Duration
+	// burstCount new claims arrive together, at each of burstOffsets from the start of the load.
+	burstCount   int
+	burstOffsets []time.Duration
 	// requests tracks the goroutines of the submissions and reads.
 	requests sync.WaitGroup
 }
@@ -267,8 +267,10 @@ func (w *workload) runLoad(rate float64, duration, drainTimeout time.Duration) {
 		time.Sleep(time.Until(w.client.startTime.Add(offset)))
 		w.startArrival(loadContext)
 		w.startRead(loadContext)
-		for ; offset >= w.burstOffset && w.burstCount > 0; w.burstCount-- {
-			w.startSubmission(loadContext, w.createClaim(""), "burst")
+		for ; len(w.burstOffsets) > 0 && offset >= w.burstOffsets[0]; w.burstOffsets = w.burstOffsets[1:] {
+			for range w.burstCount {
+				w.startSubmission(loadContext, w.createClaim(""), "burst")
+			}
 		}
 		if offset > time.Duration(tick)*time.Second {
 			w.startPeriodicRequests(loadContext, tick)
