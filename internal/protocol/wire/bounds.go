@@ -18,6 +18,9 @@ import (
 // fields multiply, so they alone would allow far more.
 const decodedBytesPerByte, decodedBaseBytes = 16, 960 << 10
 
+// The allocator rounds a short string up to allocationUnitBytes.
+const allocationUnitBytes = 16
+
 // Usage is the work that a message asks of its receiver.
 type Usage struct {
 	// ElementCount includes the fields of nested encodings and the values of JSON documents.
@@ -133,7 +136,7 @@ func (u *Usage) checkField(field *fieldSchema, wireType protowire.Type, value []
 }
 
 func (u *Usage) checkContent(field *fieldSchema, content []byte) error {
-	u.decodedBytes += len(content)
+	u.decodedBytes += (len(content) + allocationUnitBytes - 1) / allocationUnitBytes * allocationUnitBytes
 	switch {
 	case len(content) > field.maxBytes:
 		return newLimitError(len(content), "bytes", field.maxBytes)
