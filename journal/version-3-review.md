@@ -113,3 +113,16 @@ tests shared. It now runs alone in `.ci/run`, with the same limit and load. So d
 
 `TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine` still fails about once in a hundred runs, with up to 11 of 2,380 claims refused.
 The end of its burst leaves the line within a round of being returned. A window of votes that was 8% larger still failed once, and was not kept.
+
+## Later changes to fault tests
+
+A reader who made none of these changes compared them with the earlier tests.
+
+| Test | Verdict |
+|---|---|
+| The attack tests that run only when selected | As strict in `.ci/run`, which selects them all. A plain `go test` no longer covers them. |
+| The `late` adversary | It is on time on one claim in 16. Otherwise it would become slow, and delay nothing. |
+| The two budget tests | As strict. They assert the new ceiling from both sides, and the same time within 10 ms. |
+| `TestDistantReplicasStillCount` | The same plan and outcome. The measured term is now the propagation. |
+| `TestQueueAtTheModelDefersTheWindowButNotTheExpiry` | It follows a changed rule: a queue no longer defers the window of a claim that preceded it. |
+| `TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes` | The same assertions, after it opens the send window. |
