@@ -13,7 +13,7 @@
 | `calls_per_ballot: 8`, p99; calls | 4 s | | 4.03 to 4.11 s; 102 | **missed** narrowly |
 | healthy, wrong commits in 19,546 claims of equal seeds | no more | 269 | 281 | **missed**; higher on each seed, and the cause is not isolated |
 
-With four dead replicas, the longest wait rose from 9.9 to 11.3 s to between 11.2 and 15.7 s. On the equal seeds, 2 to 7 claims a run aborted with
+With four dead replicas, the longest wait of a run is 11.2 to 15.7 s, against 9.9 to 11.3 s in the release. On the equal seeds, 2 to 7 claims a run aborted with
 `insufficient_votes`, and none did in the release. That was not investigated.
 
 No released scenario was to become over 0.3 s slower. Three miss that: `four-poison` by being 0.31 and 0.33 s slower, `four-late` 0.25 and 0.96 s, and
@@ -146,3 +146,47 @@ Scenarios of 180 s ran for 150 s, and the others for their own duration.
 
 In `hard-claims/jump`, calibration raised the family's baseline 6.7 s after the jump. It also raised an unchanged family's baseline for some seconds, once there and once in
 `hard-claims/healthy`. No replica became abstaining in any run of rules version 3.
+
+## Alternating runs on one machine
+
+These six scenarios ran side by side for 100 s on 32 AMD EPYC vCPUs, with their data in memory, and the builds alternated. The host delayed the release's runs of seed 9121.
+Runs this short exceed 22 calls, probably because each node starts with a full budget.
+
+| scenario | build | seed | p50 | p99 | max | semantic | payable | wrong | calls | model-seconds | cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| models/four-dead | release | 9121 | 3.97 | 6.16 | 9.4 | 93.5 | 93.5 | 0.00 | 19.9 | 28.3 | 2.5 |
+| models/four-dead | release | 9122 | 3.98 | 5.90 | 9.3 | 93.9 | 93.9 | 0.00 | 20.2 | 28.7 | 2.5 |
+| models/four-dead | release | 9123 | 4.01 | 5.82 | 8.7 | 94.3 | 94.3 | 0.00 | 19.9 | 28.6 | 2.5 |
+| models/four-dead | 1d44501 | 9121 | 3.56 | 5.86 | 9.7 | 93.6 | 90.9 | 0.00 | 22.4 | 30.3 | 2.4 |
+| models/four-dead | 1d44501 | 9122 | 3.57 | 5.87 | 9.8 | 93.9 | 90.7 | 0.00 | 22.3 | 30.3 | 2.4 |
+| models/four-dead | 1d44501 | 9123 | 3.56 | 5.70 | 8.7 | 94.3 | 91.4 | 0.00 | 22.3 | 30.5 | 2.4 |
+| models/healthy | release | 9121 | 3.10 | 4.88 | 8.3 | 99.6 | 99.6 | 0.00 | 17.1 | 32.7 | 4.3 |
+| models/healthy | release | 9122 | 3.07 | 4.59 | 6.6 | 99.7 | 99.7 | 0.00 | 17.5 | 33.1 | 4.1 |
+| models/healthy | release | 9123 | 3.08 | 4.77 | 6.1 | 99.5 | 99.5 | 0.00 | 17.4 | 33.2 | 4.2 |
+| models/healthy | 1d44501 | 9121 | 3.06 | 4.96 | 7.7 | 99.6 | 96.8 | 0.00 | 15.5 | 31.9 | 4.0 |
+| models/healthy | 1d44501 | 9122 | 3.05 | 4.81 | 7.4 | 99.8 | 96.4 | 0.00 | 15.9 | 32.3 | 3.8 |
+| models/healthy | 1d44501 | 9123 | 3.07 | 4.83 | 5.5 | 99.6 | 96.6 | 0.00 | 16.0 | 32.3 | 4.0 |
+| peak | release | 9121 | 4.21 | 6.42 | 8.9 | 99.8 | 99.8 | 0.00 | 18.3 | 35.2 | 4.8 |
+| peak | release | 9122 | 3.39 | 5.32 | 7.8 | 99.6 | 99.6 | 0.00 | 17.6 | 33.8 | 4.4 |
+| peak | release | 9123 | 3.41 | 5.25 | 6.5 | 99.7 | 99.7 | 0.00 | 17.7 | 33.7 | 4.5 |
+| peak | 1d44501 | 9121 | 3.42 | 5.29 | 7.7 | 99.7 | 98.8 | 0.00 | 16.8 | 32.8 | 4.3 |
+| peak | 1d44501 | 9122 | 3.36 | 5.28 | 7.6 | 99.6 | 98.5 | 0.00 | 16.5 | 32.6 | 4.2 |
+| peak | 1d44501 | 9123 | 3.36 | 5.22 | 7.7 | 99.7 | 98.6 | 0.00 | 17.0 | 32.6 | 4.2 |
+| trace, fast | release | 9121 | 2.41 | 5.26 | 8.5 | 96.6 | 96.6 | 1.34 | 39.0 | 50.1 | 4.1 |
+| trace, fast | release | 9122 | 2.45 | 5.91 | 9.3 | 96.8 | 96.8 | 1.52 | 40.1 | 52.1 | 4.0 |
+| trace, fast | release | 9123 | 2.44 | 5.98 | 8.0 | 96.6 | 96.6 | 1.60 | 39.6 | 51.6 | 3.9 |
+| trace, fast | 1d44501 | 9121 | 2.01 | 4.54 | 4.9 | 96.3 | 96.3 | 1.34 | 45.5 | 58.9 | 3.8 |
+| trace, fast | 1d44501 | 9122 | 2.07 | 4.73 | 8.2 | 96.6 | 96.6 | 1.42 | 45.6 | 60.8 | 3.8 |
+| trace, fast | 1d44501 | 9123 | 2.07 | 4.89 | 6.1 | 96.7 | 96.7 | 1.60 | 45.5 | 60.6 | 3.8 |
+| trace, healthy | release | 9121 | 3.40 | 7.29 | 9.3 | 96.3 | 96.3 | 1.15 | 21.0 | 37.5 | 4.3 |
+| trace, healthy | release | 9122 | 3.59 | 7.14 | 8.4 | 96.2 | 96.2 | 1.42 | 21.6 | 38.7 | 4.1 |
+| trace, healthy | release | 9123 | 3.53 | 7.36 | 9.3 | 95.8 | 95.8 | 1.41 | 21.4 | 38.7 | 4.1 |
+| trace, healthy | 1d44501 | 9121 | 3.26 | 5.83 | 7.3 | 96.2 | 96.2 | 1.15 | 22.2 | 39.1 | 4.0 |
+| trace, healthy | 1d44501 | 9122 | 3.37 | 6.30 | 8.4 | 96.4 | 96.4 | 1.61 | 22.4 | 40.2 | 3.8 |
+| trace, healthy | 1d44501 | 9123 | 3.30 | 6.37 | 7.4 | 96.5 | 96.5 | 1.60 | 22.4 | 40.1 | 3.9 |
+| trace, four dead | release | 9121 | 3.92 | 8.21 | 9.4 | 93.0 | 93.0 | 1.06 | 20.2 | 31.2 | 2.5 |
+| trace, four dead | release | 9122 | 3.96 | 7.81 | 11.7 | 94.1 | 94.1 | 1.32 | 20.4 | 31.9 | 2.5 |
+| trace, four dead | release | 9123 | 3.99 | 7.56 | 9.4 | 93.8 | 93.8 | 1.51 | 20.7 | 32.1 | 2.4 |
+| trace, four dead | 1d44501 | 9121 | 3.62 | 7.30 | 9.7 | 92.6 | 92.6 | 0.87 | 22.5 | 33.9 | 2.4 |
+| trace, four dead | 1d44501 | 9122 | 3.63 | 7.17 | 11.9 | 94.0 | 94.0 | 1.23 | 22.4 | 34.2 | 2.3 |
+| trace, four dead | 1d44501 | 9123 | 3.69 | 6.76 | 8.2 | 93.3 | 93.3 | 1.51 | 22.4 | 34.3 | 2.3 |
