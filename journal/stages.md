@@ -38,3 +38,9 @@ Four processes were killed and upgraded one at a time at 150 claims a second. Th
 |---|---|---|
 | `4aa2214` | 1.8 to 4.2 s | 109 to 113 ms |
 | `de0df07` | 2.3 to 3.6 s, and once 5.4 s | 18 to 24 ms |
+
+## A recovery that ended before its epoch was certified
+
+Seed 9305566 made a wiped replica sign the first round of an epoch again, although two peers had reported its earlier block. Its ledger had entered
+the epoch, so the collection of reports ended. The epoch was not certified yet, so the reported header could not be verified, and it was never examined again.
+The two blocks had different incarnations, so they were no evidence. The headers are now verified again before the first signature in each epoch.

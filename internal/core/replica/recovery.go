@@ -52,6 +52,8 @@ type recovery struct {
 	reached epochRound
 	// ownHighest is the highest round in which this replica is known to have signed a block.
 	ownHighest epochRound
+	// signingEpoch is the last epoch for which signing limits were computed.
+	signingEpoch uint32
 	// hasLostBlocks holds from the discovery of an own block that the disk lacked until the replica is ready.
 	hasLostBlocks bool
 }
@@ -102,6 +104,11 @@ func (s *recovery) recordCommit(committed epochRound) {
 
 // computeSigningLimits returns the arguments of Core.RestrictSigning for the DAG of epoch.
 func (s *recovery) computeSigningLimits(epoch uint32) (ownRound, firstAcknowledgedRound uint64) {
+	// The collection can end in an epoch that the ledger has entered, and that is not certified yet.
+	if epoch != s.signingEpoch {
+		s.signingEpoch = epoch
+		s.checkReportedHeaders()
+	}
 	if s.ownHighest.epoch == epoch {
 		ownRound = s.ownHighest.round
 	}
@@ -202,10 +209,14 @@ func (s *recovery) advanceCollection(now time.Duration, local epochRound) {
 		}
 	}
 	if s.tryEndCollection(local, s.execution.membership.GetQuorum()) {
-		// A header of an epoch that was unknown when its report arrived can be verified now.
-		for _, report := range s.reports {
-			s.checkReportedHeader(report.ownHeader)
-		}
+		s.checkReportedHeaders()
+	}
+}
+
+// checkReportedHeaders verifies the headers of epochs that were unknown when their reports arrived.
+func (s *recovery) checkReportedHeaders() {
+	for _, report := range s.reports {
+		s.checkReportedHeader(report.ownHeader)
 	}
 }
 

@@ -125,3 +125,9 @@ func TestSeedReproducesRun(t *testing.T) {
 		require.Equal(t, first, second, "seed %d", seed)
 	}
 }
+
+// In this run, a wiped replica ends its recovery in an epoch whose certificate it does not have yet.
+func TestRecoveryVerifiesReportedHeadersOnceTheirEpochIsCertified(t *testing.T) {
+	_, err := Run(buildOptions(9305566, 0))
+	require.NoError(t, err)
+}
