@@ -126,3 +126,8 @@ A reader who made none of these changes compared them with the earlier tests.
 | `TestDistantReplicasStillCount` | The same plan and outcome. The measured term is now the propagation. |
 | `TestQueueAtTheModelDefersTheWindowButNotTheExpiry` | It follows a changed rule: a queue no longer defers the window of a claim that preceded it. |
 | `TestBurstIsSpreadEvenlyOverAQuorumOfEntryNodes` | The same assertions, after it opens the send window. |
+
+`TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey` failed once under the race detector, with 1,526 decisions where it needs more than 1,526.4, and
+passed 188 repeats. Its interval includes the 2 s before the first claim, so its limit is within 2% of the best result seen. It was left unchanged.
+
+40,000 simulation seeds from 9300000 passed after the [fix of the recovery](stages.md) that one of them had found.
