@@ -108,6 +108,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [benchmark-harness](benchmark-harness.md): How the benchmark takes its measures.
 - [history-checker](history-checker.md): Checking linearizability on hot histories.
 - [promise-check](promise-check.md): Checking the promises with an independent client on separate machines.
+- [promise-check-3](promise-check-3.md): The same check for rules version 3, under combined faults, and the failures that remain.
 - [deployment](deployment.md): Following the deployment page on real systemd.
 - [documented-limits](documented-limits.md): Documented limits that were faults, and a rehearsal of the runbooks.
 - [design-review](design-review.md): A review of layout, duplication and names.
