@@ -1,11 +1,13 @@
 package node_test
 
 import (
-	"bytes"
 	"crypto/rand"
+	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/kv"
@@ -24,8 +27,7 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// decideRandomClaim returns a part of the claim's narrative, which no compression changes.
-func (c *loadedCluster) decideRandomClaim(narrativeBytes int) (marker string) {
+func (c *loadedCluster) decideRandomClaim(narrativeBytes int) *claim.Claim {
 	submitted := testcluster.NewClaim(0)
 	for submitted.ID, submitted.Narrative = rand.Text(), ""; len(submitted.Narrative) < narrativeBytes; {
 		submitted.Narrative += rand.Text()
@@ -35,7 +37,7 @@ func (c *loadedCluster) decideRandomClaim(narrativeBytes int) (marker string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.results = append(c.results, result)
-	return submitted.Narrative[:16]
+	return submitted
 }
 
 func (c *loadedCluster) waitForAllClear(nodeIndex int) {
@@ -45,17 +47,44 @@ func (c *loadedCluster) waitForAllClear(nodeIndex int) {
 	}, runbookTimeout, 20*time.Millisecond)
 }
 
-func (c *loadedCluster) listFilesWithText(text string) (paths []string) {
-	for index := range c.Nodes {
-		// The nodes delete files meanwhile.
-		_ = filepath.WalkDir(filepath.Join(c.GetDataDirectory(index), "store"), func(path string, _ fs.DirEntry, _ error) error {
-			if content, _ := os.ReadFile(path); bytes.Contains(content, []byte(text)) {
-				paths = append(paths, path)
-			}
-			return nil
-		})
+// fragmentBytes is the length from which a part of a random narrative occurs nowhere by chance.
+const fragmentBytes = 16
+
+// indexFragments maps every part of fragmentBytes of each narrative to its claim's ID. Compression may
+// replace any one part with a reference to equal bytes, but it leaves most parts of random text unchanged.
+func indexFragments(claims []*claim.Claim) map[string]string {
+	claimIDs := map[string]string{}
+	for _, indexed := range claims {
+		for offset := range len(indexed.Narrative) - fragmentBytes + 1 {
+			claimIDs[indexed.Narrative[offset:][:fragmentBytes]] = indexed.ID
+		}
 	}
-	return paths
+	return claimIDs
+}
+
+// findNarratives returns, by claim ID, a file in directory that holds a part of the claim's narrative. It
+// finds every part of 2*fragmentBytes. A running node moves data only to newer files, so the search
+// continues with the files that were created meanwhile.
+func findNarratives(t require.TestingT, directory string, claimIDs map[string]string) (names map[string]string) {
+	names, isSearched := map[string]string{}, map[string]bool{}
+	for {
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		index := slices.IndexFunc(entries, func(entry fs.DirEntry) bool { return !isSearched[entry.Name()] })
+		if index < 0 {
+			return names
+		}
+		name := entries[index].Name()
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		if isSearched[name] = true; !errors.Is(err, fs.ErrNotExist) {
+			require.NoError(t, err)
+		}
+		for fragment := range slices.Chunk(content, fragmentBytes) {
+			if claimID, exists := claimIDs[string(fragment)]; exists {
+				names[claimID] = name
+			}
+		}
+	}
 }
 
 func TestCorruptValueFilesOfEveryNodeAreRepairedInTurn(t *testing.T) {
@@ -123,12 +152,23 @@ func TestNodesCountTheSegmentsThatARestoreHasLost(t *testing.T) {
 func TestRetentionLeavesNoNarrativeInAnyFile(t *testing.T) {
 	c := startLoadedCluster(t)
 	defer c.stopLoad()
-	droppedMarkers := []string{c.decideRandomClaim(500), c.decideRandomClaim(10_000)}
+	dropped := []*claim.Claim{c.decideRandomClaim(500), c.decideRandomClaim(10_000)}
 	c.waitForMoreResults()
 	status, err := c.client.GetCommitteeStatus(c.ctx, 0)
 	require.NoError(t, err)
 	c.waitForMoreResults()
-	keptMarkers := []string{c.decideRandomClaim(500), c.decideRandomClaim(10_000)}
+	kept := []*claim.Claim{c.decideRandomClaim(500), c.decideRandomClaim(10_000)}
+	claimIDs := indexFragments(slices.Concat(dropped, kept))
+	waitForStoredNarratives := func(expectedIDs ...string) {
+		for index := range c.Nodes {
+			require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+				names := findNarratives(attempt, filepath.Join(c.GetDataDirectory(index), "store"), claimIDs)
+				assert.ElementsMatch(attempt, expectedIDs, slices.Collect(maps.Keys(names)), "node %d: %v", index, names)
+			}, time.Minute, 100*time.Millisecond)
+		}
+	}
+	waitForStoredNarratives(dropped[0].ID, dropped[1].ID, kept[0].ID, kept[1].ID)
+
 	admin, err := deployment.LoadAdmin(filepath.Join(c.Directory, "admin"))
 	require.NoError(t, err)
 	adminClient, err := client.New(admin.Cluster, admin.Key, client.Options{})
@@ -136,10 +176,10 @@ func TestRetentionLeavesNoNarrativeInAnyFile(t *testing.T) {
 	defer adminClient.Close()
 	_, err = adminClient.Administer(c.ctx, 0, record.AdminCommand{Action: record.ActionSetRetention, Horizon: status.Time})
 	require.NoError(t, err)
-	for _, marker := range droppedMarkers {
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) { assert.Empty(attempt, c.listFilesWithText(marker)) }, time.Minute, 250*time.Millisecond)
-	}
-	for _, marker := range keptMarkers {
-		require.NotEmpty(t, c.listFilesWithText(marker))
+	waitForStoredNarratives(kept[0].ID, kept[1].ID)
+	for _, expected := range kept {
+		bundle, err := c.client.GetAudit(c.ctx, expected.ID)
+		require.NoError(t, err)
+		require.Equal(t, expected.Narrative, bundle.Claim.Narrative)
 	}
 }
