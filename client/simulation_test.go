@@ -85,7 +85,9 @@ type simulatedReplica struct {
 	ask         askFunction
 	evaluator   *voter.ModelEvaluator
 	participant *voting.Participant
-	dispersals  *rate.Limiter
+	// One dispersal at a time holds dispersalSlot, for dispersalNanoseconds.
+	dispersalSlot        chan struct{}
+	dispersalNanoseconds atomic.Int64
 	// The committee's mutex guards items, which are those of the next block.
 	items [][]byte
 }
@@ -95,7 +97,19 @@ func (r *simulatedReplica) Ask(ctx context.Context, call model.Call) (model.Repl
 }
 
 func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
-	return rationale.Locator{Digest: sha256.Sum256(text), Segment: 1}, r.dispersals.Wait(ctx)
+	if r.dispersalNanoseconds.Load() > 0 {
+		r.dispersalSlot <- struct{}{}
+		delay.Sleep(ctx, time.Duration(r.dispersalNanoseconds.Load()))
+		<-r.dispersalSlot
+	}
+	return rationale.Locator{Digest: sha256.Sum256(text), Segment: 1}, ctx.Err()
+}
+
+// setVoteRate replaces simulationOptions.voteRate, also for the rationales that are queued.
+func (s *simulation) setVoteRate(voteRate rate.Limit) {
+	for _, replica := range s.replicas {
+		replica.dispersalNanoseconds.Store(int64(rate.Limit(time.Second) / voteRate))
+	}
 }
 
 func startSimulation(t *testing.T, options simulationOptions) *simulation {
@@ -132,6 +146,7 @@ func startSimulation(t *testing.T, options simulationOptions) *simulation {
 	for _, n := range s.nodes[len(s.replicas):] {
 		n.stopServer()
 	}
+	s.setVoteRate(cmp.Or(options.voteRate, rate.Inf))
 	var rounds sync.WaitGroup
 	rounds.Go(func() { s.runRounds(t.Context(), cmp.Or(options.roundInterval, 200*time.Millisecond)) })
 	t.Cleanup(rounds.Wait)
@@ -143,7 +158,7 @@ func startSimulation(t *testing.T, options simulationOptions) *simulation {
 func (s *simulation) getTime() time.Duration { return time.Since(s.startTime) }
 
 func (s *simulation) startReplica(t *testing.T, index int, source model.Model, options simulationOptions) *simulatedReplica {
-	r := &simulatedReplica{Configured: source.(model.Configured), dispersals: rate.NewLimiter(cmp.Or(options.voteRate, rate.Inf), 1)}
+	r := &simulatedReplica{Configured: source.(model.Configured), dispersalSlot: make(chan struct{}, 1)}
 	r.ask = func(ctx context.Context, call model.Call) (model.Reply, error) {
 		s.callCount.Add(1)
 		return source.Ask(ctx, call)

@@ -22,7 +22,7 @@ type race struct {
 	attempt   *Attempt
 	settings  *model.CallSettings
 	schedule  hedgeSchedule
-	// startTime is a value of the evaluator's now, and deadline a value of its timeoutTime.
+	// startTime is a value of the evaluator's now, and deadline a value of its timeoutTime, which its mutex guards.
 	startTime, deadline time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
 	minServedCount int
@@ -194,6 +194,13 @@ func (r *race) getNextDelay() time.Duration {
 
 func (r *race) isHedged() bool {
 	return r.settings.Hedging != model.HedgingOff && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load()
+}
+
+// restartTimeout gives an early call the whole timeout from the admission of its claim. A new call would join the end of the endpoint's queue.
+func (r *race) restartTimeout() {
+	r.evaluator.lockState()
+	defer r.evaluator.mutex.Unlock()
+	r.deadline = r.evaluator.timeoutTime + r.evaluator.config.Timeout
 }
 
 func (r *race) isOverdue() bool {

@@ -200,6 +200,8 @@ func (v *Voter) addTask(attempt *ledger.Attempt, isAdmitted bool) {
 	close(added.admitted)
 	if !added.isStarted {
 		v.startTask(added)
+	} else if early := added.attempt.race.Load(); early != nil && added.isCalling {
+		early.restartTimeout()
 	}
 }
 
@@ -268,7 +270,7 @@ func (v *Voter) startTask(started *task) {
 		switch {
 		case started.ctx.Err() != nil:
 		case isEarly && !evaluation.hasReply() && !started.attempt.isDecided.Load():
-			// The timeout and the retries of a ballot count from its admission.
+			// The retries of a ballot count from its admission.
 			v.mutex.Lock()
 			defer v.mutex.Unlock()
 			if started.ctx.Err() == nil {
