@@ -168,7 +168,7 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 	}
 	r.participant = voting.NewParticipant(voting.Config{
 		Self: index, Expiry: simulatedExpiry, QueueItem: func(item []byte) { r.items = append(r.items, item) },
-		GetRounds: func() voting.Rounds { return voting.Rounds{Own: s.ledger.GetCommitIndex()} },
+		GetRounds: func() voting.Rounds { return voting.Rounds{Own: s.ledger.GetCommitIndex(), Acknowledged: s.ledger.GetCommitIndex()} },
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer < len(s.replicas) {
 				return 0

@@ -117,8 +117,8 @@ expect_failure late-blocks-unreferenced "$simulation_package" TestDistantReplica
 replace_text internal/core/voting/timers.go 'canVote && !wasPaused' '!wasPaused'
 expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutageAbortsNothing
 
-replace_text internal/core/voting/window.go 'round >= m.startRound+timing.OrderingRounds' 'true'
-expect_failure window-ends-without-rounds ./internal/core/voting TestWindowAwaitsOwnProposalsAtItsStartAndEnd
+replace_text internal/core/voting/window.go 'rounds.Acknowledged >= m.startRound+timing.OrderingRounds' 'true'
+expect_failure window-ends-without-rounds ./internal/core/voting TestWindowAwaitsRoundsAtItsStartAndEnd
 
 replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex >= l.watermarks.window' 'true'
 expect_failure late-vote-ends-slowness "$simulation_package" TestDissentOfSlowModelsDelaysNothingAndReachesAPerson

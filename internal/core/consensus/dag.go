@@ -78,6 +78,14 @@ func (d *dag) extendTo(round uint64) *roundState {
 	return d.getRound(round)
 }
 
+// listAuthorsFrom returns the authors of the held blocks from firstRound upward.
+func (d *dag) listAuthorsFrom(firstRound uint64) (authors replicaset.Set) {
+	for round := firstRound; round <= d.getHighestRound(); round++ {
+		authors |= d.getRound(round).held
+	}
+	return authors
+}
+
 // hasParents reports whether every parent of b above the garbage round is accepted.
 func (d *dag) hasParents(b *block.Block) bool {
 	for index, authors := range b.Parents {

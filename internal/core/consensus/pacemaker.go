@@ -64,22 +64,27 @@ func (c *Core) computeLeaderTimeout() time.Duration {
 	return min(timeout, c.config.MaxLeaderTimeout)
 }
 
-// isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
-// That leader matters only as the anchor of a slot that is undecided two or more rounds earlier.
-// The wait ends once more than f authors have omitted that leader, since one of them is honest. A
-// replica that completed the round late would otherwise stay a whole timeout behind the others.
-func (c *Core) isLeaderAwaited() bool {
-	leader, next := c.config.GetLeader(c.quorumRound), c.dag.getRound(c.quorumRound+1)
-	if c.countUndecidedRounds() <= anchorDistance || (c.dag.getRound(c.quorumRound).accepted | c.disconnected | c.excluded).Contains(leader) {
+// isBlockAwaited reports whether waiting can still make the next proposal reference the block of author in
+// the quorum round to any effect. It cannot once more than f authors have omitted that block. A replica
+// that completed the round late would otherwise stay a whole timeout behind the others.
+func (c *Core) isBlockAwaited(author int) bool {
+	if (c.dag.getRound(c.quorumRound).accepted | c.excluded).Contains(author) {
 		return false
 	}
-	omissionCount := 0
-	for author := range next.held.All() {
-		if !next.slots[author].block.Parents[0].Contains(leader) {
+	next, omissionCount := c.dag.getRound(c.quorumRound+1), 0
+	for proposer := range next.held.All() {
+		if !next.slots[proposer].block.Parents[0].Contains(author) {
 			omissionCount++
 		}
 	}
 	return omissionCount <= c.membership.GetFaultLimit()
+}
+
+// isLeaderAwaited reports whether the next proposal still waits for the leader of the quorum round.
+// That leader matters only as the anchor of a slot that is undecided two or more rounds earlier.
+func (c *Core) isLeaderAwaited() bool {
+	leader := c.config.GetLeader(c.quorumRound)
+	return c.countUndecidedRounds() > anchorDistance && !c.disconnected.Contains(leader) && c.isBlockAwaited(leader)
 }
 
 // hasFailedAnchor reports whether a slot is undecided although its first anchor should have decided it.
@@ -88,10 +93,10 @@ func (c *Core) hasFailedAnchor() bool { return c.countUndecidedRounds() > anchor
 
 // computeWaitEnd returns the time until which the next proposal waits for blocks of the quorum round.
 func (c *Core) computeWaitEnd() time.Duration {
-	switch state := c.dag.getRound(c.quorumRound); {
+	switch {
 	case c.isLeaderAwaited():
 		return c.quorumTime + c.computeLeaderTimeout()
-	case state.held&^state.accepted&^c.excluded != 0 && !c.hasFailedAnchor():
+	case !c.hasFailedAnchor() && slices.ContainsFunc(slices.Collect(c.dag.getRound(c.quorumRound).held.All()), c.isBlockAwaited):
 		return c.quorumTime + gracePeriod
 	default:
 		return 0

@@ -63,12 +63,12 @@ func (d *dag) getQuorumRound() uint64 {
 	return d.core.GetQuorumRound()
 }
 
-// getOwnRound returns the highest round in which the replica must not propose any more, or 0 in dagStopped.
-func (d *dag) getOwnRound() uint64 {
+// getSignedRounds returns Core.GetOwnRound and Core.GetAcknowledgedRound, or zeros in dagStopped.
+func (d *dag) getSignedRounds() (ownRound, acknowledgedRound uint64) {
 	if !d.isRunning() {
-		return 0
+		return 0, 0
 	}
-	return d.core.GetOwnRound()
+	return d.core.GetOwnRound(), d.core.GetAcknowledgedRound()
 }
 
 // getRound returns the highest round that the replica has completed in its current epoch. Recovery

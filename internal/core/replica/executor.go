@@ -61,8 +61,10 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
 	e.voting = voting.NewParticipant(voting.Config{
 		Self: e.self, Incarnation: config.Incarnation, Expiry: config.Expiry,
-		QueueItem:          func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
-		GetRounds:          func() voting.Rounds { return voting.Rounds{Own: e.ordering.ownRound, AtCommit: e.roundAtCommit} },
+		QueueItem: func(item []byte) { e.work = append(e.work, ordererWork{vote: item}) },
+		GetRounds: func() voting.Rounds {
+			return voting.Rounds{Own: e.ordering.ownRound, Acknowledged: e.ordering.acknowledgedRound, AtCommit: e.roundAtCommit}
+		},
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 

@@ -50,7 +50,7 @@ func (h *handoff[State, Work]) getState() State {
 
 // executorWork is one input of the executor. Exactly one field is set.
 type executorWork struct {
-	// At most maxUnexecutedCommits commits await their commitResult.
+	// maxUnexecutedCost bounds the commits that await their commitResult.
 	commit *orderedCommit
 	// undeliveredVote is an item of an own block that no commit will deliver.
 	undeliveredVote []byte
@@ -67,6 +67,8 @@ type orderedCommit struct {
 	isFirstOfDAG bool
 	position     *wire.ConsensusPosition
 	commitTime   time.Duration
+	// queueCost counts against maxUnexecutedCost.
+	queueCost int
 	// roundAtCommit is voting.Rounds.AtCommit.
 	roundAtCommit uint64
 }
@@ -86,7 +88,7 @@ type orderingState struct {
 type orderingProgress struct {
 	// revision is that of the executionState from which the other fields follow.
 	revision                                                 uint64
-	ownRound                                                 uint64
+	ownRound, acknowledgedRound                              uint64
 	reportedPeers                                            replicaset.Set
 	hasRecovered, isReady, isCaughtUp, isLive, hasLostBlocks bool
 }

@@ -14,6 +14,7 @@ func containsBlock(messages []Message) bool {
 }
 
 func TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded(t *testing.T) {
+	const maxUnexecutedCommits = maxUnexecutedCost / minCommitCost
 	const lastSignedRound = maxUnexecutedCommits + maxBackloggedRounds
 	f := newOrderingFixture(t)
 	f.skipRecovery()

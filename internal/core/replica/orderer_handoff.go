@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// maxUnexecutedCommits bounds the executor's queue. Further rounds wait in the DAG.
-	maxUnexecutedCommits = 8
+	// maxUnexecutedCost bounds the executor's queue, in which a commit costs its bytes within these limits.
+	// Further rounds wait in the DAG. The queue is refilled only between fsyncs, so it must hold all small
+	// commits of maxSyncDuration, or a replica with a slow disk would fall further behind with each fsync.
+	minCommitCost, maxCommitCost, maxUnexecutedCost = 128 << 10, 1 << 20, 8 << 20
 	// maxSyncDuration is the duration of one fsync from which ordering counts as interrupted.
 	maxSyncDuration = 3 * tickInterval
 )
@@ -24,18 +26,32 @@ func (o *orderer) takeCommits() {
 	}
 	core := o.dag.core
 	// NextCommit moves the garbage-collection round, which can release buffered blocks.
-	for o.applyConsensusEffects(); len(o.unexecuted) < maxUnexecutedCommits; o.applyConsensusEffects() {
+	for o.applyConsensusEffects(); o.sumUnexecutedCost() < maxUnexecutedCost; o.applyConsensusEffects() {
 		isFirstOfDAG := core.GetCommittedRound() == core.GetGarbageRound()
 		commit, found := core.NextCommit(o.now)
 		if !found {
 			return
 		}
 		ordered := &orderedCommit{Commit: commit, dagNumber: o.execution.dagNumber, isFirstOfDAG: isFirstOfDAG, position: core.GetPosition(), commitTime: o.now}
-		ordered.roundAtCommit = max(core.GetOwnRound(), core.GetQuorumRound())
+		ordered.roundAtCommit, ordered.queueCost = max(core.GetOwnRound(), core.GetQuorumRound()), computeQueueCost(commit.Blocks)
 		o.unexecuted, o.work = append(o.unexecuted, ordered), append(o.work, executorWork{commit: ordered})
 		o.proposer.recordCommit(commit)
 		o.requeueUndelivered(core.GetGarbageRound())
 	}
+}
+
+func computeQueueCost(blocks []*block.Block) (cost int) {
+	for _, delivered := range blocks {
+		cost += len(delivered.Encoded)
+	}
+	return min(max(cost, minCommitCost), maxCommitCost)
+}
+
+func (o *orderer) sumUnexecutedCost() (cost int) {
+	for _, commit := range o.unexecuted {
+		cost += commit.queueCost
+	}
+	return cost
 }
 
 // requeueUndelivered returns votes to the executor, which knows whether they would still count.
@@ -136,12 +152,13 @@ func (o *orderer) applyLedgerState() {
 func (o *orderer) buildState() orderingState {
 	state := orderingState{
 		orderingProgress: orderingProgress{
-			revision: o.execution.revision, ownRound: o.dag.getOwnRound(), reportedPeers: o.recovery.listReportedPeers(),
+			revision: o.execution.revision, reportedPeers: o.recovery.listReportedPeers(),
 			hasRecovered: o.recovery.hasRecovered(), isReady: o.recovery.isReady(), hasLostBlocks: o.recovery.hasLostBlocks,
 			isCaughtUp: o.dag.isRunning() && !o.dag.isStalled(o.now) && !o.catchUp.isFarBehind(o.now) && o.recovery.hasRecovered(),
 		},
 		liveUntil: o.computeLivenessEnd(), round: o.dag.getRound(), queuedVoteBytes: o.mempool.urgent.byteCount, counters: o.counters,
 	}
+	state.ownRound, state.acknowledgedRound = o.dag.getSignedRounds()
 	state.isLive = o.now <= state.liveUntil
 	state.counters.LeaderTimeouts, state.counters.SkippedSlots = o.dag.countEvents()
 	return state

@@ -280,7 +280,7 @@ func TestPipelinedRequestBringsWithheldBlocksOnce(t *testing.T) {
 // The proof of timing.MaxPropagation needs a replica to keep following, and one response to suffice.
 func TestFetchLimitsCoverTheProvedPropagation(t *testing.T) {
 	config := newOrderingFixture(t).orderer.config.Consensus
-	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + timing.OrderingRounds
+	lagRounds := uint64(timing.MaxPropagation/(config.MinRoundInterval/2)) + 1 + timing.OrderingRounds
 	require.Less(t, lagRounds, min(maxLagRounds, config.GarbageDepth/4))
 	require.Less(t, int(time.Second/timing.FetchDelay), requestsPerSecond)
 	// A certificate needs five of the nine honest replicas, so four authors can each use 9/5 of a ceiling.

@@ -42,9 +42,9 @@ const (
 	// VoteMargin lets every honest replica learn the commit, execute it, disperse its rationale, and pass
 	// its vote through its executor.
 	VoteMargin = MaxPropagation + MaxDelay + MaxDispersal + MaxDelay
-	// OrderingRounds takes the reporter past the round of every honest replica's next block. No time can
-	// replace these rounds, because a leader timeout can last seconds.
-	OrderingRounds = 3
+	// OrderingRounds takes the reporter's acknowledgements to the round of every honest replica's next block.
+	// No time can replace these rounds, because a leader timeout can last seconds.
+	OrderingRounds = 2
 	// OrderingMargin lets every honest replica propose that block, and the reporter accept it.
 	OrderingMargin = MaxPropagation + max(MaxPropagation, MaxCertification)
 	// WindowMargin is the time that a replica adds to the answer window.

@@ -17,7 +17,7 @@ type Config struct {
 	QueueItem func(item []byte)
 	// GetSilenceDuration returns the time since the last message of peer, and 0 for Self.
 	GetSilenceDuration func(peer int) time.Duration
-	// GetRounds must reflect every block that the replica has sent.
+	// GetRounds must reflect every block and acknowledgement that the replica has sent.
 	GetRounds func() Rounds
 }
 

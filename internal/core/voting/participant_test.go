@@ -68,7 +68,7 @@ func (f *fixture) startIncarnation() {
 	f.Participant = voting.NewParticipant(voting.Config{
 		Incarnation: f.incarnation, Expiry: expiry,
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
-		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, AtCommit: f.round} },
+		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, Acknowledged: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer != 3 && !f.isCutOff {
 				return 0
@@ -194,10 +194,11 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 	require.Zero(t, f.advanceTime(0).UnreachableMask)
 }
 
-func TestWindowAwaitsOwnProposalsAtItsStartAndEnd(t *testing.T) {
+func TestWindowAwaitsRoundsAtItsStartAndEnd(t *testing.T) {
 	f := newFixture(t)
 	f.answerAfter(f.admitClaim(), 0)
-	for _, duration := range []time.Duration{window + 9*tick, windowEnd - window - 10*tick} {
+	const beforeLastRound = window + (timing.OrderingRounds+(timing.VoteMargin+tick-1)/tick)*tick
+	for _, duration := range []time.Duration{beforeLastRound, windowEnd - beforeLastRound - tick} {
 		f.isRoundStalled = true
 		f.advanceTime(4 * time.Second)
 		require.True(t, f.IsReportUrgent(), "an idle committee would propose only once a second")

@@ -63,7 +63,7 @@ func (p *Participant) advanceWatermarks() {
 		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
 			return mark.startTime + p.answers.lengthenWindow(mark.window)/2
 		}),
-		p.windowTimer.passMarks(p.clock.elapsed, p.ownRound, &p.answers),
+		p.windowTimer.passMarks(p.clock.elapsed, p.config.GetRounds(), &p.answers),
 		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry }),
 	)
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =

@@ -23,8 +23,8 @@ const (
 
 // Rounds is the progress of ordering at one replica.
 type Rounds struct {
-	// Own is the round of its last block.
-	Own uint64
+	// Own is the round of its last block, and Acknowledged the highest round of its acknowledgements.
+	Own, Acknowledged uint64
 	// AtCommit is the highest round that it had proposed in or completed when it decided the last executed
 	// commit. Each own block above that round references the blocks that decide the commit.
 	AtCommit uint64
@@ -65,24 +65,24 @@ func (t *windowTimer) restartWindows(now time.Duration, round uint64) {
 
 // passMarks moves each mark past the phases that have ended. It returns the next time at which a phase
 // ends without a further round, or noDeadline.
-func (t *windowTimer) passMarks(now time.Duration, round uint64, answers *answerTracker) time.Duration {
+func (t *windowTimer) passMarks(now time.Duration, rounds Rounds, answers *answerTracker) time.Duration {
 	nextDeadline := noDeadline
 	for phase := range t.phases {
 		for ; len(t.phases[phase]) > 0; t.phases[phase] = t.phases[phase][1:] {
 			mark := t.phases[phase][0]
-			if deadline := mark.computeDeadline(phase, round, answers); deadline > now {
+			if deadline := mark.computeDeadline(phase, rounds, answers); deadline > now {
 				nextDeadline = min(nextDeadline, deadline)
 				break
 			}
-			t.enterPhase(phase+1, mark.admissionMark, now, round)
+			t.enterPhase(phase+1, mark.admissionMark, now, rounds.Acknowledged)
 		}
 	}
 	return nextDeadline
 }
 
-func (m windowMark) computeDeadline(phase int, round uint64, answers *answerTracker) time.Duration {
+func (m windowMark) computeDeadline(phase int, rounds Rounds, answers *answerTracker) time.Duration {
 	switch {
-	case phase == phaseAnnouncing && round > m.startRound, phase == phaseProposing && round >= m.startRound+timing.OrderingRounds:
+	case phase == phaseAnnouncing && rounds.Own > m.startRound, phase == phaseProposing && rounds.Acknowledged >= m.startRound+timing.OrderingRounds:
 		return m.startTime
 	case phase == phaseAnswering && m.admissionCount <= answers.heldIndex:
 		return m.startTime + answers.lengthenWindow(m.window) + timing.VoteMargin

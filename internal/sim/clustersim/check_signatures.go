@@ -108,6 +108,7 @@ func (s *simulation) observeMessage(p *process, content *wire.PeerMessage) {
 		}
 		if sent.Author == p.machine.index && sent.Incarnation == p.incarnation && s.signed.blocks[sent.Digest] == nil {
 			s.checkDurability(p, "block")
+			p.machine.proposals.addRound(sent.Round, s.now)
 			s.checkVotes(p, sent)
 			s.recordSignedBlock(p, sent)
 			s.signed.observeBlock(sent)

@@ -1,8 +1,6 @@
 package clustersim
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"sort"
 	"time"
@@ -45,23 +43,14 @@ func (u usedMargins) getSecondsIfTimely(term time.Duration) float64 {
 	return term.Seconds()
 }
 
-// blockSequence holds the blocks of one honest replica in the order in which it sent them.
-type blockSequence []*signedBlock
-
 func (r *timedRun) measureUsedMargins() (used usedMargins) {
-	var sequences [productionReplicaCount]blockSequence
-	for _, signed := range slices.SortedFunc(maps.Values(r.signed.blocks), func(left, right *signedBlock) int {
-		return cmp.Or(cmp.Compare(left.sendTime, right.sendTime), cmp.Compare(left.header.Round, right.header.Round))
-	}) {
-		sequences[signed.header.Author] = append(sequences[signed.header.Author], signed)
-	}
 	used.IsTimely = r.network.maxHonestDelay <= timing.MaxDelay
 	reportTimes, honest := r.listLastReportTimes(), allReplicas&^r.byzantine
 	for _, c := range r.claims {
 		startTime := r.now
 		for reporter := range honest.All() {
 			if admissionTime := c.requestTimes[reporter][0]; admissionTime != 0 {
-				startTime = min(startTime, max(admissionTime, sequences[reporter].findProposalTime(c.admissionRounds[reporter]+1)))
+				startTime = min(startTime, max(admissionTime, r.machines[reporter].proposals.findSendTime(c.admissionRounds[reporter]+1)))
 			}
 		}
 		for voter := range (honest &^ r.impaired).All() {
@@ -73,8 +62,9 @@ func (r *timedRun) measureUsedMargins() (used usedMargins) {
 			// margins holds how long after its rounds each replica sent a report that preceded the ballot.
 			var margins []time.Duration
 			for reporter := range honest.All() {
-				startRound := sequences[reporter].findRoundAt(c.requestTimes[voter][0] + c.replies[voter][0].Latency)
-				endTime := sequences[reporter].findProposalTime(startRound + timing.OrderingRounds)
+				acknowledgements := r.machines[reporter].acknowledgements
+				startRound := acknowledgements.findRoundAt(c.requestTimes[voter][0] + c.replies[voter][0].Latency)
+				endTime := acknowledgements.findSendTime(startRound + timing.OrderingRounds)
 				margins = append(margins, reportTimes[carrier.commitRound-1][reporter]-endTime)
 			}
 			slices.Sort(margins)
@@ -84,14 +74,28 @@ func (r *timedRun) measureUsedMargins() (used usedMargins) {
 	return used
 }
 
-// findRoundAt returns the round of the last block before endTime.
-func (s blockSequence) findRoundAt(endTime time.Duration) uint64 {
-	return s[max(0, sort.Search(len(s), func(index int) bool { return s[index].sendTime >= endTime })-1)].header.Round
+// roundSequence holds the times at which the highest round of one replica's blocks or acknowledgements rose.
+type roundSequence []sentRound
+
+type sentRound struct {
+	round    uint64
+	sendTime time.Duration
 }
 
-// findProposalTime returns when the replica first proposed in round or above, or infiniteLatency.
-func (s blockSequence) findProposalTime(round uint64) time.Duration {
-	if index := sort.Search(len(s), func(index int) bool { return s[index].header.Round >= round }); index < len(s) {
+func (s *roundSequence) addRound(round uint64, sendTime time.Duration) {
+	if len(*s) == 0 || round > (*s)[len(*s)-1].round {
+		*s = append(*s, sentRound{round, sendTime})
+	}
+}
+
+// findRoundAt returns the highest round before endTime.
+func (s roundSequence) findRoundAt(endTime time.Duration) uint64 {
+	return s[max(0, sort.Search(len(s), func(index int) bool { return s[index].sendTime >= endTime })-1)].round
+}
+
+// findSendTime returns when the replica first reached round, or infiniteLatency.
+func (s roundSequence) findSendTime(round uint64) time.Duration {
+	if index := sort.Search(len(s), func(index int) bool { return s[index].round >= round }); index < len(s) {
 		return s[index].sendTime
 	}
 	return infiniteLatency

@@ -123,7 +123,7 @@ func (s *simulation) sendMessage(sender *process, message replica.Message) {
 
 // transmitMessage delivers content after its transmission time plus delay.
 func (s *simulation) transmitMessage(sender *machine, receiver *process, content *wire.PeerMessage, delay time.Duration) {
-	delay += max(sender.siteDelay, receiver.machine.siteDelay) + s.reserveBandwidth(sender, receiver.machine, content.SizeVT())
+	delay += sender.sendDelay + max(sender.siteDelay, receiver.machine.siteDelay) + s.reserveBandwidth(sender, receiver.machine, content.SizeVT())
 	if route := (link{sender.id, receiver.machine.id}); !s.network.isReordering {
 		delay = max(delay, s.network.lastArrival[route]-s.now)
 		s.network.lastArrival[route] = s.now + delay

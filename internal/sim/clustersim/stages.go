@@ -78,7 +78,7 @@ func (s *simulation) advanceStage(loop *stageLoop) {
 		s.traceEvent("%v detects lost state", p.machine)
 	}
 	if output.UnsyncedStore != nil {
-		cost += s.drawDuration(0, s.parameters.maxSyncDelay) + s.drawStall()
+		cost += p.machine.syncDelay + s.drawDuration(0, s.parameters.maxSyncDelay) + s.drawStall()
 	} else if isExecutor && s.parameters.stallsExecutors {
 		cost += s.drawStall()
 	}
