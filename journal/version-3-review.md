@@ -131,3 +131,22 @@ A reader who made none of these changes compared them with the earlier tests.
 passed 188 repeats. Its interval includes the 2 s before the first claim, so its limit is within 2% of the best result seen. It was left unchanged.
 
 40,000 simulation seeds from 9300000 passed after the [fix of the recovery](stages.md) that one of them had found.
+
+## Every changed test, read again
+
+The readings above each covered a part. A further reader, who wrote no product code, read every hunk between 4aa2214 and 1438ca1 that removes
+or replaces a line of a test. 108 test files were changed or deleted, and 43 test functions no longer exist under their names. The verdicts above stand, with these additions.
+
+| Test | Verdict |
+|---|---|
+| Seed 805521's replacement | As strict. A signature counts only if its own signer sent it, inside a certificate that has a quorum. |
+| The two admission tests | Restored. Neither allows a refusal in a burst of 2,000, where the released ones allowed any but the first, and 60 to 100 later claims. |
+| `TestContestedFormGetsARevoteOnlyIfItLacksOneSupporter` | Lost, although rules version 2 still has that rule. It is restored, and now covers both versions. |
+| The golden replay's constants | Weaker: it looked for each name and value anywhere, and several detectors share both. It now requires their order too. |
+| `TestWindowFollowsAChangeOfCapacity` | Weaker: it measured 110 s after the change, where its predecessor measured after 30 s. |
+| A refused claim on real nodes | Weaker: only the client's simulation still checked that the ledger never admits it. |
+| The client's simulation | Its replicas always believed that no quorum had a model, so a node with a failed endpoint held its ballots instead of abstaining. That hid the first fault below. |
+| Smaller padding, audit responses and accusations in the tests of `replica` and `transport` | As strict. The schema's bounds now refuse the earlier sizes, and the new ones still exceed the limit under test. |
+| The inbound budget, and a progress of NaN | As strict. Both moved to the decoder's tests. |
+| A replica whose execution lags; automatic activation; crashes with shared blocks | The first became `TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded`. The others went with their mechanisms, and reading shared blocks is still tested. |
+| `TestRevoteNeverErasesDissent`, `TestChangeOfStandingEndsTheWaitForAContest` | As strict. Their ballots are arranged so that an early decision does not precede the case under test. |

@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +74,11 @@ func TestGoldenReplay(t *testing.T) {
 		expectedConstants, expectedCommits := splitTranscript(string(expected))
 		constants, commits := splitTranscript(replayGoldenInput(t, version, input))
 		// A later version adds fields to the definition. The commits pin their effect on this one.
-		require.Subset(t, constants, expectedConstants)
+		for _, constant := range expectedConstants {
+			index := slices.Index(constants, constant)
+			require.NotEqual(t, -1, index, "rules version %d lacks %s at its position", version, constant)
+			constants = constants[index+1:]
+		}
 		require.Equal(t, expectedCommits, commits)
 	}
 }

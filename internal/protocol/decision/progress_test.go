@@ -22,6 +22,17 @@ func buildPartialInput(tally string) (input decision.Input) {
 	return input
 }
 
+func TestContestedFormGetsARevoteOnlyUnderRulesVersion2IfItLacksOneSupporter(t *testing.T) {
+	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
+	require.NoError(t, err)
+	for tally, expectedCount := range map[string]int{"daaadaaaaa---": 5, "daaadaaaaaa--": 0, "daaadaaaa----": 0} {
+		input := buildPartialInput(tally)
+		require.Zero(t, rule.SelectRevoters(input, -4, checker.GetDefaultPolicy()), tally)
+		input.Variant = decision.WithContestedRevotes
+		require.Equal(t, expectedCount, rule.SelectRevoters(input, -4, checker.GetDefaultPolicy()).Count(), tally)
+	}
+}
+
 func TestProgressCountsTowardTheSupportersThatSettleAContest(t *testing.T) {
 	rule, err := decision.NewRule([]int{0, 0, 0, 0, 1, 1, 1, 2, 2, 2, 3, 3, 3})
 	require.NoError(t, err)
