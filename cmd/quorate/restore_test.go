@@ -47,7 +47,10 @@ func newRestoredCluster(t *testing.T) *restoredCluster {
 	c.results, c.oldCursor = append(c.results, c.decideClaim(0)), c.readFeed("").Cursor
 	c.backUpNodes("old")
 	c.startAll()
-	c.results, c.newCursor = append(c.results, c.decideClaim(1), c.decideClaim(2)), c.readFeed("").Cursor
+	c.results = append(c.results, c.decideClaim(1))
+	// A result proves only that a quorum holds it. The tests need it in the backup of the last node.
+	c.killProcess(nodeNames[0])
+	c.results, c.newCursor = append(c.results, c.decideClaim(2)), c.readFeed("").Cursor
 	c.backUpNodes("new")
 	return c
 }
@@ -266,8 +269,12 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	c.restoreNodes("fork", "fork", "fork", "new")
 	c.startProcesses(append(nodeNames, gatewayName)...)
 	c.waitUntilHalted(append(nodeNames, gatewayName)...)
-	evidence, err := os.ReadFile(filepath.Join(c.getDataPath(nodeNames[3]), "conflict.json"))
-	require.NoError(t, err)
+	// A node halts before it writes the file.
+	var evidence []byte
+	require.Eventually(t, func() bool {
+		evidence, _ = os.ReadFile(filepath.Join(c.getDataPath(nodeNames[3]), "conflict.json"))
+		return len(evidence) > 0
+	}, time.Minute, 10*time.Millisecond)
 	for _, result := range []verify.Result{forked, c.results[2]} {
 		require.Contains(t, string(evidence), strings.Split(result.Certificate.Checkpoint, "\n")[2])
 	}
