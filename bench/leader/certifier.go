@@ -67,7 +67,7 @@ func (c *certifier) addSignature(peer int, message *wire.CheckpointSignature) {
 func (c *certifier) verifySignatures(pending *pendingCheckpoint) {
 	for peer, signature := range pending.unverified {
 		delete(pending.unverified, peer)
-		if signing.VerifyMessage(c.membership.Keys[peer], pending.text, signature) {
+		if signing.VerifyReplicaMessage(c.membership.Keys[peer], pending.text, signature) {
 			pending.verified[peer] = signature
 		}
 		if len(pending.verified) >= c.membership.GetQuorum() {

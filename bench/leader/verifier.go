@@ -171,7 +171,7 @@ func (v *verifier) VerifySignature(signature types.Signature) error {
 
 func (v *verifier) verifyDigest(signature types.Signature, domain signing.Domain, digest [sha256.Size]byte) error {
 	if signature.ID == 0 || signature.ID > uint64(v.membership.GetSize()) ||
-		!signing.Verify(v.membership.Keys[toReplica(signature.ID)], domain, v.membership.Origin, digest, signature.Value) {
+		!signing.VerifyReplicaMessage(v.membership.Keys[toReplica(signature.ID)], signing.BuildMessage(domain, v.membership.Origin, digest), signature.Value) {
 		return fmt.Errorf("the signature of node %d is invalid", signature.ID)
 	}
 	return nil

@@ -152,7 +152,7 @@ func (c *certifier) addPeerSignature(peer int, message *wire.CheckpointSignature
 		return
 	}
 	pending.checkedPeers.Add(peer)
-	if signing.VerifyMessage(c.epochs.findMembership(pending.Epoch).Keys[peer], pending.text, message.Signature) {
+	if signing.VerifyReplicaMessage(c.epochs.findMembership(pending.Epoch).Keys[peer], pending.text, message.Signature) {
 		c.addSignature(pending, peer, message.Signature)
 	}
 }

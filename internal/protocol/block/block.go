@@ -213,7 +213,7 @@ func verifySignature(header *wire.BlockHeader, membership *cluster.Membership) e
 		return fmt.Errorf("block is of epoch %d, not %d", header.Epoch, membership.Epoch)
 	case header.Author >= uint32(membership.GetSize()):
 		return fmt.Errorf("block author %d is not a replica", header.Author)
-	case !signing.Verify(membership.Keys[header.Author], signing.DomainBlock, membership.Origin, HashContent(header), header.Signature):
+	case !signing.VerifyReplicaMessage(membership.Keys[header.Author], signing.BuildMessage(signing.DomainBlock, membership.Origin, HashContent(header)), header.Signature):
 		return fmt.Errorf("block of round %d has no valid signature of replica %d", header.Round, header.Author)
 	}
 	return nil

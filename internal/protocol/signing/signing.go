@@ -24,16 +24,17 @@ const (
 	DomainRelay           Domain = "quorate relay v1"
 )
 
-// signMessage and verifySignature are variables only so that ReplaceScheme can replace them.
+// These are variables only so that ReplaceScheme can replace them.
 var (
-	signMessage     = ed25519.Sign
-	verifySignature = ed25519.Verify
+	signMessage            = ed25519.Sign
+	verifySignature        = ed25519.Verify
+	verifyReplicaSignature = verifyWithTable
 )
 
 // ReplaceScheme replaces Ed25519 in the whole process. Only the tests of the cluster simulation
 // call it, before they start, because signatures would take most of their time.
 func ReplaceScheme(sign func(ed25519.PrivateKey, []byte) []byte, verify func(key ed25519.PublicKey, message, signature []byte) bool) {
-	signMessage, verifySignature = sign, verify
+	signMessage, verifySignature, verifyReplicaSignature = sign, verify, verify
 }
 
 // SignMessage signs a message that has no domain, such as a checkpoint note.
@@ -53,6 +54,12 @@ func Verify(key ed25519.PublicKey, domain Domain, origin string, digest [32]byte
 // rule of OpenSSL and therefore of most third-party verifiers.
 func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && verifySignature(key, message, signature)
+}
+
+// VerifyReplicaMessage is VerifyMessage in half of the time. The first call with a key costs
+// several verifications, so key must come from a membership, and never from a message.
+func VerifyReplicaMessage(key ed25519.PublicKey, message, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && verifyReplicaSignature(key, message, signature)
 }
 
 // BuildMessage returns the bytes that Sign signs.
