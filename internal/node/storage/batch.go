@@ -58,11 +58,11 @@ func (b *databaseBatch) Put(key, value []byte) {
 	logged := &loggedValue{key: bytes.Clone(key), referenceEnd: b.batch.Len()}
 	b.loggedValues = append(b.loggedValues, logged)
 	if len(value) < minConcurrentValueBytes {
-		logged.record = encodeRecord(value)
+		logged.record = encodeRecord(nil, value)
 		return
 	}
 	copied := bytes.Clone(value)
-	b.compressions.Go(func() { logged.record = encodeRecord(copied) })
+	b.compressions.Go(func() { logged.record = encodeRecord(nil, copied) })
 }
 
 func (b *databaseBatch) Delete(key []byte) { _ = b.batch.Delete(key, nil) }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/google/btree"
+	"github.com/minio/minlz"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 )
@@ -15,6 +16,9 @@ import (
 // maxRelocatedBytes is the size up to which the live rows of the oldest segment are written again, so
 // that a few rows that never change do not keep its file.
 const maxRelocatedBytes = 64 << 10
+
+// minCompressedValueBytes leaves out the headers and the blocks of an idle committee, which are mostly hashes.
+const minCompressedValueBytes = 1 << 10
 
 // blockLog is the kv.Store of the orderer. A Sync appends all batches since the last one as one frame,
 // with one write and one fdatasync, and nothing else ever writes to its files. The index of all keys
@@ -49,6 +53,7 @@ type logRow struct {
 	frame          *logFrame
 	offset, length int
 	checksum       uint32
+	kind           byte
 }
 
 func openBlockLog(environment Environment, directory string) (*blockLog, error) {
@@ -77,7 +82,7 @@ func (l *blockLog) startFrame(segment *logSegment, sequence uint64, offset int) 
 // applyOperation updates the index. It requires mutex.
 func (l *blockLog) applyOperation(operation logOperation) {
 	var removed []logRow
-	if operation.kind == operationPut {
+	if operation.kind != operationDeleteRange {
 		operation.frame.segment.liveBytes += len(operation.key) + operation.length
 		if replaced, found := l.index.ReplaceOrInsert(operation.logRow); found {
 			removed = append(removed, replaced)
@@ -125,13 +130,18 @@ func (l *blockLog) Scan(lower, upper []byte, visit func(key, value []byte) bool)
 	rows := l.listRows(lower, upper)
 	l.mutex.Unlock()
 	for _, row := range rows {
-		if value, err := l.readValue(row); err != nil || !visit([]byte(row.key), value) {
+		value, err := l.readValue(row)
+		if err == nil && row.kind == operationPutCompressed {
+			value, err = minlz.Decode(nil, value)
+		}
+		if err != nil || !visit([]byte(row.key), value) {
 			return l.describeError("read", err)
 		}
 	}
 	return nil
 }
 
+// readValue returns the value as it is stored.
 func (l *blockLog) readValue(row logRow) ([]byte, error) {
 	value := make([]byte, row.length)
 	l.mutex.Lock()
@@ -154,8 +164,8 @@ func (l *blockLog) readValue(row logRow) ([]byte, error) {
 }
 
 type blockLogBatch struct {
-	log     *blockLog
-	encoded []byte
+	log                 *blockLog
+	encoded, compressed []byte
 }
 
 var blockLogBatches = sync.Pool{New: func() any { return &blockLogBatch{} }}
@@ -168,7 +178,12 @@ func (l *blockLog) NewBatch() kv.Batch {
 }
 
 func (b *blockLogBatch) Put(key, value []byte) {
-	b.encoded = appendOperation(b.encoded, operationPut, key, value)
+	if len(value) < minCompressedValueBytes || len(value) > minlz.MaxBlockSize {
+		b.encoded = appendOperation(b.encoded, operationPut, key, value)
+		return
+	}
+	b.compressed = encodeRecord(b.compressed, value)
+	b.encoded = appendOperation(b.encoded, operationPutCompressed, key, b.compressed)
 }
 
 func (b *blockLogBatch) Delete(key []byte) { b.DeleteRange(key, buildSuccessorKey(key)) }
@@ -273,7 +288,7 @@ func (l *blockLog) relocateRow(row logRow) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if current, _ := l.index.Get(row); err == nil && current == row {
-		l.addOperations(appendOperation(nil, operationPut, []byte(row.key), value))
+		l.addOperations(appendOperation(nil, row.kind, []byte(row.key), value))
 	}
 	return err
 }

@@ -11,15 +11,18 @@ import (
 //
 //	CRC-32C of the rest (4) | length (4) | sequence (8) | sequence of the oldest frame that the log needs (8) | operations
 //
-// An operation is kind (1) | key length (4) | value length (4) | key | value. The kind is 1 for a put, and 2 for a
-// range deletion, whose value is its upper bound. A segment's file is named by its first frame and a random salt,
+// An operation is kind (1) | key length (4) | value length (4) | key | value. The kind is 1 for a put, 2 for a
+// range deletion, whose value is its upper bound, and 3 for a put whose value is a MinLZ block.
+//
+// A segment's file is named by its first frame and a random salt,
 // from which each CRC starts. Only the last frame can be torn, so any other gap in the sequence is corruption.
 const (
 	frameHeaderBytes     = 24
 	operationHeaderBytes = 9
 
-	operationPut         = 1
-	operationDeleteRange = 2
+	operationPut           = 1
+	operationDeleteRange   = 2
+	operationPutCompressed = 3
 )
 
 // logFrame holds the batches between two calls of Sync.
@@ -33,7 +36,6 @@ type logFrame struct {
 }
 
 type logOperation struct {
-	kind byte
 	logRow
 	upperBound string
 }
@@ -50,8 +52,8 @@ func parseOperations(frame *logFrame, data []byte, offset int) (operations []log
 		keyOffset := offset + operationHeaderBytes
 		valueOffset := keyOffset + int(binary.BigEndian.Uint32(data[offset+1:]))
 		value := data[valueOffset:][:binary.BigEndian.Uint32(data[offset+5:])]
-		operation := logOperation{kind: data[offset], logRow: logRow{
-			key: string(data[keyOffset:valueOffset]), frame: frame, offset: valueOffset, length: len(value), checksum: crc32.Checksum(value, checksumTable),
+		operation := logOperation{logRow: logRow{
+			kind: data[offset], key: string(data[keyOffset:valueOffset]), frame: frame, offset: valueOffset, length: len(value), checksum: crc32.Checksum(value, checksumTable),
 		}}
 		if operation.kind == operationDeleteRange {
 			operation.upperBound = string(value)

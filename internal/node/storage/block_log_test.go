@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -73,6 +74,25 @@ func TestBlockLogMatchesTheModelAndRemovesItsOldFiles(t *testing.T) {
 		require.Equal(t, readAllRows(t, model), readAllRows(t, log), "round %d", round)
 		require.LessOrEqual(t, len(listSegmentPaths(t, disk)), 6, "round %d", round)
 	}
+}
+
+func TestBlockLogCompressesAValueAndKeepsItThroughItsRelocation(t *testing.T) {
+	disk, expected := vfs.NewMem(), slices.Repeat([]byte("narrative "), 10*PageBytes)
+	log := openTestLog(t, disk)
+	batch := log.NewBatch()
+	batch.Put([]byte("A"), expected)
+	require.NoError(t, errors.Join(batch.Commit(), log.Sync()))
+	firstPath := listSegmentPaths(t, disk)[0]
+	info, err := disk.Stat(firstPath)
+	require.NoError(t, err)
+	require.EqualValues(t, PageBytes, info.Size())
+	for round := range 20 {
+		commitRound(t, log, round)
+		require.NoError(t, log.Sync())
+	}
+	require.NotContains(t, listSegmentPaths(t, disk), firstPath)
+	require.NoError(t, log.Close())
+	require.Equal(t, string(expected), readAllRows(t, openTestLog(t, disk))["A"])
 }
 
 func TestBlockLogKeepsEverySyncedBatchThroughACrash(t *testing.T) {

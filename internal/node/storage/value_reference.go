@@ -72,8 +72,9 @@ func parseValueReference(row []byte) valueReference {
 	return valueReference{parseValueFileID(file), binary.BigEndian.Uint32(fields), binary.BigEndian.Uint32(fields[4:]), binary.BigEndian.Uint32(fields[8:])}
 }
 
-func encodeRecord(value []byte) []byte {
-	record, err := minlz.Encode(nil, value, minlz.LevelFastest)
+// encodeRecord overwrites buffer, or allocates if that is too small.
+func encodeRecord(buffer, value []byte) []byte {
+	record, err := minlz.Encode(buffer, value, minlz.LevelFastest)
 	if err != nil {
 		panic(err) // A logged value has at most minlz.MaxBlockSize bytes.
 	}
