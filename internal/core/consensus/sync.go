@@ -28,6 +28,14 @@ func (c *Core) ComputeBacklogBytes() (byteCount int) {
 	return byteCount
 }
 
+// ListUnacceptedAuthors returns the authors of the held blocks that are not accepted. No other author has a blocked round.
+func (c *Core) ListUnacceptedAuthors() (authors replicaset.Set) {
+	for _, state := range c.dag.rounds {
+		authors |= state.held &^ state.accepted
+	}
+	return authors
+}
+
 // FindBlockedRound returns the highest round in which a block of author has lacked a parent for
 // timing.FetchDelay, or 0, and the next time at which the result can rise without an input. An honest
 // author holds the whole history of its blocks, so the caller asks that author and no one else.

@@ -213,10 +213,10 @@ func (c *catchUp) prefersSnapshot(now time.Duration) bool {
 
 // requestFromEachPeer takes the peers in rotation, so that none is starved on a congested link.
 func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
-	firstPeer := c.lastPeer + 1
+	firstPeer, unaccepted := c.lastPeer+1, c.dag.core.ListUnacceptedAuthors()
 	for offset := range c.channels {
 		peer := (firstPeer + offset) % len(c.channels)
-		if lastRound := c.findNeededRound(now, peer); lastRound > 0 {
+		if lastRound := c.findNeededRound(now, peer, unaccepted.Contains(peer)); lastRound > 0 {
 			if c.isCongested(now) && !c.isDue(now, c.channels[c.lastPeer].requestTime+syncTimeout) {
 				break
 			}
@@ -227,13 +227,16 @@ func (c *catchUp) requestFromEachPeer(now time.Duration) (requests []Message) {
 }
 
 // findNeededRound returns the last round of the request that is due to peer, or 0.
-func (c *catchUp) findNeededRound(now time.Duration, peer int) uint64 {
+func (c *catchUp) findNeededRound(now time.Duration, peer int, hasUnacceptedBlock bool) uint64 {
 	channel := &c.channels[peer]
 	if !c.peers[peer].connected.Load() {
 		return 0
 	}
 	if !channel.isOutstanding && (channel.hasMore || c.state == catchUpStalled && c.isDue(now, channel.requestTime+syncTimeout)) {
 		return math.MaxUint64
+	}
+	if !hasUnacceptedBlock {
+		return 0
 	}
 	blockedRound, deadline := c.dag.core.FindBlockedRound(now, peer)
 	c.deadline = min(c.deadline, deadline)
