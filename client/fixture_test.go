@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime/debug"
 	"strings"
 	"sync"
 	"testing"
@@ -52,9 +53,11 @@ var (
 	clientKey = simkeys.DeriveKey("client")
 )
 
-// TestMain seeds the property tests.
+// TestMain seeds the property tests. Ed25519 and the default collector would take a third of the simulations' time.
 func TestMain(m *testing.M) {
 	_ = flag.Set("rapid.seed", "1")
+	simkeys.InstallHashSignatures(func([]byte, bool) {})
+	debug.SetGCPercent(400)
 	m.Run()
 }
 
@@ -323,7 +326,7 @@ func (c *fakeCommittee) commitDraftsLocked(drafts []block.Draft) ledger.Effects 
 	}
 	signatures := map[int][]byte{}
 	for replica := range membership.GetQuorum() {
-		signatures[replica] = ed25519.Sign(c.keys[replica], certified.FormatText())
+		signatures[replica] = signing.SignMessage(c.keys[replica], certified.FormatText())
 	}
 	c.signedNote = checkpoint.Assemble(certified, membership, signatures)
 	if effects.EpochEnded {

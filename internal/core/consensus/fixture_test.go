@@ -1,15 +1,11 @@
 package consensus
 
 import (
-	"crypto/ed25519"
-	"crypto/sha512"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
-	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
@@ -18,18 +14,11 @@ import (
 var verificationCount int
 
 func TestMain(m *testing.M) {
-	hashMessage := func(key ed25519.PublicKey, message []byte) []byte {
-		digest := sha512.Sum512(slices.Concat(key, message))
-		return digest[:]
-	}
-	signing.ReplaceScheme(
-		func(key ed25519.PrivateKey, message []byte) []byte {
-			return hashMessage(signing.GetPublicKey(key), message)
-		},
-		func(key ed25519.PublicKey, message, signature []byte) bool {
+	simkeys.InstallHashSignatures(func(_ []byte, isVerification bool) {
+		if isVerification {
 			verificationCount++
-			return slices.Equal(signature, hashMessage(key, message))
-		})
+		}
+	})
 	m.Run()
 }
 

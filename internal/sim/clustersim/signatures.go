@@ -1,15 +1,13 @@
 package clustersim
 
 import (
-	"bytes"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 )
 
 // The CPU times of Ed25519 on one core of a current server.
@@ -21,25 +19,16 @@ const (
 // signatureCosts maps each public key of a metered simulation to its simulation.signatureCost.
 var signatureCosts sync.Map
 
-// installHashSignatures replaces Ed25519 by a hash of the public key and the message. Anybody could
-// compute such a signature, but a simulated adversary signs only through its own keys.
 func installHashSignatures() {
-	signing.ReplaceScheme(
-		func(key ed25519.PrivateKey, message []byte) []byte {
-			return computeHashSignature(key[ed25519.SeedSize:], message, signingCost)
-		},
-		func(key ed25519.PublicKey, message, signature []byte) bool {
-			return bytes.Equal(signature, computeHashSignature(key, message, verificationCost))
-		},
-	)
-}
-
-func computeHashSignature(publicKey, message []byte, cost time.Duration) []byte {
-	if total, isMetered := signatureCosts.Load([ed25519.PublicKeySize]byte(publicKey)); isMetered {
-		total.(*atomic.Int64).Add(int64(cost))
-	}
-	digest := sha256.Sum256(append(append(make([]byte, 0, 512), publicKey...), message...))
-	return slices.Concat(digest[:], digest[:])
+	simkeys.InstallHashSignatures(func(publicKey []byte, isVerification bool) {
+		cost := signingCost
+		if isVerification {
+			cost = verificationCost
+		}
+		if total, isMetered := signatureCosts.Load([ed25519.PublicKeySize]byte(publicKey)); isMetered {
+			total.(*atomic.Int64).Add(int64(cost))
+		}
+	})
 }
 
 // meterSignatures adds the cost of each use of this simulation's keys to signatureCost, until the
