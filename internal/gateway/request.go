@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -23,9 +25,11 @@ const transferTimeout = 30 * time.Second
 // request decodes and validates the inputs of one HTTP request.
 type request struct {
 	*http.Request
-	writer http.ResponseWriter
-	query  url.Values
-	token  deployment.Token
+	// bodyReservation carries the room that readBody has reserved.
+	bodyReservation context.Context
+	writer          http.ResponseWriter
+	query           url.Values
+	token           deployment.Token
 	// confirmationDelay is how long the request has waited for a read of the revocations.
 	confirmationDelay time.Duration
 	// reconfirmToken is called after the upload of the body, whose duration the caller chooses.
@@ -142,6 +146,12 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
 	if r.ContentLength > maxBytes {
 		return nil, errTooLarge
 	}
+	if r.ContentLength >= 0 {
+		maxBytes = r.ContentLength
+	}
+	if reservation.Resize(r.bodyReservation, int(maxBytes)) != nil {
+		return nil, errBodyCapacity
+	}
 	controller := http.NewResponseController(r.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
 	body, err := io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes))
@@ -151,6 +161,7 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
 	if err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, api.CodeInvalidClaim, "the request body is incomplete: "+err.Error())
 	}
+	reservation.Shrink(r.bodyReservation, len(body))
 	// An expired read deadline would cancel the request while it waits for its decision.
 	_ = controller.SetReadDeadline(time.Time{})
 	return body, r.reconfirmToken()

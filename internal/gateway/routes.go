@@ -37,6 +37,7 @@ type handler struct {
 	metrics        *metrics
 	revocations    *revocationTracker
 	readPool       *reservation.Pool
+	bodyPool       *reservation.Pool
 	// readTimeout is that of the client.
 	readTimeout time.Duration
 	// failureLog limits the warnings of an outage, in which every request fails.
@@ -109,8 +110,11 @@ func (h *handler) newMux() http.Handler {
 func (h *handler) serveRoute(current route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		start := time.Now()
-		r := &request{Request: httpRequest, writer: writer}
-		defer func() { reservation.Release(r.Context()) }()
+		r := &request{Request: httpRequest, writer: writer, bodyReservation: httpRequest.Context()}
+		defer func() {
+			reservation.Release(r.Context())
+			reservation.Release(r.bodyReservation)
+		}()
 		body, err := h.callRoute(current, r)
 		status := writeResponse(writer, body, err)
 		duration := time.Since(start)
@@ -147,6 +151,7 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	if current.method == http.MethodGet {
 		r.Request = r.WithContext(client.WithElapsedTime(r.Context(), r.confirmationDelay))
 	}
+	r.bodyReservation = h.bodyPool.NewContext(r.Context(), r.token.Name)
 	r.Request = r.WithContext(h.readPool.NewContext(r.Context(), r.token.Name))
 	body, err := current.serve(r)
 	if current.method == http.MethodGet {

@@ -64,11 +64,14 @@ func Resize(ctx context.Context, size int) error {
 	return nil
 }
 
-// Release empties the reservation of ctx, if it has one.
-func Release(ctx context.Context) {
-	if r, exists := ctx.Value(contextKey{}).(*reservation); exists && r.size > 0 {
-		r.pool.total.Release(r.size)
-		r.share.Release(r.size)
-		r.size = 0
+// Shrink lowers the reservation of ctx, if it has one, to at most size. It never waits.
+func Shrink(ctx context.Context, size int) {
+	if r, exists := ctx.Value(contextKey{}).(*reservation); exists && r.size > int64(size) {
+		r.pool.total.Release(r.size - int64(size))
+		r.share.Release(r.size - int64(size))
+		r.size = int64(size)
 	}
 }
+
+// Release empties the reservation of ctx, if it has one.
+func Release(ctx context.Context) { Shrink(ctx, 0) }

@@ -18,6 +18,10 @@ func TestOwnersShareTheCapacity(t *testing.T) {
 		third := pool.NewContext(t.Context(), "c")
 		require.ErrorIs(t, Resize(third, 5), ErrTimeout)
 
+		Shrink(first, 3)
+		require.ErrorIs(t, Resize(second, 3), ErrTimeout)
+		require.NoError(t, Resize(second, 2))
+		Release(second)
 		require.NoError(t, Resize(first, 4))
 		require.NoError(t, Resize(second, 1))
 		Release(second)

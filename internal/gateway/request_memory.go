@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/lorvane/quorate/internal/concurrency/reservation"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+// A read reserves room from before it asks the nodes until its response is written. The unit is one
+// record with its certificate, which takes about 7 KB while it is verified and encoded.
+const (
+	readCapacity = 32_000
+	// An audit holds the rationales, and a page of an export with claims holds over a hundred audits without them.
+	auditReadSize, exportReadSize, claimExportReadSize = 500, 1000, 8000
+	readQueueTimeout                                   = 20 * time.Second
+)
+
+func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readQueueTimeout) }
+
+// A request reserves the bytes of its body from before they are read until its response is written.
+const (
+	// One token's half of bodyCapacity holds 2,048 claims of the largest size.
+	bodyCapacity = 256 << 20
+	// bodyQueueTimeout is short, because an unread body takes the flow-control window of its HTTP/2 connection.
+	bodyQueueTimeout = time.Second
+)
+
+var errBodyCapacity = api.NewProblem(http.StatusTooManyRequests, api.CodeOverloaded,
+	fmt.Sprintf("the requests in progress may have %d MiB of bodies, and those of one token half of that", bodyCapacity>>20))
+
+func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, bodyQueueTimeout) }
