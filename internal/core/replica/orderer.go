@@ -115,7 +115,7 @@ func (o *orderer) handleStatus(peer int, status *wire.PeerStatus) {
 
 // SetConnected implements Stage.
 func (o *orderer) SetConnected(peer int, connected bool) {
-	o.peers[peer].connected.Store(connected)
+	o.peers.setConnected(peer, connected)
 	o.catchUp.cancelRequest(peer)
 	if o.dag.isRunning() {
 		o.dag.core.SetConnected(peer, connected)
@@ -143,7 +143,11 @@ func (o *orderer) GetQueuedBatchBytes() int {
 // Advance implements Stage.
 func (o *orderer) Advance(now time.Duration) (Output, error) {
 	o.now = now
+	wasReady := o.recovery.isReady()
 	signatures := o.applyExecution(o.toOrderer.takeWork())
+	if o.recovery.isReady() != wasReady {
+		o.broadcastStatus()
+	}
 	o.takeCommits()
 	// Every signature so far is durable, so the executor can start while this output is synced.
 	earlyWork := o.work
@@ -197,6 +201,7 @@ func (o *orderer) buildStatus() *wire.PeerMessage {
 		SnapshotCommitIndex: o.execution.snapshot.CommitIndex,
 		RetainedEpoch:       o.blocks.retained.epoch,
 		RetainedRound:       o.blocks.retained.round,
+		IsCatchingUp:        !o.recovery.isReady(),
 	}}}
 }
 

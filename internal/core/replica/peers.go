@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -15,9 +16,11 @@ import (
 type peerState struct {
 	isSelf    bool
 	connected atomic.Bool
-	// lastHeardTime is a time.Duration.
-	lastHeardTime atomic.Int64
-	status        atomic.Pointer[receivedStatus]
+	// isCatchingUp follows the peer's status. It is assumed from a lost connection until the next status.
+	isCatchingUp atomic.Bool
+	// These are the time.Duration of the last message, and of the last one without isCatchingUp.
+	lastHeardTime, lastReadyTime atomic.Int64
+	status                       atomic.Pointer[receivedStatus]
 	// answeredOwnRound is the round of the last own block before the last sync response to the peer. The
 	// peer may have sent its next request before a later block arrived, so that block is not repeated.
 	answeredOwnRound uint64
@@ -64,10 +67,21 @@ func newPeerTable(now time.Duration, replicaCount, self int) peerTable {
 
 func (t peerTable) recordMessage(now time.Duration, peer int) {
 	t[peer].lastHeardTime.Store(int64(now))
+	if !t[peer].isCatchingUp.Load() {
+		t[peer].lastReadyTime.Store(int64(now))
+	}
+}
+
+func (t peerTable) setConnected(peer int, connected bool) {
+	if wasConnected := t[peer].connected.Swap(connected); wasConnected && !connected {
+		t[peer].isCatchingUp.Store(true)
+	}
 }
 
 // replaceStatus returns the previous status of peer, or nil.
 func (t peerTable) replaceStatus(now time.Duration, peer int, status *wire.PeerStatus) *wire.PeerStatus {
+	t[peer].isCatchingUp.Store(status.IsCatchingUp)
+	t.recordMessage(now, peer)
 	return t[peer].status.Swap(&receivedStatus{status, now}).message
 }
 
@@ -92,12 +106,18 @@ func (t peerTable) countStatuses(now time.Duration, predicate func(*wire.PeerSta
 	return t.listPeers(now, predicate).Count()
 }
 
-// getSilenceDuration returns the time since the last message of peer, or since Open.
+// getSilenceDuration returns the time since the last message of peer, or since Open. It ignores those of a peer
+// that catches up, for whose ballots no decision should wait longer than for those of a stopped one.
 func (t peerTable) getSilenceDuration(now time.Duration, peer int) time.Duration {
 	if t[peer].isSelf {
 		return 0
 	}
-	return max(0, now-time.Duration(t[peer].lastHeardTime.Load()))
+	return max(0, now-time.Duration(t[peer].lastReadyTime.Load()))
+}
+
+// isHeard reports whether peer has sent any message within voting.UnreachableTimeout.
+func (t peerTable) isHeard(now time.Duration, peer int) bool {
+	return t[peer].isSelf || now-time.Duration(t[peer].lastHeardTime.Load()) < voting.UnreachableTimeout
 }
 
 // chargeRequest reports whether the peer's request rate admits one more request.

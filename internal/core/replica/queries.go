@@ -5,7 +5,6 @@ import (
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
-	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -50,7 +49,7 @@ func (e *executor) IsInColdStartWait() bool {
 func (e *executor) GetStatus() record.Status {
 	status := e.ledger.GetStatus()
 	for peer := range status.Replicas {
-		if e.peers.getSilenceDuration(e.now, peer) >= voting.UnreachableTimeout {
+		if !e.peers.isHeard(e.now, peer) {
 			status.Replicas[peer].Responsive = false
 		}
 	}

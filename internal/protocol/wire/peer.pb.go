@@ -557,6 +557,8 @@ type PeerStatus struct {
 	// The sender has pruned all blocks before this epoch and round.
 	RetainedEpoch uint32 `protobuf:"varint,5,opt,name=retained_epoch,json=retainedEpoch,proto3" json:"retained_epoch,omitempty"`
 	RetainedRound uint64 `protobuf:"varint,6,opt,name=retained_round,json=retainedRound,proto3" json:"retained_round,omitempty"`
+	// The sender has not been ready since its start or its last state transfer, so it casts no votes.
+	IsCatchingUp  bool `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -631,6 +633,13 @@ func (x *PeerStatus) GetRetainedRound() uint64 {
 		return x.RetainedRound
 	}
 	return 0
+}
+
+func (x *PeerStatus) GetIsCatchingUp() bool {
+	if x != nil {
+		return x.IsCatchingUp
+	}
+	return false
 }
 
 type RecoveryRequest struct {
@@ -1099,7 +1108,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"\\\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
-	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xf7\x01\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\x9d\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
@@ -1107,7 +1116,8 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x12certified_log_size\x18\x03 \x01(\x04R\x10certifiedLogSize\x122\n" +
 	"\x15snapshot_commit_index\x18\x04 \x01(\x04R\x13snapshotCommitIndex\x12%\n" +
 	"\x0eretained_epoch\x18\x05 \x01(\rR\rretainedEpoch\x12%\n" +
-	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\"3\n" +
+	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\x12$\n" +
+	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xf1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +
