@@ -3,7 +3,7 @@
 //
 //   - The orderer runs consensus. It owns the DAG, the mempool and the block log.
 //   - The executor owns the ledger, its snapshots, the certifier and the replica's ballots.
-//   - The server reads snapshots, records and the archive for peers that catch up.
+//   - The server reads snapshots, records and the archive for peers that catch up, and syncs new snapshots.
 //
 // The host feeds each Stage, calls its Advance after any input, at Output.Deadline and on Config.Wake, and
 // carries out the Output. Submit and GetQueuedBatchBytes belong to the orderer, and Decode and GetMembership
@@ -16,7 +16,8 @@
 //
 //   - Nothing that the replica has signed is visible, to peers or to the executor, before it is on disk.
 //     The orderer sends every signature, after one fsync of the block log.
-//   - The ledger's store is synced only for a snapshot, an epoch or a halt, before the orderer learns of it.
+//   - The ledger's store is synced for an epoch or a halt before the orderer learns of it, and for a snapshot
+//     before the blocks that lead to it are pruned.
 //   - A stored record never changes. A replay that would change one fails with a *Conflict.
 //   - The replica signs a checkpoint only while its log includes the last checkpoint that it has
 //     signed and the largest certified one that anyone has shown to it (log_guard.go).

@@ -59,13 +59,17 @@ func (e *executor) applyLedgerEffects(effects ledger.Effects) {
 	}})
 }
 
-// saveSnapshot stores the ledger's state. position is nil at the end of an epoch. The orderer learns of
-// the blocks that it may prune, and of the next DAG, only once the snapshot is durable.
+// saveSnapshot stores the ledger's state. position is nil at the end of an epoch. The orderer learns of the
+// next DAG only once that is durable. The server syncs any other snapshot, which on a slow disk takes seconds.
 func (e *executor) saveSnapshot(position *wire.ConsensusPosition) {
 	if _, err := e.ledger.SaveSnapshot(position); e.store.checkError(err) {
-		e.requestSync()
+		if position == nil {
+			e.requestSync()
+		}
 		e.adoptSnapshot()
 		e.snapshots.pruneSnapshots(e.certifier.snapshot.CommitIndex)
+		e.snapshots.durability.savedIndex.Store(e.ledger.GetCommitIndex())
+		e.config.wakeStage(ServerStage)
 	}
 }
 

@@ -104,8 +104,8 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 		return nil, err
 	}
 	r.server = &server{
-		self: base.self, ledger: r.ledger, peers: base.peers, getExecution: base.toOrderer.getState, store: &failStopStore{},
-		requestedChunks: make([][]*wire.SnapshotChunk, len(base.peers)),
+		self: base.self, ledger: r.ledger, peers: base.peers, getExecution: base.toOrderer.getState, store: &failStopStore{Store: store},
+		requestedChunks: make([][]*wire.SnapshotChunk, len(base.peers)), durability: &r.snapshots.durability,
 	}
 	return r, nil
 }

@@ -17,12 +17,13 @@ const (
 
 // server is the stage that serves snapshots, records and the archive to peers that catch up. It reads only
 // rows that never change, so its disk reads delay neither ordering nor execution. It answers in every
-// step of the replica's own recovery, so that a full restart cannot deadlock.
+// step of the replica's own recovery, so that a full restart cannot deadlock. It also syncs the snapshots.
 type server struct {
 	self int
-	// store only records the first failure of a read.
+	// store is the ledger's. The server never writes to it.
 	store        *failStopStore
 	ledger       *ledger.Ledger
+	durability   *snapshotDurability
 	peers        peerTable
 	getExecution func() executionState
 
@@ -54,6 +55,9 @@ func (*server) SetConnected(int, bool) {}
 func (s *server) Advance(now time.Duration) (Output, error) {
 	output := Output{Messages: s.responses, Deadline: now + time.Hour}
 	s.responses = nil
+	if savedIndex := s.durability.savedIndex.Load(); savedIndex != s.durability.syncedIndex.Load() {
+		output.UnsyncedStore, output.handOver = s.store, func() { s.durability.syncedIndex.Store(savedIndex) }
+	}
 	for peer := range s.peers {
 		if output.Messages = append(output.Messages, s.serveSnapshotChunks(now, peer)...); len(s.requestedChunks[peer]) > 0 {
 			output.Deadline = now + tickInterval/4

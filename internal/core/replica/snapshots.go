@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sync/atomic"
+
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -15,6 +17,10 @@ type retainedSnapshot struct {
 	firstRound  epochRound
 }
 
+// snapshotDurability holds the commit indexes of the last snapshot that the executor has saved, and of
+// the last one that the server has synced.
+type snapshotDurability struct{ savedIndex, syncedIndex atomic.Uint64 }
+
 // snapshotRetention tracks the stored snapshots, and prunes the old ones with their blocks.
 type snapshotRetention struct {
 	config consensus.Config
@@ -22,7 +28,8 @@ type snapshotRetention struct {
 	ledger *ledger.Ledger
 	epochs *epochStore
 
-	retained []retainedSnapshot
+	durability snapshotDurability
+	retained   []retainedSnapshot
 	// firstRetained is the round before which the orderer may prune its blocks.
 	firstRetained epochRound
 }
@@ -45,11 +52,11 @@ func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, 
 	return covering, true
 }
 
-// pruneSnapshots deletes old snapshots and blocks, but never the newest certified snapshot or the
-// blocks after it: they are what a peer without state starts from.
+// pruneSnapshots deletes old snapshots and blocks, but never the newest certified or synced snapshot or the
+// blocks after it: they are what a peer without state, or the next incarnation, starts from.
 func (s *snapshotRetention) pruneSnapshots(certifiedCommitIndex uint64) {
-	dropCount := 0
-	for len(s.retained)-dropCount > retainedSnapshotCount && s.retained[dropCount+1].commitIndex <= certifiedCommitIndex {
+	dropCount, neededIndex := 0, min(certifiedCommitIndex, s.durability.syncedIndex.Load())
+	for len(s.retained)-dropCount > retainedSnapshotCount && s.retained[dropCount+1].commitIndex <= neededIndex {
 		dropCount++
 	}
 	if dropCount > 0 {

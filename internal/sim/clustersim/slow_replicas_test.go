@@ -84,3 +84,17 @@ func TestReturningSiteDelaysNoClaim(t *testing.T) {
 		require.Equal(t, 4, r.machines[0].process.GetStatus().FaultBudget.Remaining)
 	})
 }
+
+// An admission can wait for one fsync, and a vote for one more and then for its own.
+func TestSlowDisksDelayAClaimByAtMostThreeFsyncs(t *testing.T) {
+	t.Parallel()
+	const syncDelay = 700 * time.Millisecond
+	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.impaired = firstFour
+		for index := range firstFour.All() {
+			r.machines[index].syncDelay = syncDelay
+		}
+		r.runLoad(peakClaimInterval, 3*time.Second, approveQuickly)
+	})
+	require.Less(t, result.MaxWait, approveQuickly(0)[0].Latency+3*syncDelay)
+}
