@@ -28,9 +28,9 @@ const (
 	// MaxPropagation bounds the time from an honest proposal until every honest replica has accepted its
 	// parents: the block arrives, and one fetch from its author brings them.
 	MaxPropagation = MaxDelay + FetchDelay + MaxRoundTrip
-	// MaxDispersal bounds the dispersal of a rationale from the end of its window. The rationale may
-	// have to leave a segment in the high-rate code for one in the base code.
-	MaxDispersal = 2*SealInterval + MaxRoundTrip
+	// MaxDispersal bounds the dispersal of a rationale from the end of its window, by which it
+	// has joined a segment in the base code.
+	MaxDispersal = SealInterval + MaxRoundTrip
 	// MaxCertification bounds the time from an honest proposal in a round that all honest replicas have
 	// completed until they all have its certificate.
 	MaxCertification = MaxDelay + AcknowledgementDelay + MaxDelay

@@ -3,6 +3,7 @@ package rationale
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -34,36 +35,72 @@ func (s *Service) isAcknowledging(holder int) bool {
 	return !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout)
 }
 
-// storeFunc stores a batch at one holder.
-type storeFunc func(*wire.ShardBatch) (*wire.ShardAcknowledgement, error)
+// pipeline holds the batches that one holder has not acknowledged. Within the window a batch waits
+// for no earlier one, which timing.MaxDispersal requires.
+type pipeline struct {
+	*Service
+	holder int
+	outbox *outbox
+	window congestionWindow
+	// transfers is in the order of sending, and byteCount is the sum of their sizes.
+	transfers []transfer
+	byteCount int
+}
 
-// drainOutbox delivers one batch at a time, so batches grow up to window while a holder is busy.
-func (s *Service) drainOutbox(holder int, window *congestionWindow, store storeFunc) error {
-	outbox := s.peers[holder].outbox
-	for {
-		batch, backlogStart := outbox.takeBatch(window.byteLimit, s.isRelayed(holder))
-		if len(batch) == 0 {
-			return nil
-		}
-		message, start := &wire.ShardBatch{BacklogStart: backlogStart}, time.Now()
-		for _, next := range batch {
-			message.Shards = append(message.Shards, next.shard)
-		}
-		acknowledgement, err := store(message)
-		if err != nil {
-			outbox.returnBatch(batch)
-			return err
-		}
-		window.recordTransfer(message.SizeVT(), time.Since(start)-time.Duration(acknowledgement.GetStoreMilliseconds())*time.Millisecond)
-		outbox.recordAcknowledgement()
-		for index := range batch {
-			s.recordAnswer(batch[index].segment, acknowledgement.GetStored()[index])
-			shardBuffers.Put(new(batch[index].shard.GetData()))
-		}
+type transfer struct {
+	batch     []delivery
+	startTime time.Time
+	// flightBytes is byteCount plus the bytes that were in flight at startTime.
+	byteCount, flightBytes int
+}
+
+func (s *Service) newPipeline(holder int) *pipeline {
+	return &pipeline{Service: s, holder: holder, outbox: s.peers[holder].outbox, window: newCongestionWindow(deliveryBatchBytes)}
+}
+
+// startTransfer returns the next batch to send, or nil if the window is full or no shard is due.
+func (p *pipeline) startTransfer() *wire.ShardBatch {
+	if p.byteCount >= p.window.byteLimit || len(p.transfers) == maxBatchesInFlight {
+		return nil
+	}
+	batch, backlogStart := p.outbox.takeBatch(p.window.byteLimit-p.byteCount, p.isRelayed(p.holder))
+	if len(batch) == 0 {
+		return nil
+	}
+	message := &wire.ShardBatch{BacklogStart: backlogStart}
+	for _, next := range batch {
+		message.Shards = append(message.Shards, next.shard)
+	}
+	byteCount := message.SizeVT()
+	p.byteCount += byteCount
+	p.transfers = append(p.transfers, transfer{batch, time.Now(), byteCount, p.byteCount})
+	return message
+}
+
+// finishTransfer applies the acknowledgement of the oldest transfer.
+func (p *pipeline) finishTransfer(acknowledgement *wire.ShardAcknowledgement) error {
+	if len(p.transfers) == 0 || len(acknowledgement.Stored) != len(p.transfers[0].batch) {
+		return fmt.Errorf("the acknowledgement of %d shards does not match the oldest batch in flight", len(acknowledgement.Stored))
+	}
+	oldest := p.transfers[0]
+	p.transfers, p.byteCount = slices.Delete(p.transfers, 0, 1), p.byteCount-oldest.byteCount
+	p.window.recordTransfer(oldest.flightBytes, time.Since(oldest.startTime)-time.Duration(acknowledgement.StoreMilliseconds)*time.Millisecond)
+	p.outbox.recordAcknowledgement()
+	for index, delivered := range oldest.batch {
+		p.recordAnswer(delivered.segment, acknowledgement.Stored[index])
+		shardBuffers.Put(new(delivered.shard.GetData()))
+	}
+	return nil
+}
+
+// cancelTransfers queues the unacknowledged batches again.
+func (p *pipeline) cancelTransfers() {
+	for _, unacknowledged := range slices.Backward(p.transfers) {
+		p.outbox.returnBatch(unacknowledged.batch)
 	}
 }
 
-// storeBatch is the storeFunc of the node itself. The shards must be verified.
+// storeBatch requires verified shards.
 func (s *Service) storeBatch(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
 	start := time.Now()
 	stored, err := s.store.appendShards(batch.GetShards())
@@ -71,10 +108,14 @@ func (s *Service) storeBatch(batch *wire.ShardBatch) (*wire.ShardAcknowledgement
 }
 
 func (s *Service) runLocalDelivery() {
-	outbox, window := s.peers[s.config.Self].outbox, newCongestionWindow(deliveryBatchBytes)
-	for s.drainOutbox(s.config.Self, &window, s.storeBatch) == nil {
+	for local := s.newPipeline(s.config.Self); ; {
+		for batch := local.startTransfer(); batch != nil; batch = local.startTransfer() {
+			if acknowledgement, err := s.storeBatch(batch); err != nil || local.finishTransfer(acknowledgement) != nil {
+				return
+			}
+		}
 		select {
-		case <-outbox.ready:
+		case <-local.outbox.ready:
 		case <-s.ctx.Done():
 			return
 		}
@@ -95,7 +136,7 @@ func (s *Service) runRemoteDelivery(link *transport.Link) {
 		case <-link.Context.Done():
 			return
 		}
-		if err := s.deliverUntilIdle(link, outbox); err != nil {
+		if err := s.deliverUntilIdle(link); err != nil {
 			s.config.Logger.Debug("delivering shards failed", "peer", link.Peer, "error", err)
 			wakeup.Send(outbox.ready)
 			delay.Sleep(link.Context, transport.StreamRetryInterval)
@@ -103,54 +144,57 @@ func (s *Service) runRemoteDelivery(link *transport.Link) {
 	}
 }
 
-func (s *Service) deliverUntilIdle(link *transport.Link, outbox *outbox) error {
+func (s *Service) deliverUntilIdle(link *transport.Link) error {
 	// The holder would refuse each batch, but only after it has been sent.
 	if s.isExcluded(s.config.Self) {
 		return errCallerExcluded
 	}
-	ctx, cancel := context.WithCancel(link.Context)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(link.Context)
+	defer cancel(nil)
 	stream, err := rpc.NewShardServiceClient(link.Connection).StoreShards(ctx, grpc.WaitForReady(true))
 	if err != nil {
 		return err
 	}
-	store := func(batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
-		return s.exchangeBatch(link.Peer, stream, batch)
-	}
-	window := newCongestionWindow(deliveryBatchBytes)
-	idleTimer := time.NewTimer(idleTimeout)
+	acknowledgements := make(chan *wire.ShardAcknowledgement)
+	go func() { cancel(receiveAcknowledgements(ctx, stream, acknowledgements)) }()
+	remote, idleTimer := s.newPipeline(link.Peer), time.NewTimer(idleTimeout)
+	defer remote.cancelTransfers()
 	for {
-		if err := s.drainOutbox(link.Peer, &window, store); err != nil {
-			return err
+		for batch := remote.startTransfer(); batch != nil; batch = remote.startTransfer() {
+			if err := stream.Send(batch); err != nil {
+				return err
+			}
+			s.countSentBytes(link.Peer, batch)
 		}
 		idleTimer.Reset(idleTimeout)
 		select {
-		case <-outbox.ready:
+		case <-remote.outbox.ready:
+		case acknowledgement := <-acknowledgements:
+			if err := remote.finishTransfer(acknowledgement); err != nil {
+				return err
+			}
 		case <-idleTimer.C:
-			if outbox.isEmpty() || s.isRelayed(link.Peer) {
+			if len(remote.transfers) == 0 && (remote.outbox.isEmpty() || s.isRelayed(link.Peer)) {
 				return nil
 			}
 		case <-ctx.Done():
-			return ctx.Err()
+			return context.Cause(ctx)
 		}
 	}
 }
 
-func (s *Service) exchangeBatch(holder int, stream rpc.ShardService_StoreShardsClient, batch *wire.ShardBatch) (*wire.ShardAcknowledgement, error) {
-	shards := batch.GetShards()
-	if err := stream.Send(batch); err != nil {
-		return nil, err
-	}
-	s.countSentBytes(holder, batch)
+// receiveAcknowledgements omits the heartbeats, which have no entries.
+func receiveAcknowledgements(ctx context.Context, stream rpc.ShardService_StoreShardsClient, acknowledgements chan<- *wire.ShardAcknowledgement) error {
 	for {
 		acknowledgement, err := stream.Recv()
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if stored := acknowledgement.GetStored(); len(stored) == len(shards) {
-			return acknowledgement, nil
-		} else if len(stored) > 0 {
-			return nil, fmt.Errorf("the acknowledgement of %d shards has %d entries", len(shards), len(stored))
+		if len(acknowledgement.GetStored()) > 0 {
+			select {
+			case acknowledgements <- acknowledgement:
+			case <-ctx.Done():
+			}
 		}
 	}
 }

@@ -94,8 +94,9 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 	// A vocabulary must be readable wherever a segment in the base code is.
 	needsBaseCode := isVocabulary
 	var due <-chan time.Time
-	if dueTime, hasDueTime := GetDueTime(ctx); time.Now().Before(dueTime) {
-		due = time.After(time.Until(dueTime))
+	// A text leaves a high-rate segment only once that is sealed, which must have happened at the due time.
+	if dueTime, hasDueTime := GetDueTime(ctx); time.Until(dueTime) > timing.SealInterval {
+		due = time.After(time.Until(dueTime) - timing.SealInterval)
 	} else if hasDueTime {
 		needsBaseCode = true
 	}

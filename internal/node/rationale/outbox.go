@@ -18,6 +18,8 @@ const (
 	deliveryBatchBytes = 4 << 20
 	batchBytes         = 1 << 20
 	maxBatchShards     = 256
+	// maxBatchesInFlight exceeds the segments that are not full and are sealed within one timely round trip.
+	maxBatchesInFlight = 32
 	// deliveryOverheadBytes covers the memory of a queued shard other than its data.
 	deliveryOverheadBytes = 1 << 10
 	// deferredBytesPerSecond paces the deferred shards of one holder after a partial partition. At 11
@@ -58,6 +60,7 @@ type outbox struct {
 	mutex         sync.Mutex
 	deliveries    []delivery
 	byteCount     int
+	inFlightCount int
 	deferredBytes *rate.Limiter
 }
 
@@ -128,7 +131,9 @@ func (o *outbox) takeBatch(byteLimit int, isRelayed bool) (batch []delivery, bac
 			return isTaken
 		})
 	}
-	if len(batch) == 0 {
+	if len(batch) > 0 {
+		o.inFlightCount++
+	} else if o.inFlightCount == 0 {
 		o.waitStart.Store(nil)
 	}
 	for _, queued := range o.deliveries {
@@ -139,13 +144,19 @@ func (o *outbox) takeBatch(byteLimit int, isRelayed bool) (batch []delivery, bac
 	return batch, backlogStart
 }
 
-// recordAcknowledgement notes that the holder has answered the batch in flight.
-func (o *outbox) recordAcknowledgement() { o.waitStart.Store(new(time.Now())) }
+// recordAcknowledgement notes that the holder has answered the oldest batch in flight.
+func (o *outbox) recordAcknowledgement() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.inFlightCount--
+	o.waitStart.Store(new(time.Now()))
+}
 
 // returnBatch undoes takeBatch.
 func (o *outbox) returnBatch(batch []delivery) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	o.inFlightCount--
 	o.deliveries = slices.Insert(o.deliveries, 0, batch...)
 	for _, returned := range batch {
 		o.byteCount += returned.getByteCount()

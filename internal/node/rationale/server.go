@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -57,31 +58,49 @@ func (s shardServer) StoreShards(stream rpc.ShardService_StoreShardsServer) erro
 	author := s.service.peers[link.Peer]
 	receive := func() error {
 		defer author.backlogStart.Store(0)
-		var received reusableBatch
-		for batch := &received.ShardBatch; ; {
-			if err := stream.RecvMsg(&received); err != nil {
-				return err
+		reader := startBatchReader(stream)
+		for {
+			group, err := reader.takeBatches()
+			if err == nil {
+				err = s.storeGroup(stream.Context(), link.Peer, group, acknowledge)
 			}
-			if s.service.isExcluded(link.Peer) {
-				return errCallerExcluded
-			}
-			if err := s.service.waitForQuota(stream.Context(), link.Peer, batch); err != nil {
-				return err
-			}
-			if err := s.checkBatch(batch.GetShards(), link.Peer); err != nil {
-				return status.Error(codes.InvalidArgument, err.Error())
-			}
-			acknowledgement, err := s.service.storeBatch(batch)
 			if err != nil {
-				return status.Error(codes.Unavailable, ErrClosed.Error())
-			}
-			author.backlogStart.Store(batch.GetBacklogStart())
-			if err := acknowledge(acknowledgement); err != nil {
 				return err
 			}
+			reader.releaseBatches(group)
 		}
 	}
 	return author.inbound.Serve(stream.Context(), link, transport.HeartbeatInterval, receive, func() error { return acknowledge(&wire.ShardAcknowledgement{}) })
+}
+
+// storeGroup stores the batches of author with one fsync, and acknowledges each.
+func (s shardServer) storeGroup(ctx context.Context, author int, group []*queuedBatch, acknowledge func(*wire.ShardAcknowledgement) error) error {
+	if s.service.isExcluded(author) {
+		return errCallerExcluded
+	}
+	var merged wire.ShardBatch
+	for _, batch := range group {
+		if err := s.service.waitForQuota(ctx, author, &batch.ShardBatch); err != nil {
+			return err
+		}
+		if err := s.checkBatch(batch.Shards, author); err != nil {
+			return status.Error(codes.InvalidArgument, err.Error())
+		}
+		merged.Shards, merged.BacklogStart = append(merged.Shards, batch.Shards...), batch.BacklogStart
+	}
+	result, err := s.service.storeBatch(&merged)
+	if err != nil {
+		return status.Error(codes.Unavailable, ErrClosed.Error())
+	}
+	s.service.peers[author].backlogStart.Store(merged.BacklogStart)
+	for _, batch := range group {
+		stored, duration := result.Stored[:len(batch.Shards)], time.Since(batch.arrivalTime)
+		if err := acknowledge(&wire.ShardAcknowledgement{Stored: stored, StoreMilliseconds: uint32(duration.Milliseconds())}); err != nil {
+			return err
+		}
+		result.Stored = result.Stored[len(batch.Shards):]
+	}
+	return nil
 }
 
 func (s shardServer) checkBatch(shards []*wire.Shard, author int) error {
