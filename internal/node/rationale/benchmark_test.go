@@ -147,3 +147,17 @@ func measureDirectory(b *testing.B, root string) (byteCount int64) {
 	}))
 	return byteCount
 }
+
+func BenchmarkTokenize(b *testing.B) {
+	replies := generateReplies(1050)
+	vocabulary, _ := buildVocabulary(bytes.Join(replies[1000:], nil))
+	for name, encode := range map[string]func(*tokenStreams, []byte){"portable": vocabulary.encodeTokens, "native": vocabulary.encodeText} {
+		b.Run(name, func(b *testing.B) {
+			var streams tokenStreams
+			for index := 0; b.Loop(); index++ {
+				streams = tokenStreams{streams.symbols[:0], streams.offsets[:0], streams.literals[:0]}
+				encode(&streams, replies[index%1000])
+			}
+		})
+	}
+}

@@ -2,7 +2,7 @@ package rationale
 
 import "golang.org/x/sys/cpu"
 
-var hasVectorInstructions = cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512VL
+var hasVectorInstructions = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
 
 // encodePrefix appends the first tokens of text to streams, as encodeTokens would, and returns the remaining text.
 func (v *vocabulary) encodePrefix(streams *tokenStreams, text []byte) []byte {

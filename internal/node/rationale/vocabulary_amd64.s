@@ -1,55 +1,26 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// An iteration encodes up to 16 tokens from a window of 64 bytes that starts with a token. Each token
-// occupies one 64-bit lane. No branch depends on the text.
+// The outer loop finds all token starts in a window of 64 bytes, so no token waits for the length of
+// its predecessor. No branch depends on a slot, so the cache misses of many tokens overlap.
 
-#define TEXT_CURSOR    SI
-#define LAST_WINDOW    DI
-#define SLOTS          R8
-#define SYMBOL_CURSOR  R9
-#define OFFSET_CURSOR  R10
-#define LITERAL_CURSOR R11
-#define STREAMS        R12
+#define TEXT_CURSOR     SI
+#define LAST_WINDOW     DI
+#define SLOTS           R8
+#define SYMBOL_CURSOR   R9
+#define OFFSET_CURSOR   R10
+#define LITERAL_CURSOR  R11
+#define STREAMS         R12
+#define TOKEN_START     R13 // An index in the window.
+#define HASH_MULTIPLIER R14
+#define ZERO            R15
+#define ZERO_DIGITS     Y2
 
-#define WINDOW Z0
-#define STARTS Z1 // Byte i is the index in WINDOW of the first byte of token i.
-#define ENDS   Z2 // Byte i is the index after token i, or 0 if the window has no such token.
-
-#define BYTE_INDEXES    Z16 // Byte i is i.
-#define LANE_OFFSETS    Z17 // Byte i is i%8.
-#define LOW_TOKENS      Z18 // Byte i is i/8.
-#define HIGH_TOKENS     Z19 // Byte i is 8 + i/8.
-#define LANE_STARTS     Z20 // Byte i is 8*i for i < 16, and byte 16+i is 8*i + 1.
-#define ZERO_DIGITS     Z21
-#define HASH_MULTIPLIER Z22
-#define CODE_LIMIT      Z23
-#define LITERAL_BASE    X24
-
-// ENCODE_LANES sets codes to the results of findCode for 8 tokens, and isLiteral to the lanes whose
-// token has no code. It appends the bytes of those tokens to the literals.
-#define ENCODE_LANES(tokenIndexes, codes, isLiteral) \
-	VPERMB        STARTS, tokenIndexes, Z3         \
-	VPERMB        ENDS, tokenIndexes, Z4           \
-	VPADDB        LANE_OFFSETS, Z3, Z3             \
-	VPCMPUB       $1, Z4, Z3, K1                   \
-	VPERMB.Z      WINDOW, Z3, K1, Z5               \ // The zero-padded tokens.
-	VPMULLQ       HASH_MULTIPLIER, Z5, Z6          \
-	VPSRLQ        $(64-const_slotBits), Z6, Z7     \
-	KXNORB        K0, K0, K1                       \
-	VPXORQ        codes, codes, codes              \
-	VPGATHERQQ    (SLOTS)(Z7*8), K1, codes         \
-	VPSLLQ        $const_slotBits, Z6, Z6          \
-	VPXORQ        Z6, codes, codes                 \
-	VPXORQ        CODE_LIMIT, codes, codes         \
-	VPCMPUQ       $5, CODE_LIMIT, codes, isLiteral \
-	VMOVDQA64.Z   Z4, isLiteral, Z4                \
-	VPCMPUB       $1, Z4, Z3, K1                   \
-	VPCOMPRESSB.Z Z5, K1, Z5                       \
-	VMOVDQU8      Z5, (LITERAL_CURSOR)             \
-	KMOVQ         K1, AX                           \
-	POPCNTQ       AX, AX                           \
-	ADDQ          AX, LITERAL_CURSOR
+// FIND_WORD_BYTES sets mask to the bytes that are no delimiters among 32 bytes of the window.
+#define FIND_WORD_BYTES(offset, mask) \
+	VPMINUB   offset(TEXT_CURSOR), ZERO_DIGITS, Y0 \
+	VPCMPEQB  Y0, ZERO_DIGITS, Y0                  \
+	VPMOVMSKB Y0, mask
 
 // DOUBLE_RUN takes the bytes that end a run of `length` bytes without a delimiter in CX, and doubles that length.
 #define DOUBLE_RUN(length) \
@@ -82,41 +53,26 @@ TEXT ·encodeWindows(SB), NOSPLIT, $0-48
 	LOAD_CURSOR(tokenStreams_offsets, OFFSET_CURSOR)
 	LOAD_CURSOR(tokenStreams_literals, LITERAL_CURSOR)
 
-	// No stream advances faster than the text, and an iteration writes at most 128 bytes beyond a cursor.
+	// No stream advances faster than the text, and an iteration reads and writes at most 128 bytes beyond a cursor.
 	LEAQ -128(TEXT_CURSOR)(AX*1), LAST_WINDOW
 
-	MOVQ         $0x0706050403020100, AX
-	VPBROADCASTQ AX, LANE_OFFSETS
-	VMOVQ        AX, X0
-	VPMOVZXBQ    X0, Z0
-	MOVQ         $0x0101010101010101, AX
-	VPBROADCASTQ AX, Z1
-	VPMULLQ      Z1, Z0, LOW_TOKENS
-	VPSLLQ       $3, Z1, Z2
-	VPADDB       Z2, LOW_TOKENS, HIGH_TOKENS
-	VPSLLQ       $3, LOW_TOKENS, Z0
-	VPADDB       LANE_OFFSETS, Z0, BYTE_INDEXES
-	VPSLLQ       $3, BYTE_INDEXES, Z0
-	VPADDB       X1, X0, X1
-	VINSERTI32X4 $1, X1, Z0, LANE_STARTS
 	MOVL         $0x30, AX
-	VPBROADCASTB AX, ZERO_DIGITS
-	MOVQ         $const_hashMultiplier, AX
-	VPBROADCASTQ AX, HASH_MULTIPLIER
-	MOVQ         $const_codeLimit, AX
-	VPBROADCASTQ AX, CODE_LIMIT
-	MOVL         $(const_firstLiteralSymbol-1), AX
-	VPBROADCASTB AX, LITERAL_BASE
+	VMOVD        AX, X0
+	VPBROADCASTB X0, ZERO_DIGITS
+	MOVQ         $const_hashMultiplier, HASH_MULTIPLIER
+	XORL         ZERO, ZERO
 	JMP          condition
 
-loop:
+window:
 	// BX gets a bit for each token start: byte 0, each delimiter, and the byte after each token of 8 bytes.
-	VMOVDQU8 (TEXT_CURSOR), WINDOW
-	VPCMPUB  $5, ZERO_DIGITS, WINDOW, K1
-	KMOVQ    K1, CX
-	MOVQ     CX, BX
-	NOTQ     BX
-	ORQ      $1, BX
+	PREFETCHT0 512(TEXT_CURSOR)
+	FIND_WORD_BYTES(0, CX)
+	FIND_WORD_BYTES(32, BX)
+	SHLQ $32, BX
+	ORQ  BX, CX
+	MOVQ CX, BX
+	NOTQ BX
+	ORQ  $1, BX
 	DOUBLE_RUN(1)
 	DOUBLE_RUN(2)
 	DOUBLE_RUN(4)
@@ -126,43 +82,49 @@ loop:
 	DOUBLE_RUN(16)
 	SPLIT_RUNS(32)
 
-	// The first 17 starts delimit 16 tokens. The last start that remains begins the next window.
-	MOVL          $0x1ffff, AX
-	PDEPQ         BX, AX, BX
-	LZCNTQ        BX, AX
-	ADDQ          $63, TEXT_CURSOR
-	SUBQ          AX, TEXT_CURSOR
-	KMOVQ         BX, K1
-	VPCOMPRESSB.Z BYTE_INDEXES, K1, STARTS
-	DECQ          BX
-	KMOVQ         BX, K1
-	VPCOMPRESSB.Z BYTE_INDEXES, K1, ENDS
-	POPCNTQ       BX, BX
+	// Each start after the first ends a token, and the last one begins the next window.
+	DECQ BX
+	XORL TOKEN_START, TOKEN_START
 
-	ENCODE_LANES(LOW_TOKENS, Z8, K2)
-	ENCODE_LANES(HIGH_TOKENS, Z9, K3)
-	KUNPCKBW     K2, K3, K2
-	VPERMT2B     Z9, LANE_STARTS, Z8 // X8 holds the symbols.
-	VEXTRACTI128 $1, Y8, X9          // X9 holds the offsets.
+token:
+	// CX gets the length and DX the zero-padded token. Every stream is written, but not every cursor advances.
+	MOVQ   (TEXT_CURSOR)(TOKEN_START*1), DX
+	MOVQ   DX, (LITERAL_CURSOR)
+	TZCNTQ BX, AX
+	MOVL   AX, CX
+	SUBL   TOKEN_START, CX
+	MOVL   AX, TOKEN_START
+	LEAL   (ZERO)(CX*8), AX
+	BZHIQ  AX, DX, DX
 
-	// A token has an offset if its symbol is a page, it is no literal, and it exists.
-	VPMOVB2M      X8, K3
-	KANDNW        K3, K2, K3
-	VPTESTMB      X2, X2, K3, K3
-	VPCOMPRESSB.Z X9, K3, X9
-	VMOVDQU       X9, (OFFSET_CURSOR)
-	KMOVW         K3, AX
-	POPCNTL       AX, AX
-	ADDQ          AX, OFFSET_CURSOR
+	// AX gets the result of findCode, or else the symbol of a literal.
+	IMULQ   HASH_MULTIPLIER, DX
+	MOVQ    DX, AX
+	SHRQ    $(64-const_slotBits), DX
+	SHLQ    $const_slotBits, AX
+	XORQ    $const_codeLimit, AX
+	XORQ    (SLOTS)(DX*8), AX
+	LEAL    (const_firstLiteralSymbol-1)(CX), DX
+	CMPQ    AX, $const_codeLimit
+	CMOVLCC DX, AX
+	CMOVLCS ZERO, CX
+	ADDQ    CX, LITERAL_CURSOR
 
-	VPSUBB  X1, X2, X2
-	VPADDB  LITERAL_BASE, X2, K2, X8
-	VMOVDQU X8, (SYMBOL_CURSOR)
-	ADDQ    BX, SYMBOL_CURSOR
+	MOVB  AX, (SYMBOL_CURSOR)
+	INCQ  SYMBOL_CURSOR
+	RORXL $8, AX, DX
+	MOVB  DX, (OFFSET_CURSOR)
+	SUBB  $const_firstPageSymbol, AX
+	CMPB  AX, $(const_firstLiteralSymbol-const_firstPageSymbol)
+	ADCQ  $0, OFFSET_CURSOR
+
+	BLSRQ BX, BX
+	JNZ   token
+	ADDQ  TOKEN_START, TEXT_CURSOR
 
 condition:
 	CMPQ TEXT_CURSOR, LAST_WINDOW
-	JLE  loop
+	JLE  window
 
 	STORE_LENGTH(tokenStreams_symbols, SYMBOL_CURSOR)
 	STORE_LENGTH(tokenStreams_offsets, OFFSET_CURSOR)
