@@ -30,7 +30,7 @@ func (c *Core) AddAcknowledgement(now time.Duration, added *block.Acknowledgemen
 	state.acknowledgements = append(state.acknowledgements, &heldAcknowledgement{Acknowledgement: added, isVerified: added.Signer == c.config.Self})
 	for author := range newAuthors.All() {
 		c.checkMismatch(state, added, author)
-		if !state.certified.Contains(author) {
+		if state.slots[author].signerCount++; state.slots[author].signerCount >= c.quorum && !state.certified.Contains(author) {
 			c.certifyBlock(state, added.GetReference(author), state.acknowledgements)
 		}
 	}

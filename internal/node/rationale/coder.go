@@ -87,8 +87,7 @@ func (c erasureCode) computeShardBytes(segmentBytes int) int {
 func buildShards(header *wire.Shard, data [][]byte) []*wire.Shard {
 	hashes := hashShardData(data)
 	shards := make([]*wire.Shard, len(data))
-	for holder := range shards {
-		inclusionProof := block.ProveItem(hashes, holder)
+	for holder, inclusionProof := range block.ProveItems(hashes) {
 		root, err := computeRoot(holder, len(hashes), hashes[holder], inclusionProof)
 		if err != nil {
 			panic(err) // The proof was built for this index and count.

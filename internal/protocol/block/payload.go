@@ -3,6 +3,7 @@ package block
 import (
 	"crypto/sha256"
 
+	"github.com/transparency-dev/merkle/compact"
 	"github.com/transparency-dev/merkle/proof"
 	"github.com/transparency-dev/merkle/rfc6962"
 )
@@ -37,13 +38,29 @@ func hashItems(items [][]byte) [32]byte {
 
 // ProveItem returns the inclusion proof of items[index] under the payload root.
 func ProveItem(items [][]byte, index int) [][]byte {
+	return proveItem(items, index, map[compact.NodeID][]byte{})
+}
+
+// ProveItems returns ProveItem for each index, and hashes each subtree once. The proofs share their hashes.
+func ProveItems(items [][]byte) [][][]byte {
+	proofs, subtreeHashes := make([][][]byte, len(items)), make(map[compact.NodeID][]byte, 2*len(items))
+	for index := range proofs {
+		proofs[index] = proveItem(items, index, subtreeHashes)
+	}
+	return proofs
+}
+
+func proveItem(items [][]byte, index int, subtreeHashes map[compact.NodeID][]byte) [][]byte {
 	nodes, err := proof.Inclusion(uint64(index), uint64(len(items)))
 	requireNoError(err)
 	var hashes [][]byte
 	for _, node := range nodes.IDs {
-		begin, end := node.Coverage()
-		hash := hashItems(items[begin:end])
-		hashes = append(hashes, hash[:])
+		if subtreeHashes[node] == nil {
+			begin, end := node.Coverage()
+			hash := hashItems(items[begin:end])
+			subtreeHashes[node] = hash[:]
+		}
+		hashes = append(hashes, subtreeHashes[node])
 	}
 	hashes, err = nodes.Rehash(hashes, rfc6962.DefaultHasher.HashChildren)
 	requireNoError(err)
