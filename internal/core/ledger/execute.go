@@ -159,8 +159,7 @@ func (e *execution) executeBlock(delivered *block.Block) error {
 		e.archiveBlock(delivered, retainedIndexes)
 	}
 	author.Watermark = max(author.Watermark, min(delivered.Watermark, e.state.AdmissionCount))
-	// A batch for the whole commit would outgrow the CPU cache.
-	return e.commitBatch()
+	return nil
 }
 
 // executeItem reports whether the item had an effect for which the archive must keep it.

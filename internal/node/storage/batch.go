@@ -20,7 +20,7 @@ const (
 )
 
 // minConcurrentValueBytes is the size from which a value is compressed while the caller fills its batch.
-const minConcurrentValueBytes = 512 << 10
+const minConcurrentValueBytes = 32 << 10
 
 // databaseBatch discards the errors of its writes: a Pebble batch without an index returns none.
 type databaseBatch struct {
