@@ -21,6 +21,7 @@ type evaluation struct {
 }
 
 func (e *evaluation) evaluateTallies(candidates []*tally) {
+	prefetchBallots(candidates)
 	for _, open := range candidates {
 		if open.Input == nil {
 			e.evaluateTally(open)

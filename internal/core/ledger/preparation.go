@@ -47,6 +47,7 @@ func (l *Ledger) prepareCommit(blocks []*block.Block) preparation {
 // checkVotes fills results for the items of delivered from firstIndex.
 func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []checkedVote) {
 	decoder, authorBit := &itemDecoder{}, uint64(1)<<delivered.Author
+	l.prefetchVotedTallies(delivered.Items[firstIndex:][:len(results)])
 	for offset := range results {
 		encoded := delivered.Items[firstIndex+offset]
 		if number, _, _ := protowire.ConsumeTag(encoded); number != wire.VoteFieldNumber || !l.isItemDecodable(encoded) {
@@ -60,17 +61,4 @@ func (l *Ledger) checkVotes(delivered *block.Block, firstIndex int, results []ch
 		}
 		results[offset] = checkedVote{open, l.newCountedVote(itemPosition{delivered, firstIndex + offset}, vote, sha256.Sum256(encoded))}
 	}
-}
-
-// prefetchTallies reads what executeCheckedVote needs in a loop whose cache misses overlap. They took
-// a tenth of the executor's time. The result keeps the compiler from removing the reads.
-//
-//go:noinline
-func prefetchTallies(votes []checkedVote) (sum uint64) {
-	for index := range votes {
-		if open := votes[index].tally; open != nil {
-			sum += open.votedMask + open.DiscardedMask + open.AdmissionIndex + open.checkedMask.Load()
-		}
-	}
-	return sum
 }
