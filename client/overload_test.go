@@ -131,6 +131,7 @@ func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 		const voteRate = 40
 		s := startSimulation(t, simulationOptions{voteRate: voteRate})
 		flood, light := claimGroup{clientIndexes: []int{0}}, claimGroup{clientIndexes: []int{1}}
+		startTime := s.getTime()
 		for range 25 {
 			s.submitBurst(&flood, 5*voteRate)
 			s.submitLoad(&light, peakRate, time.Second)
@@ -138,7 +139,10 @@ func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 		s.waitForClaims(&flood, &light)
 		require.Positive(t, flood.refusedCount)
 		require.Zero(t, light.refusedCount+light.weakCount+flood.weakCount)
-		require.Greater(t, float64(len(flood.waits)+len(light.waits)), 0.9*voteRate*flood.lastDecisionTime.Seconds())
+		// No vote can be dispersed before the first claims are ordered and answered, nor after the last vote.
+		const idleDuration = 2 * time.Second
+		busyDuration := max(flood.lastDecisionTime, light.lastDecisionTime) - startTime - idleDuration
+		require.Greater(t, float64(len(flood.waits)+len(light.waits)), 0.95*voteRate*busyDuration.Seconds())
 	})
 }
 

@@ -11,7 +11,10 @@ const (
 	// A delivery that is ordered after targetOrderingLatency adds its own size to the window. That gain falls
 	// with the square of the latency, so the window grows only while ordering is fast.
 	targetOrderingLatency = 800 * time.Millisecond
-	maxWindowGain         = 8
+	// The gain exceeds 1 only up to burstWindowBytes, which hold a burst at peak load. A larger window is thus
+	// at most what ordering has taken in windowDecayTime.
+	maxWindowGain    = 8
+	burstWindowBytes = 2 << 20
 	// windowDecayTime is the time constant with which the window returns to minWindowBytes.
 	windowDecayTime = 2 * time.Second
 	// sendQueueTimeout limits the wait for the window. It is what the wait timeout and the expiry leave of the promised 30 s.
@@ -25,6 +28,16 @@ type sendWindow struct {
 	// extraBytes is the size above minWindowBytes at updateTime.
 	extraBytes float64
 	updateTime time.Time
+
+	lastRefusalTime time.Time
+}
+
+// getQueueTimeout is short while claims are being refused. The queue is then a standing one, and only adds to each wait.
+func (w *sendWindow) getQueueTimeout(now time.Time) time.Duration {
+	if now.Sub(w.lastRefusalTime) < sendQueueTimeout {
+		return sendQueueTimeout / 8
+	}
+	return sendQueueTimeout
 }
 
 func (w *sendWindow) getExtraBytes(now time.Time) float64 {
@@ -38,5 +51,8 @@ func (w *sendWindow) isFull(now time.Time) bool {
 // recordDelivery grows the window for a delivery of byteCount bytes that was ordered after latency.
 func (w *sendWindow) recordDelivery(now time.Time, byteCount int, latency time.Duration) {
 	speed := targetOrderingLatency.Seconds() / latency.Seconds()
-	w.extraBytes, w.updateTime = w.getExtraBytes(now)+float64(byteCount)*min(speed*speed, maxWindowGain), now
+	computeGrownSize := func(maxGain float64) float64 {
+		return w.getExtraBytes(now) + float64(byteCount)*min(speed*speed, maxGain)
+	}
+	w.extraBytes, w.updateTime = max(computeGrownSize(1), min(computeGrownSize(maxWindowGain), burstWindowBytes)), now
 }

@@ -109,3 +109,26 @@ func TestFullSendWindowRefusesSuccessorsButNoDuplicateInFlight(t *testing.T) {
 		require.ErrorIs(t, pendings[2].WaitAdmitted(), ErrOverloaded)
 	})
 }
+
+func TestSendWindowBeyondABurstHoldsOnlyRecentlyOrderedBytes(t *testing.T) {
+	now, window := time.Now(), sendWindow{}
+	for range 4 {
+		window.recordDelivery(now, burstWindowBytes, time.Millisecond)
+	}
+	require.InDelta(t, 4*burstWindowBytes, window.getExtraBytes(now), 1)
+}
+
+func TestStandingSendQueueRefusesQuickly(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.limitOrdering(rate.Inf, 2*sendQueueTimeout)
+		c := f.newClient(clientKey, Options{})
+		pendings := f.enqueueBurst(c, "large", 10, 60_000)
+		require.ErrorIs(t, pendings[9].WaitAdmitted(), ErrOverloaded)
+		start := time.Now()
+		require.ErrorIs(t, f.enqueueAll(f.ctx, c, newClaim("A"))[0].WaitAdmitted(), ErrOverloaded)
+		require.Less(t, time.Since(start), sendQueueTimeout/4)
+		require.NoError(t, pendings[0].WaitAdmitted())
+		time.Sleep(time.Second)
+	})
+}

@@ -74,6 +74,7 @@ type simulation struct {
 	callCount atomic.Int64
 	// isDispersalStalled stops the voting clock of every replica.
 	isDispersalStalled atomic.Bool
+	hasModelQuorum     atomic.Bool
 
 	claimCount uint64
 	claims     sync.WaitGroup
@@ -168,7 +169,9 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 	}
 	r.participant = voting.NewParticipant(voting.Config{
 		Self: index, Expiry: simulatedExpiry, QueueItem: func(item []byte) { r.items = append(r.items, item) },
-		GetRounds: func() voting.Rounds { return voting.Rounds{Own: s.ledger.GetCommitIndex(), Acknowledged: s.ledger.GetCommitIndex()} },
+		GetRounds: func() voting.Rounds {
+			return voting.Rounds{Own: s.ledger.GetCommitIndex(), Acknowledged: s.ledger.GetCommitIndex()}
+		},
 		GetSilenceDuration: func(peer int) time.Duration {
 			if peer < len(s.replicas) {
 				return 0
@@ -177,7 +180,7 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 		},
 	}, s.ledger)
 	r.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{
-		Model: r, Timeout: simulatedExpiry, Logger: slog.New(slog.DiscardHandler), HasModelQuorum: func() bool { return false },
+		Model: r, Timeout: simulatedExpiry, Logger: slog.New(slog.DiscardHandler), HasModelQuorum: s.hasModelQuorum.Load,
 		GetAdmission: func() *voter.Admission { return r.GetAdmission() },
 		GetProgress: func(attempt *voter.Attempt) voter.Progress {
 			s.mutex.Lock()
@@ -203,6 +206,7 @@ func (s *simulation) runRounds(ctx context.Context, interval time.Duration) {
 	for delay.Sleep(ctx, interval) {
 		s.mutex.Lock()
 		effects := s.commitDraftsLocked(proposed[0])
+		s.hasModelQuorum.Store(s.ledger.HasModelQuorum())
 		var drafts []block.Draft
 		var requests []voting.Requests
 		for index, r := range s.replicas {

@@ -228,17 +228,18 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 	return deliveries
 }
 
-// deferHistoryLocked keeps h scheduled while the send window is full. After sendQueueTimeout it refuses the
+// deferHistoryLocked keeps h scheduled while the send window is full. After the queue timeout it refuses the
 // submissions of h, unless the first may be admitted already or is a resolution.
 func (b *submitter) deferHistoryLocked(h *history, now time.Time) {
 	h.isScheduled = true
 	b.scheduled = append(b.scheduled, h)
 	wakeup.Send(b.wake)
 	s := h.queue[0]
-	if now.Sub(h.scheduleTime) < sendQueueTimeout || !s.isPrepared || s.wasSigned || s.isAttemptTaken || s.resolution != nil {
+	if now.Sub(h.scheduleTime) < b.window.getQueueTimeout(now) || !s.isPrepared || s.wasSigned || s.isAttemptTaken || s.resolution != nil {
 		return
 	}
 	if _, isInFlight := b.committee.follower.inspectWaiters(s.digest); !isInFlight {
+		b.window.lastRefusalTime = now
 		b.returnSubmissionLocked(s)
 	}
 }

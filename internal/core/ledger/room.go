@@ -31,5 +31,11 @@ func (l *Ledger) computeAdmissionLimit() uint64 {
 	if reportCount < l.membership.GetQuorum() {
 		return math.MaxUint64
 	}
-	return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetAdmissionLimit() })
+	return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
+		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
+		if author.Excluded || author.Report == nil {
+			return 0
+		}
+		return author.Room.GetAdmissionLimit()
+	})
 }

@@ -6,15 +6,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// GetWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
-// expiry it is 8 s, which leaves 2 s of the promised 30 s for ordering.
-func GetWaitTimeout(expiry time.Duration) time.Duration { return expiry * 2 / 5 }
-
 // Room is the host's estimate of the further attempts on which it can vote in time.
 type Room struct {
 	AttemptCount int
 	// RequestCount is the number of elements of Requests.Attempts that the host had received by then.
 	RequestCount uint64
+	// IsLineTooLong shortens the wait timeout.
+	IsLineTooLong bool
 }
 
 // roomReporter produces the part of a report that moves the waiting line.
@@ -26,12 +24,21 @@ type roomReporter struct {
 	reportedWaitWatermark uint64
 }
 
+// getWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
+// expiry it is at most 8 s, which leaves 2 s of the promised 30 s for ordering.
+func (p *Participant) getWaitTimeout() time.Duration {
+	if p.state.Room != nil && p.state.Room.IsLineTooLong {
+		return p.config.Expiry / 10
+	}
+	return p.config.Expiry * 2 / 5
+}
+
 // advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends. The timer itself
 // runs on the host's clock, because an overload can stop the voting clock, and only returns relieve it.
 func (p *Participant) advanceWaitTimer() time.Duration {
 	now := p.clock.GetLastReading()
 	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
-	deadline := p.room.waitTimer.passMarks(now, func(mark admissionMark) time.Duration { return mark.startTime + GetWaitTimeout(p.config.Expiry) })
+	deadline := p.room.waitTimer.passMarks(now, func(mark admissionMark) time.Duration { return mark.startTime + p.getWaitTimeout() })
 	if deadline == noDeadline {
 		return noDeadline
 	}

@@ -8,6 +8,9 @@
 // A rate shows only under load, and an admission cannot be undone. A node therefore calls its model for
 // waiting claims too. A large endpoint proves itself with those early calls before any decision is due, and
 // on a small one the claims are returned to their clients instead of expiring.
+//
+// In an overload the clients keep the line short. Only a stage that queues has shown its capacity. The line
+// keeps probing any other stage, because waiting claims can still be returned.
 package backpressure
 
 import (
@@ -18,20 +21,23 @@ import (
 const (
 	// assumedVoteRate is the number of votes a second that any node completes, even on links of 10 Mbit/s.
 	assumedVoteRate = 20
-	// peakBallotCount is the number of claims in flight at peak load.
-	peakBallotCount = 2000
+	// maxBurstCount covers a burst at peak load, and the claims that arrive until a slow machine has finished it.
+	maxBurstCount = 2400
 	// The calls in flight may reach earlyCallFactor windows. At peak load that covers a whole burst.
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
 	maxEarlyReplyBytes = 256 << 20
-	// While votes are slow, one report admits at most one part in overloadStepCount of the window of votes.
-	overloadStepCount = 4
+	// The base latency of votes rises by one part in baseDriftDivisor of the elapsed time, up to that of distant sites.
+	baseDriftDivisor   = 500
+	maxBaseVoteLatency = 750 * time.Millisecond
 	// Votes that take saturatedVoteLatency under more than the peak load show that the processors are the limit.
 	saturatedVoteLatency = 400 * time.Millisecond
 )
 
 // Backlog counts a node's first ballots.
 type Backlog struct {
+	// WaitingCount claims are in the waiting line.
+	WaitingCount int
 	// UnansweredCount admitted ballots await the model. UnexecutedCount adds those whose votes are under way.
 	UnansweredCount, UnexecutedCount int
 	// CallCount ballots await the model, admitted or not. EarlyCount have started and are not admitted.
@@ -40,12 +46,16 @@ type Backlog struct {
 	OldestVoteAge time.Duration
 }
 
+func (b Backlog) countVotes() int { return b.UnexecutedCount - b.UnansweredCount }
+
 // ModelBounds is what is known about the model's window apart from its rate of replies.
 type ModelBounds struct {
 	// InitialWindow is assumed to be served in time, unless replies under a higher load show otherwise.
 	InitialWindow int
 	// MaxWindow follows from a limit on concurrent calls, which shows sooner than the lower rate does.
 	MaxWindow int
+	// MedianLatency excludes the wait for a slot in the node.
+	MedianLatency time.Duration
 }
 
 // Limits is what a Controller allows for a Backlog.
@@ -54,52 +64,59 @@ type Limits struct {
 	Room, Window int
 	// EarlyCallRoom is the number of further calls for waiting claims.
 	EarlyCallRoom int
-	// IsOverloaded holds from the return of a claim, or the certainty of one, until the waiting line has stayed empty for a while.
+	// IsOverloaded holds from the return of a claim, or the certainty of one, until nothing has queued for a while.
+	// The waiting line should then take only LineRoom further claims.
 	IsOverloaded bool
+	LineRoom     int
+	// IsLineTooLong asks for the early return of waiting claims, because their votes would be late.
+	IsLineTooLong bool
 	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
 	ExtraCallLimit int
 }
 
 // Controller is not safe for concurrent use. All times are monotonic.
 type Controller struct {
-	timeout         time.Duration
-	replies, votes  windowEstimator
-	base            baseLatencyEstimator
-	meanReplyBytes  int
-	voteLatency     time.Duration
-	overloadEndTime time.Duration
+	timeout                          time.Duration
+	replies, votes                   windowEstimator
+	base                             baseLatencyEstimator
+	meanReplyBytes                   int
+	overloadEndTime, lastVoteLatency time.Duration
+	// baseVoteLatency is the mean latency of votes without a queue, which depends on the distance between the nodes.
+	baseVoteLatency time.Duration
+	// burstVoteLimit is the number of votes that may queue for most of the timeout.
+	burstVoteLimit float64
 }
 
 // NewController takes the time after which an attempt expires.
 func NewController(timeout time.Duration) *Controller {
-	return &Controller{timeout: timeout, replies: windowEstimator{timeout: timeout}, votes: windowEstimator{timeout: timeout}}
+	return &Controller{timeout: timeout, replies: windowEstimator{timeout: timeout}, votes: windowEstimator{timeout: timeout}, baseVoteLatency: maxBaseVoteLatency}
 }
 
 // RecordReply takes a first ballot that the model has answered, and the Backlog.CallCount at its start.
 func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyBytes int) {
-	c.replies.recordCompletion(now, latency)
+	c.replies.recordCompletion(now, latency, 0)
 	c.base.recordReply(latency, c.getReplyTarget(), callCount)
 	c.meanReplyBytes += (replyBytes - c.meanReplyBytes) / min(c.replies.completedCount, meanSampleCount)
 }
 
 // RecordVote takes a first ballot that the ledger has executed, latency after it had both its reply and its admission.
-// One commit can execute the votes of many seconds, so the newest of them must not shorten the measured interval.
+// An overload withdraws burstVoteLimit at half the rate of votes, so that other client keys keep their turns.
 func (c *Controller) RecordVote(now, latency time.Duration) {
-	c.voteLatency = max(latency, c.voteLatency-(now-c.votes.lastCompletionTime))
-	c.votes.recordCompletion(now, c.voteLatency)
+	limit, baseIncrease, minInterval := float64(maxBurstCount), (now-c.votes.lastCompletionTime)/baseDriftDivisor, time.Duration(0)
+	if now < c.overloadEndTime {
+		limit, baseIncrease = c.burstVoteLimit-0.5, 0
+	}
+	if c.isAtCapacity(now, &c.votes) {
+		// A busy node alternates between replies and votes, so a short interval would overstate the rate.
+		minInterval = c.timeout / 5
+	}
+	c.votes.recordCompletion(now, latency, minInterval)
+	c.lastVoteLatency, c.baseVoteLatency = latency, min(c.baseVoteLatency+baseIncrease, c.votes.meanLatency, maxBaseVoteLatency)
+	c.burstVoteLimit = min(limit, float64(c.votes.computeWindow(now, c.timeout*3/4)))
 }
 
 // RecordReturn takes a claim that has left the waiting line without an admission.
 func (c *Controller) RecordReturn(now time.Duration) { c.overloadEndTime = now + c.timeout/4 }
-
-// RecordWaitingClaims takes the length of the waiting line. Once votes queue, their rate is the capacity. A line
-// that it cannot serve in time is then an overload before any return, and further claims would only slow the votes.
-func (c *Controller) RecordWaitingClaims(now time.Duration, waitingCount int) {
-	isTooLong := c.GetVoteLatency(now) >= c.timeout*3/40 && waitingCount > max(peakBallotCount, c.votes.computeWindow(now, c.timeout/5))
-	if isTooLong || waitingCount > 0 && now < c.overloadEndTime {
-		c.RecordReturn(now)
-	}
-}
 
 // HasMeasuredModel reports whether the model has replied recently.
 func (c *Controller) HasMeasuredModel(now time.Duration) bool { return c.replies.hasEstimate(now) }
@@ -127,38 +144,66 @@ func (c *Controller) computeReplyWindow(now time.Duration) int {
 	return window
 }
 
-func (c *Controller) isSaturated(backlog Backlog) bool {
-	return backlog.UnexecutedCount+backlog.EarlyCount > peakBallotCount*3/2 && c.votes.meanLatency >= saturatedVoteLatency
+// detectQueues updates the state that depends on backlog. An empty stage has no queue, however late its last ballots were.
+func (c *Controller) detectQueues(now time.Duration, backlog Backlog) (voteLatency time.Duration, isLineTooLong bool) {
+	if backlog.countVotes() > 0 {
+		voteLatency = max(backlog.OldestVoteAge, min(c.lastVoteLatency, c.GetVoteLatency(now)))
+	}
+	areVotesQueuing := voteLatency >= c.timeout/40+2*c.baseVoteLatency
+	if areVotesQueuing {
+		c.votes.queueEndTime = now + c.timeout*3/20
+	}
+	if backlog.CallCount > 0 && c.HasMeasuredModel(now) && c.replies.meanLatency >= (c.base.latency+c.getReplyTarget())/2 {
+		c.replies.queueEndTime = now + c.timeout*3/20
+	}
+	isLineTooLong = areVotesQueuing && backlog.WaitingCount+backlog.countVotes() > max(maxBurstCount, c.votes.computeWindow(now, c.timeout/4))
+	if isLineTooLong || now < c.overloadEndTime && (backlog.WaitingCount > 0 || areVotesQueuing) {
+		c.RecordReturn(now)
+	}
+	return voteLatency, isLineTooLong
 }
 
-// ComputeLimits returns what the measurements allow at the time now.
+// isAtCapacity is true if the rate of stage is its capacity, and the load exceeds it.
+func (c *Controller) isAtCapacity(now time.Duration, stage *windowEstimator) bool {
+	return now < min(c.overloadEndTime, stage.queueEndTime)
+}
+
+// ComputeLimits takes the backlog at the time now, and returns what the measurements allow.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
-	limits := Limits{IsOverloaded: now < c.overloadEndTime}
-	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
-	queuingTime := c.timeout / 5
-	if limits.IsOverloaded {
-		queuingTime = c.timeout / 8
+	voteLatency, isLineTooLong := c.detectQueues(now, backlog)
+	limits := Limits{IsOverloaded: now < c.overloadEndTime, IsLineTooLong: isLineTooLong}
+	// queuingTime covers a vote, and then the report of its room. Waiting claims may raise the load of each stage to its factor.
+	queuingTime, voteFactor, callFactor := c.timeout/5, 2, earlyCallFactor
+	if c.isAtCapacity(now, &c.votes) {
+		queuingTime, voteFactor = c.timeout/10+2*c.baseVoteLatency, 1
 	}
-	voteWindow := max(c.votes.computeWindow(now, c.replies.meanLatency+queuingTime), int(assumedVoteRate*c.timeout.Seconds()), 1)
+	if c.isAtCapacity(now, &c.replies) {
+		callFactor = 1
+	}
+	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
+	// A claim with an early reply becomes a vote at once, so the votes have their own limit within their window.
+	voteLimit := max(1, c.votes.computeWindow(now, queuingTime), int(c.burstVoteLimit), int(assumedVoteRate*(c.timeout-voteLatency).Seconds()))
 	if !limits.IsOverloaded {
+		voteLimit = max(voteLimit, bounds.InitialWindow)
 		if !c.HasMeasuredModel(now) || backlog.CallCount <= bounds.InitialWindow {
 			replyWindow = max(replyWindow, bounds.InitialWindow)
 		}
-		// One burst at peak load may queue for longer, so that a slow machine takes it whole.
-		voteWindow = max(voteWindow, bounds.InitialWindow, min(c.votes.computeWindow(now, c.timeout*13/20), peakBallotCount))
-		earlyLimit := maxEarlyReplyBytes / max(1, c.meanReplyBytes)
-		if c.isSaturated(backlog) {
-			earlyLimit = min(earlyLimit, voteWindow)
-		} else {
-			limits.ExtraCallLimit = replyWindow
-		}
-		limits.EarlyCallRoom = max(0, min(earlyCallFactor*replyWindow-backlog.CallCount, earlyLimit-backlog.EarlyCount))
 	}
+	voteWindow := max(voteLimit, c.votes.computeWindow(now, bounds.MedianLatency+queuingTime))
 	limits.Window = min(replyWindow, voteWindow)
-	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount))
-	if limits.IsOverloaded || max(backlog.OldestVoteAge, c.GetVoteLatency(now)) >= c.timeout/10 {
-		// A long line would take all room at once. Its votes would then fill the links, and delay the next reports.
-		limits.Room = min(limits.Room, (voteWindow+overloadStepCount-1)/overloadStepCount)
+	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount, voteLimit-backlog.countVotes()))
+
+	lineLimit := min(callFactor*replyWindow-backlog.UnansweredCount, voteFactor*voteWindow-backlog.UnexecutedCount)
+	limits.LineRoom = lineLimit - backlog.WaitingCount
+	earlyLimit := maxEarlyReplyBytes / max(1, c.meanReplyBytes)
+	switch {
+	case limits.IsOverloaded:
+		earlyLimit = min(earlyLimit, lineLimit)
+	case backlog.UnexecutedCount+backlog.WaitingCount > maxBurstCount*5/4 && voteLatency >= saturatedVoteLatency:
+		earlyLimit = min(earlyLimit, voteWindow)
+	default:
+		limits.ExtraCallLimit = replyWindow
 	}
+	limits.EarlyCallRoom = max(0, min(callFactor*replyWindow-backlog.CallCount, earlyLimit-backlog.EarlyCount))
 	return limits
 }

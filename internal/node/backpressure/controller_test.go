@@ -12,12 +12,9 @@ import (
 )
 
 const (
-	step        = 50 * time.Millisecond
-	timeout     = 20 * time.Second
-	waitTimeout = 8 * time.Second
+	step    = 50 * time.Millisecond
+	timeout = 20 * time.Second
 )
-
-var defaultBounds = ModelBounds{InitialWindow: 6, MaxWindow: math.MaxInt}
 
 // workload describes one node behind a waiting line, at rates that the client's simulation cannot reach. The
 // node has a model with a log-normal latency, and then one queue that executes capacity votes per second.
@@ -28,8 +25,8 @@ type workload struct {
 	// consensusLatency delays each vote and each report.
 	consensusLatency time.Duration
 	replyBytes       int
-	// Votes and their delays are counted from measureFrom.
-	measureFrom time.Duration
+	// Votes are counted from measureFrom. The mean delay omits those that were admitted before admittedFrom.
+	measureFrom, admittedFrom time.Duration
 }
 
 type outcome struct {
@@ -59,6 +56,7 @@ type simulatedNode struct {
 	line, votes      []*ballot
 	admissionCount   int
 	admissionLimits  map[time.Duration]int
+	isLineTooLong    map[time.Duration]bool
 }
 
 func (n *simulatedNode) startCall(b *ballot) {
@@ -91,6 +89,10 @@ func (n *simulatedNode) advanceLine() (returnedCount int) {
 	for ; len(n.line) > 0; n.line = n.line[1:] {
 		b := n.line[0]
 		hasRoom := n.admissionCount < n.admissionLimits[n.now-n.consensusLatency]
+		waitTimeout := timeout * 2 / 5
+		if n.isLineTooLong[n.now-n.consensusLatency] {
+			waitTimeout = timeout / 10
+		}
 		if !hasRoom && n.now-b.arrivalTime < waitTimeout+n.consensusLatency {
 			break
 		}
@@ -119,13 +121,13 @@ func (w workload) simulateLoad() (result outcome) {
 	w.consensusLatency, w.medianLatency = cmp.Or(w.consensusLatency, 200*time.Millisecond), cmp.Or(w.medianLatency, 2*time.Second)
 	n := &simulatedNode{
 		workload: w, Controller: NewController(timeout), random: rand.New(rand.NewPCG(1, 2)),
-		callsByReplyTime: map[time.Duration][]*ballot{}, admissionLimits: map[time.Duration]int{},
+		callsByReplyTime: map[time.Duration][]*ballot{}, admissionLimits: map[time.Duration]int{}, isLineTooLong: map[time.Duration]bool{},
 	}
 	var limits Limits
-	measuredCount := 0
+	measuredCount, delayCount := 0, 0
 	for n.now = step; n.now < w.duration; n.now += step {
 		for range int(w.arrivalRate * step.Seconds()) {
-			if limits.IsOverloaded && len(n.line) >= limits.Room+min(limits.Window/2, 256) {
+			if limits.IsOverloaded && len(n.line) >= max(n.backlog.WaitingCount+limits.LineRoom, min(limits.Window/2, 256)) {
 				result.refusedCount++
 			} else {
 				n.line = append(n.line, &ballot{arrivalTime: n.now})
@@ -133,25 +135,27 @@ func (w workload) simulateLoad() (result outcome) {
 		}
 		n.finishCalls()
 		result.refusedCount += n.advanceLine()
-		n.RecordWaitingClaims(n.now, len(n.line))
+		n.backlog.WaitingCount = len(n.line)
 		for budget := int(w.capacity(n.now) * step.Seconds()); budget > 0 && len(n.votes) > 0 && n.now-n.votes[0].voteTime >= w.consensusLatency; budget-- {
 			n.RecordVote(n.now, n.now-n.votes[0].voteTime)
 			n.backlog.UnexecutedCount--
 			delay := n.now - n.votes[0].admissionTime
 			if n.votes, result.maxDelay = n.votes[1:], max(result.maxDelay, n.now-n.votes[0].voteTime); n.now >= w.measureFrom {
 				measuredCount++
-				result.meanDelay += delay
+				if n.now-delay >= w.admittedFrom {
+					result.meanDelay, delayCount = result.meanDelay+delay, delayCount+1
+				}
 			}
 		}
-		limits = n.ComputeLimits(n.now, n.backlog, defaultBounds)
-		n.admissionLimits[n.now] = n.admissionCount + limits.Room
+		limits = n.ComputeLimits(n.now, n.backlog, ModelBounds{InitialWindow: 6, MaxWindow: math.MaxInt, MedianLatency: w.medianLatency})
+		n.admissionLimits[n.now], n.isLineTooLong[n.now] = n.admissionCount+limits.Room, limits.IsLineTooLong
 		for range min(limits.EarlyCallRoom, len(n.line)-n.backlog.EarlyCount) {
 			n.startCall(n.line[n.backlog.EarlyCount])
 			n.backlog.EarlyCount++
 		}
 	}
 	result.votesPerSecond = float64(measuredCount) / (w.duration - w.measureFrom).Seconds()
-	result.meanDelay /= time.Duration(measuredCount)
+	result.meanDelay /= time.Duration(delayCount)
 	return result
 }
 
@@ -182,10 +186,27 @@ func TestWindowFollowsAChangeOfCapacity(t *testing.T) {
 	for _, capacities := range [][2]float64{{500, 4000}, {4000, 500}} {
 		result := workload{
 			capacity:    func(now time.Duration) float64 { return capacities[min(1, now/(20*time.Second))] },
-			arrivalRate: 6000, measureFrom: 130 * time.Second, duration: 140 * time.Second,
+			arrivalRate: 6000, measureFrom: 50 * time.Second, admittedFrom: 30 * time.Second, duration: 70 * time.Second,
 		}.simulateLoad()
 		require.Greater(t, result.votesPerSecond, 0.95*capacities[1])
 		require.Less(t, result.meanDelay, 8*time.Second)
+	}
+}
+
+// The model is idle during the fault, so its rate says nothing about its capacity.
+func TestFullRateReturnsSoonAfterAFault(t *testing.T) {
+	const capacity, faultStartTime, faultEndTime = 1200, 10 * time.Second, 35 * time.Second
+	for _, faultCapacity := range []float64{0, 100} {
+		result := workload{
+			capacity: func(now time.Duration) float64 {
+				if now >= faultStartTime && now < faultEndTime {
+					return faultCapacity
+				}
+				return capacity
+			},
+			arrivalRate: 3 * capacity, consensusLatency: 700 * time.Millisecond, measureFrom: faultEndTime, duration: faultEndTime + 20*time.Second,
+		}.simulateLoad()
+		require.Greater(t, result.votesPerSecond, 0.75*capacity)
 	}
 }
 
@@ -210,9 +231,13 @@ func TestLoadWithinCapacityIsNeverRefused(t *testing.T) {
 	}
 }
 
-func TestSlowVotesPaceTheAdmissionsBeforeAnyReturn(t *testing.T) {
-	bounds := ModelBounds{InitialWindow: 400, MaxWindow: math.MaxInt}
-	for age, expectedRoom := range map[time.Duration]int{time.Second: 400, 3 * time.Second: 100} {
-		require.Equal(t, expectedRoom, NewController(timeout).ComputeLimits(age, Backlog{OldestVoteAge: age}, bounds).Room)
+func TestLateVotesWithdrawTheAssumedWindowBeforeAnyReturn(t *testing.T) {
+	for age, expectedRoom := range map[time.Duration]int{time.Second: 280, 10 * time.Second: 100, 15 * time.Second: 0} {
+		controller := NewController(timeout)
+		for range 1000 {
+			controller.RecordReply(age, time.Second, 1000, 0)
+		}
+		backlog := Backlog{UnexecutedCount: 100, OldestVoteAge: age}
+		require.Equal(t, expectedRoom, controller.ComputeLimits(age, backlog, ModelBounds{InitialWindow: 6, MaxWindow: math.MaxInt}).Room)
 	}
 }

@@ -32,21 +32,24 @@ type windowEstimator struct {
 
 	rate, previousRate                  float64
 	periodStartTime, lastCompletionTime time.Duration
+	// The stage counts as queuing until queueEndTime.
+	queueEndTime time.Duration
 }
 
-// historyPoint says that completedCount ballots had completed before time.
+// historyPoint says that completedCount ballots had completed before time, and that the next had begun at startTime.
 type historyPoint struct {
-	time           time.Duration
-	completedCount int
+	time, startTime time.Duration
+	completedCount  int
 }
 
-func (w *windowEstimator) recordCompletion(now, latency time.Duration) {
+func (w *windowEstimator) recordCompletion(now, latency, minInterval time.Duration) {
 	if len(w.history) == 0 || now-w.history[len(w.history)-1].time >= historyResolution {
-		w.history = append(w.history[w.searchHistory(now-w.timeout):], historyPoint{now, w.completedCount})
+		w.history = append(w.history[w.searchHistory(now-w.timeout):], historyPoint{now, now - latency, w.completedCount})
 	}
 	w.completedCount++
 	latency = min(latency, w.timeout)
-	w.meanLatency += (latency - w.meanLatency) / time.Duration(min(w.completedCount, meanSampleCount))
+	weight := max(1/float64(min(w.completedCount, meanSampleCount)), min(1, float64(now-w.lastCompletionTime)/float64(w.timeout/5)))
+	w.meanLatency += time.Duration(weight * float64(latency-w.meanLatency))
 	switch {
 	case !w.hasEstimate(now) || latency > w.timeout*9/10:
 		// A ballot that has nearly timed out refutes the earlier samples.
@@ -54,17 +57,20 @@ func (w *windowEstimator) recordCompletion(now, latency time.Duration) {
 	case now-w.periodStartTime >= max(latency, w.timeout/5):
 		w.previousRate, w.rate, w.periodStartTime = w.rate, 0, now
 	}
-	interval := max(latency, w.meanLatency, minRateInterval)
-	w.rate, w.lastCompletionTime = max(w.rate, w.countCompletions(now-interval)/interval.Seconds()), now
+	count, seconds := w.measureInterval(now, latency, max(w.meanLatency, minRateInterval, minInterval))
+	w.rate, w.lastCompletionTime = max(w.rate, count/seconds), now
 	// The first completions of a burst show a higher rate over their own latency. So does chance, which
 	// three standard deviations cover.
-	interval = max(latency, minRateInterval/2)
-	count := w.countCompletions(now - interval)
-	w.rate = max(w.rate, (count-3*math.Sqrt(count))/interval.Seconds())
+	count, seconds = w.measureInterval(now, latency, max(minRateInterval/2, minInterval))
+	w.rate = max(w.rate, (count-3*math.Sqrt(count))/seconds)
 }
 
-func (w *windowEstimator) countCompletions(startTime time.Duration) float64 {
-	return float64(w.completedCount - w.history[w.searchHistory(startTime)].completedCount)
+// measureInterval counts the completions during the latency of the last one, or during minInterval. One commit
+// can execute the votes of many seconds, so the time in which those ballots began counts if it is longer.
+func (w *windowEstimator) measureInterval(now, latency, minInterval time.Duration) (count, seconds float64) {
+	interval := max(latency, minInterval)
+	first := w.history[w.searchHistory(now-interval)]
+	return float64(w.completedCount - first.completedCount), max(interval, now-latency-first.startTime).Seconds()
 }
 
 // searchHistory returns the index of the first point after startTime.

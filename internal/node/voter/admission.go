@@ -47,7 +47,7 @@ func (a *Admission) GetHeadroom(clientKey string) uint32 {
 	case !a.hasWaitingLine:
 		return uint32(a.Room)
 	case a.IsOverloaded:
-		return uint32(max(0, a.Room+min((a.Window+1)/2, maxOverloadLineLength)-a.waitingCounts[clientKey]))
+		return uint32(max(0, a.LineRoom, min((a.Window+1)/2, maxOverloadLineLength)-a.waitingCounts[clientKey]))
 	}
 	return math.MaxInt32
 }
@@ -70,17 +70,18 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 	if v.backlog.OldestVoteAge = 0; len(v.unexecuted) > 0 {
 		v.backlog.OldestVoteAge = now - v.unexecuted[0].startTime
 	}
-	v.controller.RecordWaitingClaims(now, state.GetWaitingCount())
+	v.backlog.WaitingCount = state.GetWaitingCount()
 	v.hasWaitingLine, v.modelState = state.GetRules().Ledger.HasWaitingLine, v.config.GetModelState()
 	current := &Admission{
 		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: max(v.controller.GetVoteLatency(now), v.backlog.OldestVoteAge),
 		WaitingCount: state.GetWaitingCount(), hasWaitingLine: v.hasWaitingLine, waitingCounts: state.CountWaitingClaims(),
 	}
 	current.Room = max(0, min(current.Room, v.maxUndecidedCount-state.GetUndecidedCount()))
-	if current.MemoryLoad >= 1 {
+	// A node without a model finishes its ballots at once, but its abstentions help no decision.
+	if current.MemoryLoad >= 1 || v.hasWaitingLine && !v.modelState.IsAvailable {
 		current.Room = 0
 	}
-	current.Report = voting.Room{AttemptCount: current.Room, RequestCount: v.requestCount}
+	current.Report = voting.Room{AttemptCount: current.Room, RequestCount: v.requestCount, IsLineTooLong: current.IsLineTooLong}
 	v.admission.Store(current)
 	return current
 }
@@ -91,10 +92,10 @@ func (v *Voter) GetAdmission() *Admission { return v.admission.Load() }
 // computeLimits requires v.mutex.
 func (v *Voter) computeLimits() backpressure.Limits {
 	state := &v.modelState
-	bounds := backpressure.ModelBounds{InitialWindow: state.InitialAdmissionLimit, MaxWindow: math.MaxInt}
+	bounds := backpressure.ModelBounds{InitialWindow: state.InitialAdmissionLimit, MaxWindow: math.MaxInt, MedianLatency: state.MedianLatency}
 	if state.MedianLatency > 0 {
-		// Each slot serves this many calls in a third of the timeout.
-		callsPerSlot := max(1, v.config.Timeout.Seconds()/3/state.MedianLatency.Seconds())
+		// Each slot serves this many calls in a sixth of the timeout, so they all end in time if the model becomes three times slower.
+		callsPerSlot := max(1, v.config.Timeout.Seconds()/6/state.MedianLatency.Seconds())
 		bounds.MaxWindow = int(math.Ceil(callsPerSlot * float64(state.ConcurrencyLimit)))
 	}
 	if !v.hasWaitingLine && !state.IsQueuing {
