@@ -11,16 +11,19 @@ import (
 // A replica is slow while its own votes show that waiting for it is futile. No replica's opinion enters.
 // Byzantine replicas cannot make a timely replica slow, because they cannot make it miss one window.
 
-// recordTimelyVote ends the misses of replica if its first ballot on open precedes the end of the window.
+// recordTimelyVote notes that the first ballot of replica on open precedes the end of the window, if it does.
 func (l *Ledger) recordTimelyVote(open *tally, replica int) {
-	if state := l.state.Replicas[replica].Timeliness; state != nil && open.AdmissionIndex >= l.watermarks.window {
-		state.FirstMissableIndex = max(state.FirstMissableIndex, open.AdmissionIndex+1)
+	switch state := l.state.Replicas[replica].Timeliness; {
+	case state == nil || open.AdmissionIndex < l.watermarks.window:
+	case state.Slow && state.MissCount == 0:
 		// A returning replica starts its calls for all claims in flight together, and its first ballot is only the fastest.
-		if state.Slow = state.Slow && state.ProbeIndex == 0; state.Slow {
-			state.ResumptionIndex = cmp.Or(state.ResumptionIndex, l.state.AdmissionCount)
-			state.Slow = open.AdmissionIndex < state.ResumptionIndex
-		}
-		state.ProbeIndex = 0
+		state.ResumptionIndex = cmp.Or(state.ResumptionIndex, l.state.AdmissionCount)
+		state.Slow = open.AdmissionIndex < state.ResumptionIndex
+	case state.Slow && !state.HasTimelyBallot:
+		// One timely ballot shows a recovery only if the replica had none.
+		l.clearMisses(l.state.Replicas[replica], false)
+	default:
+		state.HasTimelyBallot = true
 	}
 }
 
@@ -31,23 +34,50 @@ func (l *Ledger) clearMisses(replica *wire.ReplicaState, isSlow bool) {
 	}
 }
 
+// recordEndedWindow makes a replica slow once its misses exceed its ballots by SlowWindowCount over at
+// least half a window. That ends once its ballots have offset the excess, of which at most twice that number counts.
+func (l *Ledger) recordEndedWindow(state *wire.Timeliness, admissionIndex uint64, isMissed bool) {
+	limit := l.GetRules().Voting.SlowWindowCount
+	switch {
+	case state == nil || admissionIndex < state.FirstMissableIndex:
+	case isMissed && state.MissCount == 0:
+		// The revote watermark measures the time between misses, which the wall clocks could not.
+		state.MissCount, state.ProbeIndex, state.HasTimelyBallot = 1, max(l.watermarks.revote, l.watermarks.countEndedWindows()), false
+	case isMissed && state.MissCount+1 >= limit && admissionIndex >= state.ProbeIndex:
+		state.MissCount, state.Slow = min(state.MissCount+1, 2*limit), true
+	case isMissed:
+		state.MissCount = min(state.MissCount+1, limit)
+	case state.MissCount > 0:
+		state.MissCount--
+		state.Slow = state.Slow && state.MissCount > 0
+	}
+}
+
 // updateTimeliness counts the windows that have ended since the watermarks were previous.
 func (l *Ledger) updateTimeliness(previous watermarks) {
-	endedCount, current := l.watermarks.countEndedWindows(), l.computeConditions()
+	element := l.openTallies.Front()
+	for admissionIndex := previous.countEndedWindows(); admissionIndex < l.watermarks.countEndedWindows(); admissionIndex++ {
+		// A tally that has closed lacks only the ballots of absent replicas.
+		var missingMask uint64
+		for ; element != nil && element.Value.(*tally).AdmissionIndex <= admissionIndex; element = element.Next() {
+			if open := element.Value.(*tally); open.AdmissionIndex == admissionIndex {
+				missingMask = open.getMissingMask()
+			}
+		}
+		for index, replica := range l.state.Replicas {
+			l.recordEndedWindow(replica.Timeliness, admissionIndex, hasReplica(missingMask, index))
+		}
+	}
+	current := l.computeConditions()
 	var missing replicaset.Set
 	for index, replica := range l.state.Replicas {
 		switch state, isAbsent := replica.Timeliness, !hasReplica(current.recentMask|current.slowMask, index); {
 		case state == nil || isAbsent:
 			// An absent replica returns as a slow one, because it must first catch up and ask its model.
 			l.clearMisses(replica, isAbsent && !replica.Excluded)
-		case endedCount > max(previous.countEndedWindows(), state.FirstMissableIndex):
-			// The revote watermark measures the time between misses, which the wall clocks could not.
-			state.ProbeIndex = cmp.Or(state.ProbeIndex, max(l.watermarks.revote, endedCount))
-			if endedCount-state.FirstMissableIndex >= l.GetRules().Voting.SlowWindowCount && endedCount > state.ProbeIndex {
-				state.Slow = true
-				missing.Add(index)
-			}
-		case state.ProbeIndex == 0 && len(l.undecidedByIndex) == 0:
+		case state.MissCount > 0:
+			missing.SetMember(index, state.Slow)
+		case len(l.undecidedByIndex) == 0:
 			// A replica that has returned to an idle committee delays nothing.
 			state.Slow = false
 		}

@@ -116,3 +116,25 @@ func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *
 	f.executeRound(fourReplicas, encodeVote(later, approval))
 	require.Zero(t, f.GetStatus().FaultBudget.Slow)
 }
+
+// Each window ends ten admissions after its own, and is half over after five.
+func TestReplicaThatMissesMostWindowsStaysSlowUntilItVotesInMost(t *testing.T) {
+	f := newFixture(t, Options{})
+	for _, phase := range []struct {
+		timelyCountInFive uint64
+		expectedCount     int
+	}{{3, 0}, {2, 4}, {1, 4}, {4, 0}} {
+		for step := range 90 {
+			voters := nineReplicas
+			if f.GetAdmissionCount()%5 < phase.timelyCountInFive {
+				voters = listRange(0, 13)
+			}
+			f.admitApprovedClaim(voters)
+			count := max(f.GetAdmissionCount(), 10)
+			f.executeReports(nineReplicas, &wire.Report{WindowWatermark: count - 10, RevoteWatermark: count - 5})
+			if step >= 60 {
+				require.Equal(t, phase.expectedCount, f.GetStatus().FaultBudget.Slow, "%+v, step %d", phase, step)
+			}
+		}
+	}
+}

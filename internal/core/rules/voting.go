@@ -23,8 +23,8 @@ type Voting struct {
 	// A batch may have one field for each MinSubmissionBytes, which is below the size of any valid claim or
 	// resolution. BatchFieldCount further fields cover the rest of the batch, and one submission of any size.
 	MinSubmissionBytes, BatchFieldCount int
-	// A replica is slow once it has missed SlowWindowCount answer windows in a row, whose ends span at
-	// least half a window. No replica is slow if SlowWindowCount is 0.
+	// A replica is slow once it has missed SlowWindowCount more answer windows than it has voted in, over
+	// at least half a window. No replica is slow if SlowWindowCount is 0.
 	SlowWindowCount uint64
 	// ChecksItemBounds makes the ledger ignore JSON that is too deep or decodes to much more than its size, and an
 	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.

@@ -180,13 +180,17 @@ func (x *ReplicaState) GetRoom() *ReplicaRoom {
 // Timeliness describes the answer windows that a replica has missed in a row.
 type Timeliness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The admission index after the replica's newest timely first ballot, its return or its restart.
+	// The replica is accountable for the windows from this admission index, which follows its return or its restart.
 	FirstMissableIndex uint64 `protobuf:"varint,1,opt,name=first_missable_index,json=firstMissableIndex,proto3" json:"first_missable_index,omitempty"`
-	// The first attempt whose window was not half over when the window of that index ended, or 0 before then.
+	// The first attempt whose window was not half over when miss_count last rose from 0.
 	ProbeIndex uint64 `protobuf:"varint,2,opt,name=probe_index,json=probeIndex,proto3" json:"probe_index,omitempty"`
 	Slow       bool   `protobuf:"varint,3,opt,name=slow,proto3" json:"slow,omitempty"`
 	// The admission count at the first timely ballot after a return, or 0.
 	ResumptionIndex uint64 `protobuf:"varint,4,opt,name=resumption_index,json=resumptionIndex,proto3" json:"resumption_index,omitempty"`
+	// The number of missed windows less the number of later windows with a ballot, within fixed bounds.
+	MissCount uint64 `protobuf:"varint,5,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
+	// A first ballot has preceded the end of its window since miss_count last rose from 0.
+	HasTimelyBallot bool `protobuf:"varint,6,opt,name=has_timely_ballot,json=hasTimelyBallot,proto3" json:"has_timely_ballot,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -247,6 +251,20 @@ func (x *Timeliness) GetResumptionIndex() uint64 {
 		return x.ResumptionIndex
 	}
 	return 0
+}
+
+func (x *Timeliness) GetMissCount() uint64 {
+	if x != nil {
+		return x.MissCount
+	}
+	return 0
+}
+
+func (x *Timeliness) GetHasTimelyBallot() bool {
+	if x != nil {
+		return x.HasTimelyBallot
+	}
+	return false
 }
 
 // ReplicaRoom is the part of a replica's reports that moves the waiting line.
@@ -1147,14 +1165,17 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
 	"timeliness\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x9e\x01\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xe9\x01\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +
 	"\vprobe_index\x18\x02 \x01(\x04R\n" +
 	"probeIndex\x12\x12\n" +
 	"\x04slow\x18\x03 \x01(\bR\x04slow\x12)\n" +
-	"\x10resumption_index\x18\x04 \x01(\x04R\x0fresumptionIndex\"]\n" +
+	"\x10resumption_index\x18\x04 \x01(\x04R\x0fresumptionIndex\x12\x1d\n" +
+	"\n" +
+	"miss_count\x18\x05 \x01(\x04R\tmissCount\x12*\n" +
+	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\"]\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
 	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\"g\n" +

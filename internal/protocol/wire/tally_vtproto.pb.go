@@ -103,6 +103,12 @@ func (this *Timeliness) EqualVT(that *Timeliness) bool {
 	if this.ResumptionIndex != that.ResumptionIndex {
 		return false
 	}
+	if this.MissCount != that.MissCount {
+		return false
+	}
+	if this.HasTimelyBallot != that.HasTimelyBallot {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -671,6 +677,21 @@ func (m *Timeliness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasTimelyBallot {
+		i--
+		if m.HasTimelyBallot {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.MissCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MissCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ResumptionIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumptionIndex))
@@ -1545,6 +1566,12 @@ func (m *Timeliness) SizeVT() (n int) {
 	}
 	if m.ResumptionIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumptionIndex))
+	}
+	if m.MissCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissCount))
+	}
+	if m.HasTimelyBallot {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2429,6 +2456,45 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissCount", wireType)
+			}
+			m.MissCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTimelyBallot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTimelyBallot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5223,6 +5289,45 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissCount", wireType)
+			}
+			m.MissCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MissCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasTimelyBallot", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasTimelyBallot = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -80,7 +80,7 @@ func (a *lyingEvaluator) applyStrategy(facts *claim.Facts, policy *checker.Polic
 		return nil
 	}
 	observation := &Observation{
-		Facts: facts, Policy: policy, Reference: a.sampler.GetReference(facts),
+		Facts: facts, Policy: policy, Reference: a.sampler.GetReference(facts), Elapsed: elapsed,
 		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
 		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, facts, elapsed) },
 	}

@@ -5,6 +5,7 @@ package liar
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -26,6 +27,8 @@ type Observation struct {
 	Policy    *checker.Policy
 	Reference claim.Form
 	Families  decision.Families
+	// Elapsed is the time from the start of the load to the admission.
+	Elapsed time.Duration
 	// Liars holds the replicas that follow the strategy.
 	Liars replicaset.Set
 	// Forms holds each replica's own answer; the zero form is an abstention.

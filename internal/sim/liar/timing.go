@@ -35,9 +35,10 @@ func (t Timing) ComputeDelay(ownLatency, honestLatency, answerWindow time.Durati
 	}
 }
 
-// voteLate is on time on one claim in 16, because no decision would wait for a replica that never is.
+// voteLate is on time for 1.5 s in every 5 s, because no decision would wait for a replica that misses most
+// windows for longer.
 func voteLate(s *Observation) {
-	if s.Facts.ComputeDigest()[0]%16 != 0 {
+	if s.Elapsed%(5*time.Second) < 3500*time.Millisecond {
 		s.Timing = AfterWindow
 	}
 }
