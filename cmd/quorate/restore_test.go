@@ -269,12 +269,9 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	c.restoreNodes("fork", "fork", "fork", "new")
 	c.startProcesses(append(nodeNames, gatewayName)...)
 	c.waitUntilHalted(append(nodeNames, gatewayName)...)
-	// A node halts before it writes the file.
-	var evidence []byte
-	require.Eventually(t, func() bool {
-		evidence, _ = os.ReadFile(filepath.Join(c.getDataPath(nodeNames[3]), "conflict.json"))
-		return len(evidence) > 0
-	}, time.Minute, 10*time.Millisecond)
+	c.waitForReadiness("which contradicts this node's commit", nodeNames[3])
+	evidence, err := os.ReadFile(filepath.Join(c.getDataPath(nodeNames[3]), "conflict.json"))
+	require.NoError(t, err)
 	for _, result := range []verify.Result{forked, c.results[2]} {
 		require.Contains(t, string(evidence), strings.Split(result.Certificate.Checkpoint, "\n")[2])
 	}

@@ -40,12 +40,11 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 	result, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
 	c.StopNode(0)
-	readAudit := func(ctx context.Context, service rpc.ClientServiceClient) error {
-		_, err := service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: result.Certificate.Index}, grpc.WaitForReady(true))
-		return err
-	}
 	for prefix, readRow := range map[int32]func(context.Context, rpc.ClientServiceClient) error{
-		'a': readAudit,
+		'a': func(ctx context.Context, service rpc.ClientServiceClient) error {
+			_, err := service.GetAudit(ctx, &wire.AuditRequest{RecordIndex: result.Certificate.Index})
+			return err
+		},
 		'c': func(ctx context.Context, service rpc.ClientServiceClient) error {
 			_, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: []string{"A"}})
 			return err
@@ -64,7 +63,11 @@ func TestClientReadOfCorruptRowStopsTheNode(t *testing.T) {
 			runErrors := make(chan error, 1)
 			go func() { runErrors <- node.Run(ctx, options) }()
 			service := dialFirstNode(t, c, c.Gateway.Key)
-			require.Eventually(t, func() bool { return readAudit(ctx, service) == nil }, time.Minute, 10*time.Millisecond)
+			// An audit would cache its blocks, and the next one of an open tally would then read no archive row.
+			require.Eventually(t, func() bool {
+				lookup, err := service.Lookup(ctx, &wire.LookupRequest{ClaimIds: []string{result.Decision.ClaimID}}, grpc.WaitForReady(true))
+				return err == nil && lookup.States[0].LatestRecordIndex != nil
+			}, time.Minute, 10*time.Millisecond)
 			corruptPrefix.Store(prefix)
 			require.Error(t, readRow(ctx, service))
 			require.ErrorIs(t, <-runErrors, storage.ErrCorrupt)
