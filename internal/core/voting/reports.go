@@ -34,9 +34,9 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	// The replica detects an interruption late, and its peers may recover from it later still. A new DAG,
 	// which starts at a lower round, is an interruption too.
 	if hasResumed || ownRound < p.ownRound {
-		p.windowTimer.restartWindows(p.clock.elapsed, ownRound)
+		p.restartWindows(ownRound)
 	}
-	p.ownRound = ownRound
+	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
 	p.advanceSilences(step, wasPaused)
 	p.observed.health.isModelUnavailable = state.IsModelUnavailable
@@ -44,30 +44,29 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 }
 
 func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration) {
-	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
-	if p.expiryTimer.addMark(mark) {
-		p.revoteTimer.addMark(mark)
-		p.windowTimer.enterPhase(phaseAnnouncing, mark, p.clock.elapsed, p.config.GetRounds().AtCommit)
-		p.advanceWatermarks()
+	if admissionCount <= p.expiryTimer.markedCount {
+		return
 	}
+	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
+	p.expiryTimer.addMark(mark)
+	p.revoteTimer.addMark(mark)
+	p.enterPhase(phaseAnnouncing, p.config.GetRounds().AtCommit, mark)
+	p.advanceWatermarks()
 }
 
 func (p *Participant) advanceWatermarks() {
-	waitDeadline := p.advanceWaitTimer()
+	p.advanceWaitTimer()
 	if !p.clock.isRunning {
 		return
 	}
 	p.answers.updateHeldIndex(p.state.IsModelQueuing)
-	p.nextDeadline = min(
-		waitDeadline,
-		p.revoteTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration {
-			return mark.startTime + p.answers.lengthenWindow(mark.window)/2
-		}),
-		p.windowTimer.passMarks(p.clock.elapsed, p.config.GetRounds(), &p.answers),
-		p.expiryTimer.passMarks(p.clock.elapsed, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry }),
-	)
+	p.passMarks(&p.revoteTimer, func(mark admissionMark) time.Duration {
+		return mark.startTime + p.answers.lengthenWindow(mark.window)/2
+	})
+	p.passMarks(&p.expiryTimer, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry })
+	p.advanceWindows()
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
-		p.revoteTimer.watermark, p.windowTimer.watermark, p.expiryTimer.watermark
+		p.revoteTimer.watermark, p.windowTimer[phaseAccepting].watermark, p.expiryTimer.watermark
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile. That continues during
@@ -89,10 +88,8 @@ func (p *Participant) advanceSilences(step time.Duration, wasPaused bool) {
 		case !p.clock.isRunning && heardCount < p.ledger.GetMembership().GetQuorum():
 			// The interruption may be the cause of this silence.
 			silence = 0
-		case silence >= UnreachableTimeout:
+		case p.isDue(p.clock.elapsed + UnreachableTimeout - silence):
 			current.unreachable.Add(peer)
-		default:
-			p.nextDeadline = min(p.nextDeadline, p.clock.elapsed+UnreachableTimeout-silence)
 		}
 		p.silences[peer] = silence
 	}

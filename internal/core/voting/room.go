@@ -33,16 +33,13 @@ func (p *Participant) getWaitTimeout() time.Duration {
 	return p.config.Expiry * 2 / 5
 }
 
-// advanceWaitTimer returns the time on the voting clock at which the next claim's wait ends. The timer itself
-// runs on the host's clock, because an overload can stop the voting clock, and only returns relieve it.
-func (p *Participant) advanceWaitTimer() time.Duration {
+// advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.
+func (p *Participant) advanceWaitTimer() {
 	now := p.clock.GetLastReading()
 	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
-	deadline := p.room.waitTimer.passMarks(now, func(mark admissionMark) time.Duration { return mark.startTime + p.getWaitTimeout() })
-	if deadline == noDeadline {
-		return noDeadline
-	}
-	return p.clock.elapsed + deadline - now
+	p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
+		return p.clock.elapsed + mark.startTime + p.getWaitTimeout() - now
+	})
 }
 
 // countRoom deducts the attempts that were admitted after the host's estimate.

@@ -26,41 +26,43 @@ func (c *votingClock) advanceTo(now time.Duration, canVote bool) (step time.Dura
 	return step, false, false
 }
 
-// admissionMark says when, on the voting clock, the ledger reached an admission count.
+// admissionMark says when, on the voting clock, a timer started for the admissions up to a count.
 type admissionMark struct {
 	admissionCount uint64
 	startTime      time.Duration
 	// window is the longest answer window that the attempts since the previous mark pin.
 	window time.Duration
+	// startRound is set only in the phases of a window.
+	startRound uint64
 }
 
 // watermarkTimer turns the voting clock into the number of admissions whose timer has run out.
 type watermarkTimer struct {
-	// marks holds the marks that have not run out, in ascending order.
-	marks     []admissionMark
-	watermark uint64
+	// marks holds the marks that have not run out, in ascending order up to markedCount.
+	marks                  []admissionMark
+	markedCount, watermark uint64
 }
 
-// addMark reports false, and has no effect, unless mark raises the admission count.
-func (t *watermarkTimer) addMark(mark admissionMark) bool {
-	lastCount := t.watermark
-	if len(t.marks) > 0 {
-		lastCount = t.marks[len(t.marks)-1].admissionCount
+// addMark has no effect unless mark raises the admission count.
+func (t *watermarkTimer) addMark(mark admissionMark) {
+	if mark.admissionCount > t.markedCount {
+		t.marks, t.markedCount = append(t.marks, mark), mark.admissionCount
 	}
-	if mark.admissionCount > lastCount {
-		t.marks = append(t.marks, mark)
-	}
-	return mark.admissionCount > lastCount
 }
 
-// passMarks raises the watermark over the marks whose deadline is at most elapsed. It returns the
-// deadline of the next mark, or noDeadline.
-func (t *watermarkTimer) passMarks(elapsed time.Duration, getDeadline func(admissionMark) time.Duration) time.Duration {
-	for len(t.marks) > 0 {
-		if deadline := getDeadline(t.marks[0]); deadline > elapsed {
-			return deadline
-		}
-		t.watermark, t.marks = t.marks[0].admissionCount, t.marks[1:]
+// passMarks raises the watermark of timer over the marks whose deadline on the voting clock has come, and returns them.
+func (p *Participant) passMarks(timer *watermarkTimer, getDeadline func(admissionMark) time.Duration) []admissionMark {
+	marks := timer.marks
+	for len(timer.marks) > 0 && p.isDue(getDeadline(timer.marks[0])) {
+		timer.watermark, timer.marks = timer.marks[0].admissionCount, timer.marks[1:]
 	}
-	return noDeadline
+	return marks[:len(marks)-len(timer.marks)]
+}
+
+// isDue reports whether the voting clock has reached deadline, and otherwise includes it in nextDeadline.
+func (p *Participant) isDue(deadline time.Duration) bool {
+	if deadline > p.clock.elapsed {
+		p.nextDeadline = min(p.nextDeadline, deadline)
+	}
+	return deadline <= p.clock.elapsed
 }

@@ -14,8 +14,8 @@ const (
 	phaseAnnouncing = iota
 	// phaseAnswering lasts for the answer window and timing.VoteMargin.
 	phaseAnswering
-	// phaseProposing lasts for timing.OrderingRounds.
-	phaseProposing
+	// phaseAcknowledging lasts for timing.OrderingRounds.
+	phaseAcknowledging
 	// phaseAccepting lasts for timing.OrderingMargin.
 	phaseAccepting
 	phaseCount
@@ -30,71 +30,47 @@ type Rounds struct {
 	AtCommit uint64
 }
 
-// windowMark is an admissionMark whose startTime and startRound are those of its current phase.
-type windowMark struct {
-	admissionMark
-	startRound uint64
-}
+// windowTimer has a timer for each phase. The last one counts the admissions whose answer window has passed.
+type windowTimer [phaseCount]watermarkTimer
 
-// windowTimer counts the admissions whose answer window has passed.
-type windowTimer struct {
-	// phases holds the marks of each phase in ascending order. A later phase has the earlier admissions.
-	phases    [phaseCount][]windowMark
-	watermark uint64
-}
-
-func (t *windowTimer) enterPhase(phase int, mark admissionMark, now time.Duration, round uint64) {
-	if phase == phaseCount {
-		t.watermark = mark.admissionCount
-		return
+func (p *Participant) enterPhase(phase int, round uint64, marks ...admissionMark) {
+	for _, mark := range marks {
+		mark.startTime, mark.startRound = p.clock.elapsed, round
+		p.windowTimer[phase].addMark(mark)
 	}
-	mark.startTime = now
-	t.phases[phase] = append(t.phases[phase], windowMark{mark, round})
 }
 
 // restartWindows returns every open window to its first phase.
-func (t *windowTimer) restartWindows(now time.Duration, round uint64) {
-	previous := t.phases
-	clear(t.phases[:])
-	for _, marks := range slices.Backward(previous[:]) {
-		for _, mark := range marks {
-			t.enterPhase(phaseAnnouncing, mark.admissionMark, now, round)
-		}
+func (p *Participant) restartWindows(ownRound uint64) {
+	previous := p.windowTimer
+	p.windowTimer = windowTimer{phaseAccepting: {watermark: previous[phaseAccepting].watermark}}
+	for _, timer := range slices.Backward(previous[:]) {
+		p.enterPhase(phaseAnnouncing, ownRound, timer.marks...)
 	}
 }
 
-// passMarks moves each mark past the phases that have ended. It returns the next time at which a phase
-// ends without a further round, or noDeadline.
-func (t *windowTimer) passMarks(now time.Duration, rounds Rounds, answers *answerTracker) time.Duration {
-	nextDeadline := noDeadline
-	for phase := range t.phases {
-		for ; len(t.phases[phase]) > 0; t.phases[phase] = t.phases[phase][1:] {
-			mark := t.phases[phase][0]
-			if deadline := mark.computeDeadline(phase, rounds, answers); deadline > now {
-				nextDeadline = min(nextDeadline, deadline)
-				break
+// advanceWindows moves each window past the phases that have ended.
+func (p *Participant) advanceWindows() {
+	rounds := p.config.GetRounds()
+	var passed []admissionMark
+	for phase := range p.windowTimer {
+		p.enterPhase(phase, rounds.Acknowledged, passed...)
+		passed = p.passMarks(&p.windowTimer[phase], func(m admissionMark) time.Duration {
+			switch {
+			case phase == phaseAnnouncing && rounds.Own > m.startRound, phase == phaseAcknowledging && rounds.Acknowledged >= m.startRound+timing.OrderingRounds:
+				return m.startTime
+			case phase == phaseAnswering && m.admissionCount <= p.answers.heldIndex:
+				return m.startTime + p.answers.lengthenWindow(m.window) + timing.VoteMargin
+			case phase == phaseAccepting:
+				return m.startTime + timing.OrderingMargin
 			}
-			t.enterPhase(phase+1, mark.admissionMark, now, rounds.Acknowledged)
-		}
+			return noDeadline
+		})
 	}
-	return nextDeadline
-}
-
-func (m windowMark) computeDeadline(phase int, rounds Rounds, answers *answerTracker) time.Duration {
-	switch {
-	case phase == phaseAnnouncing && rounds.Own > m.startRound, phase == phaseProposing && rounds.Acknowledged >= m.startRound+timing.OrderingRounds:
-		return m.startTime
-	case phase == phaseAnswering && m.admissionCount <= answers.heldIndex:
-		return m.startTime + answers.lengthenWindow(m.window) + timing.VoteMargin
-	case phase == phaseAccepting:
-		return m.startTime + timing.OrderingMargin
-	}
-	return noDeadline
 }
 
 // isAwaitingRounds reports whether a window at or above firstIndex cannot end without further rounds.
 func (t *windowTimer) isAwaitingRounds(firstIndex uint64) bool {
-	return slices.ContainsFunc([][]windowMark{t.phases[phaseAnnouncing], t.phases[phaseProposing]}, func(marks []windowMark) bool {
-		return len(marks) > 0 && marks[len(marks)-1].admissionCount > firstIndex
-	})
+	holdsWindow := func(phase int) bool { return t[phase].markedCount > max(t[phase].watermark, firstIndex) }
+	return holdsWindow(phaseAnnouncing) || holdsWindow(phaseAcknowledging)
 }
