@@ -120,7 +120,7 @@ expect_failure timers-run-during-outage "$simulation_package" TestDispersalOutag
 replace_text internal/core/voting/window.go 'rounds.Acknowledged >= m.startRound+timing.OrderingRounds' 'true'
 expect_failure window-ends-without-rounds ./internal/core/voting TestWindowAwaitsRoundsAtItsStartAndEnd
 
-replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex >= l.watermarks.window' 'true'
+replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex < l.watermarks.window' 'false'
 expect_failure late-vote-ends-slowness "$simulation_package" TestDissentOfSlowModelsDelaysNothingAndReachesAPerson
 
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'

@@ -75,6 +75,9 @@ func (l *Ledger) updateTimeliness(previous watermarks) {
 		case state == nil || isAbsent:
 			// An absent replica returns as a slow one, because it must first catch up and ask its model.
 			l.clearMisses(replica, isAbsent && !replica.Excluded)
+		case state.MissCount > 0 && state.HasTimelyBallot && l.openTallies.Len() == 0:
+			// No further window would offset the misses.
+			l.clearMisses(replica, false)
 		case state.MissCount > 0:
 			missing.SetMember(index, state.Slow)
 		case len(l.undecidedByIndex) == 0:

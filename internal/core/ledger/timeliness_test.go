@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -137,4 +138,18 @@ func TestReplicaThatMissesMostWindowsStaysSlowUntilItVotesInMost(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.endWindows(nineReplicas, 3, false)
+	f.admitApprovedClaim(slices.Concat(nineReplicas, fourReplicas[:1]))
+	f.endWindows(nineReplicas, 12, false)
+	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+	f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+	for _, open := range slices.Collect(f.iterateTallies) {
+		f.executeRound(fourReplicas, encodeVote(open.subject, approval))
+	}
+	f.executeReports(nineReplicas, &wire.Report{})
+	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
 }
