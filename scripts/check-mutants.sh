@@ -121,7 +121,7 @@ replace_text internal/core/voting/window.go 'rounds.Acknowledged >= m.startRound
 expect_failure window-ends-without-rounds ./internal/core/voting TestWindowAwaitsRoundsAtItsStartAndEnd
 
 replace_text internal/core/ledger/timeliness.go 'open.AdmissionIndex < l.watermarks.window' 'false'
-expect_failure late-vote-ends-slowness "$simulation_package" TestDissentOfSlowModelsDelaysNothingAndReachesAPerson
+expect_failure late-vote-ends-slowness ./internal/core/ledger TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote
 
 replace_text client/query.go 'quorum: c.quorum,' 'quorum: 1,'
 replace_text client/quorum_read.go 'quorum := r.committee.quorum;' 'quorum := 1;'
