@@ -50,7 +50,7 @@ func (r *race) callWithRetries() Evaluation {
 			return EvaluateReply(call, reply, err)
 		}
 		call.RetryCount++
-		r.stopHedging()
+		r.hasFailedCall.Store(true)
 		e.lockState()
 		e.raiseSuspicion()
 		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime

@@ -6,7 +6,7 @@
 //   - A vote is a form that passes the checker, or an abstention. Whatever its model does, an honest
 //     replica therefore never signs evidence against itself.
 //   - A vote is released only after a quorum has stored its rationale.
-//   - When several calls race for one ballot, the first valid reply wins, whatever it says. The
+//   - When several calls race for one ballot, their timing selects the valid reply, whatever it says. The
 //     model never sees another replica's answer, and no call answers two ballots.
 //   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
 //     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.

@@ -51,8 +51,8 @@ type ModelEvaluator struct {
 	ctx         context.Context
 	stopWorkers context.CancelFunc
 	workers     sync.WaitGroup
-	// retainedRaces maps a subject to the finished race whose hedges may supply its second ballot.
-	retainedRaces sync.Map
+	// spareAnswers maps a subject to the channel on which a remaining call of its first ballot may supply the second.
+	spareAnswers sync.Map
 
 	mutex    sync.Mutex
 	settings *model.CallSettings

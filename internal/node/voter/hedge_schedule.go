@@ -23,6 +23,10 @@ const (
 	advancePerAwaitedShare = 1.4
 	delayPerSpareShare     = 5.6
 	emptyBudgetDelay       = 1
+	// On a disputed claim, the answer of a hedge waits for the first call until deferralAgeScale divided by the
+	// calls per ballot, which is just below the slowest waits, and for at most maxDeferralShare of the answer window.
+	deferralAgeScale = 4.4
+	maxDeferralShare = 0.65
 	// Half of the outstanding calls end in replyHalfLife.
 	replyHalfLife = 0.5
 )
@@ -45,6 +49,11 @@ func (s hedgeSchedule) getImmediateCount() int { return int(0.8*s - 0.7) }
 func (s hedgeSchedule) getMaxCount() int { return int(3.6 * s) }
 
 func (s hedgeSchedule) getGrowthRate() float64 { return float64(5*s - 4) }
+
+// computeDeferralAge returns the age by which the deferred answer of a hedge must reach the tally.
+func (s hedgeSchedule) computeDeferralAge(medianLatency, answerWindow time.Duration) time.Duration {
+	return time.Duration(min(min(deferralAgeScale/float64(s), lastCheckAge-checkInterval)*float64(medianLatency), maxDeferralShare*float64(answerWindow)))
+}
 
 // countDueHedges takes the fill level of the budget as budgetShare, from 0 to 1.
 func (s hedgeSchedule) countDueHedges(age, medianLatency time.Duration, progress Progress, budgetShare float64) int {

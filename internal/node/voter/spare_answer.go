@@ -1,12 +1,13 @@
 package voter
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// The ledger asks only dissenters for a second ballot, and often late. A dissenter therefore lets the hedges
+// The ledger asks only dissenters for a second ballot, and often late. A dissenter therefore lets the other calls
 // of its first ballot continue, and the first of them to answer supplies the second ballot. That answer
 // comes from another call than the first ballot, and is selected by its latency alone.
 
@@ -19,46 +20,40 @@ func (r *race) mayNeedSecondBallot(form claim.Form) bool {
 	return leading.Verdict != claim.NoVerdict && !decision.Agree(&form, &leading, r.attempt.Policy)
 }
 
-// retainHedges keeps the hedges of a finished race, and their answer, until the decision or the race's deadline.
-func (r *race) retainHedges() {
-	e := r.evaluator
-	e.retainedRaces.Store(r.attempt.Subject, r)
+// retainCalls keeps the other calls of a finished race, and the first of their answers, until the decision or the race's deadline.
+func (r *race) retainCalls() {
+	e, spareAnswer := r.evaluator, make(chan *callResult, 1)
+	e.spareAnswers.Store(r.attempt.Subject, spareAnswer)
+	offerAnswer := func(result *callResult) {
+		if result.AbstentionReason == "" && r.ctx.Err() == nil {
+			r.cancel()
+			spareAnswer <- result
+		}
+	}
+	for _, answer := range r.answers {
+		offerAnswer(answer)
+	}
 	e.workers.Go(func() {
-		defer r.cancelExtraCalls()
-		defer e.retainedRaces.CompareAndDelete(r.attempt.Subject, r)
+		defer r.cancel()
+		defer e.spareAnswers.CompareAndDelete(r.attempt.Subject, spareAnswer)
 		for e.config.GetProgress(r.attempt).ReplicaCount > 0 && !r.isOverdue() {
-			if !delay.Sleep(e.ctx, updateInterval) {
+			select {
+			case result := <-r.results:
+				offerAnswer(result)
+			case <-time.After(updateInterval):
+			case <-e.ctx.Done():
 				return
 			}
 		}
 	})
 }
 
-// adoptHedges lets the retained hedges of the first ballot answer the second ballot r.
-func (r *race) adoptHedges() {
-	retained, isFound := r.evaluator.retainedRaces.LoadAndDelete(r.attempt.Subject)
-	if !isFound {
-		return
+// takeSpareAnswer returns nil unless attempt is a second ballot whose first has retained its calls.
+func (e *ModelEvaluator) takeSpareAnswer(attempt *Attempt) <-chan *callResult {
+	if !attempt.isSecondBallot() {
+		return nil
 	}
-	first := retained.(*race)
-	first.mutex.Lock()
-	defer first.mutex.Unlock()
-	first.successor = r
-	first.forwardSpareAnswer()
-}
-
-// keepSpareAnswer takes an answer that arrives after the end of the race. It requires r.mutex.
-func (r *race) keepSpareAnswer(answer Evaluation) {
-	if r.spareAnswer == nil {
-		r.spareAnswer = &answer
-		r.cancelExtraCalls()
-		r.forwardSpareAnswer()
-	}
-}
-
-// forwardSpareAnswer requires r.mutex, which is locked before that of the successor.
-func (r *race) forwardSpareAnswer() {
-	if r.spareAnswer != nil && r.successor != nil {
-		r.successor.endRace(*r.spareAnswer, 1)
-	}
+	stored, _ := e.spareAnswers.LoadAndDelete(attempt.Subject)
+	spareAnswer, _ := stored.(chan *callResult)
+	return spareAnswer
 }

@@ -16,8 +16,11 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// hedgedModel never answers a primary call. Its first hedge denies after 1 s, and its second approves after 3 s.
-type hedgedModel struct{ callCount, runningCount atomic.Int64 }
+// hedgedModel approves the first call after primaryLatency. Its first hedge denies after 1 s, and its second approves after 3 s.
+type hedgedModel struct {
+	primaryLatency          time.Duration
+	callCount, runningCount atomic.Int64
+}
 
 func (m *hedgedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
 	m.callCount.Add(1)
@@ -25,6 +28,8 @@ func (m *hedgedModel) Ask(ctx context.Context, call model.Call) (model.Reply, er
 	defer m.runningCount.Add(-1)
 	latency, text := time.Hour, ""
 	switch call.Index {
+	case 0:
+		latency, text = m.primaryLatency, validReply
 	case 1:
 		latency, text = time.Second, `{"verdict":"deny","reason_codes":["SUSPECTED_FRAUD"]}`
 	case 2:
@@ -44,33 +49,39 @@ func (m *hedgedModel) GetCallSettings() model.CallSettings {
 
 type dissentFixture struct {
 	hedgedModel
-	evaluator *ModelEvaluator
-	second    *Attempt
-	isDecided atomic.Bool
+	evaluator     *ModelEvaluator
+	first, second *Attempt
+	isDecided     atomic.Bool
 }
 
-// castDenial returns after a first ballot that denies, in a tally that leading leads.
-func castDenial(t *testing.T, leading claim.Form) *dissentFixture {
+func newDissentFixture(t *testing.T, primaryLatency time.Duration, progress Progress) *dissentFixture {
 	first := newFixture(t, "", time.Minute).attempt
-	f := &dissentFixture{second: &Attempt{Ordinal: secondOrdinal, Claim: first.Claim, Policy: first.Policy}}
+	f := &dissentFixture{first: first, second: &Attempt{Ordinal: secondOrdinal, Claim: first.Claim, Policy: first.Policy}}
+	f.primaryLatency, progress.ReplicaCount, progress.VoterCount = primaryLatency, 13, 13
 	f.evaluator = NewModelEvaluator(EvaluatorConfig{Model: f, Timeout: testTimeout, Logger: slog.New(slog.DiscardHandler), GetProgress: func(*Attempt) Progress {
 		if f.isDecided.Load() {
 			return Progress{}
 		}
-		return Progress{Progress: decision.Progress{ReplicaCount: 13, VoterCount: 13, LeadingForm: leading}}
+		return progress
 	}})
 	t.Cleanup(f.evaluator.Close)
 	f.evaluator.lockState()
-	f.evaluator.hedging.latency = latencyEstimator{median: 2 * time.Second, sampleCount: minLatencySampleCount}
+	f.evaluator.hedging.latency = latencyEstimator{median: 2 * time.Second, sampleCount: 1000}
 	f.evaluator.mutex.Unlock()
-	require.Equal(t, claim.Deny, f.evaluator.EvaluateAttempt(t.Context(), first).Form.Verdict)
+	return f
+}
+
+// castDenial returns after a first ballot that denies, in a tally that leading leads.
+func castDenial(t *testing.T, primaryLatency time.Duration, leading claim.Form) *dissentFixture {
+	f := newDissentFixture(t, primaryLatency, Progress{Progress: decision.Progress{LeadingForm: leading}})
+	require.Equal(t, claim.Deny, f.evaluator.EvaluateAttempt(t.Context(), f.first).Form.Verdict)
 	return f
 }
 
 func TestHedgeOfADissenterSuppliesItsSecondBallot(t *testing.T) {
 	for requestDelay, expectedWait := range map[time.Duration]time.Duration{time.Second: time.Second, 5 * time.Second: 0} {
 		synctest.Test(t, func(t *testing.T) {
-			f := castDenial(t, claim.Form{Verdict: claim.Approve})
+			f := castDenial(t, time.Hour, claim.Form{Verdict: claim.Approve})
 			time.Sleep(requestDelay)
 			start, callCount := time.Now(), f.callCount.Load()
 			require.Equal(t, claim.Approve, f.evaluator.EvaluateAttempt(t.Context(), f.second).Form.Verdict)
@@ -82,19 +93,28 @@ func TestHedgeOfADissenterSuppliesItsSecondBallot(t *testing.T) {
 	}
 }
 
+func TestPrimaryCallOfADissenterSuppliesItsSecondBallot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		f := castDenial(t, 2*time.Second, claim.Form{Verdict: claim.Approve})
+		require.Equal(t, claim.Approve, f.evaluator.EvaluateAttempt(t.Context(), f.second).Form.Verdict)
+		require.Equal(t, 2*time.Second, time.Since(start))
+	})
+}
+
 func TestHedgesEndWithAnAgreeingBallotOrTheDecision(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		agreeing := castDenial(t, claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}})
+		agreeing := castDenial(t, time.Hour, claim.Form{Verdict: claim.Deny, ReasonCodes: []string{"SUSPECTED_FRAUD"}})
 		synctest.Wait()
 		require.Zero(t, agreeing.runningCount.Load())
 
-		dissenting := castDenial(t, claim.Form{Verdict: claim.Approve})
+		dissenting := castDenial(t, time.Hour, claim.Form{Verdict: claim.Approve})
 		synctest.Wait()
-		require.EqualValues(t, 1, dissenting.runningCount.Load())
+		require.EqualValues(t, 2, dissenting.runningCount.Load(), "the primary call and the second hedge")
 		dissenting.isDecided.Store(true)
 		time.Sleep(2 * updateInterval)
 		require.Zero(t, dissenting.runningCount.Load())
-		_, isRetained := dissenting.evaluator.retainedRaces.Load(dissenting.second.Subject)
+		_, isRetained := dissenting.evaluator.spareAnswers.Load(dissenting.second.Subject)
 		require.False(t, isRetained)
 	})
 }

@@ -88,7 +88,6 @@ func (o *partialTally) staysContested(candidate Candidate) bool {
 
 // IsCommitWithoutRevote reports whether result, which Evaluate returned for input, is a commit that has
 // enough supporters without any second ballot, and that no revote could turn into a stronger one.
-// t supporters are not enough, because colluders reach exactly t, and a second ballot may then still contest them.
 func (r *Rule) IsCommitWithoutRevote(input Input, result Result, policy *checker.Policy) bool {
 	supporterCount := 0
 	for _, replica := range result.Supporters {
@@ -97,6 +96,11 @@ func (r *Rule) IsCommitWithoutRevote(input Input, result Result, policy *checker
 		}
 	}
 	partial := r.newPartialTally(input, newTally(input))
-	return supporterCount >= max(r.threshold+1, r.getRequiredSupport(policy, result.Form.PayoutCents)) &&
+	return supporterCount >= r.getSupportWithoutRevote(policy, result.Form.PayoutCents) &&
 		(result.Outcome == claim.SemanticCommit || !partial.hasViableForm(policy))
+}
+
+// getSupportWithoutRevote exceeds t, because colluders reach exactly t, and a second ballot may then still contest them.
+func (r *Rule) getSupportWithoutRevote(policy *checker.Policy, payoutCents int64) int {
+	return max(r.threshold+1, r.getRequiredSupport(policy, payoutCents))
 }

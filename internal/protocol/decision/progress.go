@@ -3,6 +3,7 @@ package decision
 import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // Progress says how far a tally is from its decision. A node uses it to aim its hedges, and no
@@ -14,8 +15,11 @@ type Progress struct {
 	AwaitedCount, SpareCount int
 	// LeadingForm is zero before the first answer. Its reason codes must not be modified.
 	LeadingForm claim.Form
-	// HasEnoughFirstBallots is true if the awaited first ballots can give the leading form its required support.
+	// HasEnoughFirstBallots is true if the awaited first ballots can give the leading form so much support that its commit awaits no second ballot.
 	HasEnoughFirstBallots bool
+	// IsDisputed is true if an active replica has answered against the leading form in a cautious committee that can
+	// spare a ballot. One more dissent can then prevent the commit.
+	IsDisputed bool
 }
 
 // MeasureProgress counts toward the supporters that settle a contest, because fewer commit only after
@@ -29,14 +33,19 @@ func (r *Rule) MeasureProgress(input Input, policy *checker.Policy) Progress {
 		ReplicaCount: len(input.Ballots), AwaitedCount: votes.awaited.Count(),
 		SpareCount: max(0, (supporters|votes.awaited).Count()-r.threshold-1-int(votes.supportMargin)),
 	}
+	var voters replicaset.Set
 	for replica := range input.Ballots {
 		if ballot := &input.Ballots[replica]; (ballot.Cast || ballot.Awaited) && ballot.Standing != Excluded {
-			progress.VoterCount++
+			voters.Add(replica)
 		}
 	}
+	progress.VoterCount = voters.Count()
 	if supporters != 0 {
 		progress.LeadingForm = *input.Ballots[grouping.FindMedian(supporters)].GetLastForm()
 	}
-	progress.HasEnoughFirstBallots = (supporters | votes.awaited).Count() >= r.getRequiredSupport(policy, progress.LeadingForm.PayoutCents)
+	potential, payoutCents := supporters|votes.awaited, progress.LeadingForm.PayoutCents
+	progress.HasEnoughFirstBallots = potential.Count() >= r.getSupportWithoutRevote(policy, payoutCents) ||
+		potential.Count() >= r.getRequiredSupport(policy, payoutCents) && !r.families.canContest(input.Ballots, voters&votes.active&^potential)
+	progress.IsDisputed = votes.supportMargin > 0 && progress.VoterCount > r.threshold && votes.getAnswered()&votes.active&^supporters != 0
 	return progress
 }

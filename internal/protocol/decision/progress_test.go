@@ -40,20 +40,25 @@ func TestProgressCountsTowardTheSupportersThatSettleAContest(t *testing.T) {
 		tally                                string
 		supportMargin                        decision.SupportMargin
 		voterCount, awaitedCount, spareCount int
-		needsRevote                          bool
+		awaitsRevote, isDisputed             bool
 	}{
 		{tally: "?????????????", voterCount: 13, awaitedCount: 13, spareCount: 3},
 		{tally: "aaaaaad-?????", voterCount: 13, awaitedCount: 5, spareCount: 1},
 		{tally: "aaaaaa???....", voterCount: 9, awaitedCount: 3},
 		{tally: "aaaaaa???????", supportMargin: 2, voterCount: 13, awaitedCount: 7, spareCount: 1},
-		{tally: "ddddddddda???", supportMargin: 2, voterCount: 13, awaitedCount: 3},
-		{tally: "aaaaaad??....", voterCount: 9, awaitedCount: 2, needsRevote: true},
+		{tally: "ddddddddda???", supportMargin: 2, voterCount: 13, awaitedCount: 3, isDisputed: true},
+		{tally: "aaaaaad??....", voterCount: 9, awaitedCount: 2, awaitsRevote: true},
+		{tally: "aaaaaaaa?d---", voterCount: 13, awaitedCount: 1, awaitsRevote: true},
+		{tally: "aaaaaaaa?.ddd", voterCount: 12, awaitedCount: 1},
+		{tally: "aaaaad???????", supportMargin: 2, voterCount: 13, awaitedCount: 7, isDisputed: true},
+		{tally: "aaaaa-???????", supportMargin: 2, voterCount: 13, awaitedCount: 7},
+		{tally: "aaaaaad??....", supportMargin: 2, voterCount: 9, awaitedCount: 2, awaitsRevote: true},
 	} {
 		input := buildPartialInput(test.tally)
 		input.SupportMargin = test.supportMargin
 		expected := decision.Progress{
 			ReplicaCount: 13, VoterCount: test.voterCount, AwaitedCount: test.awaitedCount, SpareCount: test.spareCount, LeadingForm: input.Ballots[0].Form,
-			HasEnoughFirstBallots: !test.needsRevote,
+			HasEnoughFirstBallots: !test.awaitsRevote, IsDisputed: test.isDisputed,
 		}
 		require.Equal(t, expected, rule.MeasureProgress(input, checker.GetDefaultPolicy()), test.tally)
 	}
