@@ -43,10 +43,12 @@ func (c *checker) buildLog() {
 			c.assertTrue(promiseUnique, root == expectedRoot, "checkpoint of size %d is not a prefix of the log", treeSize)
 		}
 	}
+	rulesVersion := 0
 	for _, e := range c.log {
+		rulesVersion = max(rulesVersion, e.RulesVersion)
 		c.counts[strings.TrimSpace(fmt.Sprintf("record %s %s%s %s", e.Kind, e.Outcome, e.Standing, e.AbortReason))]++
 		if e.Standing == "abstaining" && !slices.Contains(c.byzantineReplicas, e.Replica) {
-			c.counts["record standing abstaining, of an honest replica"]++
+			c.counts[fmt.Sprintf("honest replica %d abstaining at Unix time %d, after a decision of rules version %d", e.Replica, e.Time.Unix(), rulesVersion)]++
 		}
 	}
 }
