@@ -104,6 +104,10 @@ func (l *Ledger) Execute(blocks []*block.Block) (Effects, error) {
 			return Effects{}, err
 		}
 	}
+	// Views read the archive entries of the ballots that the next steps publish.
+	if err := l.commitBatch(); err != nil {
+		return Effects{}, err
+	}
 	if e.nextMembership != nil {
 		e.startEpoch()
 	}
