@@ -100,8 +100,9 @@ func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyByt
 }
 
 // RecordVote takes a first ballot that the ledger has executed, latency after it had both its reply and its admission.
+// orderingLatency is the part of that after the dispersal.
 // An overload withdraws burstVoteLimit at half the rate of votes, so that other client keys keep their turns.
-func (c *Controller) RecordVote(now, latency time.Duration) {
+func (c *Controller) RecordVote(now, latency, orderingLatency time.Duration) {
 	limit, baseIncrease, minInterval := float64(maxBurstCount), (now-c.votes.lastCompletionTime)/baseDriftDivisor, time.Duration(0)
 	if now < c.overloadEndTime {
 		limit, baseIncrease = c.burstVoteLimit-0.5, 0
@@ -112,7 +113,9 @@ func (c *Controller) RecordVote(now, latency time.Duration) {
 	}
 	c.votes.recordCompletion(now, latency, minInterval)
 	c.lastVoteLatency, c.baseVoteLatency = latency, min(c.baseVoteLatency+baseIncrease, c.votes.meanLatency, maxBaseVoteLatency)
-	c.burstVoteLimit = min(limit, float64(c.votes.computeWindow(now, c.timeout*3/4)))
+	// The queue grows gradually, because the slow replies to the first claims of a burst must still pass it before their expiry.
+	// It leaves time to order a claim, the report that admits it, and its certificate.
+	c.burstVoteLimit = min(limit, float64(c.votes.computeWindow(now, min(c.timeout*9/20+latency, c.timeout*3/4-3*orderingLatency))))
 }
 
 // RecordReturn takes a claim that has left the waiting line without an admission.
@@ -156,7 +159,7 @@ func (c *Controller) detectQueues(now time.Duration, backlog Backlog) (voteLaten
 	if backlog.CallCount > 0 && c.HasMeasuredModel(now) && c.replies.meanLatency >= (c.base.latency+c.getReplyTarget())/2 {
 		c.replies.queueEndTime = now + c.timeout*3/20
 	}
-	isLineTooLong = areVotesQueuing && backlog.WaitingCount+backlog.countVotes() > max(maxBurstCount, c.votes.computeWindow(now, c.timeout/4))
+	isLineTooLong = (areVotesQueuing || c.isAtCapacity(now, &c.votes)) && backlog.WaitingCount+backlog.countVotes() > max(maxBurstCount, c.votes.computeWindow(now, c.timeout/4))
 	if isLineTooLong || now < c.overloadEndTime && (backlog.WaitingCount > 0 || areVotesQueuing) {
 		c.RecordReturn(now)
 	}
@@ -182,7 +185,7 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	}
 	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
 	// A claim with an early reply becomes a vote at once, so the votes have their own limit within their window.
-	voteLimit := max(1, c.votes.computeWindow(now, queuingTime), int(c.burstVoteLimit), int(assumedVoteRate*(c.timeout-voteLatency).Seconds()))
+	voteLimit := max(1, c.votes.computeWindow(now, c.timeout/5), int(c.burstVoteLimit), int(assumedVoteRate*(c.timeout-voteLatency).Seconds()))
 	if !limits.IsOverloaded {
 		voteLimit = max(voteLimit, bounds.InitialWindow)
 		if !c.HasMeasuredModel(now) || backlog.CallCount <= bounds.InitialWindow {

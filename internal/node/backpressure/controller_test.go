@@ -137,7 +137,7 @@ func (w workload) simulateLoad() (result outcome) {
 		result.refusedCount += n.advanceLine()
 		n.backlog.WaitingCount = len(n.line)
 		for budget := int(w.capacity(n.now) * step.Seconds()); budget > 0 && len(n.votes) > 0 && n.now-n.votes[0].voteTime >= w.consensusLatency; budget-- {
-			n.RecordVote(n.now, n.now-n.votes[0].voteTime)
+			n.RecordVote(n.now, n.now-n.votes[0].voteTime, w.consensusLatency)
 			n.backlog.UnexecutedCount--
 			delay := n.now - n.votes[0].admissionTime
 			if n.votes, result.maxDelay = n.votes[1:], max(result.maxDelay, n.now-n.votes[0].voteTime); n.now >= w.measureFrom {

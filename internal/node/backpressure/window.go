@@ -51,8 +51,8 @@ func (w *windowEstimator) recordCompletion(now, latency, minInterval time.Durati
 	weight := max(1/float64(min(w.completedCount, meanSampleCount)), min(1, float64(now-w.lastCompletionTime)/float64(w.timeout/5)))
 	w.meanLatency += time.Duration(weight * float64(latency-w.meanLatency))
 	switch {
-	case !w.hasEstimate(now) || latency > w.timeout*9/10:
-		// A ballot that has nearly timed out refutes the earlier samples.
+	case !w.hasEstimate(now) || latency > cmp.Or(2*minInterval, w.timeout*9/10):
+		// A ballot that has nearly timed out, or has queued for twice minInterval, refutes the earlier samples.
 		w.previousRate, w.rate, w.periodStartTime = 0, 0, now
 	case now-w.periodStartTime >= max(latency, w.timeout/5):
 		w.previousRate, w.rate, w.periodStartTime = w.rate, 0, now

@@ -54,8 +54,8 @@ func (a *Admission) GetHeadroom(clientKey string) uint32 {
 
 // unexecutedVote is a first ballot that has been delivered. It had its reply and its admission at startTime.
 type unexecutedVote struct {
-	subject   claim.Digest
-	startTime time.Duration
+	subject                 claim.Digest
+	startTime, deliveryTime time.Duration
 }
 
 // UpdateAdmission measures the votes of replica self that state has executed, and returns the new capacity.
@@ -64,7 +64,7 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 	defer v.mutex.Unlock()
 	now := v.getTime()
 	for ; len(v.unexecuted) > 0 && !state.NeedsVote(v.unexecuted[0].subject, self); v.unexecuted = v.unexecuted[1:] {
-		v.controller.RecordVote(now, now-v.unexecuted[0].startTime)
+		v.controller.RecordVote(now, now-v.unexecuted[0].startTime, now-v.unexecuted[0].deliveryTime)
 		v.backlog.UnexecutedCount--
 	}
 	if v.backlog.OldestVoteAge = 0; len(v.unexecuted) > 0 {

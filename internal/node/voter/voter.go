@@ -322,7 +322,7 @@ func (v *Voter) castVote(admitted *task, evaluation Evaluation) {
 	isRequested := admitted.ctx.Err() == nil
 	v.removeTask(admitted)
 	if isRequested && !attempt.isSecondBallot() {
-		v.unexecuted = append(v.unexecuted, unexecutedVote{attempt.Subject, startTime})
+		v.unexecuted = append(v.unexecuted, unexecutedVote{attempt.Subject, startTime, v.getTime()})
 		v.backlog.UnexecutedCount++
 	}
 	v.mutex.Unlock()
