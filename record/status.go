@@ -82,7 +82,7 @@ type ReplicaStatus struct {
 	Stalled bool `json:"stalled"`
 	// ModelAvailable is false if the replica reports that its model cannot answer.
 	ModelAvailable bool `json:"model_available"`
-	// Slow is true from the time that the replica has missed many answer windows in a row, or has returned
+	// Slow is true from the time that the replica has missed most of its answer windows, or has returned
 	// from an absence, until it votes in time again.
 	Slow bool `json:"slow"`
 	// Version is the software version that the replica reports, and MaxRulesVersion is the highest

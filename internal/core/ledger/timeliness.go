@@ -13,17 +13,20 @@ import (
 
 // recordTimelyVote notes that the first ballot of replica on open precedes the end of the window, if it does.
 func (l *Ledger) recordTimelyVote(open *tally, replica int) {
-	switch state := l.state.Replicas[replica].Timeliness; {
+	switch state, limit := l.state.Replicas[replica].Timeliness, l.GetRules().Voting.SlowWindowCount; {
 	case state == nil || open.AdmissionIndex < l.watermarks.window:
 	case state.Slow && state.MissCount == 0:
 		// A returning replica starts its calls for all claims in flight together, and its first ballot is only the fastest.
 		state.ResumptionIndex = cmp.Or(state.ResumptionIndex, l.state.AdmissionCount)
 		state.Slow = open.AdmissionIndex < state.ResumptionIndex
-	case state.Slow && !state.HasTimelyBallot:
-		// One timely ballot shows a recovery only if the replica had none.
-		l.clearMisses(l.state.Replicas[replica], false)
-	default:
+	case !state.Slow || state.HasTimelyBallot:
+		// Timely ballots show a recovery only if the replica had none.
 		state.HasTimelyBallot = true
+	case state.MissCount > limit && open.AdmissionIndex+1 < l.state.AdmissionCount:
+		// Among many open attempts, a single one can be an outlier.
+		state.MissCount -= limit
+	default:
+		l.clearMisses(l.state.Replicas[replica], false)
 	}
 }
 

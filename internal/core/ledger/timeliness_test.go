@@ -153,3 +153,13 @@ func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T
 	f.executeReports(nineReplicas, &wire.Report{})
 	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
 }
+
+func TestUnderLoadOneTimelyBallotEndsNoSlowness(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.endWindows(nineReplicas, 20, false)
+	subjects := []claim.Digest{f.admitClaim("A", 1), f.admitClaim("B", 1), f.admitClaim("C", 1)}
+	for index, expectedCount := range []int{4, 0} {
+		f.executeRound(fourReplicas, encodeVote(subjects[index], approval))
+		require.Equal(t, expectedCount, f.GetStatus().FaultBudget.Slow)
+	}
+}
