@@ -39,6 +39,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [checker-cost](checker-cost.md): Bounding the cost of a policy's rules.
 - [hedging](hedging.md): Hedge schedules for independent latencies. **Replaced** by [hard-claims](hard-claims.md).
 - [hard-claims](hard-claims.md): Hedging on hard claims, on which models err together and are slow.
+- [hedges-and-dissent](hedges-and-dissent.md): Keeping hedges from hiding dissent, and how near the schedule is to its limit.
 - [overloaded-minority](overloaded-minority.md): Replicas whose endpoints cannot keep up become slow.
 - [context-probe](context-probe.md): Detecting a truncated prompt with a probe. **Replaced** by [truncation-evidence](truncation-evidence.md).
 - [truncation-evidence](truncation-evidence.md): Requiring evidence that a prompt was whole.

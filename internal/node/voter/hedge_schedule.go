@@ -7,7 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// The schedule is the result of the search in journal/hard-claims.md. Its ages are in median latencies.
+// The schedule is the result of the searches in journal/hard-claims.md and journal/hedges-and-dissent.md. Its ages are in median latencies.
 const (
 	// Immediate hedges start at immediateAge, so that they win only if they are faster than the first call.
 	immediateAge = 0.01
@@ -19,10 +19,10 @@ const (
 	// that have not voted either, because the claim is then probably a long one. They start later by
 	// delayPerSpareShare times the share of the committee that the attempt can do without, and by up to
 	// emptyBudgetDelay as the budget runs out.
-	startAge               = 0.58
-	advancePerAwaitedShare = 1.4
+	startAge               = 0.75
+	advancePerAwaitedShare = 1.65
 	delayPerSpareShare     = 5.6
-	emptyBudgetDelay       = 1
+	emptyBudgetDelay       = 1.15
 	// On a disputed claim, the answer of a hedge waits for the first call until deferralAgeScale divided by the
 	// calls per ballot, which is just below the slowest waits, and for at most maxDeferralShare of the answer window.
 	deferralAgeScale = 4.4
@@ -48,7 +48,7 @@ func (s hedgeSchedule) getImmediateCount() int { return int(0.8*s - 0.7) }
 // getMaxCount bounds the hedges of a first ballot, and the calls of a second one.
 func (s hedgeSchedule) getMaxCount() int { return int(3.6 * s) }
 
-func (s hedgeSchedule) getGrowthRate() float64 { return float64(5*s - 4) }
+func (s hedgeSchedule) getGrowthRate() float64 { return float64(5*s - 2.7) }
 
 // computeDeferralAge returns the age by which the deferred answer of a hedge must reach the tally.
 func (s hedgeSchedule) computeDeferralAge(medianLatency, answerWindow time.Duration) time.Duration {
