@@ -51,6 +51,7 @@ An evolution strategy tuned three forms of the schedule, here without precaution
 
 A node knows too little in the first two seconds for any schedule to do much better at 22 calls. The four terms stay, with a later start and a steeper growth. That gained
 0.01 to 0.06 s on three seeds of 33,000 claims in virtual time. It cost `fast` 0.06 s on one seed, and the simulated hard claims 0.07 s in the Monte Carlo model.
+It also wasted more calls where latency repeats, so a node now stops hedging after 128 lost hedges instead of 64 lost races.
 Reading the tally twice as often would gain 0.03 s, and was left out for its CPU time.
 
 ## One loop

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// After maxLostRaceCount consecutive races that the first call won, hedges evidently gain
+	// After maxLostHedgeCount consecutive hedges that lost to the first call, hedges evidently gain
 	// nothing. The node then hedges one attempt in gainSamplingInterval, to notice a change.
-	maxLostRaceCount     = 64
+	maxLostHedgeCount    = 128
 	gainSamplingInterval = 32
 	// A race hedges only once the endpoint has served one call for every minServedShareDivisor
 	// ballots that were in flight at its start.
@@ -23,10 +23,10 @@ type hedgingState struct {
 	budget  callBudget
 	// wasLastBallotLate is set by a ballot that exceeds the answer window, and cleared by an answer within it.
 	wasLastBallotLate bool
-	// lostRaceCount is the number of races since a hedge last won, up to maxLostRaceCount. The last
-	// of them ended at lostRaceTime.
-	lostRaceCount int
-	lostRaceTime  time.Duration
+	// lostHedgeCount counts the hedges since one last won, until it reaches maxLostHedgeCount. The last
+	// of their races ended at lostRaceTime.
+	lostHedgeCount int
+	lostRaceTime   time.Duration
 }
 
 // getTimeUntilCheck returns the time until a ballot of the given age next considers hedges. Without an
@@ -44,11 +44,11 @@ func (h *hedgingState) getTimeUntilCheck(schedule hedgeSchedule, age time.Durati
 	}
 }
 
-func (h *hedgingState) recordRace(now time.Duration, isWonByHedge bool) {
+func (h *hedgingState) recordRace(now time.Duration, hedgeCount int, isWonByHedge bool) {
 	if isWonByHedge {
-		h.lostRaceCount = 0
-	} else if h.lostRaceCount < maxLostRaceCount {
-		h.lostRaceCount++
+		h.lostHedgeCount = 0
+	} else if h.lostHedgeCount < maxLostHedgeCount {
+		h.lostHedgeCount += hedgeCount
 		h.lostRaceTime = now
 	}
 }
@@ -57,5 +57,5 @@ func (h *hedgingState) recordRace(now time.Duration, isWonByHedge bool) {
 // a burst start together, so they lose many races before the first of them can win.
 func (h *hedgingState) shouldHedge(now time.Duration, subject claim.Digest) bool {
 	return h.latency.isReliable() &&
-		(h.lostRaceCount < maxLostRaceCount || now-h.lostRaceTime < h.latency.median || subject[0]%gainSamplingInterval == 0)
+		(h.lostHedgeCount < maxLostHedgeCount || now-h.lostRaceTime < h.latency.median || subject[0]%gainSamplingInterval == 0)
 }

@@ -23,8 +23,8 @@ func TestFastHedgingStopsWhenLatencyRepeats(t *testing.T) {
 
 func TestEarlyLossesOfABurstDoNotStopHedging(t *testing.T) {
 	state := hedgingState{latency: latencyEstimator{median: 2 * time.Second, sampleCount: minLatencySampleCount}}
-	for range 10 * maxLostRaceCount {
-		state.recordRace(time.Minute, false)
+	for range 10 * maxLostHedgeCount {
+		state.recordRace(time.Minute, 1, false)
 	}
 	require.True(t, state.shouldHedge(time.Minute+time.Second, claim.Digest{1}))
 	require.False(t, state.shouldHedge(time.Minute+2*time.Second, claim.Digest{1}))

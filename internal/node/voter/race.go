@@ -193,7 +193,7 @@ func (r *race) finishRace(result *callResult) {
 		e.hedging.wasLastBallotLate = isLate
 	}
 	if r.extraCallCount > 0 && len(r.answers) > 0 && r.isHedged() {
-		e.hedging.recordRace(e.now, !r.answers[0].isPrimary)
+		e.hedging.recordRace(e.now, r.extraCallCount, !r.answers[0].isPrimary)
 		if !r.answers[0].isPrimary {
 			e.metrics.hedgeWins.Inc()
 		}
