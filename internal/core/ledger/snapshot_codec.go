@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -139,6 +140,8 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 			return err
 		}
 		tallies[index] = newTally(stored, facts, policies[policyIndex])
+		firstHead := signing.AdvanceHistoryHead(nil, tallies[index].claimDigest)
+		tallies[index].isFirstInHistory = slices.Equal(stored.HistoryHead, firstHead[:])
 		l.restoreVotes(tallies[index])
 	}
 

@@ -25,7 +25,7 @@ type tally struct {
 	// element is nil once the tally has closed.
 	element   *list.Element
 	isTouched bool
-	// isFirstInHistory saves a read. It is false after a restart.
+	// isFirstInHistory saves a read, and lets the record be built concurrently.
 	isFirstInHistory bool
 	// claim saves reading a whole archived block for a second ballot. It is nil after the decision, and
 	// after a restart. The host shares it, so it is immutable.
