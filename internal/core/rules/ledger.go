@@ -31,7 +31,7 @@ type Ledger struct {
 	SnapshotInterval uint64
 	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
 	// OpenTallyMicroseconds for each open tally if that is longer. The second bound keeps the cost of
-	// snapshots at about two encoded tallies for each claim.
+	// snapshots at a few encoded tallies for each claim.
 	MaxReplayMicroseconds uint64
 	OpenTallyMicroseconds uint64
 	// From BusyAttemptCount undecided attempts, BusyReplayMicroseconds replaces MaxReplayMicroseconds. A snapshot
@@ -84,5 +84,6 @@ func newLedgerVersion3() Ledger {
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.MaxClockStepMilliseconds = 60_000
 	version3.DecidesEarly = true
+	version3.OpenTallyMicroseconds = 40
 	return version3
 }
