@@ -29,6 +29,9 @@ type collectRequest struct {
 	retryInterval time.Duration
 	// spareCount is the number of shards that a set needs beyond those that rebuild its segment.
 	spareCount int
+	// reportQuorum, if set, is called when the calls to a quorum have ended. Faulty holders can delay that
+	// by hedgeDelay at most.
+	reportQuorum func()
 	// decode receives each shard set that suffices for its code, and reports whether it is usable.
 	decode func(set []*wire.Shard) bool
 }
@@ -84,7 +87,7 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 	answers := make(chan holderAnswer, len(unasked))
 	pauses := make([]time.Duration, len(s.peers))
 	hedge := time.After(request.hedgeDelay)
-	minPendingCount, pendingCount := 1, 0
+	minPendingCount, pendingCount, endedCount := 1, 0, 0
 	for neededCount := max(request.firstCount, s.coder.base.dataShardCount); neededCount > 0; {
 		for ; len(unasked) > 0 && pendingCount < max(neededCount, minPendingCount); pendingCount++ {
 			holder := unasked[0]
@@ -102,6 +105,9 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 		case answer := <-answers:
 			if pendingCount--; len(answer.shards) == 0 && request.retryInterval > 0 {
 				unasked, pauses[answer.holder] = append(unasked, answer.holder), request.retryInterval
+			}
+			if endedCount++; endedCount == s.membership.Load().GetQuorum() && request.reportQuorum != nil {
+				request.reportQuorum()
 			}
 			neededCount = s.applyAnswer(collections, answer, &request)
 		case <-hedge:

@@ -40,6 +40,7 @@ type testReplica struct {
 	disk          *vfs.MemFS
 	settings      settings
 	serverOptions []grpc.ServerOption
+	dialOptions   []grpc.DialOption
 	logger        *slog.Logger
 	// mesh is nil unless the committee has relays.
 	mesh     *transport.Mesh
@@ -114,7 +115,7 @@ func (c *testCommittee) startReplicas(indexes ...int) {
 		config := Config{
 			Directory: replica.directory, Self: index, Key: replica.key,
 			Dialer: c.network.Dial, Logger: replica.logger, Fail: func(err error) { failures <- err },
-			ListVotedSegments: newVoteLister(c.voted),
+			ListVotedSegments: newVoteLister(c.voted), DialOptions: replica.dialOptions,
 		}
 		if c.hasRelays {
 			config.Dialer, config.Relay = c.network.NewFaultyDialer(index), transport.NewRelay(index, replica.key)

@@ -19,6 +19,7 @@ type dispersal struct {
 	// These fields belong to the batcher, and then to the sealer.
 	texts     [][]byte
 	byteCount int
+	byteLimit int
 	number    uint64
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
@@ -30,6 +31,7 @@ type dispersal struct {
 	sealed chan struct{}
 
 	waiterCount, storedCount, conflictCount atomic.Int32
+	hasQuorum                               atomic.Bool
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
@@ -39,11 +41,11 @@ type dispersal struct {
 }
 
 func (d *dispersal) isFull() bool {
-	return d.byteCount >= targetSegmentBytes || len(d.texts) >= maxSegmentTexts
+	return d.byteCount >= d.byteLimit || len(d.texts) >= maxSegmentTexts
 }
 
 // waitForResult returns the result of the segment, or the error of ctx. It returns errTooFewHolders if
-// the segment is in the high-rate code and still has no result when due is ready.
+// the segment is in the high-rate code and still has no result when due is ready and any congestion has ended.
 func (s *Service) waitForResult(ctx context.Context, segment *dispersal, due <-chan time.Time) error {
 	defer segment.waiterCount.Add(-1)
 	var sealed <-chan struct{}
@@ -52,7 +54,11 @@ func (s *Service) waitForResult(ctx context.Context, segment *dispersal, due <-c
 		case <-segment.done:
 			return segment.err
 		case <-due:
-			sealed = segment.sealed
+			if s.quorumQueue.isCongested() {
+				due = time.After(timelyQuorumTime)
+			} else {
+				sealed = segment.sealed
+			}
 		case <-sealed:
 			if sealed = nil; segment.isHighRate {
 				return errTooFewHolders
@@ -87,6 +93,7 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 	storedCount, highRateHolderCount := int(segment.storedCount.Add(1)), s.coder.highRate.dataShardCount+faultLimit
 	switch storedCount {
 	case quorum:
+		segment.hasQuorum.Store(true)
 		if !segment.isHighRate {
 			segment.setResult(nil)
 		}

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -20,11 +21,18 @@ import (
 // reply on a lightly loaded node therefore waits for nothing, and a busy node makes large segments.
 const sealBurst = 8
 
+// minFullSegmentBytes keeps the proofs and index rows of a full segment's shards small beside their data.
+const minFullSegmentBytes = 64 << 10
+
 // batcher holds the segments that are not sealed yet. For each value of needsBaseCode, all but
 // the last are full.
 type batcher struct {
 	mutex    sync.Mutex
 	unsealed []*dispersal
+	// savedBytes sums the replies that were saved until saveTime. Their weights decay by e in each second,
+	// so it estimates the bytes per second.
+	savedBytes float64
+	saveTime   time.Time
 	// started and filled signal a first and a last reply of a segment.
 	started, filled chan struct{}
 }
@@ -33,13 +41,33 @@ func newBatcher() batcher {
 	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
 }
 
+// recordSavedText adds a saved reply of byteCount bytes to the rate of dispersal.
+func (b *batcher) recordSavedText(byteCount int) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.savedBytes, b.saveTime = b.estimateBytesPerSecond()+float64(byteCount), time.Now()
+}
+
+func (b *batcher) estimateBytesPerSecond() float64 {
+	return b.savedBytes * math.Exp(-time.Since(b.saveTime).Seconds())
+}
+
+// computeByteLimit returns the size at which a new segment is full: what the links have recently carried in two
+// seal intervals. The reader of one reply downloads its whole segment, so replies that become ready together
+// must not form a segment that occupies a slow link for seconds.
+func (b *batcher) computeByteLimit() int {
+	return min(max(int(b.estimateBytesPerSecond()*2*timing.SealInterval.Seconds()), minFullSegmentBytes), targetSegmentBytes)
+}
+
 func (b *batcher) addText(text []byte, isVocabulary, needsBaseCode bool) *dispersal {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	index := slices.IndexFunc(b.unsealed, func(segment *dispersal) bool { return segment.needsBaseCode == needsBaseCode && !segment.isFull() })
 	if index < 0 {
 		index = len(b.unsealed)
-		b.unsealed = append(b.unsealed, &dispersal{needsBaseCode: needsBaseCode, sealed: make(chan struct{}), done: make(chan struct{})})
+		b.unsealed = append(b.unsealed, &dispersal{
+			byteLimit: b.computeByteLimit(), needsBaseCode: needsBaseCode, sealed: make(chan struct{}), done: make(chan struct{}),
+		})
 		wakeup.Send(b.started)
 	}
 	open := b.unsealed[index]
@@ -68,8 +96,8 @@ func (b *batcher) takeSegments(onlyFull bool) (taken []*dispersal) {
 
 type dueTimeKey struct{}
 
-// WithDueTime returns a context with which Disperse depends only on a quorum from dueTime on. Faulty
-// holders can then delay a vote no further than one dispersal beyond the end of its answer window.
+// WithDueTime returns a context with which Disperse depends only on a quorum from dueTime on, unless quorums are
+// congested. Faulty holders can then delay a vote no further than one dispersal beyond the end of its answer window.
 func WithDueTime(ctx context.Context, dueTime time.Time) context.Context {
 	return context.WithValue(ctx, dueTimeKey{}, dueTime)
 }
@@ -97,6 +125,8 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 	// A text leaves a high-rate segment only once that is sealed, which must have happened at the due time.
 	if dueTime, hasDueTime := GetDueTime(ctx); time.Until(dueTime) > timing.SealInterval {
 		due = time.After(time.Until(dueTime) - timing.SealInterval)
+	} else if hasDueTime && s.quorumQueue.isCongested() {
+		due = time.After(0)
 	} else if hasDueTime {
 		needsBaseCode = true
 	}
@@ -104,6 +134,7 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 	for ; ; needsBaseCode = true {
 		segment := s.batcher.addText(text, isVocabulary, needsBaseCode)
 		if err := s.waitForResult(ctx, segment, due); err == nil {
+			s.batcher.recordSavedText(len(text))
 			return Locator{segment.number, digest}, nil
 		} else if !errors.Is(err, errTooFewHolders) && !errors.Is(err, errSegmentConflict) {
 			return Locator{}, err
@@ -161,6 +192,7 @@ func (s *Service) sealSegment(segment *dispersal) {
 		shards := s.coder.encodeSegment(segmentID{segment.number, uint32(s.config.Self)}, segment.isHighRate, packed)
 		segment.texts, segment.sealTime = nil, time.Now()
 		close(segment.sealed)
+		s.quorumQueue.addSegment(segment)
 		s.queueShards(segment, shards)
 	})
 }

@@ -14,6 +14,8 @@
 //     exhaust only its own. An excluded replica is neither served nor sent anything.
 //   - Bounded repair. A holder rebuilds the shards that its peers list and that it lacks. When too
 //     few holders answer, it stops after a few segments, however many are missing.
+//   - No amplification. Congestion lowers the bytes that the node requests and sends. Audits then download
+//     one segment at a time, no reply is repeated for its due time, and no shard in transit is rebuilt.
 //   - All-clear. Health.Progress is 1 only after the process has read every shard that it inherited,
 //     and has compared them with the lists of a quorum and with the votes.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that

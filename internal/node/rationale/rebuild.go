@@ -42,9 +42,8 @@ func (s *Service) rebuildSegments(ctx context.Context, source int, segments []*w
 	return result, err
 }
 
-// selectRebuilds returns the segments whose shards to rebuild now. It postpones those that their author
-// still has queued for this node, since a delivery costs a fraction of a rebuild, and those of an author
-// without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
+// selectRebuilds returns the segments whose shards to rebuild now. It postpones those in transit, and those of an
+// author without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
 func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, result *rebuildResult) (selected []*wire.ShardSummary, err error) {
 	slices.SortFunc(segments, compareSummaries)
 	// A source that repeats a segment must not have it stored, and charged to its author, many times.
@@ -55,19 +54,28 @@ func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, resu
 	}
 	cutoff := s.getRetentionCutoff()
 	for index, segment := range segments {
-		backlogStart := s.peers[segment.GetAuthor()].backlogStart.Load()
 		switch {
 		case segment.GetSegment() < cutoff:
 		case source == s.config.Self:
 			selected = append(selected, segment)
 		case entries[index] != nil:
-		case backlogStart != 0 && segment.GetSegment() >= backlogStart, s.isDeferredByAuthor(segment), !s.hasRepairQuota(source, segment.GetAuthor()):
+		case s.isInTransit(segment), !s.hasRepairQuota(source, segment.GetAuthor()):
 			result.postponed = append(result.postponed, segment)
 		default:
 			selected = append(selected, segment)
 		}
 	}
 	return selected, nil
+}
+
+// isInTransit reports whether the author of segment is expected to deliver this node's shard. A delivery costs
+// a fraction of a download of the shard set, and is late exactly when the links have no room for one.
+func (s *Service) isInTransit(segment *wire.ShardSummary) bool {
+	number, backlogStart := segment.GetSegment(), s.peers[segment.GetAuthor()].backlogStart.Load()
+	// backlogStart is as old as the last batch that has arrived, so it omits the newest segments.
+	sealTime := time.Unix(0, int64(number))
+	isRecent := sealTime.After(s.startTime) && s.settings.readClock().Sub(sealTime).Abs() < s.settings.pollInterval
+	return isRecent || backlogStart != 0 && number >= backlogStart || s.isDeferredByAuthor(segment)
 }
 
 // rebuildWindow is one turn of source. It rebuilds the first segments and returns the others.

@@ -21,7 +21,7 @@ const (
 	retrievalHedgeDelay   = 250 * time.Millisecond
 	// retrievalTimeout lets a client hear from a quorum of nodes within its read timeout, even if
 	// the faulty holders never answer. It includes the wait for a turn, so that the timeouts of queued
-	// calls overlap. A turn has at least minRetrievalTimeout.
+	// calls overlap. The holders beyond a quorum have at least minRetrievalTimeout.
 	retrievalTimeout    = 3 * time.Second
 	minRetrievalTimeout = 2 * retrievalHedgeDelay
 )
@@ -38,13 +38,12 @@ func (s *Service) Retrieve(ctx context.Context, author int, locator Locator) ([]
 	if s.isExcluded(s.config.Self) {
 		return nil, fmt.Errorf("%w: %w, because this replica is excluded", ErrUnavailable, ErrNoQuorum)
 	}
-	start := time.Now()
+	deadline := time.Now().Add(retrievalTimeout)
 	release, err := s.peers[author].retrievals.Acquire(ctx)
 	if err != nil {
 		return nil, err
 	}
 	defer release()
-	deadline := time.Now().Add(max(retrievalTimeout-time.Since(start), minRetrievalTimeout))
 	return s.rebuildText(ctx, deadline, author, locator, func(vocabulary Locator) ([]byte, error) {
 		return s.loadVocabulary(ctx, deadline, author, vocabulary)
 	})
@@ -68,20 +67,31 @@ func (s *Service) loadVocabulary(ctx context.Context, deadline time.Time, author
 // rebuildText retries until deadline while needed holders do not answer, because a call fails at
 // once during a connection's backoff, also if the holder has just returned.
 func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author int, locator Locator, loadVocabulary vocabularyLoader) ([]byte, error) {
+	finishDownload, err := s.downloads.startDownload(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer finishDownload()
 	var text []byte
-	var err error
 	segments := []*wire.ShardSummary{{Author: uint32(author), Segment: locator.Segment}}
 	// The answers of a quorum rebuild a segment of either code or show its absence, in one round trip.
 	quorum := cluster.ComputeQuorum(len(s.peers))
-	collectContext, cancel := context.WithDeadline(ctx, deadline)
+	// Requested shards use the links even if their calls are canceled, so neither ctx nor deadline ends the turn.
+	collectContext, cancel := context.WithTimeout(s.ctx, retrievalTimeout)
 	defer cancel()
+	reportQuorum := func() {
+		finishDownload()
+		timer := time.AfterFunc(max(time.Until(deadline), minRetrievalTimeout), cancel)
+		context.AfterFunc(collectContext, func() { timer.Stop() })
+	}
 	decode := func(set []*wire.Shard) bool {
+		finishDownload() // The vocabulary needs a turn of its own.
 		text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
 		return err == nil
 	}
 	result := s.collectShards(collectContext, collectRequest{
-		segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: retrievalHedgeDelay,
-		retryInterval: transport.StreamRetryInterval, decode: decode,
+		segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: s.downloads.getHedgeDelay(),
+		retryInterval: transport.StreamRetryInterval, reportQuorum: reportQuorum, decode: decode,
 	})[0]
 	switch {
 	case result.isComplete:

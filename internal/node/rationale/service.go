@@ -133,11 +133,14 @@ type Service struct {
 
 	batcher      batcher
 	codeSelector codeSelector
+	quorumQueue  quorumQueue
 	// vocabulary is nil until the first one has been built from samples.
 	vocabulary atomic.Pointer[vocabulary]
 	samples    chan [][]byte
 	// skippedSampleCount is the number of segments that precede the next sample.
 	skippedSampleCount atomic.Int64
+
+	downloads *downloadLimiter
 
 	// rebuildTurn admits one source of missing shards at a time, and guards rebuildCongestion.
 	rebuildTurn       *semaphore.Weighted
@@ -198,6 +201,7 @@ func openWithSettings(config Config, membership *cluster.Membership, settings se
 		startTime:         settings.readClock(),
 		coder:             newCoder(membership.GetSize(), false),
 		samples:           make(chan [][]byte, sealerCount),
+		downloads:         newDownloadLimiter(),
 		rebuildTurn:       semaphore.NewWeighted(1),
 		rebuildCongestion: newCongestionWindow(maxRebuildWindowBytes),
 		rebuildReports:    rate.Sometimes{Interval: 5 * time.Second},

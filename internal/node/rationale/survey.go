@@ -111,7 +111,7 @@ func (s *Service) surveyBatch(segments []*wire.ShardSummary, counts *Redundancy)
 		return nil
 	}
 	var collections []collection
-	if len(missing) > 0 {
+	if missing = slices.DeleteFunc(missing, s.isInTransit); len(missing) > 0 {
 		ctx, cancel := context.WithTimeout(s.ctx, 2*repairHedgeDelay)
 		defer cancel()
 		// The shards themselves are fetched, because a faulty holder could claim to have any.

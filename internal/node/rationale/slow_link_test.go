@@ -1,0 +1,134 @@
+package rationale
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/internal/bench/faultproxy"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+const slowLinkBytesPerSecond = 125_000
+
+// startSlowCommittee returns replicas on links of slowLinkBytesPerSecond, and the bytes of all shards that they serve.
+func startSlowCommittee(t *testing.T, replicaCount int) (*testCommittee, *atomic.Int64) {
+	committee, servedBytes := newTestCommittee(t, replicaCount), &atomic.Int64{}
+	committee.hasRelays = true
+	committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: linkDelay, NodeMbitPerSecond: slowLinkBytesPerSecond * 8 / 1e6})
+	for _, replica := range committee.replicas {
+		replica.settings.pollInterval = newDefaultSettings().pollInterval
+		// gRPC closes an idle connection under a mutex, which stops the virtual clock while the link is busy.
+		replica.dialOptions = []grpc.DialOption{grpc.WithIdleTimeout(0)}
+		replica.serverOptions = editResponses(func(response any) {
+			if batch, isBatch := response.(*wire.ShardBatch); isBatch {
+				servedBytes.Add(int64(batch.SizeVT()))
+			}
+		})
+	}
+	committee.startReplicas(listRange(0, replicaCount)...)
+	return committee, servedBytes
+}
+
+// disperseBurst disperses replyCount replies of replica 0 within one seal interval.
+func (c *testCommittee) disperseBurst(ctx context.Context, replyCount int) []savedText {
+	saved, errs := make([]savedText, replyCount), make([]error, replyCount)
+	var authors sync.WaitGroup
+	for index := range saved {
+		saved[index].text = generateText(index, 20_000)
+		authors.Go(func() { saved[index].locator, errs[index] = c.replicas[0].Disperse(ctx, saved[index].text) })
+		synctest.Wait()
+	}
+	authors.Wait()
+	require.NoError(c.t, errors.Join(errs...))
+	return saved
+}
+
+// The clients ask every node for 8 times what its link carries, and cancel each call after 1 s.
+func TestAuditsRequestLessThanSlowLinksCarry(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const loadSeconds = 40
+		committee, servedBytes := startSlowCommittee(t, 4)
+		large := savedText{text: generateText(0, 200_000)}
+		var err error
+		large.locator, err = committee.replicas[0].Disperse(committee.newContext(), large.text)
+		require.NoError(t, err)
+		var clients sync.WaitGroup
+		for index := range 10 * loadSeconds * len(committee.replicas) {
+			clients.Go(func() {
+				time.Sleep(time.Duration(index/len(committee.replicas)) * time.Second / 10)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				_, _ = committee.replicas[index%len(committee.replicas)].Retrieve(ctx, 0, large.locator) // Most calls time out.
+			})
+		}
+		clients.Wait()
+		require.Less(t, servedBytes.Load(), int64(len(committee.replicas)*loadSeconds*slowLinkBytesPerSecond))
+		time.Sleep((1 + downloadPauseFactor) * retrievalTimeout)
+		committee.requireRetrievable(2, []savedText{large})
+	})
+}
+
+func TestReaderOfOneReplyDownloadsLittleOfABurstOnSlowLinks(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee, servedBytes := startSlowCommittee(t, 4)
+		saved := committee.disperseBurst(committee.newContext(), 50)
+		committee.requireRetrievable(1, saved[30:31])
+		require.Less(t, servedBytes.Load(), int64(100_000))
+	})
+}
+
+func TestSegmentSizeFollowsTheRateOfDispersal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batcher := newBatcher()
+		for _, step := range []struct{ bytesPerSecond, expected int }{{50 << 20, targetSegmentBytes}, {5_000_000, 500_000}, {200_000, minFullSegmentBytes}} {
+			for range 1000 {
+				batcher.recordSavedText(step.bytesPerSecond / 100)
+				time.Sleep(10 * time.Millisecond)
+			}
+			require.InEpsilon(t, step.expected, batcher.computeByteLimit(), 0.02)
+		}
+	})
+}
+
+// The author has given its shards to holders 1 and 2 only, and a vote names the segment.
+func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee, servedBytes := startSlowCommittee(t, 4)
+		time.Sleep(5 * time.Second)
+		holder, number := committee.replicas[0], convertToSegmentNumber(time.Now())
+		shards := holder.coder.encodeSegment(segmentID{number, 3}, false, generateText(0, 1000))
+		for _, index := range []int{1, 2} {
+			_, err := committee.replicas[index].store.appendShards(shards[index:][:1])
+			require.NoError(t, err)
+		}
+		require.NoError(t, holder.store.index.addMissing(VotedSegments{Segments: []*wire.ShardSummary{{Author: 3, Segment: number}}}))
+		time.Sleep(holder.settings.pollInterval - time.Second)
+		require.Zero(t, servedBytes.Load())
+		committee.waitForShards([]savedText{{author: 3, locator: Locator{Segment: number}}}, 0)
+	})
+}
+
+// The burst needs about 11 s in the high-rate code, and its replies are due after 4 s.
+func TestCongestionRepeatsNoReplyInTheBaseCode(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee, _ := startSlowCommittee(t, 7)
+		time.Sleep(3 * time.Second)
+		committee.disperseHighRateTexts(0)
+		// The congestion ends when the last segment has a quorum, so that one may be repeated.
+		for _, saved := range committee.disperseBurst(WithDueTime(committee.newContext(), time.Now().Add(4*time.Second)), 70)[:60] {
+			require.True(t, committee.isHighRate(saved))
+		}
+	})
+}
