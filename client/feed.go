@@ -223,8 +223,24 @@ func divideLimit(spans []logSpan, limit int) []int {
 	return counts
 }
 
+// listCachedRecords returns up to maxCount consecutive records from firstIndex.
+func (c *committee) listCachedRecords(firstIndex uint64, maxCount int) (records []*provenRecord) {
+	for len(records) < maxCount {
+		cached, exists := c.records.Peek(firstIndex + uint64(len(records)))
+		if !exists || cached.generation != c.getGeneration() {
+			break
+		}
+		records = append(records, cached)
+	}
+	return records
+}
+
 // readCertifiedLog returns 1 to maxCount records from firstIndex, which must be certified.
 func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, maxCount int) ([]*provenRecord, error) {
+	// The readers of a gateway's feed mostly want the same recent records, which then cross the nodes' links once.
+	if cached := c.listCachedRecords(firstIndex, min(maxCount, maxLogReadCount)); len(cached) > 0 {
+		return cached, nil
+	}
 	return hedgedCall[[]*provenRecord]{
 		ranking: c.logRanking,
 		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {

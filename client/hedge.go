@@ -10,8 +10,14 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
-// hedgeDelay is how long one node may take before the next node is asked as well.
-const hedgeDelay = 250 * time.Millisecond
+const (
+	// hedgeDelay is how long one node may take before it is overdue, and the next node is asked as well.
+	hedgeDelay = 250 * time.Millisecond
+	// If f+1 nodes were overdue within congestionMemory, an honest one was. The cause is then congestion, to
+	// which every further reply would add, so the next node is asked only after congestedHedgeDelay.
+	congestionMemory    = 10 * time.Second
+	congestedHedgeDelay = 1500 * time.Millisecond
+)
 
 // hedgedCall gets from any one node a reply that the client can verify by itself.
 type hedgedCall[Reply any] struct {
@@ -44,6 +50,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 		final              replicaset.Set
 		newest             *node
 		newestStart        time.Time
+		isNewestOverdue    bool
 		noReply            Reply
 	)
 	choiceCount := 1
@@ -51,7 +58,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 		choiceCount = c.weakQuorumSize
 	}
 	askNextNode := func() {
-		newestStart = time.Now()
+		newestStart, isNewestOverdue = time.Now(), false
 		if newest = h.ranking.chooseNode(tried, choiceCount); newest == nil {
 			// The next pass over the nodes starts after hedgeDelay.
 			tried = outstanding
@@ -101,8 +108,13 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 			case newest == nil:
 				askNextNode()
 			case h.isOverdue == nil || h.isOverdue():
-				h.ranking.demoteNode(newest)
-				askNextNode()
+				if !isNewestOverdue {
+					h.ranking.recordOverdue(newest)
+					isNewestOverdue = true
+				}
+				if h.ranking.countOverdueNodes() < c.weakQuorumSize || time.Since(newestStart) >= congestedHedgeDelay {
+					askNextNode()
+				}
 			}
 		case <-ctx.Done():
 			return noReply, c.explainFailure(context.Cause(ctx))

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -72,16 +73,19 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall),
 	}, client.dialOptions...)
 	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
-	if err != nil {
+	bulk, bulkErr := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
+	if err := cmp.Or(err, bulkErr); err != nil {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
 	}
 	ctx, cancel := context.WithCancel(client.lifetime)
-	service := rpc.NewClientServiceClient(channel)
+	service := rpc.NewClientServiceClient(channelPair{channel, bulk})
 	if previous := n.connection.Swap(&connection{service: service, close: cancel}); previous != nil {
 		previous.close()
 	}
 	client.workers.Go(func() {
 		defer channel.Close()
+		defer bulk.Close()
+		bulk.Connect()
 		for ctx.Err() == nil {
 			err := n.receiveNotifications(ctx, service)
 			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -26,6 +27,8 @@ type ranking struct {
 	firstIndex int
 	// measured holds the nodes whose score is an average of samples. used also holds the demoted.
 	measured, used replicaset.Set
+	// overdueTimes holds the time at which each node was last overdue in a hedgedCall.
+	overdueTimes [cluster.MaxReplicaCount]time.Time
 }
 
 // newRanking starts every node at the prior score, in a random rotation that spreads clients over
@@ -57,6 +60,25 @@ func (r *ranking) demoteNode(n *node) {
 	r.scores[n.index] = max(slices.Max(r.scores), maxResendTimeout) + time.Microsecond
 	r.measured.Remove(n.index)
 	r.used.Add(n.index)
+}
+
+func (r *ranking) recordOverdue(n *node) {
+	r.demoteNode(n)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.overdueTimes[n.index] = time.Now()
+}
+
+// countOverdueNodes returns the number of nodes that were overdue within congestionMemory.
+func (r *ranking) countOverdueNodes() (nodeCount int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, overdueTime := range r.overdueTimes[:len(r.nodes)] {
+		if time.Since(overdueTime) < congestionMemory {
+			nodeCount++
+		}
+	}
+	return nodeCount
 }
 
 // chooseNode returns a random one of the best choiceCount nodes outside excluded, or nil if

@@ -21,9 +21,9 @@ const (
 	// maxReplicaConnections allows the mesh and the shard service one connection each, and the
 	// predecessors that their client can replace before abandonTimeout ends them.
 	maxReplicaConnections = 10
-	// Several gateways may share one client key.
+	// Several gateways may share one client key, and each has two connections.
 	maxClientStreams     = 1024
-	maxClientConnections = 256
+	maxClientConnections = 512
 	// maxConnectionStreams also counts the ended calls whose response the caller has not read.
 	maxConnectionStreams = 256
 	// requestWindowBytes is what a call buffers until its handler reads. gRPC then widens the
