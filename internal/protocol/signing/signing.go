@@ -28,7 +28,7 @@ const (
 var (
 	signMessage            = ed25519.Sign
 	verifySignature        = ed25519.Verify
-	verifyReplicaSignature = verifyWithTable
+	verifyReplicaSignature = verifyWithCachedKey
 )
 
 // ReplaceScheme replaces Ed25519 in the whole process. Only the tests of the cluster simulation
@@ -56,8 +56,8 @@ func VerifyMessage(key ed25519.PublicKey, message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && verifySignature(key, message, signature)
 }
 
-// VerifyReplicaMessage is VerifyMessage in half of the time. The first call with a key costs
-// several verifications, so key must come from a membership, and never from a message.
+// VerifyReplicaMessage is VerifyMessage in half of the time. It caches the decoded key, which must
+// therefore come from a membership, and never from a message.
 func VerifyReplicaMessage(key ed25519.PublicKey, message, signature []byte) bool {
 	return len(key) == ed25519.PublicKeySize && verifyReplicaSignature(key, message, signature)
 }

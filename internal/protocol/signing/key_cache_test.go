@@ -1,7 +1,6 @@
 package signing
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/hex"
@@ -32,23 +31,6 @@ func compareVerifiers(t *testing.T, key ed25519.PublicKey, message, signature []
 	expected := VerifyMessage(key, message, signature)
 	require.Equal(t, expected, VerifyReplicaMessage(key, message, signature), "key %x, message %x, signature %x", key, message, signature)
 	return expected
-}
-
-func TestPointTableMultipliesLikeTheLibrary(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{1})
-	// The repeated bytes give runs of the extreme digits and of carries.
-	for value := range 512 {
-		wideBytes := drawBytes(random, 64)
-		if value < 256 {
-			wideBytes = append(bytes.Repeat([]byte{byte(value)}, 31), make([]byte, 33)...)
-		}
-		scalar := reduceScalar(t, wideBytes)
-		for _, factor := range []*edwards25519.Scalar{scalar, edwards25519.NewScalar().Negate(scalar)} {
-			product := edwards25519.NewIdentityPoint()
-			getGeneratorTable().addProduct(product, factor)
-			require.Equal(t, 1, product.Equal(new(edwards25519.Point).ScalarBaseMult(factor)), "scalar %x", factor.Bytes())
-		}
-	}
 }
 
 func TestReplicaVerificationRejectsEveryChange(t *testing.T) {
@@ -108,7 +90,7 @@ func TestReplicaVerificationAgreesOnPointsOfSmallOrder(t *testing.T) {
 	require.Greater(t, min(resultCounts[true], resultCounts[false]), 40)
 }
 
-// BenchmarkVerify rotates through the keys of a large committee, whose tables exceed a core's cache.
+// BenchmarkVerify rotates through the keys of a large committee.
 func BenchmarkVerify(b *testing.B) {
 	const keyCount, signatureCount = 49, 49 * 64
 	random := rand.NewChaCha8([32]byte{3})
@@ -121,7 +103,7 @@ func BenchmarkVerify(b *testing.B) {
 		messages = append(messages, drawBytes(random, 96))
 		signatures = append(signatures, ed25519.Sign(keys[index%keyCount], messages[index]))
 	}
-	for name, verify := range map[string]func(ed25519.PublicKey, []byte, []byte) bool{"standard": VerifyMessage, "table": VerifyReplicaMessage} {
+	for name, verify := range map[string]func(ed25519.PublicKey, []byte, []byte) bool{"standard": VerifyMessage, "cached": VerifyReplicaMessage} {
 		b.Run(name, func(b *testing.B) {
 			for index := 0; b.Loop(); index = (index + 1) % signatureCount {
 				require.True(b, verify(GetPublicKey(keys[index%keyCount]), messages[index], signatures[index]))
