@@ -62,7 +62,6 @@ func (c *Core) holdBlock(now time.Duration, state *roundState, b *block.Block, i
 	}
 	target.block, target.arrivalTime, target.cost = b, now, c.config.computePayloadCost(b.Items)
 	state.held.Add(b.Author)
-	c.dag.firstUnacceptedRound = min(c.dag.firstUnacceptedRound, b.Round)
 	state.stored.SetMember(b.Author, isStored)
 	state.work.SetMember(b.Author, IsWork(b))
 	for _, earlier := range state.acknowledgements {

@@ -150,7 +150,7 @@ func (c *Core) mayHoldUncertified(b *block.Block) bool {
 type unacceptedCosts struct{ total, uncertified, acknowledged int }
 
 func (c *Core) sumUnacceptedCosts(author int) (costs unacceptedCosts) {
-	for _, state := range c.dag.listUnacceptedRounds() {
+	for _, state := range c.dag.rounds {
 		if !(state.held &^ state.accepted).Contains(author) {
 			continue
 		}

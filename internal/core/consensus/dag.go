@@ -54,8 +54,6 @@ type dag struct {
 	garbageRound uint64
 	// rounds[i] is round garbageRound+1+i.
 	rounds []*roundState
-	// No round below firstUnacceptedRound holds a block that is not accepted.
-	firstUnacceptedRound uint64
 }
 
 // absentRound stands for every round that the DAG does not hold. It is never modified.
@@ -69,16 +67,6 @@ func (d *dag) getRound(round uint64) *roundState {
 		return &absentRound
 	}
 	return d.rounds[round-d.garbageRound-1]
-}
-
-// listUnacceptedRounds returns the rounds from the first with a held block that is not accepted. Its
-// callers run for each author after each message, and need only the last one or two rounds.
-func (d *dag) listUnacceptedRounds() []*roundState {
-	rounds := d.rounds[d.firstUnacceptedRound-min(d.firstUnacceptedRound, d.garbageRound+1):]
-	for len(rounds) > 0 && rounds[0].held&^rounds[0].accepted == 0 {
-		d.firstUnacceptedRound, rounds = rounds[0].round+1, rounds[1:]
-	}
-	return rounds
 }
 
 // extendTo returns the state of round, which must be above the garbage round.

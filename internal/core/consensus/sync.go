@@ -44,7 +44,7 @@ func (c *Core) FindBlockedRound(now time.Duration, author int) (round uint64, de
 	if c.excluded.Contains(author) {
 		return 0, deadline
 	}
-	for _, state := range c.dag.listUnacceptedRounds() {
+	for _, state := range c.dag.rounds {
 		if !c.isBlocked(state, author) {
 			continue
 		}
