@@ -48,6 +48,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ## Admission and network
 
 - [admission](admission.md): One controller and an ordered waiting line, compared with credits.
+- [overload-control](overload-control.md): Quick recovery and short waits, by trusting a rate only while its stage queues.
 - [backpressure](backpressure.md): Refusing early from reported headroom. **Replaced** by [the waiting line](../docs/deployment.md#overload).
 - [model-capacity](model-capacity.md): Bursts on small endpoints, and model outages. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
 - [client-shares](client-shares.md): A share of each resource for each client key. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).

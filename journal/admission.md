@@ -82,6 +82,8 @@ On one machine with a delay of 40 ms and no rate limit, a first burst of 2,000 i
 
 ## Limits
 
+A [later change](overload-control.md) shortened the wait under processor overload.
+
 - Links of 10 Mbit/s stay congested after a burst. A second one came 45 s after the first two rows above, during the reads that check a run.
   Its first 200 claims took 14 to 20 s to be ordered, and its last answers 28 to 48 s. Peers were relayed and disconnected, and the relay
   sent a quarter of one node's bytes. No limit in the client can repair that: the transport takes a congested link for a failed one.
