@@ -130,6 +130,10 @@ func (r *race) waitForResult(ctx context.Context, spareAnswer <-chan *callResult
 		if result := r.selectResult(); result != nil {
 			return result
 		}
+		if len(r.answers) > 0 {
+			// A deferral must end even if the checks for hedges have.
+			timer.Reset(updateInterval)
+		}
 	}
 }
 

@@ -36,3 +36,21 @@ func TestHedgeDefersToThePrimaryCallOnlyOnADisputedClaim(t *testing.T) {
 func TestDeferralOfASlowModelEndsWithinTheAnswerWindow(t *testing.T) {
 	require.Equal(t, 5200*time.Millisecond, hedgeSchedule(1).computeDeferralAge(6*time.Second, 8*time.Second))
 }
+
+// The race has made its last check for hedges when the models slow down.
+func TestDeferralEndsAlthoughTheMedianLatencyRises(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var progress Progress
+		progress.IsDisputed = true
+		f, start := newDissentFixture(t, time.Hour, progress), time.Now()
+		setMedianLatency := func(latency time.Duration) {
+			f.evaluator.lockState()
+			defer f.evaluator.mutex.Unlock()
+			f.evaluator.hedging.latency.median = latency
+		}
+		setMedianLatency(150 * time.Millisecond)
+		time.AfterFunc(950*time.Millisecond, func() { setMedianLatency(time.Second) })
+		require.Equal(t, claim.Deny, f.evaluator.EvaluateAttempt(t.Context(), f.first).Form.Verdict)
+		require.Less(t, time.Since(start), 2*time.Second)
+	})
+}
