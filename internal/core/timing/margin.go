@@ -29,8 +29,8 @@ const (
 	// parents: the block arrives, and one fetch from its author brings them.
 	MaxPropagation = MaxDelay + FetchDelay + MaxRoundTrip
 	// MaxDispersal bounds the dispersal of a rationale from the end of its window, by which it
-	// has joined a segment in the base code.
-	MaxDispersal = SealInterval + MaxRoundTrip
+	// is in a sealed segment in the base code.
+	MaxDispersal = MaxRoundTrip
 	// MaxCertification bounds the time from an honest proposal in a round that all honest replicas have
 	// completed until they all have its certificate.
 	MaxCertification = MaxDelay + AcknowledgementDelay + MaxDelay

@@ -26,7 +26,7 @@ func TestConstantsAreTheTermsOfTheProof(t *testing.T) {
 	for name, expected := range map[string][]time.Duration{
 		"Propagation":     {MaxDelay, FetchDelay, MaxRoundTrip, MaxPropagation},
 		"Certification":   {MaxDelay, AcknowledgementDelay, MaxDelay, MaxCertification},
-		"Dispersal":       {SealInterval, MaxRoundTrip, MaxDispersal},
+		"Dispersal":       {MaxRoundTrip, MaxDispersal},
 		"Vote margin":     {MaxPropagation, MaxDelay, MaxDispersal, MaxDelay, VoteMargin},
 		"Ordering margin": {MaxPropagation, MaxPropagation, OrderingMargin},
 		"Margin":          {VoteMargin, OrderingMargin, WindowMargin},

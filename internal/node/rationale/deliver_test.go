@@ -48,3 +48,26 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 		}
 	})
 }
+
+// Other replies have used up sealBurst, and two holders that the high-rate code needs have stopped.
+func TestReplyWithinItsWindowIsSealedByItsDueTime(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 7)
+		committee.disperseHighRateTexts(0)
+		author := committee.replicas[0]
+		author.codeSelector.recordQuorum(time.Minute)
+		committee.stopReplicas(5, 6)
+		var group sync.WaitGroup
+		for index := range 40 {
+			time.Sleep(17 * time.Millisecond)
+			group.Go(func() {
+				dueTime := time.Now().Add(time.Duration(index%8) * 20 * time.Millisecond)
+				_, err := author.Disperse(WithDueTime(t.Context(), dueTime), generateText(100+index, 1000))
+				assert.NoError(t, err)
+				assert.LessOrEqual(t, time.Since(dueTime), 2*syncInterval)
+			})
+		}
+		group.Wait()
+	})
+}

@@ -33,12 +33,12 @@ type batcher struct {
 	// so it estimates the bytes per second.
 	savedBytes float64
 	saveTime   time.Time
-	// started and filled signal a first and a last reply of a segment.
-	started, filled chan struct{}
+	// started and filled signal a first and a last reply of a segment, and due the due time of a reply.
+	started, filled, due chan struct{}
 }
 
 func newBatcher() batcher {
-	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1)}
+	return batcher{started: make(chan struct{}, 1), filled: make(chan struct{}, 1), due: make(chan struct{}, 1)}
 }
 
 // recordSavedText adds a saved reply of byteCount bytes to the rate of dispersal.
@@ -122,9 +122,14 @@ func (s *Service) disperseText(ctx context.Context, text []byte, isVocabulary bo
 	// A vocabulary must be readable wherever a segment in the base code is.
 	needsBaseCode := isVocabulary
 	var due <-chan time.Time
-	// A text leaves a high-rate segment only once that is sealed, which must have happened at the due time.
-	if dueTime, hasDueTime := GetDueTime(ctx); time.Until(dueTime) > timing.SealInterval {
-		due = time.After(time.Until(dueTime) - timing.SealInterval)
+	dueTime, hasDueTime := GetDueTime(ctx)
+	if remaining := time.Until(dueTime); remaining >= 0 {
+		// The attempts of one commit share a due time, which bounds the additional segments.
+		defer time.AfterFunc(remaining, func() { wakeup.Send(s.batcher.due) }).Stop()
+	}
+	// A text leaves a high-rate segment only once that is sealed, which must precede the due time.
+	if remaining := time.Until(dueTime) - 2*timing.SealInterval; hasDueTime && remaining > 0 {
+		due = time.After(remaining)
 	} else if hasDueTime && s.quorumQueue.isCongested() {
 		due = time.After(0)
 	} else if hasDueTime {
@@ -162,6 +167,7 @@ func (s *Service) runBatcher() {
 			}
 		case <-sealTimeout:
 			sealTimeout = nil
+		case <-s.batcher.due:
 		case <-s.batcher.filled:
 			onlyFull = true
 		case <-s.ctx.Done():
