@@ -21,3 +21,6 @@ then refuses to bound a period by a record from the future.
 | 9 nodes restart so | in the future | refused, with the cause |
 
 `quorate_clock_offset_seconds` showed the 72 hours in each case.
+
+Nine wrong clocks at a start look exactly like an outage, and the four right ones could be Byzantine. Only a trusted time could settle that: a client would sign its clock into
+each batch, and a step of over a minute would need it. That was not built. It changes the signed batch, stops the time after an outage until a client submits, and fails if the gateway shares the time server.

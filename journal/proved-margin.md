@@ -78,4 +78,38 @@ The code did not become shorter. Timers and fetching have about 900 lines withou
 | 372f123 | 19 | 4 | 1,141 | 138 ms | 119 ms | 662 ms | 10.54 s; 13.08 s across sites |
 
 The two terms are those of the plans that kept the delay bound. No plan lost a timely vote, made a timely replica slow or broke a check.
-Seven plans exceeded the wait of 13 s, so `TestSearch` still fails.
+Seven plans exceeded the wait of 13 s.
+
+## A shorter proof
+
+The longest of those plans send 150 claims of 60 KiB at once across sites. Each entry node needs two refunds for its share, and split slots defer each commit by about 0.7 s,
+so the last claim is admitted after 2.3 s. Rounds of up to 0.2 s and a deferred last commit add 1.3 s to the window and its margin.
+
+| Change | Gain | Verdict |
+|---|---|---|
+| Count two acknowledged rounds in place of three own proposals. | One round; the two longest plans fell from 13.08 and 13.01 s to 12.42 and 12.36 s, partly because their attacks no longer met the last commit. | Kept |
+| Leave the high-rate code before the due time. | 50 ms | Kept |
+| Seal a segment at the due time. | 50 ms | Kept; the margin is 0.81 s. |
+| Refund three or four times the cost. | The longest plan fell from 12.85 to 12.73 or 12.70 s. | Rejected. It at least doubles what Byzantine authors can waste. |
+| End the ordering margin once all 13 blocks of the round are accepted. | 380 ms by estimate, but nothing against a replica that withholds a block | Not built |
+| The voter defers its next block until its vote is dispersed. | 190 ms by estimate | Not built. Ordering would wait for dispersals. |
+
+Reading the code against the proof found two gaps. A shard could wait a round trip for the batch in flight, which the dispersal term omitted; batches are now pipelined.
+With the earlier end, a replica that skips a committed round could have delayed acknowledgements in it, so blocks of higher rounds now count toward opening a round.
+
+These are three alternating runs of 35 s on 32 cores, with the margin at 0.86 s and all scenarios at once.
+
+| Scenario | p50 (s), rules version 2 | p50 (s), 5e5174d | p99 (s), rules version 2 | p99 (s), 5e5174d |
+|---|---|---|---|---|
+| `disrupt-late` | 9.66, 9.54, 9.52 | 9.69, 9.68, 9.68 | 11.23, 10.24, 9.91 | 9.98, 9.86, 9.88 |
+| The same at 11 claims a second, with 40 ms on every link | 10.77, 10.61, 10.57 | 10.33, 10.26, 10.31 | 13.27, 11.29, 11.24 | 10.98, 11.09, 11.62 |
+| `four-poison` | 5.50, 5.35, 5.30 | 5.42, 5.31, 5.19 | 9.38, 9.39, 9.37 | 9.65, 9.61, 9.64 |
+| `four-late` | 9.38, 9.36, 9.35 | 9.60, 9.60, 9.60 | 9.52, 9.42, 9.41 | 10.61, 10.57, 10.51 |
+
+The host disturbed the first run of version 2. The `late` adversary of version 3 delays only 70% of the claims.
+
+The p99 of admissions was 0.8 to 1.0 s within a site, with or without `disrupt`. A new cluster admits six claims until its models have replied, so the claims of its first second wait in line.
+Their calls start at once, but their windows do not. In runs this short they are 3% of the claims, and so the p99 of `four-late`.
+
+`collude` votes only after the slowest honest first call. With 40 ms on every link, that alone gave a p50 of 5.4 s. `exhaust` raised it to 9.3 s in one run on an overloaded
+machine, probably because the liars' votes queue behind their own flood. Liars can cause that wait directly, by voting late.

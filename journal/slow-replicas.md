@@ -50,3 +50,48 @@ windows and were awaited. Commits that differed from the reference were 61 in th
 The slow disk interrupted the timers every few seconds, and each interruption reset the measured silence of the dead replicas. They did not
 become absent, so weaker outcomes waited for the expiry. Silence now counts whenever a quorum is heard. That alone lowered the p99 from 15.5, 25.3 and 26.3 s
 to 12.1, 12.1 and 12.8 s. `status` no longer depends on those reports, because each node always adds the peers that it does not hear.
+
+## Where slow disks and links lost their time
+
+The guess that lossy nodes fell behind gradually was right, and the cause was ours. Each node then logged the admission, the reply, the end of the dispersal
+and the execution of every vote.
+
+| Cause | Evidence | Remedy | Result |
+|---|---|---|---|
+| The executor's queue held 8 commits, and was refilled once per fsync. | In the simulation with fsyncs of 0.9 s, the lag of admissions grew to 3.4 s over 15 s. | Small commits count an eighth. | At most one fsync |
+| A batch of shards waited for the one in flight. The slowest of eight holders nearly always had one. | With 1 s of delay, a dispersal took 2.0 s. | Batches are pipelined within the window, and the holder groups them into one fsync. | 1.1 s |
+| The executor synced each snapshot itself. | Reading the code, after stalls of 3 s at 20 IOPS | The server stage syncs it. | Not measured alone |
+| Pebble's first memtables are small, and each rotation syncs several files. | The stalls remained, at 10, 18 and 34 s after the start. They were mostly not the snapshots. | None, because the intervals double. | One stall in 70 s after 1,500 claims |
+
+A slow disk now adds about 0.7 s to a vote: half an fsync before the admission, and one and a half after the reply. Sending a late block
+before its fsync would save one. That was not built, because a crash would then look like a lost disk.
+
+## Replicas that miss most windows
+
+With shorter paths the lossy nodes made some windows, and a single timely ballot kept them awaited. The rule now counts misses less ballots.
+The `late` adversary follows it, and votes in time for 1.5 s in every 5 s.
+
+| A slow replica is awaited again | Verdict |
+|---|---|
+| at any timely ballot | Rejected. An endpoint that served 2 calls a second made a window now and then, and in about 3% of the simulated runs all claims then waited for 15 s. |
+| once its ballots have offset its misses | Kept for a replica that had timely ballots. Under load its dissent is late dissent for one window and 16 claims after a full recovery. An idle committee awaits it at once. |
+| at a timely ballot on the newest attempt, or at two or three in quick succession | Kept for a replica that had none. It passed 292 of 292 such runs. |
+
+Skipping a replica whose infrastructure alone takes half a window would also cover the lossy nodes. It was rejected, because they make most windows and their dissent would be lost.
+
+These runs of 802534a had the earlier method, but one cluster at a time on machines of one vCPU. Each counts the same 482 claims, so a p99 is the fifth longest wait.
+A *severe* node has 10 IOPS, 2.5 s of delay and 2% loss.
+
+| Fault | Windows made | p50, p90, p99 (s) | The same replicas dead |
+|---|---|---|---|
+| One severe node | 0% | 3.79, 5.12, 7.20 | 3.80, 5.07, 6.56 |
+| Three | 0% | 3.78, 4.98, 6.86 | 3.77, 4.82, 7.29 |
+| Four | 0% | 4.29, 5.68, 6.85 | 4.22, 5.58, 8.05 |
+| Four nodes have 20 IOPS | 99% | 4.44, 6.05, 8.29 | the same |
+| The same after a burst of 1,500, with 560 other claims | 100% | 4.63, and a p99 of 7.76 | |
+| Four nodes have 1 s of delay | 91% to 99% | 6.00, 7.87, 10.19 | the same |
+| Four nodes have both, and 2% loss | 60% to 81% | 7.68, 10.24, 10.44 | the same |
+| Four nodes are cut off, and a fifth has 20 IOPS | | 7.34, 9.45, 11.59 | |
+
+The lossy nodes thus cost more than before, when their lag made them slow. Commits that differed from the reference were 24 in the three runs with severe nodes, and 31 with dead ones.
+In six runs the driver stopped the nodes before the final read-back had ended, so that check is incomplete there.
