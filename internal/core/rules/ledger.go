@@ -30,10 +30,11 @@ type Ledger struct {
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
 	// A snapshot is also due after MaxReplayMicroseconds of estimated execution time, or after
-	// OpenTallyMicroseconds for each open tally if that is longer. The second bound keeps the cost of
-	// snapshots at a few encoded tallies for each claim.
+	// OpenTallyMicroseconds for each open tally beyond ExemptTallyCount if that is longer. The second bound
+	// keeps the cost of snapshots at two to four encoded tallies for each claim.
 	MaxReplayMicroseconds uint64
 	OpenTallyMicroseconds uint64
+	ExemptTallyCount      int
 	// From BusyAttemptCount undecided attempts, BusyReplayMicroseconds replaces MaxReplayMicroseconds. A snapshot
 	// then stops all replicas at once for several rounds, so a slower restart is the smaller cost.
 	BusyAttemptCount       int
@@ -56,7 +57,7 @@ func (l *Ledger) ComputeReplayLimit(openTallyCount, undecidedCount int) uint64 {
 	if undecidedCount >= l.BusyAttemptCount {
 		limit = l.BusyReplayMicroseconds
 	}
-	return max(limit, l.OpenTallyMicroseconds*uint64(openTallyCount))
+	return max(limit, l.OpenTallyMicroseconds*uint64(max(0, openTallyCount-l.ExemptTallyCount)))
 }
 
 var ledgerVersion2 = Ledger{
@@ -84,6 +85,6 @@ func newLedgerVersion3() Ledger {
 	version3.HasWaitingLine, version3.MaxVoidSessions = true, 256
 	version3.MaxClockStepMilliseconds = 60_000
 	version3.DecidesEarly = true
-	version3.OpenTallyMicroseconds = 40
+	version3.ExemptTallyCount = 15_000
 	return version3
 }
