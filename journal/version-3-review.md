@@ -143,10 +143,50 @@ or replaces a line of a test. 108 test files were changed or deleted, and 43 tes
 | The two admission tests | Restored. Neither allows a refusal in a burst of 2,000, where the released ones allowed any but the first, and 60 to 100 later claims. |
 | `TestContestedFormGetsARevoteOnlyIfItLacksOneSupporter` | Lost, although rules version 2 still has that rule. It is restored, and now covers both versions. |
 | The golden replay's constants | Weaker: it looked for each name and value anywhere, and several detectors share both. It now requires their order too. |
-| `TestWindowFollowsAChangeOfCapacity` | Weaker: it measured 110 s after the change, where its predecessor measured after 30 s. |
+| `TestWindowFollowsAChangeOfCapacity` | Weaker: it measured 110 s after the change, where its predecessor measured after 30 s. Restored in ddf5e21. |
 | A refused claim on real nodes | Weaker: only the client's simulation still checked that the ledger never admits it. |
 | The client's simulation | Its replicas always believed that no quorum had a model, so a node with a failed endpoint held its ballots instead of abstaining. That hid the first fault below. |
 | Smaller padding, audit responses and accusations in the tests of `replica` and `transport` | As strict. The schema's bounds now refuse the earlier sizes, and the new ones still exceed the limit under test. |
 | The inbound budget, and a progress of NaN | As strict. Both moved to the decoder's tests. |
 | A replica whose execution lags; automatic activation; crashes with shared blocks | The first became `TestOrdererSignsWhileTheExecutorIsStalledAndItsQueueIsBounded`. The others went with their mechanisms, and reading shared blocks is still tested. |
 | `TestRevoteNeverErasesDissent`, `TestChangeOfStandingEndsTheWaitForAContest` | As strict. Their ballots are arranged so that an early decision does not precede the case under test. |
+
+The same reader read these later changes.
+
+| Change | Verdict |
+|---|---|
+| e652d8a, the search for erased narratives | Stricter. It finds any part of a narrative, and first shows that it can find each one. |
+| 2d70b38, nested accusations | As strict for the fault that it guards. It counts allocations instead of time. |
+| cfd1147, the restore tests | The backup now always holds what the tests assumed. Polling for `conflict.json` was weaker, and e4eb7ac undid it. |
+| e4eb7ac, the corrupt row; b78bfef, hash signatures and two attacks that run only when selected | As strict in `.ci/run`. |
+| ddf5e21, the goodput beside a flood | About 4% fewer claims suffice. The earlier limit counted idle time, and so was within 1% of what the simulated nodes can do. |
+| e9ffa87, the congested cluster | As strict for the nodes, which must admit 2,250 claims without a vote. Weaker for the client, which now gets them in parts of 250: on a starved machine its send queue does refuse part of a burst. Only the simulation still sends 2,000 at once. |
+| 207da23, the calls that a dissenter retains | The changed count follows the new rule. |
+
+## Third hostile reading
+
+That reader then examined the window, slow replicas, the waiting line, holds, the stages and the gateway, and the later changes to them.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A node whose provider was down abstained at once, and so reported room. With another provider limited to 4 calls a second, 356 of 454 claims at peak load lost their semantic commit, and none got `429`. | ddf5e21 | `TestRoomOfAReplicaWithoutAnswersAdmitsNoClaim` |
+| The last report of an excluded replica counted toward a quorum with room for ever. | ddf5e21 | `TestRoomOfAnExcludedReplicaDoesNotCount` |
+| A `submit` token with 400 incomplete uploads took a gateway from 54 to 2,271 MiB. | c713737 | `TestConcurrentUploadsOfOneTokenAreBounded` |
+| A deferred answer of a hedge had no timer once the checks for hedges had ended, so it could miss its window. | 8edd32b | `TestDeferralEndsAlthoughTheMedianLatencyRises` |
+| A partly slow replica that had recovered was not awaited for the next 16 claims, however much later they came. | 15f619c | `TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot` |
+
+The reading missed the race between audits and the shared archive batch, which 3b27bf2 fixed. These attempts found nothing:
+
+- **Tokens.** Six tokens with one scope each, two of them with a payout limit, sent 6,100 random claims, amendments and resolutions to four nodes, a quarter of them
+  with mutated bytes. No request exceeded its scope, limit or terms, passed a hold, took effect after a refusal, or got a 5xx.
+- **Mixed committees.** The golden input of rules version 2 was replayed with mutated items and with mutated, newly signed submissions. In 90 replays of 318 commits, 4aa2214 and this version
+  had the same roots, snapshots and receipt statuses. Under rules version 3, restarts changed none of them.
+- **The shorter proof** of the margin was derived again, including the leader wait, the grace period and pacing.
+
+These remain, and follow from the code without a run.
+
+- A Byzantine replica can report unlimited room and not vote. That has the effect of the first fault if an honest endpoint is too small for the load.
+- One Byzantine peer can start a state transfer on a replica that has completed no round for 2 s. To interrupt its voting, that stall must end at a snapshot,
+  and the snapshot's certification and transfer must fit into one propagation. The proof does not exclude that.
+- Sending one loss under new original IDs violates no rule, because holds and payout limits apply to one history. A digest of the content would not help, since
+  one changed byte defeats it. The docs claimed more, and now state the limit.
