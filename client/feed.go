@@ -238,7 +238,9 @@ func (c *committee) listCachedRecords(firstIndex uint64, maxCount int) (records 
 // readCertifiedLog returns 1 to maxCount records from firstIndex, which must be certified.
 func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, maxCount int) ([]*provenRecord, error) {
 	// The readers of a gateway's feed mostly want the same recent records, which then cross the nodes' links once.
-	if cached := c.listCachedRecords(firstIndex, min(maxCount, maxLogReadCount)); len(cached) > 0 {
+	// A record that a lookup has cached must not end a page.
+	pageCount := int(min(c.getCertifiedSize()-firstIndex, uint64(maxCount), maxLogReadCount))
+	if cached := c.listCachedRecords(firstIndex, pageCount); len(cached) >= max(pageCount, 1) {
 		return cached, nil
 	}
 	return hedgedCall[[]*provenRecord]{
