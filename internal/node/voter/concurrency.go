@@ -39,7 +39,10 @@ type concurrencyLimiter struct {
 	timeout time.Duration
 	ceiling int
 	// learnedLimit is 0 while only the ceiling applies.
-	learnedLimit        float64
+	learnedLimit float64
+	// A learned limit falls by at most a quarter between two replies. The return of many claims frees their
+	// slots at once, and a limit on the rate of calls then rejects new ones although few are in flight.
+	limitAtLastReply    float64
 	lastRejectionTime   time.Duration
 	rejectedBallotCount int
 
@@ -121,7 +124,7 @@ func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bo
 	if l.inFlightCount == 1 || !isAtLimit && (isFurtherCall || l.rejectedBallotCount < minRejectedBallotCount) {
 		return l.learnedLimit != 0
 	}
-	l.learnedLimit, l.lastRejectionTime = float64(min(l.getLimit(), l.inFlightCount-1)), now
+	l.learnedLimit, l.lastRejectionTime = min(float64(l.getLimit()), max(float64(l.inFlightCount-1), l.limitAtLastReply*3/4)), now
 	return true
 }
 
@@ -136,6 +139,7 @@ func (l *concurrencyLimiter) recordReply(now, startTime time.Duration) {
 	if l.learnedLimit != 0 {
 		l.learnedLimit += limitIncrease
 	}
+	l.limitAtLastReply = l.learnedLimit
 	l.detectQueue(now, startTime)
 }
 
