@@ -24,12 +24,12 @@ spans at least the time in which its ballots began.
   An overload withdraws it at half the rate of votes, so that other keys keep their turns.
 - A rate-limited endpoint gets the calls of a sixth of the expiry, and an early call's timeout counts from the admission.
 - The client's window exceeds one burst only by what was ordered in 2 s. Once its queue refuses claims, it does so after 0.25 s.
-- A replica that is excluded or has no model reports no room. One failing provider beside a limited one had sent 356 of 454 claims to adjusters.
+- The room of a replica that is excluded or has no model does not count. One failing provider beside a limited one had sent 356 of 454 claims to adjusters.
 
 ## What was tried
 
 The first two rows ran on 6 shared cores at 2,200 claims a second, where version 2 had 450 to 470 a second and a p99 of 9.9 to 12.2 s, and the first controller 322 and 21.7 s.
-The others are two runs each of `capacity.yaml` at 3,000 a second for 30 s, with 13 nodes on 8 vCPUs, where version 2 had 782 and 10.6 s. Three runs on a contended host are omitted.
+The others are one or two runs each of `capacity.yaml` at 3,000 a second for 30 s, with 13 nodes on 8 vCPUs, where version 2 had 782 and 10.6 s. Four runs on a contended host are omitted.
 
 | variant | decisions a second | p99 (s) |
 |---|---|---|
@@ -48,16 +48,25 @@ Distant sites need 0.7 s for a vote without any queue. The threshold and the win
 
 In the simulated brownout on 4 replicas, 9 to 40 of 2,400 claims had no semantic commit. The timeout alone left 6 to 14, and all changes 0 to 5.
 
+On 25 calls a second, one run in 100 then still expired claims: the return of a burst freed most slots at once, and the next 429 lowered the learned limit from 50 to 8.
+Counting canceled calls as in flight cured that, but left 9 to 48 claims without a commit in the brownout. The limit now falls by at most a quarter between two replies.
+
 ## Results
 
 | case | before | after |
 |---|---|---|
 | `dead` at 500 a second, on separate machines, one run: p99 of check 5a | 35.1 s | 23.6 s, and every check passes |
 | `providers` at 11 a second, one run: claims that lacked ballots | 141 of 2,851 on separate machines | 5 of 2,803 on one machine |
+| 3,000 a second for 30 s from a cold start, 13 nodes on 8 vCPUs, six runs beside version 2 | p99 18.6 to 25.5 s, in earlier runs of 40 s | p99 11.4 to 12.0 s, at 409 to 623 a second. Version 2 had 9.0 to 11.6 s, at 464 to 818. |
+| A burst of 2,000 at peak load there, three runs | | p99 5.3 to 5.4 s. Version 2 had 5.2 to 5.4 s. |
+| A first burst of 2,000 on recorded answers, 13 machines in 3 sites, three runs | p99 8.6 to 9.7 s, through two gateways | p99 8.1, 8.4 and 8.5 s, through one. None is refused. |
+
+Each row includes the other changes of its day.
 
 ## Limits
 
 - The controller has more lines than before, not fewer.
+- Under processor overload the p99 still exceeds 10 s, and the goodput is below that of version 2. A cold start spends its first seconds on early calls for claims that are then returned.
 - Probing can overshoot. In `dead`, the line reached 7,400 claims, and some were returned after their early calls.
 - An endpoint that queues instead of answering 429 still gets 8 s of calls, so a threefold slowdown during a burst can expire claims.
 - A Byzantine replica that is not excluded can report room and cast no vote. The quorum with room then includes fewer honest replicas than a decision needs.
