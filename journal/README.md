@@ -93,9 +93,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [throughput](throughput.md): Capacity on the uncertified DAG. **Replaced** by [throughput-certified-dag](throughput-certified-dag.md).
 - [throughput-certified-dag](throughput-certified-dag.md): Capacity after the change to a certified DAG. **Replaced** by [concurrent-execution](concurrent-execution.md).
 - [concurrent-execution](concurrent-execution.md): The event loop as the limit on separate machines. **Partly replaced** by [the stages and the block log](../docs/architecture.md#inside-a-node).
-- [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split.
+- [staged-capacity](staged-capacity.md): Capacity, overload and large committees after that split. **Partly replaced** by [remaining-costs](remaining-costs.md).
 - [rationale-cost](rationale-cost.md): Compressing replies with a vocabulary.
-- [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain.
+- [cpu-per-claim](cpu-per-claim.md): The vector tokenizer, huge pages, and the costs that remain. **Partly replaced** by [remaining-costs](remaining-costs.md).
+- [remaining-costs](remaining-costs.md): The profile at capacity, a node that catches up, restarts and faster signatures.
 - [shard-write-costs](shard-write-costs.md): Decoding replies, and writing shards to a slow disk.
 - [cache-warming](cache-warming.md): Prefetching tallies in the ledger. **Replaced** by [staged-capacity](staged-capacity.md).
 - [deleted-optimizations](deleted-optimizations.md): Which optimizations gain anything by themselves.
