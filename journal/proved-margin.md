@@ -97,6 +97,9 @@ so the last claim is admitted after 2.3 s. Rounds of up to 0.2 s and a deferred 
 Reading the code against the proof found two gaps. A shard could wait a round trip for the batch in flight, which the dispersal term omitted; batches are now pipelined.
 With the earlier end, a replica that skips a committed round could have delayed acknowledgements in it, so blocks of higher rounds now count toward opening a round.
 
+A search of 17 minutes on 3 cores then began from those plans, and drew mostly on the wait and the margin. None of its 824 plans failed. The longest wait rose from 12.75 to 12.96 s
+during it, so a longer search may again exceed 13 s. No plan needed more than 157 ms of the ordering margin.
+
 These are three alternating runs of 35 s on 32 cores, with the margin at 0.86 s and all scenarios at once.
 
 | Scenario | p50 (s), rules version 2 | p50 (s), 5e5174d | p99 (s), rules version 2 | p99 (s), 5e5174d |
