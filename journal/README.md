@@ -57,6 +57,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [partial-partitions](partial-partitions.md): Relaying signed packets through common neighbors.
 - [relay-nonces](relay-nonces.md): Why the relay's unused nonces expire.
 - [slow-links](slow-links.md): Bursts on links of 10 Mbit/s. **Partly replaced** by [the waiting line](../docs/deployment.md#overload).
+- [congestion-collapse](congestion-collapse.md): Audits and hedged reads that filled slow links after a burst.
 
 ## Records, clients and the gateway
 

@@ -88,8 +88,7 @@ A [later change](overload-control.md) shortened the wait under processor overloa
   Its first 200 claims took 14 to 20 s to be ordered, and its last answers 28 to 48 s. Peers were relayed and disconnected, and the relay
   sent a quarter of one node's bytes. No limit in the client can repair that: the transport takes a congested link for a failed one.
 - One burst is enough if its clients retry: decisions nearly stopped until the cap was lifted, with 45 KB of rationale traffic for each claim instead of 13 KB.
-  The benchmark's link proxy does not reproduce that, and no fix was tried. The likeliest cause, from reading, is that the survey downloads whole shard sets for segments whose own
-  shard is still in transit. The floor of 400 ballots on the window of votes then keeps the link full.
+  My guess was the survey of shards. The cause was audits, and [it is fixed](congestion-collapse.md).
 - When processors are the limit, accepted claims wait about twice as long as under version 2. The line adds up to 8 s, and its reports queue
   behind the votes. Those two rows also include every other change of version 3. The send window does not help: at 3,000 a second on 8 shared cores,
   one run each had a p99 of 19.4 s without it and 20.4 s with it.
