@@ -49,7 +49,8 @@ Distant sites need 0.7 s for a vote without any queue. The threshold and the win
 In the simulated brownout on 4 replicas, 9 to 40 of 2,400 claims had no semantic commit. The timeout alone left 6 to 14, and all changes 0 to 5.
 
 On 25 calls a second, one run in 100 then still expired claims: the return of a burst freed most slots at once, and the next 429 lowered the learned limit from 50 to 8.
-Counting canceled calls as in flight cured that, but left 9 to 48 claims without a commit in the brownout. The limit now falls by at most a quarter between two replies.
+Counting canceled calls as in flight cured that, but left 9 to 48 claims without a commit in the brownout. The limit now falls by at most a quarter and four calls between two replies.
+Without those four calls, replicas with a limit of 2 to 4 calls were awaited again in 12 of 90 runs of the overloaded minority.
 
 ## Results
 

@@ -40,7 +40,7 @@ type concurrencyLimiter struct {
 	ceiling int
 	// learnedLimit is 0 while only the ceiling applies.
 	learnedLimit float64
-	// A learned limit falls by at most a quarter between two replies. The return of many claims frees their
+	// A learned limit falls by at most a quarter and a few calls between two replies. The return of many claims frees their
 	// slots at once, and a limit on the rate of calls then rejects new ones although few are in flight.
 	limitAtLastReply    float64
 	lastRejectionTime   time.Duration
@@ -124,7 +124,7 @@ func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bo
 	if l.inFlightCount == 1 || !isAtLimit && (isFurtherCall || l.rejectedBallotCount < minRejectedBallotCount) {
 		return l.learnedLimit != 0
 	}
-	l.learnedLimit, l.lastRejectionTime = min(float64(l.getLimit()), max(float64(l.inFlightCount-1), l.limitAtLastReply*3/4)), now
+	l.learnedLimit, l.lastRejectionTime = min(float64(l.getLimit()), max(float64(l.inFlightCount-1), l.limitAtLastReply*3/4-minRejectedBallotCount)), now
 	return true
 }
 
