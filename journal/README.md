@@ -121,3 +121,4 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [format-2-review](format-2-review.md): A review of restores, the migration and resolutions.
 - [budget-and-loss-review](budget-and-loss-review.md): A review of budgets, windows and accepted losses.
 - [version-3-review](version-3-review.md): A review of rules version 3, and of the changed fault tests.
+- [intermittent-tests](intermittent-tests.md): The causes of intermittent failures, and the cost of the default test run.

@@ -39,9 +39,6 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) *browser {
-	if testing.Short() {
-		t.Skip("a browser and 13 nodes need about ten processor-minutes under the race detector")
-	}
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("chromium is not on PATH")

@@ -25,6 +25,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
@@ -152,6 +153,7 @@ func (s *session) checkPage(name string) {
 
 // The steps share one cluster, and each starts from the state that the previous ones left.
 func TestConsoleInBrowser(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	s := startSession(t)
 	s.checkSignIn(t)
 	s.checkOverview(t)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // In this file all replicas are honest and all models approve, so a fault may delay a claim but
@@ -130,6 +131,7 @@ func TestKillingFourReplicasAddsLittleDelay(t *testing.T) {
 }
 
 func TestCappedReplicasCatchUpAfterBurst(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		r.impaired = firstFour
