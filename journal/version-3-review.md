@@ -161,6 +161,7 @@ The same reader read these later changes.
 | e4eb7ac, the corrupt row; b78bfef, hash signatures and two attacks that run only when selected | As strict in `.ci/run`. |
 | ddf5e21, the goodput beside a flood | About 4% fewer claims suffice. The earlier limit counted idle time, and so was within 1% of what the simulated nodes can do. |
 | e9ffa87, the congested cluster | As strict for the nodes, which must admit 2,250 claims without a vote. Weaker for the client, which now gets them in parts of 250: on a starved machine its send queue does refuse part of a burst. Only the simulation still sends 2,000 at once. |
+| bb4c631, the browser test and the capped replicas run only when selected | As strict in `.ci/run`, which selects both. |
 | 207da23, the calls that a dissenter retains | The changed count follows the new rule. |
 
 ## Third hostile reading
@@ -177,9 +178,9 @@ That reader then examined the window, slow replicas, the waiting line, holds, th
 
 The reading missed the race between audits and the shared archive batch, which 3b27bf2 fixed. These attempts found nothing:
 
-- **Tokens.** Six tokens with one scope each, two of them with a payout limit, sent 6,100 random claims, amendments and resolutions to four nodes, a quarter of them
+- **Tokens.** Six tokens with one scope each, two of them with a payout limit, sent 10,400 random claims, amendments and resolutions to four nodes, a quarter of them
   with mutated bytes. No request exceeded its scope, limit or terms, passed a hold, took effect after a refusal, or got a 5xx.
-- **Mixed committees.** The golden input of rules version 2 was replayed with mutated items and with mutated, newly signed submissions. In 90 replays of 318 commits, 4aa2214 and this version
+- **Mixed committees.** The golden input of rules version 2 was replayed with mutated items and with mutated, newly signed submissions. In 120 replays of 318 commits, 4aa2214 and this version
   had the same roots, snapshots and receipt statuses. Under rules version 3, restarts changed none of them.
 - **The shorter proof** of the margin was derived again, including the leader wait, the grace period and pacing.
 
