@@ -101,7 +101,7 @@ Without a fault, 2% to 4% of these claims need a person.
 | migration | 11 | 8.3 | 8.3 | 0 | 694 | 26 | 0 |  | 9.0; 9.0; 0; 0 |
 | migration | 500 | 20.9 | 18.5 | 8,955 | 30,257 | 1,146 | 0 |  | 22.4; 20.0; 10,225; 0 |
 
-In all, 92,733 attempts were refused at first, and 6,438 of 363,748 original claims lacked ballots. 5,915 of those were in the schedules with four dead or Byzantine replicas.
+In all, 92,733 attempts were refused at first, and 6,438 of 363,748 original claims lacked ballots. 5,920 of those were in the five schedules with four cut-off, dead or Byzantine replicas.
 In every run, at least 99.8% of the attempts were decided within the 30 s of 5a and of 5c. The longest wait was 50.4 s, in dead at 500.
 In links and bursts, 5a is low only because it counts from the end of the declared overload, so 5c is the figure to read.
 At 500 claims a second, exhaust, disrupt and restore refuse many more claims than in pass 2. The cause was not isolated.
