@@ -128,6 +128,12 @@ func (t *revocationTracker) isCertifiedEverywhere(digest claim.Digest) bool {
 	return !slices.ContainsFunc(t.certified, func(digests map[claim.Digest]bool) bool { return !digests[digest] })
 }
 
+func (t *revocationTracker) hasRecentRead() bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return time.Since(t.readTime) <= RevocationDelay
+}
+
 // waitForRead returns nil once a quorum read has finished that began at most maxAge before the call.
 func (t *revocationTracker) waitForRead(ctx context.Context, maxAge time.Duration) error {
 	for start := time.Now(); ; {

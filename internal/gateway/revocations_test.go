@@ -1,6 +1,7 @@
 package gateway_test
 
 import (
+	"bytes"
 	"log/slog"
 	"net/http"
 	"os"
@@ -112,6 +113,27 @@ func TestRevocationReachesEveryGateway(t *testing.T) {
 		other.requireRevoked(f.Token)
 		require.Equal(t, http.StatusOK, other.readWithToken(keptSecret).status)
 	}
+}
+
+func TestGatewayThatLosesItsQuorumShowsNoClaimData(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, testcluster.Options{})
+	f.addToken("ada", deployment.ScopeRead)
+	other := f.copyGateway()
+	defer other.startServing(client.Options{ReadTimeout: 2 * time.Second})()
+	f.decideClaim(newClaim("PRIVATE", 1, denyNarrative))
+	waitUntil(t, func() bool {
+		return bytes.Contains(other.sendRequest(http.MethodGet, "/v1/activity", "").body, []byte("PRIVATE"))
+	})
+	for index := range f.Nodes {
+		f.StopNode(index)
+	}
+	time.Sleep(gateway.RevocationDelay)
+
+	activity := other.sendRequest(http.MethodGet, "/v1/activity", "")
+	require.Equal(t, http.StatusOK, activity.status)
+	require.NotContains(t, string(activity.body), "PRIVATE")
+	f.requireProblem(other.sendRequest(http.MethodGet, "/v1/token", ""), http.StatusServiceUnavailable, api.CodeUnavailable)
 }
 
 func TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation(t *testing.T) {

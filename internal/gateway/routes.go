@@ -49,6 +49,7 @@ type route struct {
 	method, path string
 	isPublic     bool
 	// isLocal marks a route that is answered from memory, and so keeps working while the nodes are unreachable.
+	// Its caller's token may then have been revoked at another gateway.
 	isLocal bool
 	// scope is what the token must have. If it is empty, any token may call the route.
 	scope deployment.Scope
@@ -77,8 +78,8 @@ func (h *handler) listRoutes() []route {
 		{method: http.MethodGet, path: "/v1/status", scope: deployment.ScopeRead, parameters: []string{"committee"}, serve: h.readStatus},
 		{method: http.MethodGet, path: "/v1/policy", parameters: []string{"committee"}, serve: h.readPolicy},
 		{method: http.MethodGet, path: "/v1/evidence", scope: deployment.ScopeRead, serve: h.listEvidence},
-		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, serve: func(*request) (any, error) { return h.monitor.GetReport(), nil }},
-		{method: http.MethodGet, path: "/v1/token", isLocal: true, serve: describeToken},
+		{method: http.MethodGet, path: "/v1/activity", isLocal: true, scope: deployment.ScopeRead, serve: h.readActivity},
+		{method: http.MethodGet, path: "/v1/token", serve: describeToken},
 		{method: http.MethodGet, path: "/healthz", isPublic: true, serve: checkHealth},
 		{method: http.MethodGet, path: "/readyz", isPublic: true, parameters: []string{"for"}, serve: h.checkReadiness},
 		{method: http.MethodGet, path: "/openapi.json", isPublic: true, serve: func(*request) (any, error) {
