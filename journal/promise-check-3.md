@@ -115,6 +115,8 @@ The highest peak of an honest node's memory was 1,824 MiB. Both upgrades showed 
    node completed a round. The schedule declares an overload there, and no outage. One such probe failed in pass 1. The likely cause is the full load in flight on the link that drops to 20 Mbit/s.
 2. **A revoked token was accepted by the other gateway** (11 in dead at 500). `token revoke` ran during that stall, timed out after 8 s, and warned that the revocation was not yet certified.
    The other gateway accepted three further requests for `/v1/token`, and refused the token from 4 s after the command. The docs allow this. But the command **exits with 0**, so a script cannot tell.
+   Two changes followed, which no pass covers. The command now fails in that case. Reading the code also showed that a gateway without a recent quorum read still answered
+   `/v1/token` and `/v1/activity`. It now refuses the first, and omits all claim data from the second.
 3. **The restore loses rationales** (7b). It resets 12 disks, and the promise covers 4. The runbook says so, and `status` reported the lost segments.
 4. **Check 8a in damage at 500** counts 98 refused connections to the killed gateway. All began before it listened again, but the recorder saw them fail up to 0.6 s after the declared period,
    and the check uses that time. This shows no fault of the product. The check was not changed.

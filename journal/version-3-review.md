@@ -191,3 +191,5 @@ These remain, and follow from the code without a run.
   and the snapshot's certification and transfer must fit into one propagation. The proof does not exclude that.
 - Sending one loss under new original IDs violates no rule, because holds and payout limits apply to one history. A digest of the content would not help, since
   one changed byte defeats it. The docs claimed more, and now state the limit.
+
+A second reader found both restorations stricter than what they replace. 20,000 simulation seeds from 9600000 passed on 6c3029e. The simulator runs no code that changed afterwards.

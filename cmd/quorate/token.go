@@ -118,8 +118,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Revoke the tokens that have a name",
 		Long: `Revoke every token named NAME in this gateway's directory, and have the nodes certify that, so that
-other gateways refuse their copies too. If the nodes cannot be reached, this gateway submits the
-revocation once it reaches them. The name "default" also gets a new secret in the token file.`,
+other gateways refuse their copies too. If the nodes do not certify it, the command fails, and this gateway
+submits the revocation once it can. The name "default" also gets a new secret in the token file.`,
 		Args: cobra.ExactArgs(1),
 	}
 	keepsNewest := command.Flags().Bool("keep-newest", false, "finish a rotation: revoke all but the newest token of that name")
@@ -132,10 +132,9 @@ revocation once it reaches them. The name "default" also gets a new secret in th
 			return err
 		}
 		if err := certifyRevocations(command.Context(), command.Flag("directory").Value.String(), revoked); err != nil {
-			command.PrintErrf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %v\n", err)
-		} else {
-			command.PrintErrln("certified, and in effect on every gateway")
+			return fmt.Errorf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %w", err)
 		}
+		command.PrintErrln("certified, and in effect on every gateway")
 		return nil
 	})
 	return command

@@ -52,4 +52,11 @@ func TestTokenCommands(t *testing.T) {
 	revocations, err := running.NewClient().ReadRevocations(t.Context(), 0)
 	require.NoError(t, err)
 	require.Len(t, revocations, 2)
+
+	for index := range running.Nodes {
+		running.StopNode(index)
+	}
+	_, err = runCommand("revoke denier")
+	require.ErrorContains(t, err, "not yet certified")
+	require.NotContains(t, requireOutput("list"), "denier")
 }
