@@ -1,9 +1,126 @@
 # The waits of rules version 3 on real processes
 
+## The final build
+
+These runs compare `6c3029e`, which includes [hedges-and-dissent](hedges-and-dissent.md), with the release (`520f76f`). No run broke a promise or left a claim undecided,
+and no replica of `6c3029e` became abstaining. The release's figures in this table are its [earlier runs](#runs-of-10-minutes), on other machines and with data on disks.
+
+| recorded answers, 10 minutes | target | release | `6c3029e` | result |
+|---|---|---|---|---|
+| healthy, p99 | 6.5 s | 7.39 to 7.71 s | 6.23 to 6.53 s, median 6.40 | met in five of six runs |
+| healthy, payable; calls | 95%; 22 | 95.6% to 95.8%; 22.0 | 95.3% to 95.6%; 21.92 to 21.96 | met |
+| four dead, p99 | 7.2 s | 7.48 to 7.94 s | 6.78 to 6.98 s | met |
+| four dead, payable | 93% | 92.9% to 93.1% | 93.1% to 93.3% | met |
+| `fast`, p99; calls | 5 s; 46 | 5.62 to 6.07 s; 41 | 4.60 to 4.82 s; 45.5 | met |
+| `fast` with `calls_per_ballot: 10`, p99; calls | 4 s | | 4.28 to 4.36 s; 122 | **missed** |
+| healthy, wrong commits in 19,546 claims of equal seeds | no more | 269 | 261 | met |
+
+Ten calls a ballot were slower than the eight of `4170cc0`, which gave 4.03 to 4.11 s. The build and the machine differ too, and the cause is not isolated.
+With four dead replicas, the longest wait of a run is 9.6 to 10.5 s, and one of 19,552 claims aborted with `insufficient_votes`.
+
+No released scenario was to become over 0.3 s slower. `four-late` **misses** that on every seed. The host delayed the release's runs of seed 9211
+(its vCPUs waited 212 s in all, against 1 s on the other seeds), so that column favors `6c3029e`.
+
+| change of the p99 (s) | 9211 | 9212 | 9213 |
+|---|---|---|---|
+| models/four-late | +0.75 | +0.63 | +0.85 |
+| models/healthy | +0.09 | +0.24 | +0.25 |
+| models/four-poison | +0.12 | +0.19 | +0.20 |
+| adversaries/disrupt-late | −3.13 | −0.08 | 0.00 |
+| overhead | −0.30 | −0.07 | −0.03 |
+| peak | −2.28 | −0.07 | −0.13 |
+| models/four-dead-drift | −0.10 | −0.06 | −0.20 |
+
+`four-poison` had 2,735 semantic commits in 3,312 claims, against 2,751 in the release, which made one of the liars abstaining in two runs.
+`four-late` had 3,174 against 3,117. In `hard-claims/jump`, calibration changed the family's baseline 10 s after the jump, and no other family's.
+
+The command and the units are those under [Method](#method). Seven clusters ran at once on 32 AMD EPYC vCPUs, which were 20% to 24% idle, with their data in memory.
+The builds alternated three times. The release's seven scenarios ran side by side, while those of `6c3029e` ran two at a time beside five `trace` runs of 600 s.
+`disrupt-late` and `overhead` ran for 60 s, the other compared scenarios and `outage` for 100 s, and the rest for 90 s.
+The runs lack `4bddcde`, which later changed how a small call limit falls.
+
+| scenario | build | seed | p50 | p99 | max | semantic | payable | wrong | calls | model-seconds | cores |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| trace, healthy | 6c3029e | 9101 | 3.62 | 6.53 | 9.5 | 95.6 | 95.6 | 1.23 | 21.96 | 41.1 | 3.6 |
+| trace, healthy | 6c3029e | 9102 | 3.60 | 6.45 | 9.6 | 95.6 | 95.6 | 1.32 | 21.96 | 40.8 | 3.6 |
+| trace, healthy | 6c3029e | 9103 | 3.58 | 6.26 | 9.5 | 95.3 | 95.3 | 1.46 | 21.92 | 40.5 | 3.6 |
+| trace, healthy | 6c3029e | 9201 | 3.57 | 6.23 | 9.6 | 95.6 | 95.6 | 1.31 | 21.96 | 40.7 | 3.6 |
+| trace, healthy | 6c3029e | 9202 | 3.57 | 6.38 | 9.5 | 95.5 | 95.5 | 1.31 | 21.95 | 40.7 | 3.6 |
+| trace, healthy | 6c3029e | 9203 | 3.67 | 6.42 | 9.6 | 95.5 | 95.5 | 1.55 | 21.93 | 40.9 | 3.5 |
+| trace, four dead | 6c3029e | 9101 | 3.72 | 6.98 | 10.5 | 93.3 | 93.3 | 1.15 | 21.96 | 34.1 | 2.2 |
+| trace, four dead | 6c3029e | 9102 | 3.69 | 6.92 | 9.6 | 93.1 | 93.1 | 1.38 | 21.95 | 33.7 | 2.2 |
+| trace, four dead | 6c3029e | 9103 | 3.65 | 6.78 | 9.6 | 93.3 | 93.3 | 1.43 | 21.93 | 33.5 | 2.2 |
+| trace, fast | 6c3029e | 9101 | 2.17 | 4.82 | 7.9 | 96.6 | 96.6 | 1.41 | 45.49 | 62.2 | 3.6 |
+| trace, fast | 6c3029e | 9102 | 2.14 | 4.67 | 8.2 | 96.4 | 96.4 | 1.51 | 45.51 | 61.9 | 3.5 |
+| trace, fast | 6c3029e | 9103 | 2.15 | 4.60 | 7.2 | 96.2 | 96.2 | 1.61 | 45.47 | 61.6 | 3.5 |
+| trace, 10 calls | 6c3029e | 9101 | 1.97 | 4.36 | 8.1 | 96.6 | 96.6 | 1.49 | 121.56 | 116.7 | 3.6 |
+| trace, 10 calls | 6c3029e | 9102 | 1.93 | 4.36 | 8.1 | 96.4 | 96.4 | 1.48 | 121.53 | 116.5 | 3.5 |
+| trace, 10 calls | 6c3029e | 9103 | 1.90 | 4.28 | 7.4 | 96.3 | 96.3 | 1.58 | 122.58 | 117.1 | 3.5 |
+| adversaries/disrupt-late | release | 9211 | 10.21 | 13.10 | 13.9 | 94.5 | 94.5 | 0.00 | 19.42 | 35.5 | 5.6 |
+| adversaries/disrupt-late | release | 9212 | 9.55 | 9.88 | 10.0 | 93.4 | 93.4 | 0.00 | 20.09 | 35.7 | 7.2 |
+| adversaries/disrupt-late | release | 9213 | 9.55 | 9.85 | 10.0 | 94.2 | 94.2 | 0.00 | 19.94 | 35.9 | 7.2 |
+| adversaries/disrupt-late | 6c3029e | 9211 | 9.67 | 9.97 | 10.6 | 96.3 | 92.7 | 0.00 | 17.77 | 34.0 | 6.4 |
+| adversaries/disrupt-late | 6c3029e | 9212 | 9.64 | 9.80 | 10.2 | 95.2 | 92.2 | 0.00 | 18.03 | 34.3 | 6.7 |
+| adversaries/disrupt-late | 6c3029e | 9213 | 9.64 | 9.85 | 10.6 | 95.7 | 92.5 | 0.00 | 17.91 | 34.3 | 6.7 |
+| models/four-dead-drift | release | 9211 | 4.36 | 8.58 | 9.5 | 80.8 | 80.8 | 0.00 | 21.57 | 30.7 | 2.3 |
+| models/four-dead-drift | release | 9212 | 4.29 | 8.20 | 9.4 | 78.7 | 78.7 | 0.00 | 21.77 | 30.9 | 2.2 |
+| models/four-dead-drift | release | 9213 | 4.32 | 8.37 | 9.4 | 80.4 | 80.4 | 0.00 | 21.90 | 31.2 | 2.2 |
+| models/four-dead-drift | 6c3029e | 9211 | 4.20 | 8.48 | 9.6 | 80.9 | 78.0 | 0.00 | 22.64 | 31.6 | 2.2 |
+| models/four-dead-drift | 6c3029e | 9212 | 4.14 | 8.14 | 9.8 | 78.2 | 76.0 | 0.00 | 22.59 | 31.8 | 2.1 |
+| models/four-dead-drift | 6c3029e | 9213 | 4.22 | 8.17 | 9.5 | 80.1 | 76.8 | 0.00 | 22.61 | 32.0 | 2.1 |
+| models/four-late | release | 9211 | 9.38 | 9.65 | 9.8 | 94.5 | 94.5 | 0.00 | 20.62 | 35.9 | 4.0 |
+| models/four-late | release | 9212 | 9.35 | 9.41 | 9.5 | 93.4 | 93.4 | 0.00 | 20.89 | 36.5 | 3.7 |
+| models/four-late | release | 9213 | 9.35 | 9.41 | 9.5 | 94.5 | 94.5 | 0.00 | 20.74 | 36.5 | 3.8 |
+| models/four-late | 6c3029e | 9211 | 9.53 | 10.40 | 10.9 | 96.1 | 93.2 | 0.00 | 19.38 | 34.8 | 3.5 |
+| models/four-late | 6c3029e | 9212 | 9.48 | 10.04 | 10.7 | 95.0 | 92.6 | 0.00 | 19.61 | 35.3 | 3.3 |
+| models/four-late | 6c3029e | 9213 | 9.50 | 10.26 | 11.0 | 96.4 | 93.1 | 0.00 | 19.37 | 35.4 | 3.3 |
+| models/four-poison | release | 9211 | 5.44 | 9.43 | 9.7 | 82.6 | 82.6 | 0.00 | 24.64 | 39.6 | 4.0 |
+| models/four-poison | release | 9212 | 5.55 | 9.37 | 9.4 | 81.7 | 81.7 | 0.00 | 24.79 | 40.0 | 3.7 |
+| models/four-poison | release | 9213 | 5.44 | 9.37 | 9.4 | 84.8 | 84.8 | 0.00 | 24.56 | 40.0 | 3.7 |
+| models/four-poison | 6c3029e | 9211 | 5.37 | 9.55 | 9.9 | 82.3 | 79.5 | 0.00 | 23.55 | 39.2 | 3.5 |
+| models/four-poison | 6c3029e | 9212 | 5.53 | 9.56 | 10.8 | 81.7 | 79.3 | 0.00 | 23.49 | 39.3 | 3.4 |
+| models/four-poison | 6c3029e | 9213 | 5.42 | 9.57 | 10.6 | 83.8 | 81.2 | 0.00 | 23.43 | 39.6 | 3.4 |
+| models/healthy | release | 9211 | 3.12 | 4.73 | 6.0 | 99.9 | 99.9 | 0.00 | 17.01 | 32.8 | 4.0 |
+| models/healthy | release | 9212 | 3.09 | 4.51 | 6.4 | 100.0 | 100.0 | 0.00 | 17.23 | 33.1 | 3.7 |
+| models/healthy | release | 9213 | 3.14 | 4.83 | 6.3 | 99.7 | 99.7 | 0.00 | 17.22 | 33.3 | 3.8 |
+| models/healthy | 6c3029e | 9211 | 3.06 | 4.82 | 5.4 | 100.0 | 97.0 | 0.00 | 15.78 | 32.2 | 3.6 |
+| models/healthy | 6c3029e | 9212 | 3.07 | 4.75 | 6.1 | 100.0 | 97.5 | 0.00 | 16.02 | 32.6 | 3.5 |
+| models/healthy | 6c3029e | 9213 | 3.10 | 5.08 | 6.3 | 99.7 | 96.6 | 0.00 | 15.81 | 32.6 | 3.5 |
+| overhead | release | 9211 | 0.73 | 1.03 | 1.4 | 100.0 | 100.0 | 0.00 | 13.08 | 6.6 | 3.4 |
+| overhead | release | 9212 | 0.66 | 0.78 | 1.2 | 100.0 | 100.0 | 0.00 | 13.05 | 6.5 | 3.0 |
+| overhead | release | 9213 | 0.66 | 0.74 | 1.2 | 99.6 | 99.6 | 0.00 | 13.17 | 6.6 | 3.0 |
+| overhead | 6c3029e | 9211 | 0.65 | 0.73 | 1.2 | 100.0 | 100.0 | 0.00 | 14.96 | 6.5 | 2.8 |
+| overhead | 6c3029e | 9212 | 0.64 | 0.71 | 1.3 | 100.0 | 100.0 | 0.00 | 15.23 | 6.5 | 2.8 |
+| overhead | 6c3029e | 9213 | 0.64 | 0.71 | 1.2 | 99.6 | 99.6 | 0.00 | 15.33 | 6.6 | 2.8 |
+| peak | release | 9211 | 4.69 | 7.49 | 9.5 | 99.7 | 99.7 | 0.00 | 17.61 | 34.0 | 4.3 |
+| peak | release | 9212 | 3.46 | 5.26 | 6.4 | 99.7 | 99.7 | 0.00 | 17.57 | 33.8 | 4.0 |
+| peak | release | 9213 | 3.53 | 5.31 | 6.9 | 99.7 | 99.7 | 0.00 | 18.02 | 34.4 | 4.0 |
+| peak | 6c3029e | 9211 | 3.39 | 5.21 | 7.0 | 99.7 | 98.5 | 0.00 | 16.81 | 33.0 | 3.9 |
+| peak | 6c3029e | 9212 | 3.39 | 5.19 | 7.4 | 99.6 | 98.5 | 0.00 | 17.67 | 33.3 | 3.8 |
+| peak | 6c3029e | 9213 | 3.40 | 5.18 | 7.0 | 99.7 | 98.8 | 0.00 | 18.21 | 33.7 | 3.7 |
+| hard-claims/healthy | 6c3029e | 9211 | 3.56 | 5.82 | 7.0 | 95.2 | 92.5 | 1.12 | 22.51 | 41.0 | 3.6 |
+| hard-claims/healthy | 6c3029e | 9212 | 3.54 | 6.11 | 6.9 | 94.7 | 92.4 | 0.92 | 22.66 | 41.2 | 3.5 |
+| hard-claims/healthy | 6c3029e | 9213 | 3.47 | 6.02 | 8.4 | 96.1 | 93.4 | 1.08 | 22.56 | 41.0 | 3.5 |
+| hard-claims/four-dead | 6c3029e | 9211 | 3.66 | 6.66 | 9.5 | 92.3 | 90.1 | 0.72 | 22.55 | 34.0 | 2.1 |
+| hard-claims/four-dead | 6c3029e | 9212 | 3.62 | 7.59 | 9.7 | 92.0 | 89.2 | 0.51 | 22.58 | 34.0 | 2.2 |
+| hard-claims/four-dead | 6c3029e | 9213 | 3.67 | 6.09 | 9.2 | 92.1 | 89.4 | 0.29 | 22.54 | 33.7 | 2.1 |
+| hard-claims/fast | 6c3029e | 9211 | 2.20 | 4.25 | 5.0 | 95.6 | 92.9 | 1.02 | 45.41 | 61.2 | 3.5 |
+| hard-claims/fast | 6c3029e | 9212 | 2.28 | 4.52 | 5.1 | 94.5 | 92.1 | 0.82 | 45.91 | 61.5 | 3.5 |
+| hard-claims/fast | 6c3029e | 9213 | 2.13 | 4.05 | 6.7 | 96.3 | 93.4 | 0.88 | 45.53 | 59.9 | 3.3 |
+| hard-claims/burst | 6c3029e | 9212 | 3.95 | 6.56 | 7.8 | 94.2 | 93.3 | 1.10 | 22.04 | 40.8 | 3.8 |
+| hard-claims/jump | 6c3029e | 9213 | 3.60 | 6.24 | 8.4 | 96.1 | 92.9 | 0.88 | 23.12 | 41.7 | 3.5 |
+| hard-claims/poison | 6c3029e | 9211 | 4.98 | 9.57 | 9.7 | 80.7 | 78.3 | 0.92 | 23.72 | 42.1 | 3.5 |
+| models/fast | 6c3029e | 9211 | 1.78 | 2.91 | 4.1 | 100.0 | 97.2 | 0.00 | 39.47 | 48.1 | 3.4 |
+| models/four-dead | 6c3029e | 9212 | 3.59 | 6.14 | 8.4 | 93.3 | 90.2 | 0.00 | 22.38 | 30.4 | 2.1 |
+| models/outage | 6c3029e | 9213 | 17.77 | 63.24 | 66.7 | 96.9 | 96.3 | 0.00 | 19.18 | 31.4 | 2.9 |
+
+## Earlier builds
+
+The rest of this entry predates [hedges-and-dissent](hedges-and-dissent.md).
 [hard-claims](hard-claims.md) chose the hedging schedule in virtual time. These runs check it on real processes, against the release
 (`520f76f`, which is `4aa2214` with the scenario keys for recorded answers). No run broke a promise or left a claim undecided.
 
-| recorded answers, 10 minutes | target | release | now | result |
+| recorded answers, 10 minutes | target | release | earlier builds | result |
 |---|---|---|---|---|
 | healthy, p99 | 6.5 s | 7.39 to 7.71 s | 6.34 to 6.86 s, median 6.49 | met in three of six runs |
 | healthy, payable; calls | 95%; 22 | 95.6% to 95.8%; 22.0 | 95.6% to 96.2%; 21.9 | met |
@@ -25,8 +142,8 @@ The command is `quorate bench FILE --via http --json --seed N`. The `trace` rows
 [recorded answers](../docs/benchmarking.md#recorded-answers), and `amendment_fraction: 0` unless they say "amendments". The dead replicas are 3, 6, 9 and 12,
 and "8 calls" is `hedging: fast` with `calls_per_ballot: 8`. Waits are in seconds, and shares are percentages of the submitted attempts, or of the claim IDs for "payable".
 
-Except in the last section, each run was alone on a virtual machine with 8 AMD EPYC vCPUs. The runs of 10 minutes ran at the same time on different machines.
-In the shorter ones, both builds of a seed used one machine in turn. `9f51642` later changed when a node has spare capacity for a hedge, and only the last section includes it.
+Except in the first and the last section, each run was alone on a virtual machine with 8 AMD EPYC vCPUs. The runs of 10 minutes ran at the same time on different machines.
+In the shorter ones, both builds of a seed used one machine in turn. `9f51642` later changed when a node has spare capacity for a hedge, and only those two sections include it.
 
 ## Runs of 10 minutes
 
