@@ -15,11 +15,13 @@ and no replica of `6c3029e` became abstaining. The release's figures in this tab
 | `fast` with `calls_per_ballot: 10`, p99; calls | 4 s | | 4.28 to 4.36 s; 122 | **missed** |
 | healthy, wrong commits in 19,546 claims of equal seeds | no more | 269 | 261 | met |
 
-Ten calls a ballot were slower than the eight of `4170cc0`, which gave 4.03 to 4.11 s. The build and the machine differ too, and the cause is not isolated.
+Ten calls a ballot were slower than the eight of `4170cc0`, which gave 4.03 to 4.11 s. A node withholds hedges beyond the load that its endpoint has shown that it serves.
+With `initial_admission_limit: 500`, which lifts that bound, `40cc0b2` had 3.64, 3.73 and 3.74 s with 126 to 128 calls. Those three runs of 500 s shared 12 vCPUs, on seeds 9301 to 9303.
 With four dead replicas, the longest wait of a run is 9.6 to 10.5 s, and one of 19,552 claims aborted with `insufficient_votes`.
 
 No released scenario was to become over 0.3 s slower. `four-late` **misses** that on every seed. The host delayed the release's runs of seed 9211
-(its vCPUs waited 212 s in all, against 1 s on the other seeds), so that column favors `6c3029e`.
+(its vCPUs waited 212 s in all, against 1 s on the other seeds), so that column favors `6c3029e`. In three further pairs of 150 s on a shared machine, with 5 vCPUs for each build,
+`four-late` was 0.05, 0.63 and 0.17 s slower, and its median 0.16 to 0.17 s. The rest is probably the cold start: a new cluster admits only six claims until its models reply.
 
 | change of the p99 (s) | 9211 | 9212 | 9213 |
 |---|---|---|---|

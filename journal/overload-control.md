@@ -72,3 +72,19 @@ Each row includes the other changes of its day.
 - An endpoint that queues instead of answering 429 still gets 8 s of calls, so a threefold slowdown during a burst can expire claims.
 - A Byzantine replica that is not excluded can report room and cast no vote. The quorum with room then includes fewer honest replicas than a decision needs.
 - The simulation's goroutines still run in any order, so its tests rely on margins.
+
+## The final build in three sites
+
+These runs of `6764cb3` used 13 machines with 2 vCPUs in sites of 5, 4 and 4, 80 ms apart, with recorded answers. Two gateways had keys of their own.
+Every claim was decided. The driver did not read the decisions back.
+
+| measure | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| A first burst of 2,000: refused | 0 | 0 | 0 |
+| Its p99 from each request | 8.56 s | 8.31 s | 7.91 s |
+| Its p99 from the start of the burst, which took 0.4 to 0.6 s to send | 9.12 s | 8.68 s | 8.26 s |
+| Four dead and one disk of 20 operations a second: p99 | 11.88 s | 11.75 s | 11.28 s |
+| Time until `status` names the four, with no fault budget left | 2.6 s | 2.6 s | 2.6 s |
+| Longest pause of decisions when a site returns after 45 s | 0.54 s | 0.74 s | 0.67 s |
+
+`status` showed the replica with the slow disk as responsive throughout. Decisions continued, with pauses of up to 3.0 s.

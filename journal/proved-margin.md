@@ -116,3 +116,6 @@ Their calls start at once, but their windows do not. In runs this short they are
 
 `collude` votes only after the slowest honest first call. With 40 ms on every link, that alone gave a p50 of 5.4 s. `exhaust` raised it to 9.3 s in one run on an overloaded
 machine, probably because the liars' votes queue behind their own flood. Liars can cause that wait directly, by voting late.
+
+An hour on 6c3029e, with up to 10 cores, continued from that corpus. None of its 5,564 plans failed or exceeded a bound. The longest waits were 10.61 s within a site and 12.95 s across sites.
+The most that a plan needed was 237 ms of the ordering margin, and 0.50 s in all. No later commit changes product code that the search runs.

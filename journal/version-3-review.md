@@ -192,4 +192,4 @@ These remain, and follow from the code without a run.
 - Sending one loss under new original IDs violates no rule, because holds and payout limits apply to one history. A digest of the content would not help, since
   one changed byte defeats it. The docs claimed more, and now state the limit.
 
-A second reader found both restorations stricter than what they replace. 20,000 simulation seeds from 9600000 passed on 6c3029e. The simulator runs no code that changed afterwards.
+A second reader found both restorations stricter than what they replace. 20,000 simulation seeds from 9600000 passed on 6c3029e, and 20,000 from 9700000 on 6764cb3, the last change of the product.
