@@ -6,7 +6,8 @@ import (
 	"testing"
 )
 
-// SkipUnlessSelected skips t unless the flag -run has selected it. .ci/run must name each test that calls it.
+// SkipUnlessSelected skips t unless the flag -run has selected it. scripts/run-selected-tests.sh finds each
+// top-level test that calls it.
 func SkipUnlessSelected(t *testing.T) {
 	t.Helper()
 	if flag.Lookup("test.run").Value.String() == "" {
