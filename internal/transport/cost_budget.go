@@ -28,6 +28,8 @@ const (
 	replyCost     = 4 << 10
 	// messageCost covers one signature check.
 	messageCost = 20 << 10
+	// frameCost covers the receipt of a relay frame. Its path in a frameInbox pays for the rest.
+	frameCost = 2 << 10
 	// elementCost covers an allocation, or the two hashes that an item of a block needs.
 	elementCost = 128
 	// documentCost covers the signature checks that a JSON document can cause before it proves invalid.

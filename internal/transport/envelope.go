@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
@@ -30,15 +31,17 @@ func decodeEnvelope(ctx context.Context, budget *costBudget, encoded []byte, cou
 				cost += len(encoded)
 			}
 			var usage wire.Usage
+			baseCost := messageCost
 			switch number {
 			case messagesFieldNumber:
 				part.Messages, usage = appendDecoded(part.Messages, &wire.PeerMessage{}, content, countInvalid)
 			case framesFieldNumber:
 				part.Frames, usage = appendDecoded(part.Frames, &wire.RelayFrame{}, content, countInvalid)
+				baseCost = frameCost
 			}
-			encoded, cost = rest, cost+ComputeMessageCost(len(content), usage)
+			encoded, cost = rest, cost+baseCost+len(content)+computeUsageCost(usage)
 		}
-		if !delay.Sleep(ctx, budget.chargeCost(max(cost, messageCost))) {
+		if !delay.Sleep(ctx, budget.chargeCost(cmp.Or(cost, messageCost))) {
 			return ctx.Err()
 		}
 		if err := deliver(part); err != nil || len(encoded) == 0 {

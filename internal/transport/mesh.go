@@ -144,7 +144,7 @@ func (m *Mesh) receiveEnvelope(ctx context.Context, peer int, encoded []byte, is
 
 func (m *Mesh) deliverEnvelope(ctx context.Context, peer int, envelope *wire.Envelope) error {
 	for _, frame := range envelope.GetFrames() {
-		m.relay.receiveFrame(peer, frame)
+		m.relay.inboxes[peer].pushFrame(m.relay.ctx, frame)
 	}
 	m.receiveTokens[peer] <- struct{}{}
 	defer func() { <-m.receiveTokens[peer] }()

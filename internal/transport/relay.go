@@ -56,6 +56,7 @@ type Relay struct {
 	listener        *tunnelListener
 	ctx             context.Context
 	cancel          context.CancelFunc
+	inboxes         [cluster.MaxReplicaCount]frameInbox
 
 	mutex      sync.Mutex
 	membership *cluster.Membership
@@ -103,6 +104,7 @@ func NewRelay(self int, key ed25519.PrivateKey) *Relay {
 	for peer := range relay.peers {
 		relay.peers[peer].nonce, relay.peers[peer].previousNonce = drawNonce(), drawNonce()
 		relay.peers[peer].route.Store(relay.newRoute(nil))
+		relay.inboxes[peer] = frameInbox{sender: peer, processFrame: relay.receiveFrame}
 	}
 	return relay
 }
@@ -145,6 +147,7 @@ func (r *Relay) setMembership(membership *cluster.Membership) {
 		if r.membership != nil && !r.membership.Keys[peer].Equal(key) {
 			r.closeSession(peer)
 		}
+		r.inboxes[peer].replicaCount.Store(uint32(membership.GetSize()))
 	}
 	r.membership = membership
 }

@@ -12,8 +12,8 @@ const (
 	targetBytesPerSecond = 64 << 10
 	// All targets of an origin share the surplus, which suffices for 500 claims/s through one node.
 	surplusBytesPerSecond = 2 << 20
-	// targetFramesPerSecond keeps the signature checks that Byzantine origins cause at a target within
-	// the inboundBudget of the honest node that forwards them.
+	// targetFramesPerSecond keeps the frames of one origin at 4% of the PeerCostPerSecond of the node that
+	// forwards them.
 	targetFramesPerSecond = 512
 	// frameOverheadBytes covers the signature and the other fields of a frame.
 	frameOverheadBytes = 96

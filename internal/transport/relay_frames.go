@@ -17,11 +17,10 @@ const (
 	maxPacketBytes = maxChunkBytes + 64*cluster.MaxReplicaCount
 )
 
-// receiveFrame forwards or processes a frame that peer sender has sent directly. It never waits for
-// another peer, so no origin can stall the stream of an intermediate node.
-func (r *Relay) receiveFrame(sender int, frame *wire.RelayFrame) {
+// receiveFrame forwards or processes a frame that peer sender has sent directly, and returns the cost of doing so.
+func (r *Relay) receiveFrame(sender int, frame *wire.RelayFrame) (cost int) {
 	if len(frame.GetPacket()) > maxPacketBytes || len(frame.GetSignature()) != ed25519.SignatureSize {
-		return
+		return 0
 	}
 	origin := int(frame.GetOrigin())
 	r.mutex.Lock()
@@ -31,24 +30,18 @@ func (r *Relay) receiveFrame(sender int, frame *wire.RelayFrame) {
 	}
 	r.mutex.Unlock()
 	if !isUsable || origin == sender {
-		return
+		return 0
 	}
-	packet := verifyPacket(membership, frame)
-	index := slices.IndexFunc(packet.GetHeaders(), func(header *wire.RelayHeader) bool { return int(header.GetTarget()) == r.self })
-	if index < 0 {
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	// Only a new packet is copied, so a replay cannot use the budget of its origin.
-	if r.membership == membership && r.isUsablePeer(frame.GetOrigin()) && r.receivePacket(sender, frame, packet, packet.GetHeaders()[index]) {
-		// The intermediate node can change copy_targets, but not the signed headers.
-		for _, header := range packet.GetHeaders() {
-			if target := header.GetTarget(); r.isUsablePeer(target) && replicaset.Set(frame.GetCopyTargets()).Contains(int(target)) {
-				r.forwardFrame(frame, target, 0)
-			}
+	packet, usage := verifyPacket(membership, frame)
+	if index := slices.IndexFunc(packet.GetHeaders(), func(header *wire.RelayHeader) bool { return int(header.GetTarget()) == r.self }); index >= 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		// Only a new packet is copied, so a replay cannot use the budget of its origin.
+		if r.membership == membership && r.isUsablePeer(frame.GetOrigin()) && r.receivePacket(sender, frame, packet, packet.GetHeaders()[index]) {
+			r.copyFrame(frame, packet)
 		}
 	}
+	return ComputeMessageCost(len(frame.GetPacket()), usage)
 }
 
 // getSigningOrigin includes the genesis digest, which a direct stream presents in its metadata.
@@ -57,16 +50,17 @@ func getSigningOrigin(membership *cluster.Membership) string {
 }
 
 // verifyPacket returns nil unless frame holds a packet that its origin has signed.
-func verifyPacket(membership *cluster.Membership, frame *wire.RelayFrame) *wire.RelayPacket {
+func verifyPacket(membership *cluster.Membership, frame *wire.RelayFrame) (*wire.RelayPacket, wire.Usage) {
 	var packet wire.RelayPacket
 	key, digest := membership.Keys[frame.GetOrigin()], sha256.Sum256(frame.GetPacket())
 	if !signing.Verify(key, signing.DomainRelay, getSigningOrigin(membership), digest, frame.GetSignature()) {
-		return nil
+		return nil, wire.Usage{}
 	}
-	if _, err := wire.Decode(frame.GetPacket(), &packet); err != nil {
-		return nil
+	usage, err := wire.Decode(frame.GetPacket(), &packet)
+	if err != nil {
+		return nil, usage
 	}
-	return &packet
+	return &packet, usage
 }
 
 func addressFrame(frame *wire.RelayFrame, target int, copyTargets replicaset.Set) *wire.RelayFrame {
@@ -88,6 +82,17 @@ func selectMembers(set replicaset.Set, offset, count int) []int {
 func (r *Relay) forwardFrame(frame *wire.RelayFrame, target uint32, copyTargets replicaset.Set) {
 	if r.isUsablePeer(target) && r.peers[frame.GetOrigin()].forwarding.allowFrame(int(target), len(frame.GetPacket())) {
 		r.queueFrame(int(target), addressFrame(frame, int(target), copyTargets))
+	}
+}
+
+// copyFrame sends one copy to each further target. The intermediate node can change copy_targets, but not the signed headers.
+func (r *Relay) copyFrame(frame *wire.RelayFrame, packet *wire.RelayPacket) {
+	remaining := replicaset.Set(frame.GetCopyTargets())
+	for _, header := range packet.GetHeaders() {
+		if target := header.GetTarget(); r.isUsablePeer(target) && remaining.Contains(int(target)) {
+			remaining.Remove(int(target))
+			r.forwardFrame(frame, target, 0)
+		}
 	}
 }
 

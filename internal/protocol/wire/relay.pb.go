@@ -25,7 +25,8 @@ const (
 type RelayFrame struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Origin uint32                 `protobuf:"varint,1,opt,name=origin,proto3" json:"origin,omitempty"`
-	// An encoded RelayPacket, and the origin's signature of it.
+	// An encoded RelayPacket, and the origin's signature of it. Only a target decodes the packet, at the cost of
+	// its origin, so it is no encoded_message.
 	Packet    []byte `protobuf:"bytes,2,opt,name=packet,proto3" json:"packet,omitempty"`
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The replica that the frame is for. The receiver is either that replica or the intermediate node.
@@ -311,11 +312,11 @@ var File_quorate_v1_relay_proto protoreflect.FileDescriptor
 const file_quorate_v1_relay_proto_rawDesc = "" +
 	"\n" +
 	"\x16quorate/v1/relay.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xb2\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa3\x01\n" +
 	"\n" +
 	"RelayFrame\x12\x16\n" +
-	"\x06origin\x18\x01 \x01(\rR\x06origin\x12-\n" +
-	"\x06packet\x18\x02 \x01(\fB\x15\x88\xb5\x18\x80\xa0\x04\xa2\xb5\x18\vRelayPacketR\x06packet\x12\"\n" +
+	"\x06origin\x18\x01 \x01(\rR\x06origin\x12\x1e\n" +
+	"\x06packet\x18\x02 \x01(\fB\x06\x88\xb5\x18\x80\xa0\x04R\x06packet\x12\"\n" +
 	"\tsignature\x18\x03 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12\x16\n" +
 	"\x06target\x18\x04 \x01(\rR\x06target\x12!\n" +
 	"\fcopy_targets\x18\x05 \x01(\x04R\vcopyTargets\"\x92\x01\n" +
