@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -54,7 +55,7 @@ func TestResolutionIsRecordedOnceAndEndsTheClaimID(t *testing.T) {
 	require.Equal(t, wire.AdmissionStatus_ADMISSION_STATUS_STALE_SEQUENCE, receipts[2].Status)
 	require.Equal(t, &record.Resolution{
 		ClaimID: "A", Sequence: 2, Verdict: claim.Approve, PayoutCents: approval.PayoutCents, ReasonCodes: approval.ReasonCodes, Note: "Invoice checked.",
-		ClaimDigest: aborted.ClaimDigest, PolicyDigest: aborted.PolicyDigest, RulesVersion: 3, Terms: newClaim("A", 1).GetSummary(),
+		ClaimDigest: aborted.ClaimDigest, PolicyDigest: aborted.PolicyDigest, RulesVersion: rules.LatestVersion, Terms: newClaim("A", 1).GetSummary(),
 		Submitter: claim.Submitter{ClientKey: signing.GetPublicKey(clientKey), TokenName: "adjuster"},
 	}, f.getLastEntry().Resolution)
 

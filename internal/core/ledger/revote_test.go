@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/evidence"
@@ -127,7 +128,7 @@ func TestSecondBallotsYieldEvidence(t *testing.T) {
 func TestVoteNeedsAKnownOrdinalAndThePinnedRulesVersion(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
-	for _, fields := range [][2]uint32{{0, 3}, {3, 3}, {1, 0}, {1, 2}, {1, 4}} {
+	for _, fields := range [][2]uint32{{0, rules.LatestVersion}, {3, rules.LatestVersion}, {1, 0}, {1, rules.LatestVersion - 1}, {1, nextRulesVersion}} {
 		vote := newVote(subject, approval)
 		vote.Ordinal, vote.RulesVersion = fields[0], fields[1]
 		f.executeRound([]int{0}, encodeVoteItem(vote))

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
@@ -86,7 +87,7 @@ func TestVoteFieldsAreBounded(t *testing.T) {
 	f := newFixture(t, Options{})
 	subject := f.admitClaim("A", 1)
 	encodeAbstention := func(promptVersion string) []byte {
-		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Subject: subject[:], PromptVersion: promptVersion, Ordinal: 1, RulesVersion: 3}}})
+		return wire.Encode(&wire.Item{Kind: &wire.Item_Vote{Vote: &wire.Vote{Subject: subject[:], PromptVersion: promptVersion, Ordinal: 1, RulesVersion: rules.LatestVersion}}})
 	}
 	f.executeRound([]int{0}, encodeAbstention(strings.Repeat("v", f.GetRules().Voting.MaxVoteBytes)))
 	require.True(t, f.NeedsVote(subject, 0))

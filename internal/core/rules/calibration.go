@@ -149,3 +149,8 @@ func newCalibrationVersion3() Calibration {
 	version3.MinAgreeingOpenVotes, version3.OpenSampleRadius = 3, 1024
 	return version3
 }
+
+func newCalibrationVersion4() Calibration {
+	version4 := newCalibrationVersion3()
+	return version4
+}

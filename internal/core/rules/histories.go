@@ -16,3 +16,8 @@ var (
 	historiesVersion2 = Histories{MaxClaimIDLength: 128}
 	historiesVersion3 = Histories{HasHolds: true, MaxClaimIDLength: 192, RepeatableRecordCount: 64}
 )
+
+func newHistoriesVersion4() Histories {
+	version4 := historiesVersion3
+	return version4
+}

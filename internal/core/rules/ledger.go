@@ -88,3 +88,8 @@ func newLedgerVersion3() Ledger {
 	version3.ExemptTallyCount = 15_000
 	return version3
 }
+
+func newLedgerVersion4() Ledger {
+	version4 := newLedgerVersion3()
+	return version4
+}

@@ -52,3 +52,8 @@ func newVotingVersion3() Voting {
 	version3.SlowWindowCount = 8
 	return version3
 }
+
+func newVotingVersion4() Voting {
+	version4 := newVotingVersion3()
+	return version4
+}
