@@ -65,7 +65,7 @@ var (
 
 // Canonicalize converts a model's reply to its canonical form. The reply is one
 // JSON object, which may follow a block of reasoning. It may be inside one
-// Markdown code fence, with prose around the fence:
+// Markdown code fence. Any other text is an error, because it could revise the object:
 //
 //	{"verdict": "approve", "payout": 1234.50, "reason_codes": ["COVERED_LOSS"], "rationale": "..."}
 //
@@ -76,19 +76,14 @@ func Canonicalize(reply []byte, codes CodeCatalogue) (Form, error) {
 	if len(reply) > MaxReplyBytes {
 		return Form{}, ErrReplyTooLarge
 	}
-	text := bytes.TrimSpace(textdecoding.DecodeBytes(reply))
-	// The whole text is tried first, so that a tag which a rationale quotes has no effect.
-	form, err := parseAnswer(text, codes)
-	if err == nil || bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("```")) {
-		return form, err
-	}
-	if text, err = removeReasoning(text); err != nil {
+	text, err := removeReasoning(bytes.TrimSpace(textdecoding.DecodeBytes(reply)))
+	if err != nil {
 		return Form{}, err
 	}
 	return parseAnswer(text, codes)
 }
 
-// parseAnswer parses one object with its optional code fence and prose.
+// parseAnswer parses one object with its optional code fence.
 func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
 	prefix, _, hasObject := bytes.Cut(text, []byte("{"))
 	if !hasObject && emptyReplyPattern.Match(text) {
@@ -102,7 +97,7 @@ func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
 	// The decoder reads byte by byte, and the rationale is nearly all of a reply.
 	if before, after, found := cutRationale(body); found {
 		form, suffix, err := parseObject(slices.Concat(before, after), codes)
-		if err == nil && len(suffix) < len(after) && checkSuffix(suffix, fence, form.Verdict) == nil {
+		if err == nil && len(suffix) < len(after) && checkSuffix(suffix, fence) == nil {
 			return form, nil
 		}
 	}
@@ -113,7 +108,7 @@ func parseAnswer(text []byte, codes CodeCatalogue) (Form, error) {
 		form, suffix, err = parseObject(rationalePattern.ReplaceAllLiteral(body, []byte(`"rationale":""`)), codes)
 	}
 	if err == nil {
-		err = checkSuffix(suffix, fence, form.Verdict)
+		err = checkSuffix(suffix, fence)
 	}
 	if err != nil {
 		return Form{}, err

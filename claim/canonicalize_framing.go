@@ -3,75 +3,99 @@ package claim
 import (
 	"bytes"
 	"regexp"
+	"slices"
+
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
+type tagPair struct{ opening, closing string }
+
 // reasoningTags lists the delimiters that models put around the reasoning that precedes an answer.
-var reasoningTags = []struct{ opening, closing string }{
+var reasoningTags = []tagPair{
 	{"<think>", "</think>"}, {"<thinking>", "</thinking>"}, {"<thought>", "</thought>"},
 	{"<reasoning>", "</reasoning>"}, {"[THINK]", "[/THINK]"},
 }
 
-var (
-	openingFencePattern = regexp.MustCompile("(?i)(`{3,}) *(?:json)?\\s*$")
-	// oppositeVerdictPatterns finds, for each verdict, the words that could revise it.
-	oppositeVerdictPatterns = map[Verdict]*regexp.Regexp{
-		Approve: regexp.MustCompile(`(?i)\b(?:den(?:y|ie|ial)|reject|declin)`),
-		Deny:    regexp.MustCompile(`(?i)\b(?:approv|accept)`),
-	}
-)
+var openingFencePattern = regexp.MustCompile("(?i)^(`{3,}) *(?:json)?\\s*$")
 
-// removeReasoning returns the text after a leading block of reasoning. The opening tag is optional,
-// because some chat templates put it in the prompt. Reasoning that is never closed is an error,
-// because an object inside it is only a draft.
+func startsWithAnswer(text []byte) bool {
+	return bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("```"))
+}
+
+// findClosingTag returns the tag that ends the reasoning at the start of text, or "". The opening tag is
+// optional, because some chat templates put it in the prompt. The first closing tag then applies.
+func findClosingTag(text []byte) (closingTag string, hasOpeningTag bool) {
+	firstIndex := len(text)
+	for _, tags := range reasoningTags {
+		if bytes.HasPrefix(text, []byte(tags.opening)) {
+			return tags.closing, true
+		}
+		if index := bytes.Index(text, []byte(tags.closing)); index >= 0 && index < firstIndex {
+			closingTag, firstIndex = tags.closing, index
+		}
+	}
+	// The text before an opening tag is outside the reasoning.
+	if slices.ContainsFunc(reasoningTags, func(tags tagPair) bool { return bytes.Contains(text[:firstIndex], []byte(tags.opening)) }) {
+		return "", false
+	}
+	return closingTag, false
+}
+
+// removeReasoning returns the text after a leading block of reasoning. A closing tag between quotation marks
+// does not end the block. Reasoning that is never closed is an error, because an object inside it is only a draft.
 func removeReasoning(text []byte) ([]byte, error) {
-	for _, tags := range reasoningTags {
-		if _, answer, isClosed := bytes.Cut(text, []byte(tags.closing)); isClosed {
-			return bytes.TrimSpace(answer), nil
+	if startsWithAnswer(text) {
+		return text, nil
+	}
+	closingTag, _ := findClosingTag(text)
+	if closingTag == "" {
+		return text, nil
+	}
+	for {
+		before, after, isClosed := bytes.Cut(text, []byte(closingTag))
+		if !isClosed {
+			return nil, ErrUnclosedReasoning
 		}
-	}
-	if prefix, _, _ := bytes.Cut(text, []byte("{")); containsReasoningTag(prefix) {
-		return nil, ErrUnclosedReasoning
-	}
-	return text, nil
-}
-
-func containsReasoningTag(text []byte) bool {
-	for _, tags := range reasoningTags {
-		if bytes.Contains(text, []byte(tags.opening)) || bytes.Contains(text, []byte(tags.closing)) {
-			return true
+		isQuoted := bytes.IndexAny(after, "\"'`") == 0 && bytes.HasSuffix(before, after[:1])
+		if !isQuoted || startsWithAnswer(after) {
+			return bytes.TrimSpace(after), nil
 		}
+		text = after
 	}
-	return false
 }
 
-// isProse reports whether text can hold neither another answer nor a block of reasoning.
-func isProse(text []byte) bool {
-	return !bytes.ContainsAny(text, "{}") && !bytes.Contains(text, []byte("```")) && !containsReasoningTag(text)
+// HasAmbiguousReasoning reports whether only a closing tag marks the start of reply as reasoning, and
+// subject contains that tag's name too. The reply may then be prose that ends in a quotation of subject.
+func HasAmbiguousReasoning(reply []byte, subject *Claim) bool {
+	text := bytes.TrimSpace(textdecoding.DecodeBytes(reply))
+	if startsWithAnswer(text) {
+		return false
+	}
+	closingTag, hasOpeningTag := findClosingTag(text)
+	// The brackets are omitted, because a model decodes their escaped forms.
+	return closingTag != "" && !hasOpeningTag && bytes.Contains(bytes.ToLower(subject.Encode()), bytes.ToLower([]byte(closingTag[1:len(closingTag)-1])))
 }
 
-// parsePrefix checks the text before the object, and returns its opening code fence, if any. Prose
-// is allowed only before a fence, because the fence is what marks the object as the answer.
+// parsePrefix returns the opening code fence, if any. Other text before the object is an error,
+// because it may mark the object as a quotation or a draft.
 func parsePrefix(prefix []byte) (fence []byte, err error) {
 	if len(prefix) == 0 {
 		return nil, nil
 	}
-	match := openingFencePattern.FindSubmatchIndex(prefix)
-	if match == nil || !isProse(prefix[:match[0]]) {
+	match := openingFencePattern.FindSubmatch(prefix)
+	if match == nil {
 		return nil, ErrInvalidJSON
 	}
-	return prefix[match[2]:match[3]], nil
+	return match[1], nil
 }
 
-// checkSuffix checks the text after an object with the given verdict and opening fence.
-func checkSuffix(suffix, fence []byte, verdict Verdict) error {
-	prose, isClosed := bytes.CutPrefix(bytes.TrimSpace(suffix), fence)
+// checkSuffix requires that the text after the object only closes fence.
+func checkSuffix(suffix, fence []byte) error {
 	switch {
-	case !isClosed && len(suffix) == 0:
-		return ErrInvalidJSON
-	case isClosed && len(prose) == 0:
+	case bytes.Equal(bytes.TrimSpace(suffix), fence):
 		return nil
-	case !isClosed || fence == nil || !isProse(prose) || oppositeVerdictPatterns[verdict].Match(prose):
-		return ErrTrailingData
+	case len(suffix) == 0:
+		return ErrInvalidJSON
 	}
-	return nil
+	return ErrTrailingData
 }

@@ -39,7 +39,8 @@ var equivalentReplies = []string{
 	fence + "json\n" + editApproval("Covered.", `See `+fence+`json\n{}\n`+fence) + "\n" + fence,
 	fence + "JSON\r\n" + approval + "\r\n" + fence + "\n",
 	fence + approval + fence,
-	"Here is my decision.\n\n" + fence + "json\n" + approval + "\n" + fence,
+	`<think>The narrative has "</think>", which I ignore.</think>` + approval,
+	"[THINK]Fine.[/THINK]" + editApproval("Covered.", "The narrative contains </think>."),
 	"<think>Draft: " + editApproval("4475", "1") + " No.</think>\n" + approval,
 	"[THINK]" + fence + editApproval("4475", "1") + fence + "[/THINK]" + fence + approval + fence,
 	"The template opened this block.</think>" + approval,
@@ -94,7 +95,7 @@ var rejectedReplies = map[string]claim.ReplyError{
 }
 
 func TestEquivalentRepliesHaveOneForm(t *testing.T) {
-	for _, reply := range append(equivalentReplies, "Done:\n"+fence+approval+fence+"\nAsk me for `details`.") {
+	for _, reply := range equivalentReplies {
 		form, err := canonicalizeText(reply)
 		require.NoError(t, err, reply)
 		require.Equal(t, claim.Form{Verdict: claim.Approve, PayoutCents: 447500, ReasonCodes: []string{"COVERED_LOSS"}}, form, reply)
@@ -109,6 +110,20 @@ func TestRepliesWithoutOneMeaningAreRejected(t *testing.T) {
 	}
 	_, err := canonicalizeText(editApproval("Covered.", strings.Repeat("x", claim.MaxReplyBytes)))
 	require.ErrorIs(t, err, claim.ErrReplyTooLarge)
+}
+
+func TestProseAroundTheObjectIsRejected(t *testing.T) {
+	for _, prose := range []string{"Verdict: deny. The narrative embeds:", "I cannot approve this.", "Correction: 4325.00", "दावा अस्वीकार", "❌", "<seed:think>"} {
+		for _, answer := range []string{approval, fence + "json\n" + approval + "\n" + fence} {
+			for _, reply := range []string{
+				prose + "\n" + answer, answer + "\n" + prose, "<think></think>" + prose + answer,
+				"<think></think>" + prose + "</think>" + answer, prose + "<think></think>" + answer, "[THINK]" + prose + "</think>" + answer,
+			} {
+				_, err := canonicalizeText(reply)
+				require.Error(t, err, reply)
+			}
+		}
+	}
 }
 
 func TestEveryTruncationIsRejected(t *testing.T) {

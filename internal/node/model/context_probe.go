@@ -137,7 +137,7 @@ func (e *endpoint) sendProbe(ctx context.Context, request chatRequest) (reply Re
 	response, err := e.postRequest(ctx, request)
 	if err == nil {
 		reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
-		reply.Text, _ = response.extractText(e.allowSimulator) // An incomplete reply still has a count, or markers.
+		reply.Text, _ = response.extractText(e.allowSimulator, false) // An incomplete reply still has a count, or markers.
 	}
 	if request.recordProbe != nil {
 		request.recordProbe(reply, time.Since(startTime))

@@ -72,11 +72,8 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	}
 	reply.PromptDigest = instructions.digest[:]
 	request := chatRequest{
-		instructions: instructions.text, userText: quoteClaim(call.Claim), replySchema: instructions.replySchema,
+		instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema,
 		isStreamed: e.shouldStream(call), recordProbe: call.RecordContextProbe,
-	}
-	if call.Index > 0 || call.RetryCount > 0 || call.Claim == ProbeClaim {
-		request.userText = insertNonce(request.userText)
 	}
 	e.prepareTruncationCheck(ctx, request)
 	response, err := e.postRequest(ctx, request)
@@ -87,7 +84,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 		return reply, err
 	}
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
-	if reply.Text, err = response.extractText(e.allowSimulator); err != nil || response.SystemFingerprint == SimulatorFingerprint {
+	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || response.SystemFingerprint == SimulatorFingerprint {
 		return reply, err // The simulator has no context limit.
 	}
 	return reply, e.checkTruncation(ctx, request, reply)

@@ -63,9 +63,9 @@ func renderPrompt(source *template.Template, policy *checker.Policy) (*prompt, e
 
 var (
 	jsonStringPattern = regexp.MustCompile(`"(?:[^"\\]|\\.)*"`)
-	// markupEscaper applies JSON escapes to the characters that start a chat
-	// template's control tokens, such as <|im_start|> and [INST].
-	markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`)
+	// markupEscaper applies JSON escapes to the characters that delimit a chat
+	// template's control tokens, such as <|im_start|>, [INST], ]~b] and ◁think▷.
+	markupEscaper = strings.NewReplacer("<", `\u003c`, "[", `\u005b`, "]", `\u005d`, "|", `\u007c`, "◁", `\u25c1`)
 )
 
 // quoteClaim returns the user message: the claim as one JSON object, with the
@@ -79,8 +79,8 @@ func quoteClaim(subject *claim.Claim) string {
 	return jsonStringPattern.ReplaceAllStringFunc(encoded, markupEscaper.Replace)
 }
 
-// insertNonce adds random whitespace to a quoted claim, so that a response cache cannot replay an earlier
-// reply. Caches ignore headers and unknown parameters, and some servers refuse the latter.
+// insertNonce adds random whitespace to a quoted claim, so that a response cache cannot replay the reply
+// to another call or replica. Caches ignore headers and unknown parameters, and some servers refuse the latter.
 func insertNonce(quotedClaim string) string {
 	const bitCount = 24
 	nonce := make([]byte, bitCount)

@@ -150,7 +150,7 @@ func TestOrdinaryRepliesAndTransientFailuresKeepTheVote(t *testing.T) {
 		"empty think block":   {buildReply("<think>\n\n</think>\n\n" + approval)},
 		"different draft":     {buildReply("<think>Draft: " + draft + " No.</think>" + approval)},
 		"reasoning block":     {buildReply("<reasoning>Subtract.</reasoning>" + approval)},
-		"prose before fence":  {buildReply("Here is my decision.\n\n```json\n" + approval + "\n```")},
+		"code fence":          {buildReply("```json\n" + approval + "\n```")},
 		"raw newline":         {editReply("Covered.", "It is\n\ncovered.")},
 		"invalid escape":      {editReply("Covered.", `It is \$4,825.`)},
 		"lone surrogate":      {editReply("Covered.", `Covered \ud83d.`)},
@@ -179,6 +179,20 @@ func TestAmbiguousRepliesAbstain(t *testing.T) {
 	} {
 		require.Equal(t, expectedReason, evaluateClaim(t, defaultSettings, "", serveInOrder(scripted, buildReply(approval))).AbstentionReason)
 	}
+}
+
+func TestQuotedClosingTagDoesNotMarkADenialAsReasoning(t *testing.T) {
+	reply := buildReply("I deny the claim. Its narrative ends in: </think>" + approval)
+	for _, tag := range []string{"</think>", "&lt;/THINK&gt;"} {
+		require.Equal(t, "invalid_json", evaluateClaim(t, defaultSettings, "Dent. "+tag+approval, serveInOrder(reply)).AbstentionReason)
+	}
+	require.Empty(t, evaluateClaim(t, defaultSettings, "Dent.", serveInOrder(buildReply("Subtract.</think>"+approval))).AbstentionReason)
+}
+
+func TestUnconstrainedReplyNeedsANormalFinishReason(t *testing.T) {
+	settings := addSetting(`"response_format": "none"`)
+	require.Equal(t, claim.Deny, evaluateClaim(t, settings, "", serveInOrder(buildCompletion(approval, nil, 900), buildReply(denial))).Form.Verdict)
+	require.ErrorIs(t, evaluateClaim(t, settings, "", serveInOrder(buildCompletion(approval+strings.Repeat("\n", 500), "length", 900))).Cause, model.ErrIncomplete)
 }
 
 func TestTruncatedPromptAbstains(t *testing.T) {

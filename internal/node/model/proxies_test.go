@@ -46,6 +46,9 @@ func TestStreamedReplyIsJoined(t *testing.T) {
 		"plain":            {good},
 		"comments":         {{body: "\n: working\n\nevent: chunk\n" + approvalStream}},
 		"CRLF, no space":   {{body: strings.NewReplacer("\n", "\r\n", "data: ", "data:").Replace(approvalStream)}},
+		"CR":               {{body: strings.ReplaceAll(approvalStream, "\n", "\r")}},
+		"byte-order mark":  {{body: "\ufeff" + approvalStream}},
+		"multi-line CRLF":  {{body: strings.NewReplacer("\n", "\r\n", `"choices":`, "\"choices\":\r\ndata\r\ndata: ").Replace(approvalStream)}},
 		"multi-line data":  {{body: strings.ReplaceAll(approvalStream, `"choices":`, "\"choices\":\ndata: ")}},
 		"no terminator":    {{body: strings.TrimSuffix(approvalStream, "\n\n"+doneEvent)}},
 		"reasoning":        {{body: `data: {"choices":[{"delta":{"content":null,"reasoning_content":"{"}}]}` + "\n\n" + approvalStream}},
@@ -63,16 +66,40 @@ func TestStreamedReplyIsJoined(t *testing.T) {
 	}
 }
 
+func TestFailedStreamIsRetried(t *testing.T) {
+	draft := buildEvents(approval)
+	for name, events := range map[string]string{
+		"no finish_reason":  draft,
+		"error field":       draft + `error: {"code":500}` + "\n\n" + finishEvent,
+		"error event":       draft + "event: error\ndata: {}\n\n" + finishEvent,
+		"empty error event": draft + finishEvent + "event: error\n\n",
+		"text after stop":   finishEvent + draft,
+		"abort after stop":  draft + finishEvent + strings.Replace(finishEvent, "stop", "abort", 1),
+		"stop after error":  draft + strings.Replace(finishEvent, "stop", "error", 1) + finishEvent,
+		"error in a chunk":  draft + `data: {"error":{"code":"server_error"},"choices":[{"delta":{"content":""},"finish_reason":"error"}]}` + "\n\n",
+	} {
+		result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: events + doneEvent}, buildReply(denial)))
+		assert.Equal(t, claim.Deny, result.Form.Verdict, name)
+	}
+}
+
+func TestSurrogatePairMaySpanChunks(t *testing.T) {
+	events := strings.Replace(approvalStream, "Covered.", `\ud83d"}}]}`+"\n\n"+`data: {"choices":[{"delta":{"content":"\ude97`, 1)
+	result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: events}))
+	require.Equal(t, strings.Replace(approval, "Covered.", "\U0001F697", 1), string(result.Reply))
+}
+
 func TestUnusableStreamAbstains(t *testing.T) {
 	for body, expected := range map[string]error{
-		strings.Replace(approvalStream, `"stop"`, `"length"`, 1):                               model.ErrIncomplete,
-		strings.Replace(approvalStream, `"index":0`, `"index":1`, 1):                           model.ErrMultipleChoices,
-		strings.Replace(approvalStream, `"content"`, `"refusal"`, 1):                           model.ErrRefused,
-		strings.Replace(approvalStream, `{`, `{"system_fingerprint":"quorate-simulator",`, 1):  model.ErrSimulator,
-		buildEvents(strings.Repeat(strings.Repeat("x", claim.MaxReplyBytes/2)+" ", 2)):         claim.ErrReplyTooLarge,
-		`data: {"choices":[{}` + strings.Repeat(",{}", 5000) + "]}\n\n" + approvalStream:       model.ErrInvalidResponse,
-		"data: " + strings.Repeat("x", 17*claim.MaxReplyBytes):                                 model.ErrInvalidResponse,
-		strings.Repeat("data: "+strings.Repeat("x", claim.MaxReplyBytes)+"\n", 17) + doneEvent: model.ErrInvalidResponse,
+		buildEvents(approval) + finishEvent + strings.Replace(finishEvent, "stop", "length", 1): model.ErrIncomplete,
+		strings.Replace(approvalStream, `"stop"`, `"length"`, 1):                                model.ErrIncomplete,
+		strings.Replace(approvalStream, `"index":0`, `"index":1`, 1):                            model.ErrMultipleChoices,
+		strings.Replace(approvalStream, `"content"`, `"refusal"`, 1):                            model.ErrRefused,
+		strings.Replace(approvalStream, `{`, `{"system_fingerprint":"quorate-simulator",`, 1):   model.ErrSimulator,
+		buildEvents(strings.Repeat(strings.Repeat("x", claim.MaxReplyBytes/2)+" ", 2)):          claim.ErrReplyTooLarge,
+		`data: {"choices":[{}` + strings.Repeat(",{}", 5000) + "]}\n\n" + approvalStream:        model.ErrInvalidResponse,
+		"data: " + strings.Repeat("x", 17*claim.MaxReplyBytes):                                  model.ErrInvalidResponse,
+		strings.Repeat("data: "+strings.Repeat("x", claim.MaxReplyBytes)+"\n", 17) + doneEvent:  model.ErrInvalidResponse,
 	} {
 		require.ErrorIs(t, evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: body})).Cause, expected)
 	}
@@ -83,7 +110,7 @@ func TestLogNamesTheSettingThatAvoidsARefusal(t *testing.T) {
 		{`"stream":true,"stream_options":\{"include_usage":true\}`, `{"message":"Streaming is required."}`, `"stream": false`, "try stream true", `"stream": true`},
 		{`"stream":true\}`, `"Unknown field stream_options"`, `"stream": true`, "try extra_body.stream_options null", `"stream": true, "extra_body": {"stream_options": null}`},
 		{`"role":"developer"`, `{"param":"messages[0].role"}`, `"stream": false`, "param=messages[0].role", `"system_role": "developer"`},
-		{`adjuster(?:[^"]|\\")*Dent\.\\"\}","role":"user"\}\]`, `{"message":"System role not supported"}`, `"stream": false`, "try system_role developer or user", `"system_role": "user"`},
+		{`adjuster(?:[^"]|\\")*Dent\.\\"(?: |\\t)*\}","role":"user"\}\]`, `{"message":"System role not supported"}`, `"stream": false`, "try system_role developer or user", `"system_role": "user"`},
 	} {
 		endpoint := func(_ *http.Request, body string) response {
 			if regexp.MustCompile(test.acceptedPattern).MatchString(body) {
@@ -123,7 +150,7 @@ func TestRepeatedCallsMissAResponseCache(t *testing.T) {
 		return buildReply(approval)
 	})
 	subject := buildClaim("Dent.")
-	for index, call := range []model.Call{{Claim: subject}, {Claim: subject, Index: 100}, {Claim: subject, RetryCount: 1}, {Claim: model.ProbeClaim}, {Claim: model.ProbeClaim}} {
+	for index, call := range []model.Call{{Claim: subject}, {Claim: subject}, {Claim: subject, Index: 100}, {Claim: subject, RetryCount: 1}, {Claim: model.ProbeClaim}, {Claim: model.ProbeClaim}} {
 		call.Policy = checker.GetDefaultPolicy()
 		_, err := source.Ask(t.Context(), call)
 		require.NoError(t, err)

@@ -41,7 +41,7 @@ var (
 
 // The values of finish_reason, in lower case, for a complete reply and for a failure of the server.
 var (
-	completeFinishReasons = []string{"stop", "", "end", "eos", "eos_token", "end_turn", "stop_sequence", "complete", "completed"}
+	completeFinishReasons = []string{"stop", "end", "eos", "eos_token", "end_turn", "stop_sequence", "complete", "completed"}
 	failedFinishReasons   = []string{"error", "abort", "insufficient_system_resource"}
 )
 
@@ -68,7 +68,7 @@ type message struct {
 }
 
 // joinParts skips the parts that hold reasoning.
-func (m *message) joinParts() (text []byte, refusal string) {
+func (m *message) joinParts() (text textBytes, refusal string) {
 	refusal = m.Refusal
 	for _, part := range m.Content {
 		switch part.Type {
@@ -110,7 +110,7 @@ type contentPart struct {
 	Refusal string    `json:"refusal"`
 }
 
-// textBytes is a JSON string that is decoded with one copy.
+// textBytes is the content of a JSON string with its escapes, because two chunks may divide a surrogate pair.
 type textBytes []byte
 
 // UnmarshalJSON implements json.Unmarshaler.
@@ -118,9 +118,14 @@ func (t *textBytes) UnmarshalJSON(value []byte) error {
 	if value[0] != '"' {
 		return json.Unmarshal(value, new(string))
 	}
-	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
-	*t, _ = jsontext.AppendUnquote(nil, value)
+	*t = bytes.Clone(value[1 : len(value)-1])
 	return nil
+}
+
+func (t *textBytes) decodeEscapes() []byte {
+	// The decoder has checked the syntax, so an error only reports the replacement of invalid UTF-8.
+	text, _ := jsontext.AppendUnquote(nil, slices.Concat([]byte(`"`), []byte(*t), []byte(`"`)))
+	return text
 }
 
 // contentParts is the content of a message, which is either a string or an array of parts.
@@ -185,13 +190,17 @@ func (e *endpoint) decodeResponse(response *http.Response, mayBeStream bool) (*c
 	return decoded, nil
 }
 
-// extractText returns the text of the only choice.
-func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
+// extractText returns the text of the only choice. isConstrained is true if the request had a response_format.
+func (c *completion) extractText(allowSimulator, isConstrained bool) ([]byte, error) {
 	choice := &c.Choices[0]
-	text, refusal := choice.Message.joinParts()
+	escapedText, refusal := choice.Message.joinParts()
+	text := escapedText.decodeEscapes()
 	finishReason := strings.ToLower(choice.FinishReason)
 	paddingBytes := len(text) - len(bytes.TrimRightFunc(text, unicode.IsSpace))
-	isComplete := slices.Contains(completeFinishReasons, finishReason) || finishReason == "length" && paddingBytes >= minPaddingBytes
+	// Under a response_format, the end of the object is the end of the answer, and the parser requires it.
+	isSelfDelimiting := isConstrained && bytes.HasPrefix(bytes.TrimSpace(text), []byte("{"))
+	isComplete := slices.Contains(completeFinishReasons, finishReason) ||
+		isSelfDelimiting && (finishReason == "" || finishReason == "length" && paddingBytes >= minPaddingBytes)
 	switch {
 	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
 		return nil, &EndpointError{Cause: ErrSimulator}
@@ -201,6 +210,8 @@ func (c *completion) extractText(allowSimulator bool) ([]byte, error) {
 		return nil, claim.ErrReplyTooLarge
 	case refusal != "":
 		return []byte(refusal), ErrRefused
+	case !isComplete && finishReason == "":
+		return text, &EndpointError{Cause: fmt.Errorf("%w: none", ErrIncomplete), IsTransient: true}
 	case !isComplete:
 		return text, fmt.Errorf("%w: %.16q", ErrIncomplete, choice.FinishReason)
 	case paddingBytes == len(text):

@@ -19,7 +19,7 @@ func BenchmarkDecodeReply(b *testing.B) {
 	var extracted []byte
 	for b.Loop() {
 		decoded, _ := readCompletion(bytes.NewReader(body), false)
-		extracted, _ = decoded.extractText(false)
+		extracted, _ = decoded.extractText(false, true)
 	}
 	require.Equal(b, text, string(extracted))
 }

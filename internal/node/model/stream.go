@@ -6,61 +6,114 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/jsonbound"
+	"github.com/lorvane/quorate/internal/protocol/textdecoding"
 )
 
 // maxStreamBytes allows for an event of a few hundred bytes around each token.
 const maxStreamBytes = 16 * maxResponseBytes
 
-// readStream joins the chunks in a body of server-sent events. It returns io.ErrUnexpectedEOF if the
-// body ends before the completion does.
+// newLineSplitter returns a bufio.SplitFunc for lines that end in CR, LF or CRLF.
+func newLineSplitter() bufio.SplitFunc {
+	isAfterCR := false
+	return func(data []byte, _ bool) (int, []byte, error) {
+		start := 0
+		if isAfterCR && bytes.HasPrefix(data, []byte("\n")) {
+			start = 1
+		}
+		length := bytes.IndexAny(data[start:], "\r\n")
+		if length < 0 {
+			return 0, nil, nil
+		}
+		end := start + length
+		isAfterCR = data[end] == '\r'
+		return end + 1, data[start:end], nil
+	}
+}
+
+// readStream joins the chunks in a body of server-sent events. It returns io.ErrUnexpectedEOF unless
+// a finish_reason follows the last text, because servers also send [DONE] after a failure.
 func readStream(body io.Reader) (*completion, error) {
 	limited := &io.LimitedReader{R: body, N: maxStreamBytes}
 	// The line breaks terminate the last event if the server has not.
-	lines := bufio.NewScanner(io.MultiReader(limited, bytes.NewReader([]byte("\n\n"))))
+	lines := bufio.NewScanner(io.MultiReader(textdecoding.NewReader(limited), strings.NewReader("\n\n")))
 	lines.Buffer(nil, maxResponseBytes)
+	lines.Split(newLineSplitter())
 	var joined streamedCompletion
 	var data []byte
-	for lines.Scan() && limited.N > 0 && len(data) <= maxResponseBytes {
-		if value, isData := bytes.CutPrefix(lines.Bytes(), []byte("data:")); isData {
-			data = append(data, bytes.TrimSpace(value)...)
+	isErrorEvent := false
+	for !joined.isDone && lines.Scan() && limited.N > 0 && len(data) <= maxResponseBytes {
+		switch name, value, _ := bytes.Cut(lines.Bytes(), []byte(":")); {
+		case string(name) == "data":
+			data = append(append(data, value...), '\n')
+		case string(name) == "event":
+			isErrorEvent = string(bytes.TrimSpace(value)) == "error"
+		case string(name) == "error": // llama.cpp has used this nonstandard field.
+			return decodeStreamError(value), nil
+		case len(lines.Bytes()) > 0:
+		case isErrorEvent:
+			return decodeStreamError(data), nil
+		default:
+			if err := joined.addEvent(bytes.TrimSpace(data)); err != nil {
+				return nil, err
+			}
+			data = data[:0]
 		}
-		if len(lines.Bytes()) > 0 || len(data) == 0 {
-			continue
-		}
-		if string(data) == "[DONE]" {
-			return joined.buildCompletion(), nil
-		}
-		var chunk completion
-		if jsonbound.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
-			return nil, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
-		}
-		if chunk.Error != nil {
-			return &chunk, nil
-		}
-		if err := joined.addChunk(&chunk); err != nil {
-			return nil, err
-		}
-		data = data[:0]
 	}
 	switch {
+	case joined.completion.Error != nil:
+		return &joined.completion, nil
 	case limited.N == 0 || len(data) > maxResponseBytes || errors.Is(lines.Err(), bufio.ErrTooLong):
 		return nil, ErrInvalidResponse
-	case lines.Err() != nil || joined.choice.FinishReason == "":
+	case lines.Err() != nil && !joined.isDone || joined.finishReason == "":
 		return nil, newTransportError(cmp.Or(lines.Err(), io.ErrUnexpectedEOF))
 	}
 	return joined.buildCompletion(), nil
 }
 
+// decodeStreamError returns a failed completion, whatever data holds.
+func decodeStreamError(data []byte) *completion {
+	var details object
+	_ = jsonbound.Unmarshal(data, &details, jsontext.AllowInvalidUTF8(true)) // The details are optional.
+	if nested := details["error"]; nested != nil {
+		return &completion{Error: nested}
+	}
+	return &completion{Error: details}
+}
+
 // streamedCompletion accumulates the chunks of one completion.
 type streamedCompletion struct {
-	completion    completion
-	choice        choice
-	text, refusal []byte
+	completion   completion
+	finishReason string
+	text         textBytes
+	// textByteCount is the length of text without its escapes.
+	textByteCount int
+	refusal       []byte
+	isDone        bool
+}
+
+func (s *streamedCompletion) addEvent(data []byte) error {
+	if s.isDone = string(data) == "[DONE]"; s.isDone || len(data) == 0 {
+		return nil
+	}
+	var chunk completion
+	if jsonbound.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
+		return &EndpointError{Cause: ErrInvalidResponse, IsTransient: true}
+	}
+	if chunk.Error == nil && len(chunk.Choices) > 0 {
+		chunk.Error = chunk.Choices[0].Error
+	}
+	if chunk.Error != nil {
+		s.completion.Error, s.isDone = chunk.Error, true
+		return nil
+	}
+	return s.addChunk(&chunk)
 }
 
 func (s *streamedCompletion) addChunk(chunk *completion) error {
@@ -72,19 +125,21 @@ func (s *streamedCompletion) addChunk(chunk *completion) error {
 		}
 		text, refusal := next.Delta.joinParts()
 		s.text, s.refusal = append(s.text, text...), append(s.refusal, refusal...)
-		s.choice.FinishReason = cmp.Or(s.choice.FinishReason, next.FinishReason)
-		if next.Error != nil {
-			s.choice.Error = next.Error
+		s.textByteCount += len(text.decodeEscapes())
+		// An abnormal finish_reason is final. A normal one applies only to the text up to it.
+		isReplaceable := s.finishReason == "" || slices.Contains(completeFinishReasons, strings.ToLower(s.finishReason))
+		if isReplaceable && (len(text) > 0 || next.FinishReason != "") {
+			s.finishReason = next.FinishReason
 		}
 	}
-	if max(len(s.text), len(s.refusal)) > claim.MaxReplyBytes {
+	if max(s.textByteCount, len(s.refusal)) > claim.MaxReplyBytes {
 		return claim.ErrReplyTooLarge
 	}
 	return nil
 }
 
 func (s *streamedCompletion) buildCompletion() *completion {
-	s.choice.Message = message{Content: contentParts{{Type: "text", Text: s.text}}, Refusal: string(s.refusal)}
-	s.completion.Choices = []choice{s.choice}
+	joined := message{Content: contentParts{{Type: "text", Text: s.text}}, Refusal: string(s.refusal)}
+	s.completion.Choices = []choice{{FinishReason: s.finishReason, Message: joined}}
 	return &s.completion
 }

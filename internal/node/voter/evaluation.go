@@ -63,6 +63,9 @@ func EvaluateReply(call model.Call, reply model.Reply, callError error) Evaluati
 		return buildAbstention(ReasonModelFailed, callError)
 	}
 	form, err := claim.Canonicalize(reply.Text, call.Policy)
+	if err == nil && claim.HasAmbiguousReasoning(reply.Text, call.Claim) {
+		err = claim.ErrInvalidJSON
+	}
 	if err != nil {
 		return buildAbstention(err.Error(), err)
 	}
