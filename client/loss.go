@@ -168,7 +168,7 @@ func checkNoLongerLog(draft *checkpoint.LossAcceptance, states []*wire.HistorySt
 	for index, state := range states {
 		if state.GetCommitIndex() > draft.CommitIndex || state.GetLogSize() > draft.Size {
 			return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d holds commit %d with %d records; "+
-				"restore the cluster from that replica's data, or stop every such replica to discard its data",
+				`keep that replica's data, and follow "Accept a loss" in docs/runbooks.md`,
 				draft.CommitIndex, draft.Size, index, state.CommitIndex, state.LogSize)
 		}
 	}

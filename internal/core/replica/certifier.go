@@ -166,7 +166,7 @@ func (c *certifier) addSignature(pending *pendingCheckpoint, signer int, signatu
 
 // adoptCertified takes a verified checkpoint of the executed log, and drops the pending ones that it covers.
 func (c *certifier) adoptCertified(certified Certified) {
-	isLatest := certified.CommitIndex > c.latest.CommitIndex
+	isLatest := certified.CommitIndex > c.latest.CommitIndex && certified.Generation == c.epochs.getChain().GetGeneration()
 	isSnapshot := certified.StateLength > 0 && certified.CommitIndex > c.snapshot.CommitIndex
 	if isLatest {
 		c.latest = certified
@@ -191,10 +191,14 @@ func (c *certifier) takeAdopted() []Certified {
 	return adopted
 }
 
-// startGeneration discards all certificates and signatures, which name an earlier generation.
+// startGeneration discards all certificates and signatures, which name an earlier generation. It keeps
+// the certificate of an inherited snapshot, which may be the only one that a peer without data can get.
 func (c *certifier) startGeneration(generation uint32) {
-	previous := c.pending
-	*c = certifier{self: c.self, key: c.key, epochs: c.epochs, early: c.early}
+	previous, snapshot := c.pending, c.snapshot
+	*c = certifier{self: c.self, key: c.key, epochs: c.epochs, early: make([][]*wire.CheckpointSignature, len(c.early))}
+	if c.epochs.getChain().PrecedesGeneration(snapshot.Checkpoint) {
+		c.snapshot = snapshot
+	}
 	for _, pending := range previous {
 		pending.Generation = generation
 		c.addCheckpoint(pending.Checkpoint)

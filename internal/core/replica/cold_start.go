@@ -59,3 +59,8 @@ func (c *coldStart) advanceState(now time.Duration, membership *cluster.Membersh
 		c.state = coldStartComplete
 	}
 }
+
+// isQuorumStarting reports whether a quorum has reported, of which at most f replicas are running.
+func (c *coldStart) isQuorumStarting(membership *cluster.Membership) bool {
+	return 1+c.reportedPeers.Count() >= membership.GetQuorum() && c.runningPeers.Count() <= membership.GetFaultLimit()
+}

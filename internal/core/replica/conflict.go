@@ -13,8 +13,9 @@ import (
 const (
 	restoreInstruction = "follow \"Restore the whole cluster\" in docs/runbooks.md: start the nodes that hold the newest data, " +
 		"or, if that data is lost, run `quorate admin accept-loss`"
-	wipeInstruction   = "move this node's data directory away and restart the node"
-	replayInstruction = "if the binary has changed, run the one that wrote the data directory; otherwise " + wipeInstruction
+	// conflictInstruction sets data aside only while a serving quorum holds the log, so never its only copy.
+	conflictInstruction = "if the other nodes are ready, move this node's data directory away and restart the node; otherwise keep it, and " + restoreInstruction
+	replayInstruction   = "if the binary has changed, run the one that wrote the data directory; if it has not: " + conflictInstruction
 )
 
 // Conflict is the evidence that this replica's log contradicts a signed statement.
@@ -37,8 +38,8 @@ func (c *Conflict) Error() string { return c.Description }
 
 func newCheckpointConflict(local checkpoint.Checkpoint, certified Certified) *Conflict {
 	return &Conflict{
-		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; "+
-			"if the other nodes are ready, %s; otherwise %s", certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, wipeInstruction, restoreInstruction),
+		Description: fmt.Sprintf("a quorum has certified commit %d with %d records, which contradicts this node's commit %d with %d records; %s",
+			certified.CommitIndex, certified.Size, local.CommitIndex, local.Size, conflictInstruction),
 		LocalCheckpoint: string(local.FormatText()), CertifiedCheckpoint: string(certified.Note),
 	}
 }

@@ -118,6 +118,12 @@ func (e *epochStore) verifyNote(note []byte) (Certified, bool) {
 	return Certified{verified, note}, err == nil
 }
 
+// verifySnapshotNote is verifyNote that also accepts a snapshot from before the accepted commit.
+func (e *epochStore) verifySnapshotNote(note []byte) (Certified, bool) {
+	verified, err := e.getChain().VerifySnapshotNote(note)
+	return Certified{verified, note}, err == nil
+}
+
 // isBeforeGeneration reports whether the ledger has yet to enter the generation that the replica has adopted.
 func (e *epochStore) isBeforeGeneration() bool {
 	acceptance := e.getChain().Acceptance

@@ -75,7 +75,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		e.startTransfer()
 	} else {
 		e.adoptSnapshot()
-		if certified, isValid := e.epochs.verifyNote(e.store.getValue(keySnapshotNote)); isValid {
+		if certified, isValid := e.epochs.verifySnapshotNote(e.store.getValue(keySnapshotNote)); isValid {
 			e.certifier.adoptCertified(certified)
 		}
 	}

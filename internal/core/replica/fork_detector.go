@@ -132,7 +132,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 }
 
 func (d *forkDetector) raiseLargestCertified(certified Certified) {
-	if d.guard.raiseLargest(certified) {
+	if certified.Generation == d.epochs.getChain().GetGeneration() && d.guard.raiseLargest(certified) {
 		d.putLogValue(keyLargestNote, certified.Note)
 	}
 }

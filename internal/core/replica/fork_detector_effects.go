@@ -76,8 +76,8 @@ func (e *executor) acceptLoss(encoded []byte) error {
 		return err
 	}
 	e.transfer.startGeneration()
-	e.certifier.startGeneration(next.GetGeneration())
 	e.forkDetector.startGeneration(next)
+	e.certifier.startGeneration(next.GetGeneration())
 	e.sendHistoryReport(Broadcast)
 	return nil
 }

@@ -28,8 +28,8 @@ func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
 	local := d.epochs.buildCheckpoint()
 	return &Conflict{
-		Description: fmt.Sprintf("the admin has started log generation %d from commit %d with %d records, which voids this node's commit %d with %d records; %s",
-			acceptance.Generation, acceptance.CommitIndex, acceptance.Size, local.CommitIndex, local.Size, wipeInstruction),
+		Description: fmt.Sprintf("this node's commit %d with %d records is not part of log generation %d, which starts from commit %d with %d records; %s",
+			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, conflictInstruction),
 		LocalCheckpoint: string(local.FormatText()), LossAcceptance: acceptance,
 	}
 }
@@ -51,4 +51,13 @@ func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
 		return nil
 	}
 	return &wire.ConsensusPosition{GenesisRound: uint64(acceptance.Generation+1) * checkpoint.RoundsPerGeneration}
+}
+
+// verifyOfferedNote accepts a snapshot of an earlier generation only while a quorum is starting. A running
+// committee has a snapshot of its own generation, and a Byzantine peer could offer one of a discarded fork.
+func (d *forkDetector) verifyOfferedNote(note []byte) (Certified, bool) {
+	if d.coldStart.isQuorumStarting(d.epochs.getChain().GetMembership()) {
+		return d.epochs.verifySnapshotNote(note)
+	}
+	return d.epochs.verifyNote(note)
 }

@@ -22,7 +22,7 @@ func (e *executor) handleTransferResponse(peer int, response Inbound) {
 		case e.forkDetector.extendChain(offer.EpochCertificates) != nil || response.ProofError != nil:
 			e.counters.RejectedResponses++
 		default:
-			e.applyTransferEffects(e.transfer.addOffer(e.epochs.verifyNote(offer.Checkpoint)))
+			e.applyTransferEffects(e.transfer.addOffer(e.forkDetector.verifyOfferedNote(offer.Checkpoint)))
 		}
 	case *wire.PeerMessage_SnapshotChunk:
 		e.applyTransferEffects(e.transfer.addChunk(e.now, peer, content.SnapshotChunk))

@@ -22,7 +22,8 @@ const (
 	storeCacheBytes    = 192 << 20
 	storeMemtableBytes = 32 << 20
 
-	storeRepairInstruction = "move this directory away and restart the node, which then recovers from its peers"
+	storeRepairInstruction = "if the other nodes are ready, move this directory away and restart the node, which then recovers from its peers; " +
+		`otherwise keep it, and follow "Restore the whole cluster" in docs/runbooks.md`
 
 	// storeValueLogPrefixes selects archive entries and snapshots, and the blocks that format 2 kept here.
 	storeValueLogPrefixes = "Babs"

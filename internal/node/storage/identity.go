@@ -59,7 +59,7 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIden
 	case errors.Is(err, fs.ErrNotExist) && !containsData(fileSystem, path):
 		return true, nil
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrCorrupt):
-		err = fmt.Errorf("has no valid %s; move the directory away and restart the node, which then recovers from its peers: %w", identityName, err)
+		err = fmt.Errorf("has no valid %s; %s: %w", identityName, storeRepairInstruction, err)
 	case err != nil:
 		err = fmt.Errorf("is not readable: %w", err)
 	case stored.Version < 1 || stored.Version > formatVersion:

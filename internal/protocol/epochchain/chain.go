@@ -92,6 +92,21 @@ func (c *Chain) VerifyNote(signedNote []byte) (checkpoint.Checkpoint, error) {
 	return checkpoint.Checkpoint{}, err
 }
 
+// PrecedesGeneration reports whether signed is of an earlier generation and not beyond the accepted commit.
+func (c *Chain) PrecedesGeneration(signed checkpoint.Checkpoint) bool {
+	return signed.Generation < c.GetGeneration() && signed.CommitIndex <= c.Acceptance.CommitIndex && signed.Size <= c.Acceptance.Size
+}
+
+// VerifySnapshotNote is VerifyNote that also accepts a checkpoint for which PrecedesGeneration holds. A backup
+// from before the accepted loss has no other. Such a checkpoint may be of the discarded side of a fork.
+func (c *Chain) VerifySnapshotNote(signedNote []byte) (checkpoint.Checkpoint, error) {
+	asserted, err := checkpoint.ParseUnverified(signedNote)
+	if membership := c.FindMembership(asserted.Epoch); err == nil && membership != nil && c.PrecedesGeneration(asserted) {
+		return checkpoint.Verify(signedNote, membership)
+	}
+	return c.VerifyNote(signedNote)
+}
+
 // Extend appends the JSON certificates of the epochs after knownEpoch, except those that the chain
 // already has or that an accepted loss has voided. With an error it returns the chain up to the
 // first invalid certificate. It returns c itself if nothing is appended.

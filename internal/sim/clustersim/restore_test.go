@@ -350,7 +350,7 @@ func TestNewestDiskIsVoidAfterAcceptedLosses(t *testing.T) {
 		r.restoreDisks(append(r.backUpDisks()[:3], newest[3]), nil)
 		r.runUnderLoad(restoreColdStartWait)
 		require.Equal(t, 3, r.countMachines(isReady))
-		require.ErrorContains(t, r.machines[3].process.GetLogProblem(), "has started log generation 2")
+		require.ErrorContains(t, r.machines[3].process.GetLogProblem(), "is not part of log generation 2")
 		r.wipeMachine(r.machines[3], 0)
 		r.decideClaims(1)
 		require.False(t, r.isForked)

@@ -1,0 +1,65 @@
+package clustersim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/sim/memstore"
+)
+
+// The only snapshot that the backup can offer has a certificate of generation 0.
+func TestBackupOfAnEarlierGenerationRestoresEmptyDisks(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 4, func(r *restore) {
+		r.decideClaims(2)
+		r.runFor(40 * time.Second)
+		disks := []*memstore.Store{r.backUpDisks()[0], nil, nil, nil}
+		for restoreIndex := range 3 {
+			r.decideClaims(1)
+			r.isGatewayRunning = true
+			if restoreIndex == 2 {
+				// The holder stores the loss acceptance and restarts before any peer has started.
+				r.restoreDisks(disks, map[int]time.Duration{1: time.Hour, 2: time.Hour, 3: time.Hour})
+				r.runFor(3 * time.Second)
+				disks[0] = r.backUpDisks()[0]
+			}
+			r.restoreDisks(disks, map[int]time.Duration{0: time.Second})
+			r.runFor(20 * time.Second)
+			r.requireHalt()
+			for _, m := range r.machines {
+				require.EqualValues(t, 2, m.process.GetLedger().GetLogSize(), "restore %d\n%s", restoreIndex, r.describeMachines())
+			}
+			r.acceptLoss()
+		}
+	})
+}
+
+func TestBackupsThatPassTheAcceptedCommitKeepTheirRecords(t *testing.T) {
+	t.Parallel()
+	for _, voidRecordCount := range []int{0, 1} {
+		runRestore(t, 1, 4, 600, func(r *restore) {
+			r.decideClaims(2)
+			old := r.backUpDisks()
+			r.decideClaims(1)
+			r.isGatewayRunning = true
+			r.restoreDisks(old, nil)
+			r.requireHalt()
+			r.acceptLoss()
+
+			r.isGatewayRunning = false
+			r.restoreDisks(old, nil)
+			r.waitForAll(isReady)
+			for range voidRecordCount {
+				r.submitClaim()
+			}
+			r.runFor(10 * time.Second)
+			r.isGatewayRunning = true
+			r.requireHalt()
+			require.ErrorContains(t, r.machines[0].process.GetLogProblem(), "if the other nodes are ready, move")
+			r.acceptLoss()
+			require.Len(t, r.records, 2+voidRecordCount+2)
+		})
+	}
+}
