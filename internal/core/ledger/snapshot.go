@@ -88,6 +88,18 @@ func (l *Ledger) ReadSnapshot(commitIndex, offset uint64) ([]byte, error) {
 	return l.store.Get(buildChunkKey(commitIndex, offset/SnapshotChunkBytes))
 }
 
+// ReadSnapshotBody returns the chunks of the snapshot of commitIndex, up to length bytes or to the first missing one.
+func (l *Ledger) ReadSnapshotBody(commitIndex, length uint64) (body []byte, err error) {
+	for uint64(len(body)) < length {
+		chunk, err := l.ReadSnapshot(commitIndex, uint64(len(body)))
+		if chunk == nil || err != nil {
+			return body, err
+		}
+		body = append(body, chunk...)
+	}
+	return body, nil
+}
+
 // PruneSnapshots deletes the snapshots below belowCommitIndex, except the last one, and the archive
 // entries before the retention horizon.
 func (l *Ledger) PruneSnapshots(belowCommitIndex uint64) error {
@@ -107,16 +119,9 @@ func (l *Ledger) loadSnapshot() (*wire.LedgerSnapshot, error) {
 		l.queueJournal.firstRecordIndex = l.manifest.GetImportedLogSize()
 		return l.buildGenesis(), nil
 	}
-	var body []byte
-	for uint64(len(body)) < info.Length {
-		chunk, err := l.ReadSnapshot(info.CommitIndex, uint64(len(body)))
-		if err != nil {
-			return nil, err
-		}
-		if chunk == nil {
-			break
-		}
-		body = append(body, chunk...)
+	body, err := l.ReadSnapshotBody(info.CommitIndex, info.Length)
+	if err != nil {
+		return nil, err
 	}
 	if sha256.Sum256(body) != info.Digest {
 		return nil, fmt.Errorf("the stored snapshot of commit %d does not match its digest", info.CommitIndex)

@@ -3,38 +3,68 @@ package replica
 import (
 	"time"
 
-	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// fullArchiveResponseBytes is the size from which a response shows the speed of the link.
+const fullArchiveResponseBytes = 1 << 20
+
+// incompleteArchive is the part of the ledger that the back-fill uses.
+type incompleteArchive interface {
+	NextArchiveRequest() *wire.ArchiveRequest
+	ImportArchive(response *wire.ArchiveResponse) (isAccepted bool, err error)
+}
 
 // archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs
 // while the replica is ready, and starts with the newest, because ballots await the claims of open attempts.
 type archiveBackfill struct {
-	ledger *ledger.Ledger
-	peers  peerTable
-	fetch  fetcher
+	archive incompleteArchive
+	peers   peerTable
+	fetch   fetcher
+	turnScale
+	requestTime time.Duration
+	isTurnOpen  bool
+	// owedCounts holds each peer's unanswered requests. A response counts even after its turn, because a slow link has
+	// already carried it.
+	owedCounts [cluster.MaxReplicaCount]int
 }
 
 // advanceFetch returns the request that is due, if there is one.
-func (b *archiveBackfill) advanceFetch(now time.Duration) []Message {
+func (b *archiveBackfill) advanceFetch(now time.Duration, faultLimit int) []Message {
 	if now < b.fetch.deadline {
 		return nil
 	}
-	request := b.ledger.NextArchiveRequest()
+	request, previousPeer := b.archive.NextArchiveRequest(), b.fetch.peer
 	if request == nil || !b.fetch.selectPeer(now, b.peers) {
 		return nil
 	}
-	b.fetch.deadline = now + fetchTimeout
+	if b.isTurnOpen {
+		b.recordSlowPeer(previousPeer, faultLimit)
+	}
+	b.owedCounts[b.fetch.peer]++
+	b.isTurnOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.turnDoublings
 	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
 }
 
-// addResponse pauses after each response, which leaves most of the replica's time to live claims,
+// addResponse pauses after the response that ends a turn, which leaves most of the replica's time to live claims,
 // and then moves to the next peer, which spreads the reads.
 func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wire.ArchiveResponse) (isRejected bool, err error) {
-	if response == nil || !b.fetch.isAwaiting(peer, now) {
+	if response == nil || b.owedCounts[peer] == 0 {
 		return false, nil
 	}
-	isAccepted, err := b.ledger.ImportArchive(response)
-	b.fetch.skipPeer(now)
-	return !isAccepted, err
+	b.owedCounts[peer]--
+	isCurrent := response.EndIndex == b.archive.NextArchiveRequest().GetEndIndex()
+	isAccepted, err := b.archive.ImportArchive(response)
+	if peer == b.fetch.peer && (isCurrent || b.owedCounts[peer] == 0) {
+		if isAccepted && response.SizeVT() >= fullArchiveResponseBytes && now-b.requestTime < fetchTimeout/2 {
+			b.turnScale = turnScale{}
+		}
+		b.isTurnOpen = false
+		b.fetch.skipPeer(now)
+	} else if b.isTurnOpen {
+		// The response of this turn has waited behind an earlier one. A further request would lengthen that queue.
+		b.fetch.deadline = now + fetchTimeout<<b.turnDoublings
+	}
+	return isCurrent && !isAccepted, err
 }

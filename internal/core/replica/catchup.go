@@ -191,14 +191,14 @@ func (c *catchUp) advanceState(now time.Duration, hasRecovered, isLogCurrent boo
 
 // needsTransfer reports whether peers have pruned the missing rounds or, with allowsOptionalTransfer,
 // whether a snapshot would be faster than those rounds. It must follow advanceState.
-func (c *catchUp) needsTransfer(now time.Duration, allowsOptionalTransfer bool) bool {
+func (c *catchUp) needsTransfer(now time.Duration, isReady, allowsOptionalTransfer bool) bool {
 	if c.state != catchUpStalled && c.state != catchUpLagging || c.dag.core.HasCommit() {
 		return false
 	}
 	hasPruned := func(status *wire.PeerStatus) bool { return c.hasPruned(now, status) }
-	// One peer is enough during a stall, because snapshots are verified. A replica that has missed
-	// a key change may accept no more than one of the peers that are ahead.
-	return c.isTrueOfHonestPeer(now, hasPruned) || c.dag.isStalled(now) && c.peers.countStatuses(now, hasPruned) > 0 ||
+	// A replica that starts after a key change may accept no more than one of the peers that are ahead, so one is
+	// enough during a stall. A ready replica needs an honest peer, because a transfer interrupts its voting.
+	return c.isTrueOfHonestPeer(now, hasPruned) || !isReady && c.dag.isStalled(now) && c.peers.countStatuses(now, hasPruned) > 0 ||
 		allowsOptionalTransfer && c.prefersSnapshot(now)
 }
 

@@ -55,7 +55,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	}
 	e.forkDetector = newForkDetector(config.ColdStartWait, e.store, log, e.ledger, e.epochs)
 	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
-	e.backfill = &archiveBackfill{ledger: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
+	e.backfill = &archiveBackfill{archive: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
 	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
 	e.snapshots = &snapshotRetention{config: config.Consensus, store: e.store, ledger: e.ledger, epochs: e.epochs}
 	e.refunds = newRefundPolicy(config.Consensus.RefundFactor, e.ledger.GetLogSize())
@@ -72,7 +72,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		return nil, err
 	}
 	if e.ledger.IsImporting() {
-		e.startTransfer()
+		e.resumeTransfer()
 	} else {
 		e.adoptSnapshot()
 		if certified, isValid := e.epochs.verifySnapshotNote(e.store.getValue(keySnapshotNote)); isValid {
@@ -166,7 +166,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 	e.advanceHistory()
 	e.signCheckpoints()
 	if e.isVoting {
-		e.sendMessages(e.backfill.advanceFetch(now))
+		e.sendMessages(e.backfill.advanceFetch(now, e.GetMembership().GetFaultLimit()))
 	}
 	if e.tryStartTick() {
 		e.runTick()

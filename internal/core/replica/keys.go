@@ -16,6 +16,8 @@ const (
 	keyRetained = 'R'
 	// keySnapshotNote holds the quorum-signed note of the newest certified snapshot.
 	keySnapshotNote = 'S'
+	// keyTransferNote holds the quorum-signed note of the last snapshot for which records were imported.
+	keyTransferNote = 'T'
 	// keyLargestNote holds the quorum-signed note with the largest log that the replica has seen.
 	keyLargestNote = 'N'
 	// keySignedCheckpoint holds the text of the last checkpoint that the replica has signed.

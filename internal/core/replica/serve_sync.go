@@ -14,6 +14,9 @@ const (
 	maxSyncResponseBytes = 16 << 20
 	// roundReadBytes is charged for reading the certificate of a round, whether or not it is sent.
 	roundReadBytes = 8 << 10
+	// A request that finds any budget is served up to overdraftBytes. It first pays for reading the 64 or more rounds that
+	// it describes, so frequent requests would otherwise use each refill without reaching a new round.
+	overdraftBytes = 2 << 20
 	// maxSyncRounds bounds the rounds of a response beyond those that the request describes.
 	maxSyncRounds = 128
 )
@@ -62,7 +65,7 @@ func (s *syncServer) serveSync(w *responseWriter, request *wire.SyncRequest) {
 }
 
 func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRequest) (isTruncated bool) {
-	remainingBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), s.peers[w.peer].served
+	remainingBytes, usedBytes, served := int(min(request.MaxBytes, maxSyncResponseBytes)), 0, s.peers[w.peer].served
 	trySend := func(sent *replicaset.Set, authors replicaset.Set, message *wire.PeerMessage, isInDAG bool) bool {
 		isNew := authors&^*sent != 0
 		if request.IsPipelined && !isNew {
@@ -71,7 +74,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		if remainingBytes <= 0 || !served.admitMessage(w.now, sent, authors, message.SizeVT()) {
 			return false
 		}
-		remainingBytes -= message.SizeVT()
+		remainingBytes, usedBytes = remainingBytes-message.SizeVT(), usedBytes+message.SizeVT()
 		// The authors' budgets bound the first copies of recent slots, and an honest peer may need all of them.
 		if isNew && isInDAG {
 			w.messages = append(w.messages, Message{Peer: w.peer, Content: message})
@@ -80,6 +83,7 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		}
 		return true
 	}
+	hadBudget := w.hasBudget()
 	describedCount, lastRound := len(request.CertifiedAuthors), request.LastRound
 	if s.dag.isRunningEpoch(request.Epoch) {
 		lastRound = min(lastRound, s.dag.core.GetQuorumRound()+1)
@@ -94,9 +98,10 @@ func (s *syncServer) sendCertifiedBlocks(w *responseWriter, request *wire.SyncRe
 		if isInDAG && s.dag.core.GetAcceptedAuthors(round)&^(certified&held) == 0 {
 			continue
 		}
-		if !w.hasBudget() {
+		if !w.hasBudget() && (!hadBudget || usedBytes >= overdraftBytes) {
 			return true
 		}
+		usedBytes += roundReadBytes
 		s.peers.chargeBytes(w.now, w.peer, roundReadBytes)
 		certificate, err := s.blocks.readCertificate(epochRound{request.Epoch, round})
 		if !s.store.checkError(err) || certificate == nil && index >= describedCount {
@@ -179,6 +184,14 @@ func (s *syncServer) buildRecoveryReport(peer int, request *wire.RecoveryRequest
 		Epoch:           s.execution.membership.Epoch,
 		HighestRound:    s.dag.getRound(),
 		RequesterHeader: s.blocks.highest[peer],
+	}
+	// A block is stored only once a quorum has proposed in its round. A second block there would split the acknowledgements.
+	if s.dag.isRunning() {
+		for _, held := range s.dag.core.ListHeldBlocks(peer) {
+			if getHeaderRound(report.RequesterHeader).isBefore(getHeaderRound(held.Header)) {
+				report.RequesterHeader = held.Header
+			}
+		}
 	}
 	if certificate, err := s.blocks.readCertificate(getReportRound(report)); s.store.checkError(err) && certificate != nil {
 		report.Certificate = certificate.ToWire()

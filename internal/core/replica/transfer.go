@@ -20,8 +20,6 @@ const (
 	minContinuedResponseBytes = 64 << 10
 	// initialSnapshotBytesPerSecond lengthens the first turns for a large snapshot.
 	initialSnapshotBytesPerSecond = 16 << 20
-	// maxTurnDoublings lets a turn grow to a few minutes, which covers a link of 1 Mbit/s.
-	maxTurnDoublings = 6
 )
 
 type transferState int
@@ -43,9 +41,7 @@ const (
 // Peers take turns, and no response extends a turn, so a Byzantine peer that answers correctly but
 // slowly wastes only its own. A turn for records makes requests during its first half, and awaits the
 // last responses during the second. The snapshot's digest covers only the whole body, so once a body
-// from several peers has failed it, one peer must supply the next body within one turn. Turns double
-// in length whenever more than f peers, and hence an honest one, have been too slow. They therefore
-// adapt to a slow link, and f peers cannot inflate them.
+// from several peers has failed it, one peer must supply the next body within one turn.
 type transfer struct {
 	self   int
 	ledger *ledger.Ledger
@@ -56,6 +52,8 @@ type transfer struct {
 
 	state      transferState
 	faultLimit int
+	// initialSnapshotIndex is the result of findHonestSnapshotIndex at the start of the transfer.
+	initialSnapshotIndex uint64
 	// offered is the newest certified snapshot that a peer has offered. It becomes the target at the
 	// start of the next turn that begins without a body.
 	offered, target Certified
@@ -67,9 +65,7 @@ type transfer struct {
 	// isTurnOpen holds while fetch.peer owes a response. lastRequestTime is the middle of its turn.
 	isTurnOpen      bool
 	lastRequestTime time.Duration
-	// slowPeers holds the peers that have missed a deadline since the last of turnDoublings.
-	slowPeers     replicaset.Set
-	turnDoublings int
+	turnScale
 	// sources holds the peers that were asked for the target's data and have sent nothing invalid since.
 	// Their responses count even after their turn, because a slow link has already carried them.
 	sources replicaset.Set
@@ -118,9 +114,7 @@ func (t *transfer) expireTurn(now time.Duration) {
 		return
 	}
 	t.isTurnOpen, t.window = false, 1
-	if t.slowPeers.Add(t.fetch.peer); t.slowPeers.Count() > t.faultLimit {
-		t.slowPeers, t.turnDoublings = 0, min(t.turnDoublings+1, maxTurnDoublings)
-	}
+	t.recordSlowPeer(t.fetch.peer, t.faultLimit)
 }
 
 func (t *transfer) requestChunks() (effects transferEffects) {

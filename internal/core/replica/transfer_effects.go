@@ -7,7 +7,7 @@ import (
 
 // startTransfer also works in a halted replica, because a loss acceptance needs a quorum on one log.
 func (e *executor) startTransfer() {
-	e.sendMessages(e.transfer.startDownload(e.GetMembership().GetFaultLimit()))
+	e.sendMessages(e.transfer.startDownload(e.now, e.GetMembership().GetFaultLimit()))
 }
 
 // handleTransferResponse passes a peer's response to the transfer, if it is running.
@@ -48,6 +48,7 @@ func (e *executor) importRecords(verified *merklelog.Range) {
 	logSize := e.ledger.GetLogSize()
 	if root, _ := verified.FindPrefixRoot(logSize); e.checkTransferRoot(root) {
 		e.leaveConsensus()
+		e.storeTransferTarget()
 		e.store.checkError(e.ledger.ImportRecords(verified.Records[logSize-verified.FirstIndex:]))
 	}
 }

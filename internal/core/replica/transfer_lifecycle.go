@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -10,9 +11,10 @@ import (
 func (t *transfer) isRunning() bool { return t.state != transferIdle }
 
 // startDownload leaves transferIdle, and returns the request for offers.
-func (t *transfer) startDownload(faultLimit int) []Message {
+func (t *transfer) startDownload(now time.Duration, faultLimit int) []Message {
 	if !t.hasUnextendableLog {
 		t.state, t.faultLimit, t.fetch, t.offerTimes = transferAwaitingOffer, faultLimit, fetcher{peer: t.self}, map[int]time.Duration{}
+		t.initialSnapshotIndex = t.findHonestSnapshotIndex(now)
 	}
 	return t.requestOffers()
 }
@@ -37,11 +39,27 @@ func (t *transfer) requestOffers() []Message {
 	return []Message{{Peer: Broadcast, Content: &wire.PeerMessage{Kind: request}}}
 }
 
+// findHonestSnapshotIndex returns the highest commit index for which more than f peers, and hence an honest one,
+// report a certified snapshot that is at least as new.
+func (t *transfer) findHonestSnapshotIndex(now time.Duration) uint64 {
+	commitIndexes := make([]uint64, len(t.peers))
+	for peer := range t.peers {
+		commitIndexes[peer] = t.peers.getStatus(now, peer).GetSnapshotCommitIndex()
+	}
+	slices.Sort(commitIndexes)
+	return commitIndexes[len(commitIndexes)-1-t.faultLimit]
+}
+
 // screenOffer reports whether an offered note is worth its signature checks: it must be newer than the
 // last offer and ahead of the ledger, and within the rate limit of peer, to which it is then charged.
 func (t *transfer) screenOffer(now time.Duration, peer int, note []byte) bool {
 	claimed, err := checkpoint.ParseUnverified(note)
 	if err != nil || claimed.CommitIndex <= t.offered.CommitIndex || !t.isAhead(claimed) {
+		return false
+	}
+	// A faulty peer could otherwise supply each old snapshot in turn. The bound never rises, so that a delayed offer
+	// stays usable, and it falls if the peers that have reported it stop.
+	if claimed.CommitIndex < min(t.initialSnapshotIndex, t.findHonestSnapshotIndex(now)) {
 		return false
 	}
 	if last, found := t.offerTimes[peer]; found && now-last < tickInterval/2 {

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// The requester describes the rounds below its last commit too. Reading those must not use up each refill of the budget.
+func TestAnyRemainingBudgetServesNewRounds(t *testing.T) {
+	const describedCount = 66
+	f := newOrderingFixture(t)
+	for round := uint64(50); round <= 150; round += 50 {
+		f.completeRounds(round)
+	}
+	f.orderer.peers.chargeBytes(0, faultyPeer, servedBurstBytes-1)
+	described := slices.Repeat([]uint64{uint64(peerSet)}, describedCount)
+	request := &wire.PeerMessage{Kind: &wire.PeerMessage_SyncRequest{SyncRequest: &wire.SyncRequest{
+		FirstRound: 1, LastRound: math.MaxUint64, MaxBytes: initialSyncBytes, CertifiedAuthors: described, HeldAuthors: described,
+	}}}
+	require.Len(t, f.syncServer.serveRequest(0, faultyPeer, request), (150-describedCount)*(1+peerSet.Count())+1)
+	require.Len(t, f.syncServer.serveRequest(0, faultyPeer, request), 1, "a budget in debt serves nothing")
+}

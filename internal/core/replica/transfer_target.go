@@ -1,0 +1,29 @@
+package replica
+
+import (
+	"bytes"
+	"crypto/sha256"
+)
+
+// storeTransferTarget must precede the import of records. An importing replica signs nothing, so its peers may be
+// unable to certify another snapshot. With the stored target it needs only their records, which they keep for ever.
+func (e *executor) storeTransferTarget() {
+	if target := e.transfer.target; !bytes.Equal(e.store.getValue(keyTransferNote), target.Note) {
+		e.store.checkError(e.ledger.StageSnapshot(target.CommitIndex, e.transfer.body))
+		e.store.putValue([]byte{keyTransferNote}, target.Note)
+	}
+}
+
+// resumeTransfer continues the import of an earlier incarnation. If its target is void, or a migration has begun
+// the import, the transfer awaits an offer.
+func (e *executor) resumeTransfer() {
+	e.startTransfer()
+	target, isValid := e.epochs.verifyNote(e.store.getValue(keyTransferNote))
+	if !isValid || !e.transfer.isAhead(target.Checkpoint) {
+		return
+	}
+	if body, err := e.ledger.ReadSnapshotBody(target.CommitIndex, target.StateLength); e.store.checkError(err) && sha256.Sum256(body) == target.StateDigest {
+		e.transfer.state, e.transfer.target, e.transfer.body = transferFetchingRecords, target, body
+		e.forkDetector.raiseLargestCertified(target)
+	}
+}
