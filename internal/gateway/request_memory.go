@@ -5,17 +5,22 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
-// A read reserves room from before it asks the nodes until its response is written. The unit is one
-// record with its certificate, which takes about 7 KB while it is verified and encoded.
+// A read reserves room from before it asks the nodes until its response is written.
 const (
-	readCapacity = 32_000
-	// An audit holds the rationales, and a page of an export with claims holds over a hundred audits without them.
-	auditReadSize, exportReadSize, claimExportReadSize = 500, 1000, 8000
-	readQueueTimeout                                   = 20 * time.Second
+	// readUnitBytes is about what one record with its certificate takes while it is verified and encoded.
+	readUnitBytes = 7 << 10
+	readCapacity  = 32_000
+	// An audit holds the replies of two ballots of 13 replicas. The encoder's buffer holds one reply with 6 bytes
+	// for each control character, and may have twice that capacity.
+	auditReadSize = (2*13+2*6)*claim.MaxReplyBytes/readUnitBytes + 100
+	// A page of an export with claims holds over a hundred audits without their replies.
+	exportReadSize, claimExportReadSize = 1000, 8000
+	readQueueTimeout                    = 20 * time.Second
 )
 
 func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readQueueTimeout) }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/verify"
 )
 
 // noContent is the body of a 204 response.
@@ -36,19 +38,40 @@ func writeResponse(writer http.ResponseWriter, body any, err error) int {
 			header.Set("WWW-Authenticate", "Bearer")
 		}
 	}
-	// A problem can quote input that is not UTF-8.
-	encoded, err := json.Marshal(body, jsontext.AllowInvalidUTF8(true))
+	byteCount, writeBody, err := prepareBody(body)
 	if err != nil {
 		return writeResponse(writer, nil, err)
 	}
-	encoded = append(encoded, '\n')
 	header.Set("Content-Type", contentType)
-	header.Set("Content-Length", strconv.Itoa(len(encoded)))
+	header.Set("Content-Length", strconv.Itoa(byteCount+1))
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	writer.WriteHeader(status)
 	// A failed write means that the caller has gone, and every request is safe to repeat.
-	_, _ = writer.Write(encoded)
+	_ = writeBody(writer)
+	_, _ = io.WriteString(writer, "\n")
 	return status
+}
+
+// prepareBody returns the size of the JSON encoding of body, and the function that writes it. An audit bundle is
+// encoded twice instead of buffered, because faulty replicas choose replies whose encoding is 6 times their size.
+func prepareBody(body any) (byteCount int, writeBody func(io.Writer) error, err error) {
+	// A problem can quote input that is not UTF-8.
+	options := jsontext.AllowInvalidUTF8(true)
+	if _, isAudit := body.(*verify.AuditBundle); isAudit {
+		var counter byteCounter
+		err := json.MarshalWrite(&counter, body, options)
+		return int(counter), func(writer io.Writer) error { return json.MarshalWrite(writer, body, options) }, err
+	}
+	encoded, err := json.Marshal(body, options)
+	return len(encoded), func(writer io.Writer) error { _, err := writer.Write(encoded); return err }, err
+}
+
+// byteCounter is a writer that only counts.
+type byteCounter int
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
+	return len(data), nil
 }

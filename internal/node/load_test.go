@@ -124,7 +124,7 @@ func dialAsGateway(t *testing.T, cluster *testcluster.Cluster) rpc.ClientService
 }
 
 func TestFullNodeRefusesAClientThatIgnoresTheHeadroom(t *testing.T) {
-	cluster, _ := startBlockedCluster(t, make(constantModel, rationale.MaxTextBytes))
+	cluster, _ := startBlockedCluster(t, make(constantModel, 4<<20))
 	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
 	defer cancel()
 	service := dialAsGateway(t, cluster)

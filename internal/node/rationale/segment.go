@@ -12,16 +12,18 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/lorvane/quorate/claim"
 )
 
 const (
-	// MaxTextBytes is the largest reply that Disperse accepts.
-	MaxTextBytes = 4 << 20
+	// MaxTextBytes is the largest reply that Disperse accepts and that Retrieve returns.
+	MaxTextBytes = claim.MaxReplyBytes
 	// A segment is sealed as soon as it reaches targetSegmentBytes or maxSegmentTexts.
 	targetSegmentBytes = 2 << 20
 	maxSegmentTexts    = 4096
-	// maxSegmentBytes bounds a segment before and after compression, with its framing.
-	maxSegmentBytes = targetSegmentBytes + MaxTextBytes + 64<<10
+	// maxSegmentBytes bounds a segment before and after compression, with its framing. It is part of the stored format.
+	maxSegmentBytes = 6<<20 + 64<<10
 	// sealerCount is the number of segments that are compressed in parallel.
 	sealerCount = 4
 	// windowBytes keeps the matches in the CPU cache. A window of 2 MiB saves 1.4% of the bytes.
@@ -172,6 +174,9 @@ func extractText(segment []byte, digest [32]byte, loadVocabulary vocabularyLoade
 			break
 		}
 		if sha256.Sum256(text) == digest {
+			if len(text) > MaxTextBytes {
+				return nil, fmt.Errorf("the reply has %d bytes; the limit is %d", len(text), MaxTextBytes)
+			}
 			return append([]byte{}, text...), nil
 		}
 		content = content[consumed:]

@@ -1495,8 +1495,9 @@ func (x *RationaleRequest) GetDigest() []byte {
 }
 
 type RationaleResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Text          []byte                 `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bound is claim.MaxReplyBytes.
+	Text          []byte `protobuf:"bytes,1,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,9 +1650,9 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x10RationaleRequest\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x1c\n" +
-	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\"0\n" +
-	"\x11RationaleResponse\x12\x1b\n" +
-	"\x04text\x18\x01 \x01(\fB\a\x88\xb5\x18\x80\x80\x80\x02R\x04text*\xf6\x06\n" +
+	"\x06digest\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x06digest\"/\n" +
+	"\x11RationaleResponse\x12\x1a\n" +
+	"\x04text\x18\x01 \x01(\fB\x06\x88\xb5\x18\x80\x80\x10R\x04text*\xf6\x06\n" +
 	"\x0fAdmissionStatus\x12 \n" +
 	"\x1cADMISSION_STATUS_UNSPECIFIED\x10\x00\x12\x1d\n" +
 	"\x19ADMISSION_STATUS_ADMITTED\x10\x01\x12\x1e\n" +

@@ -34,8 +34,10 @@ type Shard struct {
 	Data []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// The number of shards that rebuild the segment: n-f-1, or unset for f+1.
 	DataShardCount uint32 `protobuf:"varint,6,opt,name=data_shard_count,json=dataShardCount,proto3" json:"data_shard_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The author's segment that holds the vocabulary of this one. Unset if there is none, or if it was not recorded.
+	VocabularySegment uint64 `protobuf:"fixed64,7,opt,name=vocabulary_segment,json=vocabularySegment,proto3" json:"vocabulary_segment,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -106,6 +108,13 @@ func (x *Shard) GetData() []byte {
 func (x *Shard) GetDataShardCount() uint32 {
 	if x != nil {
 		return x.DataShardCount
+	}
+	return 0
+}
+
+func (x *Shard) GetVocabularySegment() uint64 {
+	if x != nil {
+		return x.VocabularySegment
 	}
 	return 0
 }
@@ -435,14 +444,15 @@ var File_quorate_v1_rationale_proto protoreflect.FileDescriptor
 const file_quorate_v1_rationale_proto_rawDesc = "" +
 	"\n" +
 	"\x1aquorate/v1/rationale.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xba\x01\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe9\x01\n" +
 	"\x05Shard\x12\x16\n" +
 	"\x06author\x18\x01 \x01(\rR\x06author\x12\x18\n" +
 	"\asegment\x18\x02 \x01(\x06R\asegment\x12\x18\n" +
 	"\x04root\x18\x03 \x01(\fB\x04\x88\xb5\x18 R\x04root\x12\x1e\n" +
 	"\x05proof\x18\x04 \x03(\fB\b\x88\xb5\x18 \x90\xb5\x18\x06R\x05proof\x12\x1b\n" +
 	"\x04data\x18\x05 \x01(\fB\a\x88\xb5\x18\x80\x80\xc0\x03R\x04data\x12(\n" +
-	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\"c\n" +
+	"\x10data_shard_count\x18\x06 \x01(\rR\x0edataShardCount\x12-\n" +
+	"\x12vocabulary_segment\x18\a \x01(\x06R\x11vocabularySegment\"c\n" +
 	"\n" +
 	"ShardBatch\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x11.quorate.v1.ShardB\x05\x90\xb5\x18\x80\x02R\x06shards\x12#\n" +

@@ -50,6 +50,9 @@ func (this *Shard) EqualVT(that *Shard) bool {
 	if this.DataShardCount != that.DataShardCount {
 		return false
 	}
+	if this.VocabularySegment != that.VocabularySegment {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -269,6 +272,12 @@ func (m *Shard) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.VocabularySegment != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.VocabularySegment))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.DataShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DataShardCount))
@@ -634,6 +643,9 @@ func (m *Shard) SizeVT() (n int) {
 	if m.DataShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DataShardCount))
 	}
+	if m.VocabularySegment != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -922,6 +934,16 @@ func (m *Shard) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VocabularySegment", wireType)
+			}
+			m.VocabularySegment = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1756,6 +1778,16 @@ func (m *Shard) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VocabularySegment", wireType)
+			}
+			m.VocabularySegment = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.VocabularySegment = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
