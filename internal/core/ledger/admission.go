@@ -161,7 +161,7 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_ALREADY_COMMITTED
 	case state.AdmittedCount == 0 && facts.IsAmendment():
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_UNKNOWN_ORIGINAL
-	case int(state.row.GetDisagreementCount()) >= l.policy.GetMaxAttempts():
+	case l.hasReachedAttemptLimit(state):
 		// claim.MaxAttempt bounds the other aborts, and with them the size of the row.
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_ATTEMPT_LIMIT
 	case attempt > attemptCount+1 || last != nil && last.RecordIndex == nil:
@@ -178,6 +178,10 @@ func (l *Ledger) judgeAdmission(facts *claim.Facts, source submissionSource, sta
 		receipt.Status = wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL
 	}
 	return &receipt
+}
+
+func (l *Ledger) hasReachedAttemptLimit(state claimState) bool {
+	return int(state.row.GetDisagreementCount()) >= l.policy.GetMaxAttempts()
 }
 
 // isFull bounds a node's memory even if a client and a Byzantine node bypass the overload refusals. The

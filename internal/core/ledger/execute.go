@@ -17,9 +17,11 @@ import (
 type Effects struct {
 	Admitted []*Attempt
 	// Waiting lists the claims that have joined the waiting line, without their admission indexes. Each
-	// appears in Admitted or Returned of this commit or of a later one.
+	// appears in Admitted, Returned or Replaced of this commit or of a later one.
 	Waiting  []*Attempt
 	Returned []claim.Digest
+	// Replaced lists the subjects of waiting claims that were admitted with another policy or history context.
+	Replaced []claim.Digest
 	// Revotes lists the subjects that have asked more replicas for a second ballot; see FindRevote.
 	Revotes []claim.Digest
 	// Decided lists the subjects whose outcome no further ballot can change.

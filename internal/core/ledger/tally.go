@@ -42,12 +42,17 @@ type tally struct {
 }
 
 func newTally(stored *wire.Tally, facts claim.Facts, policy *checker.Policy) *tally {
-	created := &tally{Tally: stored, facts: facts, policy: policy, claimDigest: facts.ComputeDigest()}
-	created.subject = facts.History.ExtendSubject(claim.ComputeSubject(created.claimDigest, facts.Attempt, policy.GetDigest()))
-	stored.HistoryContext = encodeHistoryContext(facts.History)
+	created := &tally{Tally: stored, facts: facts, claimDigest: facts.ComputeDigest()}
+	created.pinContext(policy, facts.History)
 	// A tally that was open at the migration from format 1 continues under the initial version.
 	stored.RulesVersion = max(stored.RulesVersion, rules.InitialVersion)
 	return created
+}
+
+// pinContext sets the policy and the history context, and the subject that follows from them.
+func (t *tally) pinContext(policy *checker.Policy, history claim.HistoryContext) {
+	t.policy, t.facts.History, t.HistoryContext = policy, history, encodeHistoryContext(history)
+	t.subject = history.ExtendSubject(claim.ComputeSubject(t.claimDigest, t.facts.Attempt, policy.GetDigest()))
 }
 
 func (t *tally) getOriginalID() string { return claim.GetOriginalID(t.facts.ID) }

@@ -164,23 +164,56 @@ func (e *execution) advanceLine() error {
 		if queue == nil || e.line.byHistory[queue.claims[0].getOriginalID()][0] != queue.claims[0] {
 			continue
 		}
-		next := queue.claims[0]
-		e.leaveLine(next, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
-		if err := e.startAttempt(next, reader); err != nil {
+		if err := e.admitWaitingClaim(queue.claims[0], reader, receipts); err != nil {
 			return err
 		}
 	}
 	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetWaitWatermark() })
 	for e.GetWaitingCount() > 0 && e.line.claims[0].LineEntry.LineIndex < watermark {
-		for _, returned := range slices.Clone(e.line.byHistory[e.line.claims[0].getOriginalID()]) {
-			e.voidBatch(returned)
-			e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
-			e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
-			e.effects.Returned = append(e.effects.Returned, returned.subject)
-		}
+		e.returnHistory(e.line.claims[0].getOriginalID(), receipts)
 	}
 	e.evictVoidSessions()
 	return nil
+}
+
+// admitWaitingClaim starts the attempt of the first waiting claim of a history. It returns the claim instead
+// if an admin command has made it inadmissible, so that the client's next submission gets the refusal.
+func (e *execution) admitWaitingClaim(waiting *tally, reader *claimReader, receipts map[batchID]*wire.BatchReceipt) error {
+	if e.GetRules().Ledger.PinsAtAdmission {
+		state, err := e.readClaimStateWithHint(waiting.facts.ID, waiting.isFirstInHistory)
+		if err != nil {
+			return err
+		}
+		if !e.GetClients().ContainsKey(waiting.ClientKey) || e.hasReachedAttemptLimit(state) || e.policy.ValidateFacts(waiting.facts.DeclaredFacts) != nil {
+			e.returnHistory(waiting.getOriginalID(), receipts)
+			return nil
+		}
+		history, err := e.readHistoryContext(waiting.facts.ID, state)
+		if err != nil {
+			return err
+		}
+		previousSubject := waiting.subject
+		waiting.RulesVersion = e.GetRules().Version
+		if waiting.pinContext(e.policy, history); waiting.subject != previousSubject {
+			e.effects.Replaced = append(e.effects.Replaced, previousSubject)
+			if waiting.claim != nil {
+				waiting.claim = new(*waiting.claim)
+				waiting.claim.History = history
+			}
+		}
+	}
+	e.leaveLine(waiting, wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, receipts)
+	return e.startAttempt(waiting, reader)
+}
+
+// returnHistory returns all waiting claims of the history of originalID.
+func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.BatchReceipt) {
+	for _, returned := range slices.Clone(e.line.byHistory[originalID]) {
+		e.voidBatch(returned)
+		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
+		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
+		e.effects.Returned = append(e.effects.Returned, returned.subject)
+	}
 }
 
 type batchID struct {

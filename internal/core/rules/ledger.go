@@ -11,6 +11,9 @@ type Ledger struct {
 	MaxOpenClaimBytes uint64
 	// With HasWaitingLine, a claim becomes an attempt only once a quorum reports room for it.
 	HasWaitingLine bool
+	// With PinsAtAdmission, a claim that leaves the waiting line is judged again, and takes the policy, rules
+	// version and history context of that commit.
+	PinsAtAdmission bool
 	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
@@ -91,5 +94,6 @@ func newLedgerVersion3() Ledger {
 
 func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
+	version4.PinsAtAdmission = true
 	return version4
 }

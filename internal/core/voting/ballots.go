@@ -123,7 +123,7 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 // ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
 // that is not ready only cancels ballots, and calls Resume once it is.
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
-	requests := Requests{Returned: effects.Returned}
+	requests := Requests{Returned: effects.Returned, Closed: slices.Clone(effects.Replaced)}
 	for _, subject := range effects.Decided {
 		if ballots := p.ballots[subject]; ballots.isRequested() {
 			ballots.second.request = nil

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/record"
+)
+
+// newFixtureWithRules returns a committee whose log starts with rules version.
+func newFixtureWithRules(t testing.TB, version uint32) *fixture {
+	f := newFixture(t, Options{})
+	f.config.RulesVersion = version
+	f.restartLedger()
+	return f
+}
+
+func TestWaitingClaimPinsThePolicyRulesAndHistoryOfItsAdmission(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		f := newFixtureWithRules(t, 3)
+		original := f.admitClaim("A", 1)
+		f.reportRoom(replicaCount, 0, 0)
+		waiting := f.executeSubmissions(f.newSubmission(newClaim("A~1", 1))).Waiting[0]
+		f.castBallots(original, allApprove)
+		f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"max_attempts":3`, `"max_attempts":2`)})
+		f.activateLatestRules()
+		if isRestarted {
+			f.restartFromSnapshot()
+		}
+
+		effects := f.reportRoom(replicaCount, 1, 0)
+		admitted := effects.Admitted[0]
+		require.NotEqual(t, waiting.Policy.GetDigest(), admitted.Policy.GetDigest())
+		require.EqualValues(t, 400_000, admitted.Claim.History.OwedCents)
+		require.Zero(t, waiting.Claim.History.OwedCents, "the host shares the waiting claim")
+		require.Equal(t, []claim.Digest{waiting.Subject}, effects.Replaced)
+		f.castBallots(admitted.Subject, allApprove)
+		decided := f.verifyAudit(f.GetLogSize() - 1).Result.Decision
+		require.Equal(t, f.GetPolicy().GetDigest(), decided.PolicyDigest)
+		require.EqualValues(t, rules.LatestVersion, decided.RulesVersion)
+	}
+}
+
+func TestWaitingClaimIsReturnedIfItIsNoLongerAdmissible(t *testing.T) {
+	for name, command := range map[string]record.AdminCommand{
+		"revoked key":   {Action: record.ActionRevokeClientKey, Name: "gateway"},
+		"required fact": {Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"facts":[{"name":"currency","type":"string","required":true}],"tiers":`)},
+		"attempt limit": {Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"max_attempts":3`, `"max_attempts":1`)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{})
+			f.addSecondClient()
+			f.decidePattern("A", evenSplit)
+			f.reportRoom(replicaCount, 0, 0)
+			waiting := f.executeSubmissions(f.newSubmission(newClaim("A", 2))).Waiting[0]
+			f.executeCommand(command)
+			require.True(t, f.getLastEntry().Admin.Applied)
+
+			effects := f.reportRoom(replicaCount, 1, 0)
+			require.Equal(t, []string{"RETURNED"}, listReceiptStatuses(effects))
+			require.Equal(t, []claim.Digest{waiting.Subject}, effects.Returned)
+			require.Len(t, f.getState("A").Attempts, 1)
+			require.Zero(t, f.state.OpenClaimBytes)
+		})
+	}
+}
