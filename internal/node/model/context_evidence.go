@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -14,9 +15,14 @@ const (
 	maxBriefTokens    = 1000
 	maxBriefBytes     = 4 << 10
 	maxUncountedBytes = 6 << 10
-	// Prose has fewer than maxBytesPerToken. A lower count suggests that the server has changed, so
-	// earlier evidence does not apply to it.
+	// A low token count suggests that the context has shrunk. Earlier evidence therefore applies only up to
+	// densityTolerance times the bytes per token of a verified prompt, and for ASCII text up to maxBytesPerToken.
+	densityTolerance = 1.03
 	maxBytesPerToken = 6
+	// From renewalTolerance, a prompt votes at once and is verified afterwards.
+	renewalTolerance = 1.015
+	// Prompts are compared within scriptClassCount classes by their share of non-ASCII bytes.
+	scriptClassCount = 8
 )
 
 // contextEvidence holds what a server has shown about its context in one evidencePeriod.
@@ -32,24 +38,25 @@ type contextEvidence struct {
 	minTruncatedCount int
 	// maxWholeBytes is the length of the longest prompt that verifyTokenCount has accepted.
 	maxWholeBytes int
-	// probes has the index of its length as the key of a filler probe, and a digest as that of a split probe.
-	probes map[any]*contextProbe
+	// minTokensPerByte is the lowest density of a verified prompt in each script class, or 0.
+	minTokensPerByte [scriptClassCount]float64
 }
 
 func newContextEvidence() *contextEvidence {
-	return &contextEvidence{startTime: time.Now(), minTruncatedCount: math.MaxInt, probes: map[any]*contextProbe{}}
+	return &contextEvidence{startTime: time.Now(), minTruncatedCount: math.MaxInt}
 }
 
 // coversPrompt reports whether the evidence shows that a prompt for which the server reported
-// tokenCount was not truncated. tokenCount is 0 if the server reports no usage.
-func (c *contextEvidence) coversPrompt(request chatRequest, tokenCount int) bool {
+// tokenCount was not truncated. tokenCount is 0 if the server reports no usage. The prompt may have
+// tolerance times the bytes per token of a verified one.
+func (c *contextEvidence) coversPrompt(request chatRequest, tokenCount int, tolerance float64) bool {
 	byteCount := request.getByteCount()
 	switch {
 	case tokenCount == 0:
 		return byteCount <= maxUncountedBytes || c.isBelowHalfContext(estimateTokenCount(request.instructions+request.userText))
 	case tokenCount < maxBriefTokens && byteCount <= maxBriefBytes:
 		return true
-	case byteCount > maxBytesPerToken*tokenCount:
+	case !c.hasVerifiedDensity(request, tokenCount, tolerance):
 		return false
 	case c.isBelowHalfContext(tokenCount):
 		return true
@@ -70,34 +77,55 @@ func (c *contextEvidence) isBelowHalfContext(tokenCount int) bool {
 	return tokenCount < min(c.maxTokenCount/2, c.minTruncatedCount)
 }
 
-func (c *contextEvidence) recordTokenCount(tokenCount int) {
+func (c *contextEvidence) hasVerifiedDensity(request chatRequest, tokenCount int, tolerance float64) bool {
+	scriptClass, byteCount := request.getScriptClass(), request.getByteCount()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.maxTokenCount = max(c.maxTokenCount, tokenCount)
+	minTokenCount := c.minTokensPerByte[scriptClass] * float64(byteCount)
+	return minTokenCount > 0 && tolerance*float64(tokenCount) >= math.Round(minTokenCount) && (scriptClass > 0 || byteCount <= maxBytesPerToken*tokenCount)
 }
 
-func (c *contextEvidence) recordTruncatedCount(tokenCount int) {
+// recordWholePrompt takes a prompt of tokenCount that the server has read in full, and the filler probe of its check.
+func (c *contextEvidence) recordWholePrompt(request chatRequest, tokenCount int, filler probeResult, coversShorterPrompts bool) {
+	defer c.recordDensity(request, tokenCount)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.maxTokenCount, c.minTruncatedCount = max(c.maxTokenCount, tokenCount), min(c.minTruncatedCount, tokenCount)
+	c.maxTokenCount = max(c.maxTokenCount, tokenCount, filler.tokenCount)
+	c.minTruncatedCount = min(c.minTruncatedCount, cmp.Or(filler.minTruncatedCount, math.MaxInt))
+	if coversShorterPrompts {
+		c.maxWholeBytes = max(c.maxWholeBytes, request.getByteCount())
+	}
 }
 
-func (c *contextEvidence) recordWholePrompt(request chatRequest) {
+func (c *contextEvidence) recordDensity(request chatRequest, tokenCount int) {
+	density, minDensity := float64(tokenCount)/float64(request.getByteCount()), &c.minTokensPerByte[request.getScriptClass()]
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.maxWholeBytes = max(c.maxWholeBytes, request.getByteCount())
+	if tokenCount > 0 {
+		*minDensity = min(density, cmp.Or(*minDensity, density))
+	}
 }
 
 // evidenceHistory holds the evidence that all calls of an endpoint share.
 type evidenceHistory struct {
 	mutex             sync.Mutex
 	current, previous *contextEvidence
-	// tokensPerByte is that of the latest prompt. It only selects the probes that start beside a call.
-	tokensPerByte float64
+	// fillerProbes holds the latest probe for each length index.
+	fillerProbes map[int]*contextProbe
+	// tokensPerByte is that of the latest prompt in each script class, or 0. It and omitsUsage only select
+	// the probes that start beside a call.
+	tokensPerByte [scriptClassCount]float64
+	omitsUsage    bool
 }
 
 func newEvidenceHistory() *evidenceHistory {
-	return &evidenceHistory{current: newContextEvidence(), previous: newContextEvidence(), tokensPerByte: 0.25}
+	return &evidenceHistory{current: newContextEvidence(), previous: newContextEvidence(), fillerProbes: map[int]*contextProbe{}}
+}
+
+func (h *evidenceHistory) discardEvidence() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.current, h.previous = newContextEvidence(), newContextEvidence()
 }
 
 func (h *evidenceHistory) getEvidence() (current, previous *contextEvidence) {
@@ -115,11 +143,16 @@ func (h *evidenceHistory) getEvidence() (current, previous *contextEvidence) {
 func (h *evidenceHistory) recordTokenDensity(request chatRequest, tokenCount int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.tokensPerByte = float64(tokenCount) / float64(request.getByteCount())
+	h.omitsUsage = tokenCount == 0
+	h.tokensPerByte[request.getScriptClass()] = float64(tokenCount) / float64(request.getByteCount())
 }
 
 func (h *evidenceHistory) predictTokenCount(request chatRequest) int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return int(h.tokensPerByte * float64(request.getByteCount()))
+	if h.omitsUsage {
+		return 0
+	}
+	const proseTokensPerByte = 0.25
+	return int(cmp.Or(h.tokensPerByte[request.getScriptClass()], proseTokensPerByte) * float64(request.getByteCount()))
 }

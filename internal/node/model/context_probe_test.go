@@ -45,6 +45,8 @@ type contextServer struct {
 	contextTokens, refusalTokens, refusalStatus int
 	truncate                                    truncateFunc
 	omitsUsage                                  bool
+	// hasCountingProxy reports the count of the prompt before its truncation.
+	hasCountingProxy bool
 }
 
 func decodeMessages(body string) []map[string]string {
@@ -79,6 +81,8 @@ func (s contextServer) serveRequest(_ *http.Request, body string) response {
 	}
 	if s.omitsUsage {
 		words = nil
+	} else if s.hasCountingProxy {
+		words = splitTokens(body)
 	}
 	return buildCompletion(content, "stop", len(words))
 }

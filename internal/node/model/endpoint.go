@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,10 +31,13 @@ type endpoint struct {
 	lastPrompt atomic.Pointer[prompt]
 	// lastProxyTimeout is the time of the latest response with one of proxyTimeoutStatuses.
 	lastProxyTimeout atomic.Pointer[time.Time]
-	history          *evidenceHistory
+	// contextHint is the token count of the latest filler probe that reached the server's limit, or 0. It is no evidence, and only selects probes.
+	contextHint atomic.Int64
+	history     *evidenceHistory
+	limiter     *requestLimiter
 }
 
-func newEndpoint(config *configuration, client *http.Client, allowSimulator bool) (*endpoint, error) {
+func newEndpoint(config *configuration, client *http.Client, limiter *requestLimiter, allowSimulator bool) (*endpoint, error) {
 	parsed, err := parsePromptTemplate(config.promptTemplate)
 	if err != nil {
 		return nil, err
@@ -57,7 +61,7 @@ func newEndpoint(config *configuration, client *http.Client, allowSimulator bool
 		header.Set("Authorization", "Bearer "+config.apiKey)
 	}
 	return &endpoint{
-		config: config, template: parsed, client: client, allowSimulator: allowSimulator,
+		config: config, template: parsed, client: client, limiter: limiter, allowSimulator: allowSimulator,
 		url: address.JoinPath("chat/completions").String(), header: header, history: newEvidenceHistory(),
 	}, nil
 }
@@ -75,8 +79,15 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 		instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema,
 		isStreamed: e.shouldStream(call), recordProbe: call.RecordContextProbe,
 	}
-	e.prepareTruncationCheck(ctx, request)
+	releaseSlot, err := e.limiter.acquireCallSlot(ctx, cmp.Or(call.ConcurrencyLimit, e.config.MaxConcurrency), call.Claim == ProbeClaim)
+	if err != nil {
+		return reply, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	check := e.prepareTruncationCheck(ctx, request)
 	response, err := e.postRequest(ctx, request)
+	releaseSlot()
 	if failure, ok := errors.AsType[*EndpointError](err); ok && request.isStreamed != e.config.Stream {
 		failure.IsTransient = true // The server may refuse only the stream, which the next retry omits.
 	}
@@ -87,7 +98,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || response.SystemFingerprint == SimulatorFingerprint {
 		return reply, err // The simulator has no context limit.
 	}
-	return reply, e.checkTruncation(ctx, request, reply)
+	return reply, check.checkTruncation(ctx, reply)
 }
 
 func (e *endpoint) getPrompt(policy *checker.Policy) (*prompt, error) {

@@ -24,6 +24,8 @@ type Call struct {
 	Index int
 	// RetryCount is the number of earlier, failed requests for this call.
 	RetryCount int
+	// ConcurrencyLimit bounds the calls and context probes in flight together. If it is 0, max_concurrency does.
+	ConcurrencyLimit int
 	// RecordContextProbe, unless nil, receives the cost of each further request that the call causes to
 	// detect a truncated prompt. It may run on any goroutine, also after Ask has returned.
 	RecordContextProbe func(usage Reply, duration time.Duration)

@@ -23,6 +23,7 @@ type reloadable struct {
 	path           string
 	allowSimulator bool
 	client         *http.Client
+	limiter        requestLimiter
 
 	mutex        sync.Mutex
 	current      *endpoint
@@ -78,7 +79,7 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 	if err != nil || (r.current != nil && reflect.DeepEqual(config, r.current.config)) {
 		return false, err
 	}
-	loaded, err := newEndpoint(config, r.client, r.allowSimulator)
+	loaded, err := newEndpoint(config, r.client, &r.limiter, r.allowSimulator)
 	if err != nil {
 		return false, err
 	}

@@ -3,6 +3,7 @@ package model
 import (
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -14,11 +15,24 @@ type chatRequest struct {
 	// replySchema is nil if the reply is free text.
 	replySchema jsontext.Value
 	isStreamed  bool
+	// maxReplyTokens, unless it is 0, replaces the limit of the settings.
+	maxReplyTokens int
 	// recordProbe is Call.RecordContextProbe.
 	recordProbe func(Reply, time.Duration)
 }
 
 func (r chatRequest) getByteCount() int { return len(r.instructions) + len(r.userText) }
+
+// getScriptClass returns an index below scriptClassCount that grows with the share of non-ASCII bytes.
+func (r chatRequest) getScriptClass() int {
+	nonASCIIByteCount := 0
+	for _, text := range []string{r.instructions, r.userText} {
+		for index := range len(text) {
+			nonASCIIByteCount += int(text[index] / utf8.RuneSelf)
+		}
+	}
+	return scriptClassCount * nonASCIIByteCount / (r.getByteCount() + 1)
+}
 
 // omissionMarker replaces the text that sliceMessages removes. Servers refuse a blank message, and in
 // the format json_object a prompt without the word JSON.
@@ -62,6 +76,11 @@ func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
 	}
 	if e.config.MaxCompletionTokens > 0 {
 		body["max_completion_tokens"] = e.config.MaxCompletionTokens
+	}
+	if request.maxReplyTokens > 0 && body["max_tokens"] != nil {
+		body["max_tokens"] = request.maxReplyTokens
+	} else if request.maxReplyTokens > 0 {
+		body["max_completion_tokens"] = request.maxReplyTokens
 	}
 	switch format := e.config.ResponseFormat; {
 	case request.replySchema == nil:

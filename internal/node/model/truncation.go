@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 	"unicode"
 	"unicode/utf8"
 )
@@ -12,39 +13,75 @@ import (
 // servers truncate a prompt that exceeds their context, and answer without an error.
 var ErrPromptTruncated = errors.New("model endpoint may have truncated the prompt")
 
-const (
-	// overlapBytes is the length by which each half of a split prompt extends beyond the midpoint.
-	overlapBytes = 128
-	// maxSplitDepth bounds the probes for one prompt.
-	maxSplitDepth = 5
-)
-
-// prepareTruncationCheck starts the probes that checkTruncation will probably need, so that they run
-// beside the call. It does not block.
-func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatRequest) {
-	current, previous := e.history.getEvidence()
-	predictedCount := e.history.predictTokenCount(request)
-	isCovered := func() bool {
-		return current.coversPrompt(request, predictedCount) || previous.coversPrompt(request, predictedCount)
-	}
-	if isCovered() || predictedCount == 0 && e.config.ContextTokens > 0 {
-		return
-	}
-	fillerProbe := e.startFillerProbe(current, request, predictedCount)
-	go func() {
-		_, _ = fillerProbe.waitForCount(ctx) // Its result is in current.
-		if ctx.Err() == nil && predictedCount > 0 && !isCovered() {
-			e.startSplitProbes(current, request, byteRange{0, request.getByteCount()})
-		}
-	}()
+// truncationCheck finds out whether the server reads the whole prompt of one call.
+type truncationCheck struct {
+	splitVerifier
+	startTime time.Time
+	// fillerProbe is nil until the check needs one. Its length has fillerLengthIndex.
+	fillerProbe       *contextProbe
+	fillerLengthIndex int
 }
 
-// checkTruncation returns nil if there is evidence that reply answers the whole prompt of request.
-func (e *endpoint) checkTruncation(ctx context.Context, request chatRequest, reply Reply) error {
-	tokenCount := reply.PromptTokenCount
+// prepareTruncationCheck starts the probes that checkTruncation will probably need, so that they run
+// beside the call. It does not block. The call's split probes end with ctx.
+func (e *endpoint) prepareTruncationCheck(ctx context.Context, request chatRequest) *truncationCheck {
+	c := &truncationCheck{splitVerifier: splitVerifier{endpoint: e, request: request, probes: map[byteRange][]splitProbe{}}, startTime: time.Now()}
+	current, previous := e.history.getEvidence()
+	predictedCount := e.history.predictTokenCount(request)
+	if current.coversPrompt(request, predictedCount, densityTolerance) || previous.coversPrompt(request, predictedCount, densityTolerance) ||
+		predictedCount == 0 && e.config.ContextTokens > 0 {
+		return c
+	}
+	fillerProbe := c.startFillerProbe(predictedCount)
+	startRequiredProbes := func(contextTokens int) {
+		if ctx.Err() == nil && predictedCount > 0 && predictedCount >= contextTokens/2 {
+			c.startSplitProbes(ctx, byteRange{0, request.getByteCount()}, predictedCount, contextTokens)
+		}
+	}
+	if hint := e.contextHint.Load(); hint > 0 {
+		startRequiredProbes(int(hint))
+	}
+	go func() {
+		filler, _ := fillerProbe.waitForResult(ctx) // Split probes replace a failed filler probe.
+		startRequiredProbes(filler.tokenCount)
+	}()
+	return c
+}
+
+// getMinProbeEndTime returns the time after which a filler probe must have ended to apply to this prompt.
+// A density that is not verified requires a probe that ends after the start of the call.
+func (c *truncationCheck) getMinProbeEndTime(tokenCount int) time.Time {
+	current, previous := c.endpoint.history.getEvidence()
+	if current.hasVerifiedDensity(c.request, tokenCount, renewalTolerance) || previous.hasVerifiedDensity(c.request, tokenCount, renewalTolerance) {
+		return current.startTime
+	}
+	return c.startTime
+}
+
+// startFillerProbe joins or starts a probe of over twice tokenCount, which is 0 if the server reports no usage.
+func (c *truncationCheck) startFillerProbe(tokenCount int) *contextProbe {
+	e, request, retryDelay := c.endpoint, c.request, fillerRetryDelay
+	if tokenCount == 0 {
+		// No split probe can replace a failed filler probe.
+		retryDelay = 0
+	}
+	// The estimate is high, so a low prediction of tokenCount rarely causes a second probe after the reply.
+	lengthIndex := getFillerLengthIndex(request, max(tokenCount, estimateTokenCount(request.instructions+request.userText)))
+	minEndTime := c.getMinProbeEndTime(tokenCount)
+	e.history.mutex.Lock()
+	defer e.history.mutex.Unlock()
+	if shared := e.history.fillerProbes[lengthIndex]; shared == nil || !shared.isReusable(minEndTime, retryDelay) {
+		e.history.fillerProbes[lengthIndex] = startProbe(func() (probeResult, error) { return e.runFillerProbe(request, lengthIndex) })
+	}
+	c.fillerProbe, c.fillerLengthIndex = e.history.fillerProbes[lengthIndex], lengthIndex
+	return c.fillerProbe
+}
+
+// checkTruncation returns nil if there is evidence that reply answers the whole prompt.
+func (c *truncationCheck) checkTruncation(ctx context.Context, reply Reply) error {
+	e, request, tokenCount := c.endpoint, c.request, reply.PromptTokenCount
 	current, previous := e.history.getEvidence()
 	e.history.recordTokenDensity(request, tokenCount)
-	current.recordTokenCount(tokenCount)
 	if contextTokens := e.config.ContextTokens; contextTokens > 0 {
 		usedCount := tokenCount + reply.CompletionTokenCount
 		if tokenCount == 0 {
@@ -57,79 +94,62 @@ func (e *endpoint) checkTruncation(ctx context.Context, request chatRequest, rep
 			return nil
 		}
 	}
-	if current.coversPrompt(request, tokenCount) {
+	if previous.hasVerifiedDensity(request, tokenCount, renewalTolerance) {
+		current.recordDensity(request, tokenCount)
+	}
+	if current.coversPrompt(request, tokenCount, renewalTolerance) {
 		return nil
 	}
-	if !previous.coversPrompt(request, tokenCount) {
-		return e.collectEvidence(ctx, current, request, tokenCount)
+	if !current.coversPrompt(request, tokenCount, densityTolerance) && !previous.coversPrompt(request, tokenCount, densityTolerance) {
+		return c.collectEvidence(ctx, current, tokenCount)
 	}
 	if current.renewalMutex.TryLock() {
 		go func() {
 			defer current.renewalMutex.Unlock()
-			_ = e.collectEvidence(context.WithoutCancel(ctx), current, request, tokenCount) // The next call repeats it.
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*fillerProbeTimeout)
+			defer cancel()
+			_ = c.collectEvidence(ctx, current, tokenCount) // The next call repeats it.
 		}()
 	}
 	return nil
 }
 
-// collectEvidence returns nil once probes show that tokenCount is the count of the whole prompt.
-func (e *endpoint) collectEvidence(ctx context.Context, current *contextEvidence, request chatRequest, tokenCount int) error {
-	_, fillerError := e.startFillerProbe(current, request, tokenCount).waitForCount(ctx)
+// collectEvidence returns nil once probes show that tokenCount is the count of the whole prompt. A
+// truncation voids all evidence, because the context may have shrunk.
+func (c *truncationCheck) collectEvidence(ctx context.Context, current *contextEvidence, tokenCount int) error {
+	requiredCount := tokenCount
+	if tokenCount == 0 {
+		requiredCount = estimateTokenCount(c.request.instructions + c.request.userText)
+	}
+	if c.fillerProbe == nil || !c.fillerProbe.isReusable(c.getMinProbeEndTime(tokenCount), fillerRetryDelay) {
+		c.startFillerProbe(tokenCount)
+	}
+	filler, fillerError := c.fillerProbe.waitForResult(ctx)
+	if requiredCount >= filler.tokenCount/2 && (filler.tokenCount >= getFillerWordCount(c.fillerLengthIndex) || tokenCount == 0) {
+		filler, fillerError = c.startFillerProbe(tokenCount).waitForResult(ctx)
+	}
+	var err error
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case current.coversPrompt(request, tokenCount):
-		return nil
-	case tokenCount == 0 && isTransientError(fillerError):
+	case requiredCount < filler.tokenCount/2:
+		current.recordWholePrompt(c.request, tokenCount, filler, false)
+	case (tokenCount == 0 || filler.hasFalseCounts) && isTransientError(fillerError):
 		return convertProbeError(ctx, fillerError)
 	case tokenCount == 0:
-		return fmt.Errorf("%w: it reports no usage, and its model did not repeat the markers of a context probe; set context_tokens in model.json", ErrPromptTruncated)
+		err = fmt.Errorf("%w: it reports no usage, and its model did not repeat the markers of a context probe; set context_tokens in model.json", ErrPromptTruncated)
+	case !filler.hasFalseCounts:
+		if err = c.verifyTokenCount(ctx, byteRange{0, c.request.getByteCount()}, tokenCount, max(tokenCount, filler.tokenCount), maxSplitDepth); err == nil {
+			// The result covers shorter prompts only once a filler probe has shown how the server treats an overflow.
+			current.recordWholePrompt(c.request, tokenCount, filler, fillerError == nil)
+		}
+	case tokenCount > filler.tokenCount:
+		err = fmt.Errorf("%w: it reports %d tokens, but its model repeats all markers of a context probe only up to %d; raise the server's context size", ErrPromptTruncated, tokenCount, filler.tokenCount)
 	}
-	err := e.verifyTokenCount(ctx, current, request, byteRange{0, request.getByteCount()}, tokenCount, maxSplitDepth)
-	// The result covers shorter prompts only once a filler probe has shown how the server treats an overflow.
-	if err == nil && fillerError == nil && !current.isBelowHalfContext(tokenCount) {
-		current.recordWholePrompt(request)
+	if errors.Is(err, ErrPromptTruncated) {
+		c.endpoint.history.discardEvidence()
 	}
 	return err
-}
-
-// byteRange is a half-open range in the concatenated messages of a request.
-type byteRange struct{ start, end int }
-
-// splitRange returns two overlapping halves of r, and their overlap.
-func (r byteRange) splitRange() [3]byteRange {
-	middle := (r.start + r.end) / 2
-	overlap := byteRange{max(r.start, middle-overlapBytes), min(r.end, middle+overlapBytes)}
-	return [3]byteRange{{r.start, overlap.end}, {overlap.start, r.end}, overlap}
-}
-
-// verifyTokenCount returns nil if tokenCount, which the server reported for the range whole of request,
-// includes every token. The tokens of a text are those of two overlapping halves minus those of the
-// overlap; the chat template and the tokens that a boundary divides cancel out.
-func (e *endpoint) verifyTokenCount(ctx context.Context, evidence *contextEvidence, request chatRequest, whole byteRange, tokenCount, remainingDepth int) error {
-	var counts [3]int
-	for index, started := range e.startSplitProbes(evidence, request, whole) {
-		var err error
-		if counts[index], err = started.waitForCount(ctx); err != nil {
-			return convertProbeError(ctx, err)
-		}
-	}
-	if overlapCount := counts[2]; counts[0]+counts[1]-overlapCount > tokenCount || overlapCount >= min(counts[0], counts[1]) {
-		return fmt.Errorf("%w: it read %d tokens of a text whose halves have %d and %d, with %d in common; raise the server's context size",
-			ErrPromptTruncated, tokenCount, counts[0], counts[1], overlapCount)
-	}
-	for index, halfCount := range counts[:2] {
-		if evidence.isBelowHalfContext(halfCount) {
-			continue
-		}
-		if remainingDepth == 1 {
-			return fmt.Errorf("%w: 1/%d of it fills half of the known context; raise the server's context size", ErrPromptTruncated, 1<<maxSplitDepth)
-		}
-		if err := e.verifyTokenCount(ctx, evidence, request, whole.splitRange()[index], halfCount, remainingDepth-1); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // convertProbeError omits IsRateLimited, so that a probe does not lower the limit on concurrent calls.

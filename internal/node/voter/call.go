@@ -151,9 +151,20 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 // askModel makes one call and counts its cost.
 func (e *ModelEvaluator) askModel(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.metrics.calls[kind].Inc()
-	call.RecordContextProbe = e.metrics.recordContextProbe
+	call.RecordContextProbe, call.ConcurrencyLimit = e.recordContextProbe, e.GetState().ConcurrencyLimit
 	start := time.Now()
 	reply, err := e.config.Model.Ask(ctx, call)
 	e.metrics.recordUsage(reply, time.Since(start))
 	return reply, err
+}
+
+// recordContextProbe charges the budget, but never refuses a probe, because an answer depends on it.
+func (e *ModelEvaluator) recordContextProbe(usage model.Reply, duration time.Duration) {
+	e.metrics.recordContextProbe(usage, duration)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.hedging.budget.spendCall()
+	if usage.PromptTokenCount > 0 {
+		e.limiter.lastProgressTime = e.now
+	}
 }

@@ -1,0 +1,181 @@
+package model_test
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+)
+
+func isFillerProbe(body string) bool { return strings.Contains(body, "item item") }
+func isSplitProbe(body string) bool  { return strings.Contains(body, "(JSON omitted)") }
+
+func askWithNarrative(source model.Model, narrative string, concurrencyLimit int) error {
+	ctx, cancel := context.WithTimeout(context.Background(), 20*time.Second)
+	defer cancel()
+	_, err := source.Ask(ctx, model.Call{Claim: buildClaim(narrative), Policy: checker.GetDefaultPolicy(), ConcurrencyLimit: concurrencyLimit})
+	return err
+}
+
+func TestContextProbesDoNotDelayAnAnswer(t *testing.T) {
+	const latency = 6 * time.Second
+	for name, test := range map[string]struct {
+		narrative     string
+		server        contextServer
+		refusesFiller bool
+	}{
+		"Hindi":          {narrative: strings.Repeat("दुर्घटना के बाद ", 300)},
+		"near context":   {narrative: strings.Repeat("van ", 7000), server: contextServer{refusalTokens: 8192, refusalStatus: http.StatusBadRequest}},
+		"refused filler": {narrative: strings.Repeat("van ", 3000), refusesFiller: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+				if isFillerProbe(body) && test.refusesFiller {
+					return response{status: http.StatusBadRequest}
+				}
+				if !isFillerProbe(body) && !strings.Contains(body, `"max_completion_tokens":16`) {
+					time.Sleep(latency - time.Second)
+				}
+				return test.server.serveRequest(request, body)
+			})
+			for _, narrative := range []string{strings.Repeat("car ", 3000), test.narrative, test.narrative + "Again."} {
+				startTime := time.Now()
+				assert.NoError(t, askWithNarrative(source, narrative, 0), name)
+				assert.Equal(t, latency, time.Since(startTime), name)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}
+
+func TestContextProbesStayWithinTheConcurrencyLimit(t *testing.T) {
+	for limit := 1; limit <= 3; limit++ {
+		synctest.Test(t, func(t *testing.T) {
+			var inFlightCount, splitCount atomic.Int32
+			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+				defer inFlightCount.Add(-1)
+				assert.LessOrEqual(t, int(inFlightCount.Add(1)), limit)
+				if isSplitProbe(body) {
+					splitCount.Add(1)
+				}
+				return contextServer{refusalTokens: 8192, refusalStatus: http.StatusBadRequest}.serveRequest(request, body)
+			})
+			var calls sync.WaitGroup
+			for range limit {
+				calls.Go(func() { assert.NoError(t, askWithNarrative(source, strings.Repeat("van ", 5000), limit)) })
+			}
+			calls.Wait()
+			require.Positive(t, splitCount.Load())
+		})
+	}
+}
+
+func TestOneFaultyProbeFailsNoCall(t *testing.T) {
+	hangRequest := func(request *http.Request) response {
+		<-request.Context().Done()
+		return response{}
+	}
+	for name, test := range map[string]struct {
+		isAffected  func(string) bool
+		failRequest func(*http.Request) response
+		omitsUsage  bool
+	}{
+		"hung filler":   {isFillerProbe, hangRequest, false},
+		"blank filler":  {isFillerProbe, func(*http.Request) response { return buildCompletion("", "stop", 0) }, true},
+		"failed split":  {isSplitProbe, func(*http.Request) response { return response{status: http.StatusServiceUnavailable} }, false},
+		"refused limit": {isSplitProbe, func(*http.Request) response { return response{status: http.StatusUnprocessableEntity} }, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			server := contextServer{omitsUsage: test.omitsUsage}
+			if !test.omitsUsage {
+				server.refusalTokens, server.refusalStatus = 4096, http.StatusBadRequest
+			}
+			var hasFailed atomic.Bool
+			source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+				if test.isAffected(body) && !hasFailed.Swap(true) {
+					return test.failRequest(request)
+				}
+				return server.serveRequest(request, body)
+			})
+			if test.omitsUsage {
+				require.NoError(t, askWithNarrative(source, "Dent.", 0))
+			}
+			for range 3 {
+				startTime := time.Now()
+				assert.NoError(t, askWithNarrative(source, strings.Repeat("van ", 2500), 0), name)
+				assert.Less(t, time.Since(startTime), checker.GetDefaultPolicy().GetAnswerWindow(), name)
+			}
+			assert.True(t, hasFailed.Load(), name)
+			time.Sleep(3 * time.Minute)
+		})
+	}
+}
+
+func TestSlightlyReducedContextIsDetectedAtOnce(t *testing.T) {
+	for name, truncate := range truncations {
+		runWithSender(t, defaultSettings, contextServer{}, func(t *testing.T, sender *promptSender) {
+			require.NoError(t, sender.sendPrompt(4300, false))
+			model.SetTransport(sender.source, endpointFunc(contextServer{contextTokens: 4096, truncate: truncate}.serveRequest))
+			require.ErrorIs(t, sender.sendPrompt(4300, false), model.ErrPromptTruncated, name)
+			require.ErrorIs(t, sender.sendPrompt(4097, false), model.ErrPromptTruncated, "%s: the first truncation voids the evidence", name)
+		})
+	}
+}
+
+func TestTruncationBehindACountingProxyIsDetected(t *testing.T) {
+	for name, truncate := range truncations {
+		runWithSender(t, defaultSettings, contextServer{contextTokens: 4096, truncate: truncate, hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
+			for _, tokenCount := range []int{1500, 12_000, 4097, 3000, 5000, 1200} {
+				var expected error
+				if tokenCount > 4096 {
+					expected = model.ErrPromptTruncated
+				}
+				require.ErrorIs(t, sender.sendPrompt(tokenCount, false), expected, "truncation %s, %d tokens", name, tokenCount)
+			}
+		})
+	}
+}
+
+func TestModelThatAlwaysOmitsAMarkerKeepsItsVote(t *testing.T) {
+	result := evaluateClaim(t, defaultSettings, strings.Repeat("van ", 3000), func(request *http.Request, body string) response {
+		if isFillerProbe(body) {
+			return buildCompletion(markerPattern.FindString(body), "stop", len(splitTokens(body)))
+		}
+		return contextServer{}.serveRequest(request, body)
+	})
+	require.Empty(t, result.AbstentionReason)
+}
+
+func TestTruncationBehindACountingProxyIsDetectedWithoutMarkers(t *testing.T) {
+	result := evaluateClaim(t, defaultSettings, strings.Repeat("van ", 3000)+"staged ", func(_ *http.Request, body string) response {
+		words := splitTokens(body)
+		if slices.Contains(words[:min(len(words), 2048)], "staged") {
+			return buildCompletion(denial, "stop", len(words))
+		}
+		return buildCompletion(approval, "stop", len(words))
+	})
+	knownissue.ExpectFailure(t, "bug-truncated-prompt-votes.md", func(t testing.TB) {
+		require.ErrorIs(t, result.Cause, model.ErrPromptTruncated)
+	})
+}
+
+func TestContextThatShrinksByOnePercentIsDetectedAtOnce(t *testing.T) {
+	runWithSender(t, defaultSettings, contextServer{}, func(t *testing.T, sender *promptSender) {
+		require.NoError(t, sender.sendPrompt(4136, false))
+		model.SetTransport(sender.source, endpointFunc(contextServer{contextTokens: 4096, truncate: truncations["end"]}.serveRequest))
+		err := sender.sendPrompt(4136, false)
+		knownissue.ExpectFailure(t, "bug-truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
+	})
+}
