@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"sync"
 	"time"
@@ -70,7 +72,9 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 	}
 	f.read.LoadPolicy = sync.OnceValues(func() (*checker.Policy, error) { return f.loadPolicy(command.Context()) })
 	if f.isDryRun {
-		return batch.PrintClaims(batch.ReadRows(input, f.read), command.OutOrStdout(), command.ErrOrStderr())
+		return runUntilCanceled(command.Context(), func() error {
+			return batch.PrintClaims(batch.ReadRows(input, f.read), command.OutOrStdout(), command.ErrOrStderr())
+		})
 	}
 	gateway, err := f.gateway.newClient()
 	if err != nil {
@@ -81,6 +85,11 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 	if f.useCSV {
 		writeOutcome = batch.NewCSVWriter(command.OutOrStdout())
 	}
+	if f.submit.RetriesAborted {
+		if err := runUntilCanceled(command.Context(), func() (err error) { input, err = f.scanAttempts(input); return err }); err != nil {
+			return fmt.Errorf("--retry-aborted reads the whole input first, so nothing was submitted: %w", err)
+		}
+	}
 	progress := batch.NewProgress(command.OutOrStdout(), command.ErrOrStderr(), batch.CountRows(input, f.read))
 	err = batch.Submit(command.Context(), gateway, batch.ReadRows(input, f.read), f.submit, func(outcome batch.Outcome) error {
 		return progress.ReportOutcome(outcome, writeOutcome)
@@ -90,6 +99,19 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 		return errors.Join(fmt.Errorf("stopped before the end of the input, which is safe to submit again: %w", err), rowErr)
 	}
 	return rowErr
+}
+
+// scanAttempts sets LastAttempts, and returns a reader that yields input again. It buffers a pipe in memory.
+func (f *submitFlags) scanAttempts(input io.Reader) (replay io.Reader, err error) {
+	buffer := &bytes.Buffer{}
+	firstPass, replay := io.TeeReader(input, buffer), buffer
+	if file, isFile := input.(*os.File); isFile {
+		if offset, err := file.Seek(0, io.SeekCurrent); err == nil {
+			firstPass, replay = io.NewSectionReader(file, offset, math.MaxInt64), file
+		}
+	}
+	f.submit.LastAttempts, err = batch.FindLastAttempts(batch.ReadRows(firstPass, f.read))
+	return replay, err
 }
 
 func (f *submitFlags) loadPolicy(ctx context.Context) (*checker.Policy, error) {
@@ -105,5 +127,10 @@ func (f *submitFlags) loadPolicy(ctx context.Context) (*checker.Policy, error) {
 		return nil, fmt.Errorf("the types of the facts need --policy or a gateway: %w", err)
 	}
 	defer gateway.Close()
-	return gateway.GetPolicy(ctx, 0)
+	var policy *checker.Policy
+	err = batch.SendWithRetries(ctx, f.submit.RetryTimeout, func(ctx context.Context) (err error) {
+		policy, err = gateway.GetPolicy(ctx, 0)
+		return err
+	})
+	return policy, err
 }

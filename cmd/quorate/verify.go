@@ -41,17 +41,19 @@ the reason, at the first one that is invalid or that shows a fork.`,
 				input = file
 			}
 			if !requiresExport && checkpointPath == "" {
-				return verifier.VerifyStream(input, command.OutOrStdout())
+				return runUntilCanceled(command.Context(), func() error { return verifier.VerifyStream(input, command.OutOrStdout()) })
 			}
 			checkpoints, err := readCheckpointFile(checkpointPath)
 			if err != nil {
 				return err
 			}
-			description, err := verifier.VerifyExport(input, checkpoints...)
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), description)
-			}
-			return err
+			return runUntilCanceled(command.Context(), func() error {
+				description, err := verifier.VerifyExport(input, checkpoints...)
+				if err == nil {
+					_, err = fmt.Fprintln(command.OutOrStdout(), description)
+				}
+				return err
+			})
 		},
 	}
 	command.Flags().StringVar(&clusterPath, "cluster", "", "path of the cluster's cluster.json (required)")

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -135,4 +136,17 @@ func TestExampleVerifiesCertificatesAndRejectsForgeries(t *testing.T) {
 		require.Error(t, err, output)
 		require.Contains(t, output, "\nError: "+forgery.expected)
 	}
+}
+
+func TestExampleRefusesAClaimThatIsNotUTF8(t *testing.T) {
+	skipWithoutNode(t)
+	claimPath := filepath.Join(t.TempDir(), "claim.json")
+	require.NoError(t, os.WriteFile(claimPath, []byte("{\"narrative\": \"Caf\xe9\"}"), 0o600))
+	server := httptest.NewServer(http.NotFoundHandler())
+	defer server.Close()
+	command := exec.CommandContext(t.Context(), "node", "submit.mjs", "claim.json", claimPath)
+	command.Env = append(os.Environ(), "QUORATE_GATEWAY="+server.URL)
+	output, err := command.CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "not valid for encoding utf-8")
 }

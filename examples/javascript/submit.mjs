@@ -7,8 +7,8 @@ import { computeClaimDigest, verifyCertificate } from "./verify.mjs";
 
 const [clusterPath, claimPath] = process.argv.slice(2);
 if (!claimPath) throw new Error("usage: node submit.mjs CLUSTER_JSON CLAIM_JSON");
-// TextDecoder drops a byte-order mark.
-const [clusterText, claimText] = [clusterPath, claimPath].map((path) => new TextDecoder().decode(readFileSync(path)));
+// TextDecoder drops a byte-order mark, and with fatal it refuses another encoding.
+const [clusterText, claimText] = [clusterPath, claimPath].map((path) => new TextDecoder("utf-8", { fatal: true }).decode(readFileSync(path)));
 const cluster = JSON.parse(clusterText);
 
 const response = await fetch(`${process.env.QUORATE_GATEWAY ?? "http://127.0.0.1:8480"}/v1/claims`, {

@@ -3,7 +3,9 @@ package batch
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
@@ -19,16 +21,39 @@ var missingVoteDelays = []time.Duration{time.Second, 2 * time.Second, 4 * time.S
 // finalAbortCodes are the refusals which mean that a claim ID takes no attempt after its abort.
 var finalAbortCodes = []string{client.CodeAttemptLimit, client.CodeSuperseded, client.CodeResolved}
 
+// FindLastAttempts returns the highest attempt in rows of each claim ID that has one above 1. A retry of an earlier
+// row would use up that attempt with the earlier content. An invalid row may be any attempt.
+func FindLastAttempts(rows iter.Seq2[Row, error]) (map[string]int, error) {
+	lastAttempts := make(map[string]int)
+	for row, err := range rows {
+		switch {
+		case err != nil:
+			return nil, err
+		case row.Err != nil:
+			for _, id := range row.possibleIDs {
+				if id = strings.TrimSpace(id); claim.ValidateID(id) == nil {
+					lastAttempts[strings.Clone(id)] = claim.MaxAttempt
+				}
+			}
+		case row.Claim.Attempt > max(1, lastAttempts[row.ClaimID]):
+			lastAttempts[row.ClaimID] = row.Claim.Attempt
+		}
+	}
+	return lastAttempts, nil
+}
+
 // retryAborted follows each abort of current with the next attempt. It leaves the commit, the last
 // abort or an error in current.
 func (s *submitter) retryAborted(ctx context.Context, current *task) {
-	delays := missingVoteDelays
+	delays, wasDecided := missingVoteDelays, true
 	for current.Result != nil && current.Result.Decision.Outcome == claim.Abort {
 		aborted := current.Result
-		if aborted.Decision.Attempt == claim.MaxAttempt || s.history.hasLaterAttempt(current) {
+		if aborted.Decision.Attempt == claim.MaxAttempt || s.lastAttempts[current.ClaimID] > current.Claim.Attempt {
 			return
 		}
-		if explanation := aborted.Decision.Explanation; explanation != nil && !explanation.Disagreement {
+		// The aborts of an earlier run use no entry. wasDecided guards against a local clock that is ahead.
+		isOfEarlierRun := wasDecided && aborted.Decision.Time.Before(s.startTime)
+		if explanation := aborted.Decision.Explanation; explanation != nil && !explanation.Disagreement && !isOfEarlierRun {
 			if len(delays) == 0 {
 				return
 			}
@@ -37,7 +62,10 @@ func (s *submitter) retryAborted(ctx context.Context, current *task) {
 		}
 		next := *current.Claim
 		next.Attempt = aborted.Decision.Attempt + 1
-		current.Result, current.Err = s.poster.postWithRetries(ctx, &next, false)
+		current.Result, current.Err = s.poster.postWithRetries(ctx, &next, true)
+		if wasDecided = current.Result != nil; !wasDecided && current.Err == nil {
+			current.Result, current.Err = s.poster.postWithRetries(ctx, &next, false)
+		}
 		if conflict, isConflict := errors.AsType[*client.ConflictError](current.Err); isConflict && slices.Contains(finalAbortCodes, conflict.Code) {
 			current.Result, current.Err = aborted, nil
 			return

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"unicode/utf8"
@@ -81,6 +82,12 @@ func (r *csvReader) readRow() (Row, error) {
 		if row.Claim, row.Err = r.parseClaim(cells); row.Err == nil {
 			return row, nil
 		}
+		if len(cells) != len(r.columns) {
+			if countClaimLines(strings.Join(cells, string(r.delimiter)), r.delimiter) > 1 {
+				return Row{}, fmt.Errorf("%s has several lines with the cells of a claim; remove the stray quote that joins the rows", row.Location)
+			}
+			row.possibleIDs = cells
+		}
 		if isHeader, err := r.adoptHeader(cells); err != nil || !isHeader {
 			return row, err
 		}
@@ -94,6 +101,10 @@ func (r *csvReader) findEnclosedClaim(cell string) (lineNumber int) {
 		if lineNumber++; lineNumber > 1 && hasClaimShape(line, r.delimiter) {
 			return lineNumber
 		}
+	}
+	// The last line has the start of one row, and the first line has the end of another.
+	if firstLine, _, _ := strings.Cut(cell, "\n"); lineNumber > 1 && hasClaimShape(cell[strings.LastIndexByte(cell, '\n')+1:]+" "+firstLine, r.delimiter) {
+		return lineNumber
 	}
 	return 0
 }
@@ -118,8 +129,14 @@ func isNonBlank(cell string) bool { return strings.TrimSpace(cell) != "" }
 func (r *csvReader) newRow(line int, cells []string) Row {
 	r.rowNumber = line + r.rowOffset
 	row := Row{Location: fmt.Sprintf("row %d", r.rowNumber)}
-	if index := r.findColumn("claim_id"); index < len(cells) && claim.ValidateID(strings.TrimSpace(cells[index])) == nil {
-		row.ClaimID = strings.Clone(strings.TrimSpace(cells[index])) // A substring would retain the whole record.
+	if index := r.findColumn("claim_id"); index < len(cells) {
+		id := strings.Clone(strings.TrimSpace(cells[index])) // A substring would retain the whole record.
+		if row.possibleIDs = []string{id}; claim.ValidateID(id) == nil {
+			row.ClaimID = id
+		}
+		if number, err := strconv.ParseFloat(claim.GetOriginalID(id), 64); err == nil && convertedIDPattern.MatchString(id) {
+			row.possibleIDs = append(row.possibleIDs, strconv.FormatFloat(number, 'f', -1, 64))
+		}
 	}
 	return row
 }
@@ -134,6 +151,10 @@ func (r *csvReader) parseClaim(cells []string) (*claim.Claim, error) {
 		if err := r.parseCell(parsed, cells, index); err != nil {
 			return nil, fmt.Errorf("%s: %w", r.describeColumn(index), err)
 		}
+	}
+	if r.mayBeShifted(cells) {
+		return nil, fmt.Errorf("the row has %d cells and the header has %d; quote each cell that contains %q, or remove the surplus delimiters",
+			len(cells), len(r.columns), r.delimiter)
 	}
 	if len(parsed.facts) > 0 {
 		encoded, err := json.Marshal(parsed.facts)
@@ -152,6 +173,20 @@ func (r *csvReader) parseClaim(cells []string) (*claim.Claim, error) {
 		return nil, fmt.Errorf("%s: %w", r.describeColumn(r.findColumn("narrative")), err)
 	}
 	return &parsed.Claim, nil
+}
+
+// mayBeShifted reports whether the blank cells beyond the header may result from an unquoted delimiter. The last
+// value has then moved into a column that was empty, which a valid row allows only if that column is not required.
+func (r *csvReader) mayBeShifted(cells []string) bool {
+	if len(cells) <= len(r.columns) {
+		return false
+	}
+	for index, column := range slices.Backward(r.columns) {
+		if isNonBlank(cells[index]) {
+			return column == nil || column.isOptional || r.delimiter == ',' && hasSplitNumber(cells)
+		}
+	}
+	return false
 }
 
 func (r *csvReader) parseCell(target *parsedRow, cells []string, index int) error {

@@ -3,6 +3,7 @@ package batch
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -12,10 +13,15 @@ import (
 
 const factPrefix = "facts."
 
-// findFactField returns the field of a heading such as "facts.currency", or nil for a heading
-// without that prefix. The policy gives the type: the cell 007 may be a number or a string.
+var errUndeclaredFact = errors.New("is not a fact that the policy declares")
+
+// explicitFactPattern matches a heading that can only mean a fact, unlike "Facts of the loss".
+var explicitFactPattern = regexp.MustCompile(`(?i)^\s*facts[._]`)
+
+// findFactField returns the field of a heading such as "facts.currency" or "Facts Currency", or nil for an
+// unknown column. The policy gives the type: the cell 007 may be a number or a string.
 func findFactField(heading string, options *ReadOptions) (*field, error) {
-	if !strings.HasPrefix(strings.ToLower(strings.TrimSpace(heading)), factPrefix) {
+	if !strings.HasPrefix(normalizeHeading(heading), normalizeHeading(factPrefix)) {
 		return nil, nil
 	}
 	if options.LoadPolicy == nil {
@@ -26,6 +32,9 @@ func findFactField(heading string, options *ReadOptions) (*field, error) {
 		return nil, fmt.Errorf("read the policy that declares the type of this fact: %w", err)
 	}
 	fact, err := matchFact(heading, policy.GetFacts())
+	if errors.Is(err, errUndeclaredFact) && !explicitFactPattern.MatchString(heading) {
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +60,7 @@ func matchFact(heading string, facts []checker.Fact) (checker.Fact, error) {
 	}
 	switch len(matches) {
 	case 0:
-		return checker.Fact{}, fmt.Errorf("%.64q is not a fact that the policy declares", heading)
+		return checker.Fact{}, fmt.Errorf("%.64q %w", heading, errUndeclaredFact)
 	case 1:
 		return matches[0], nil
 	}
@@ -66,7 +75,12 @@ func parseFact(fact checker.Fact, cell string, options *ReadOptions) (any, error
 		}
 		return nil, fmt.Errorf(`%.32q is not JSON; write a list or an object as JSON, such as ["a", "b"]`, cell)
 	case fact.Type == checker.FactDate:
-		return parseDate(cell, options)
+		// Unlike the dates of a loss or a coverage, a fact such as a birth date can be in any century.
+		date, err := parseDate(cell, options)
+		if err == nil && !strings.Contains(cell, date[:len("2006")]) {
+			return nil, fmt.Errorf("%.32q has no century; write the year with four digits", cell)
+		}
+		return date, err
 	case fact.Type == checker.FactInt:
 		digits, isNegative := strings.CutPrefix(cell, "-")
 		number, err := parseCents(digits, options)

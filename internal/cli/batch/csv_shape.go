@@ -38,3 +38,22 @@ func countValueCells(cells []string) (count int) {
 	}
 	return count
 }
+
+func countClaimLines(text string, delimiter rune) (count int) {
+	for line := range strings.SplitSeq(text, "\n") {
+		if hasClaimShape(line, delimiter) {
+			count++
+		}
+	}
+	return count
+}
+
+// hasSplitNumber reports whether two adjacent cells can be one number with a comma as its thousands separator.
+func hasSplitNumber(cells []string) bool {
+	for index := 1; index < len(cells); index++ {
+		if groupedPattern.MatchString(cells[index-1] + "," + cells[index]) {
+			return true
+		}
+	}
+	return false
+}

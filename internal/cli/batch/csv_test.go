@@ -3,6 +3,7 @@ package batch
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -98,4 +99,57 @@ func TestEachFactHasOneUnambiguousColumn(t *testing.T) {
 		declared = append(declared, row.Claim.DeclaredFacts)
 	}
 	require.Equal(t, []claim.DeclaredFacts{`{"part_11_2":7}`}, declared)
+}
+
+func TestStrayQuotesInAnyColumnDoNotMergeRows(t *testing.T) {
+	for narrativeIndex := range requiredFieldCount {
+		var input strings.Builder
+		for _, line := range []string{csvHeader, formatCSVLine("A", `"Big dent`), formatCSVLine("B", `TV 55"`)} {
+			cells := strings.Split(strings.TrimSpace(line), ",")
+			input.WriteString(strings.Join(slices.Insert(cells[:8:8], narrativeIndex, cells[8]), "\t") + "\n")
+		}
+		requirePrefixes(t, describeRows(input.String(), ReadOptions{}), "fatal: row 2: column "+formatColumnLetters(narrativeIndex))
+	}
+	requirePrefixes(t, describeRows(csvHeader+formatCSVLine("A", `"Big dent`)+formatCSVLine(`B"`, "Hit"), ReadOptions{}), "fatal: row 2")
+
+	const furtherCells = ",2027-01-04,2027-01-05,1,2,3,4,5,6,7\n"
+	wide := strings.TrimSpace(csvHeader) + ",a,b,c,d,e,f,g,h,i\n" + strings.TrimSpace(formatCSVRow("A")) + furtherCells
+	requirePrefixes(t, describeRows(wide, ReadOptions{IgnoreUnknownColumns: true}), "row 2 A: <nil>")
+}
+
+func TestSurplusCellsAreRefusedIfOthersMayHaveShifted(t *testing.T) {
+	const header = "claim_id,loss_date,coverage.type,coverage.effective_from,coverage.effective_to,narrative,claimed_cents,coverage.limit_cents,coverage.deductible_cents"
+	for _, test := range []struct{ furtherHeadings, amounts, expected string }{
+		{",branch", "482500,2500000,50,000,", "row 2 A: the row has 11 cells and the header has 10"},
+		{"", "482500,250,000,", "row 2 A: the row has 10 cells and the header has 9"},
+		{",branch", "482500,2500000,50000,,,", "row 2 A: <nil>"},
+		{"", "482500,2500000,50000,", "row 2 A: <nil>"},
+	} {
+		input := header + test.furtherHeadings + "\nA,2027-01-03,auto,2026-06-01,2027-05-31,Hit," + test.amounts
+		requirePrefixes(t, describeRows(input, ReadOptions{IgnoreUnknownColumns: true}), test.expected)
+	}
+	truncated := strings.TrimSpace(csvHeader) + ",branch\n" + formatCSVLine("A", "Hit, but on purpose,")
+	requirePrefixes(t, describeRows(truncated, ReadOptions{IgnoreUnknownColumns: true}), "row 2 A: the row has 11 cells")
+}
+
+func loadBirthDatePolicy() (*checker.Policy, error) {
+	return checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte("{"), []byte(`{"facts": [{"name": "birth_date", "type": "date"}],`), 1))
+}
+
+func TestFactHeadingMayHaveAnyPunctuation(t *testing.T) {
+	for _, heading := range []string{"facts_birth_date", "Facts Birth Date", "factsBirthDate", "[facts].[birth_date]"} {
+		var declared []claim.DeclaredFacts
+		input := heading + ",Facts of the loss," + csvHeader + "1955-01-03,None," + formatCSVRow("A")
+		for row, err := range ReadRows(strings.NewReader(input), ReadOptions{IgnoreUnknownColumns: true, LoadPolicy: loadBirthDatePolicy}) {
+			require.NoError(t, errors.Join(err, row.Err))
+			declared = append(declared, row.Claim.DeclaredFacts)
+		}
+		require.Equal(t, []claim.DeclaredFacts{`{"birth_date":"1955-01-03"}`}, declared, heading)
+	}
+}
+
+func TestDateFactNeedsItsCentury(t *testing.T) {
+	input := "facts.birth_date," + csvHeader + "1/3/55," + formatCSVRow("A") + "1/3/1955," + formatCSVRow("B")
+	requirePrefixes(t, describeRows(input, ReadOptions{DateOrder: "mdy", LoadPolicy: loadBirthDatePolicy}),
+		`row 2 A: column A (facts.birth_date): "1/3/55" has no century`, "row 3 B: <nil>")
 }

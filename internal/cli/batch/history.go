@@ -11,21 +11,32 @@ import (
 type historyTable struct {
 	mutex sync.Mutex
 	tails map[string]*task
+	// attempts holds the last task of each attempt in the window.
+	attempts map[attemptKey]*task
 }
 
-// appendTask returns the predecessor of next in its history, or nil.
-func (h *historyTable) appendTask(next *task) *task {
+type attemptKey struct {
+	claimID string
+	attempt int
+}
+
+// appendTask returns the predecessor of next in its history, and the task of its previous attempt. Either may be nil.
+func (h *historyTable) appendTask(next *task) (predecessor, previousAttempt *task) {
 	if next.ClaimID == "" {
-		return nil
+		return nil, nil
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	originalID := claim.GetOriginalID(next.ClaimID)
-	predecessor := h.tails[originalID]
+	predecessor = h.tails[originalID]
 	if h.tails[originalID] = next; predecessor != nil {
 		predecessor.successor = next
 	}
-	return predecessor
+	if next.Claim != nil {
+		next.key = attemptKey{next.ClaimID, next.Claim.Attempt}
+		h.attempts[next.key] = next
+	}
+	return predecessor, h.attempts[attemptKey{next.ClaimID, next.key.attempt - 1}]
 }
 
 // listAmendments returns the consecutive tasks from first that hold the first attempt of a valid
@@ -39,17 +50,13 @@ func (h *historyTable) listAmendments(first *task) (tasks []*task) {
 	return tasks
 }
 
-// hasLaterAttempt reports whether the next row of the history of current has the same claim ID.
-func (h *historyTable) hasLaterAttempt(current *task) bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return current.successor != nil && current.successor.ClaimID == current.ClaimID
-}
-
 // releaseTask removes the history of finished, unless it has a later or a failed row.
 func (h *historyTable) releaseTask(finished *task) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	if h.attempts[finished.key] == finished {
+		delete(h.attempts, finished.key)
+	}
 	if originalID := claim.GetOriginalID(finished.ClaimID); h.tails[originalID] == finished && finished.failedLocation == "" {
 		delete(h.tails, originalID)
 	}

@@ -18,7 +18,7 @@ import (
 var framingOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
 
 // claimIDPattern extracts the claim ID from a row that is not valid JSON.
-var claimIDPattern = regexp.MustCompile(`(?i)"claim_id"\s*:\s*"\s*([\w.~-]{1,128})`)
+var claimIDPattern = regexp.MustCompile(`(?i)"claim_id"\s*:\s*"\s*([\w.~-]{1,192})`)
 
 // newObjectReader reads JSON Lines if the first object has a line of its own,
 // and otherwise a sequence of multi-line objects.
@@ -94,8 +94,11 @@ func parseJSONRow(location string, data []byte) Row {
 	row := Row{Location: location}
 	if row.Claim, row.Err = claim.Parse(data); row.Err == nil {
 		row.ClaimID = row.Claim.ID
-	} else if match := claimIDPattern.FindSubmatch(data); match != nil {
-		row.ClaimID = string(match[1])
+		return row
+	}
+	for _, match := range claimIDPattern.FindAllSubmatch(data, -1) {
+		row.possibleIDs = append(row.possibleIDs, string(match[1]))
+		row.ClaimID = row.possibleIDs[0]
 	}
 	return row
 }

@@ -47,6 +47,8 @@ type Row struct {
 	// Claim is nil if Err is set.
 	Claim *claim.Claim
 	Err   error
+	// possibleIDs holds each text that may be a claim ID of the row if Err is set.
+	possibleIDs []string
 }
 
 // rowReader returns the next row. Its error is io.EOF, or prevents further reading.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http/httptrace"
 	"sync/atomic"
 	"time"
 
@@ -31,33 +32,50 @@ type poster struct {
 
 // postWithRetries returns the result of subject. With returnAtAdmission, it
 // returns a nil result and a nil error if subject is admitted and undecided.
-func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, returnAtAdmission bool) (*verify.Result, error) {
+func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, returnAtAdmission bool) (result *verify.Result, err error) {
 	wait := api.DefaultWait
 	if returnAtAdmission {
 		wait = 0
 	}
+	err = p.sendWithRetries(ctx, func(ctx context.Context) (err error) {
+		if result, err = p.gateway.PostClaim(ctx, subject, wait); returnAtAdmission && errors.Is(err, client.ErrPending) {
+			return nil
+		}
+		return err
+	})
+	return result, err
+}
+
+// SendWithRetries repeats a request that precedes the submissions of a run, as Submit repeats those.
+func SendWithRetries(ctx context.Context, retryTimeout time.Duration, send func(context.Context) error) error {
+	return (&poster{retryTimeout: retryTimeout}).sendWithRetries(ctx, send)
+}
+
+func (p *poster) sendWithRetries(ctx context.Context, send func(context.Context) error) error {
+	// The first response can take as long as the models do, so a connection already counts as one.
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { p.hasResponded.Store(true) }})
 	backoff, lastSuccessCount, lastProgressTime := initialBackoff, p.successCount.Load(), time.Now()
 	for ctx.Err() == nil {
-		result, err := p.gateway.PostClaim(ctx, subject, wait)
+		err := send(ctx)
 		if !errors.Is(err, api.ErrUnreachable) {
 			p.hasResponded.Store(true)
 		}
 		switch isPending := errors.Is(err, client.ErrPending); {
 		case err == nil || isPending:
 			p.successCount.Add(1)
-			if !isPending || returnAtAdmission {
-				return result, nil
+			if !isPending {
+				return nil
 			}
 		case !errors.Is(err, client.ErrOverloaded) && !errors.Is(err, client.ErrUnavailable):
-			return nil, err
+			return err
 		case !p.hasResponded.Load():
 			// A gateway that has never responded is more likely a wrong URL than an outage.
-			return nil, err
+			return err
 		}
 		if count := p.successCount.Load(); count != lastSuccessCount {
 			lastSuccessCount, lastProgressTime = count, time.Now()
 		} else if time.Since(lastProgressTime) >= p.retryTimeout {
-			return nil, fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
+			return fmt.Errorf("no request succeeded within the retry timeout of %v: %w", p.retryTimeout, err)
 		}
 		retryDelay := rand.N(backoff)
 		if problem, ok := errors.AsType[*api.Problem](err); ok {
@@ -66,7 +84,7 @@ func (p *poster) postWithRetries(ctx context.Context, subject *claim.Claim, retu
 		backoff = min(2*backoff, maxBackoff)
 		delay.Sleep(ctx, retryDelay)
 	}
-	return nil, context.Cause(ctx)
+	return context.Cause(ctx)
 }
 
 // isRowError reports whether err concerns one claim, so that other rows can proceed.

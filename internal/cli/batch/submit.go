@@ -1,9 +1,11 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,6 +34,8 @@ type SubmitOptions struct {
 	RetryTimeout time.Duration
 	// RetriesAborted follows each abort with the next attempt of the same claim.
 	RetriesAborted bool
+	// LastAttempts is the result of FindLastAttempts for the same input. Only RetriesAborted needs it.
+	LastAttempts map[string]int
 }
 
 // Outcome is a row with either its result or Row.Err.
@@ -43,6 +47,7 @@ type Outcome struct {
 // task is a row in the window. Its goroutine closes admitted and then done.
 type task struct {
 	Outcome
+	key            attemptKey
 	admitted, done chan struct{}
 	// failedLocation, valid after admitted, locates the first row of the history that was not admitted.
 	failedLocation string
@@ -60,6 +65,8 @@ type submitter struct {
 	cancel         context.CancelCauseFunc
 	history        historyTable
 	retriesAborted bool
+	lastAttempts   map[string]int
+	startTime      time.Time
 }
 
 // Submit submits rows concurrently and calls report for each, in input order.
@@ -78,7 +85,9 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 		limiter:        semaphore.NewWeighted(int64(options.Concurrency)),
 		cancel:         cancel,
 		retriesAborted: options.RetriesAborted,
-		history:        historyTable{tails: make(map[string]*task)},
+		history:        historyTable{tails: make(map[string]*task), attempts: make(map[attemptKey]*task)},
+		lastAttempts:   options.LastAttempts,
+		startTime:      time.Now(),
 	}
 	window := make(chan *task, windowFactor*options.Concurrency)
 	var readErr error
@@ -107,16 +116,28 @@ func Submit(ctx context.Context, gateway Gateway, rows iter.Seq2[Row, error], op
 }
 
 func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], window chan<- *task) error {
+	// invalidLocations maps an original ID to the first invalid row that may belong to its history.
+	invalidLocations := make(map[string]string)
 	for row, err := range rows {
 		if err != nil {
 			return err
 		}
+		if row.Err != nil {
+			for _, id := range row.possibleIDs {
+				if originalID := strings.TrimSpace(claim.GetOriginalID(id)); claim.ValidateID(originalID) == nil && invalidLocations[originalID] == "" {
+					invalidLocations[strings.Clone(originalID)] = row.Location
+				}
+			}
+		}
+		row.possibleIDs = nil
 		// Acquiring in input order guarantees that a task's predecessor is running.
 		if s.limiter.Acquire(ctx, 1) != nil {
 			break
 		}
 		next := &task{Outcome: Outcome{Row: row}, admitted: make(chan struct{}), done: make(chan struct{})}
-		go s.runTask(ctx, next, s.history.appendTask(next))
+		next.failedLocation = invalidLocations[claim.GetOriginalID(row.ClaimID)]
+		predecessor, previousAttempt := s.history.appendTask(next)
+		go s.runTask(ctx, next, predecessor, previousAttempt)
 		select {
 		case window <- next:
 		case <-ctx.Done():
@@ -125,12 +146,12 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 	return context.Cause(ctx)
 }
 
-func (s *submitter) runTask(ctx context.Context, current, predecessor *task) {
+func (s *submitter) runTask(ctx context.Context, current, predecessor, previousAttempt *task) {
 	defer s.limiter.Release(1)
 	defer close(current.done)
 	if predecessor != nil {
 		<-predecessor.admitted
-		current.failedLocation = predecessor.failedLocation
+		current.failedLocation = cmp.Or(predecessor.failedLocation, current.failedLocation)
 	}
 	if current.Err == nil && current.failedLocation != "" {
 		current.Err = fmt.Errorf("skipped to keep the order of its history, because %s failed", current.failedLocation)
@@ -139,8 +160,8 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor *task) {
 		s.postAmendments(ctx, current)
 	}
 	if current.Err == nil && !current.isAdmitted {
-		if predecessor != nil && current.Claim.Attempt > 1 {
-			<-predecessor.done // The ledger admits an attempt only after the previous one has aborted.
+		if previousAttempt != nil {
+			<-previousAttempt.done // The ledger admits an attempt only after the previous one has aborted.
 		}
 		// An amendment returns at admission, so that a long history is decided
 		// concurrently. Other rows, the common case, need only one request.

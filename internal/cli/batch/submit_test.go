@@ -71,7 +71,7 @@ func (g *fakeGateway) PostClaim(ctx context.Context, subject *claim.Claim, wait 
 	if g.sleepUnlocked(ctx, min(wait, time.Until(g.decisionTimes[key]))); time.Until(g.decisionTimes[key]) > 0 {
 		return nil, client.ErrPending
 	}
-	decision := claim.Decision{ClaimID: subject.ID, Attempt: subject.Attempt, Outcome: claim.Abort}
+	decision := claim.Decision{ClaimID: subject.ID, Attempt: subject.Attempt, Outcome: claim.Abort, Time: g.decisionTimes[key]}
 	if g.editDecision != nil {
 		g.editDecision(&decision)
 	}
@@ -169,8 +169,9 @@ func TestRetryAbortedEndsAtACommitOrALimit(t *testing.T) {
 				decision.Outcome = claim.SemanticCommit
 			}
 		}
-		// The second run repeats the file, and must reach the same results with no new attempt.
-		for range 2 {
+		// The second run repeats the file, and makes new attempts only of the claim that lacked answers.
+		for _, lastAttempt := range []int{6, 12} {
+			time.Sleep(time.Second)
 			var results []string
 			rows := readLines(formatJSON("limited"), formatJSON("resolved"), formatJSON("outage"), formatJSON("outage~1"), formatJSON("abstained"))
 			options := SubmitOptions{Concurrency: 50, RetryTimeout: 2 * time.Minute, RetriesAborted: true}
@@ -179,8 +180,8 @@ func TestRetryAbortedEndsAtACommitOrALimit(t *testing.T) {
 				results = append(results, fmt.Sprint(outcome.Result.Decision.Outcome, outcome.Result.Decision.Attempt))
 				return nil
 			}))
-			require.Equal(t, []string{"abort3", "abort1", "semantic_commit2", "semantic_commit2", "abort6"}, results)
-			require.Len(t, gateway.admissions, 3+1+2+2+6)
+			require.Equal(t, []string{"abort3", "abort1", "semantic_commit2", "semantic_commit2", fmt.Sprint("abort", lastAttempt)}, results)
+			require.Len(t, gateway.admissions, 3+1+2+2+lastAttempt)
 		}
 	})
 }

@@ -1,0 +1,36 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/gateway/api"
+)
+
+func TestGatewayThatStopsBeforeItsFirstResponseIsRetried(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {
+		if requestCount.Add(1) == 1 {
+			panic(http.ErrAbortHandler)
+		}
+	}))
+	defer server.Close()
+	require.NoError(t, SendWithRetries(t.Context(), time.Minute, func(ctx context.Context) error {
+		request, err := http.NewRequestWithContext(ctx, http.MethodPost, server.URL, nil)
+		require.NoError(t, err)
+		response, err := server.Client().Do(request)
+		if err != nil {
+			return errors.Join(api.ErrUnreachable, client.ErrUnavailable, err)
+		}
+		return response.Body.Close()
+	}))
+	require.EqualValues(t, 2, requestCount.Load())
+}
