@@ -22,6 +22,8 @@ import (
 type witnessedCheckpoint struct {
 	checkpoint.Checkpoint
 	note string
+	// isFromOtherProcess is set if another process on the same directory has saved the checkpoint.
+	isFromOtherProcess bool
 }
 
 const (
@@ -43,11 +45,8 @@ func (c *committee) loadWitness(directory string) error {
 	c.loadEpochs(directory)
 	err := errors.Join(readErr, acceptanceErr)
 	if err == nil && saved.Checkpoint != "" {
-		witnessed := &witnessedCheckpoint{note: saved.Checkpoint}
-		// If the epoch certificates are lost, the nodes verify the signatures when they see the note.
-		if witnessed.Checkpoint, err = checkpoint.ParseUnverified([]byte(witnessed.note)); err == nil && witnessed.Epoch <= c.getEpoch() {
-			_, err = c.epochs.Load().VerifyNote([]byte(witnessed.note))
-		}
+		var witnessed *witnessedCheckpoint
+		witnessed, err = c.parseSavedCheckpoint(saved.Checkpoint)
 		c.witnessed.Store(witnessed)
 	}
 	if err != nil {
@@ -62,20 +61,30 @@ func (c *committee) loadWitness(directory string) error {
 	return c.writeWitness(c.epochs.Load(), c.witnessed.Load())
 }
 
+func (c *committee) parseSavedCheckpoint(note string) (_ *witnessedCheckpoint, err error) {
+	witnessed := &witnessedCheckpoint{note: note}
+	// If the epoch certificates are lost, the nodes verify the signatures when they see the note.
+	if witnessed.Checkpoint, err = checkpoint.ParseUnverified([]byte(note)); err == nil && witnessed.Epoch <= c.getEpoch() {
+		_, err = c.epochs.Load().VerifyNote([]byte(note))
+	}
+	return witnessed, err
+}
+
 func (c *committee) writeWitness(chain *epochchain.Chain, witnessed *witnessedCheckpoint) error {
 	directory := c.client.options.EpochDirectory
 	if directory == "" {
 		return nil
 	}
 	saved := deployment.Witness{Checkpoint: witnessed.note, LossAcceptance: chain.EncodedAcceptance}
-	// A write that finishes after its timeout adds an older version at most, which readers ignore.
+	previousSize := c.witnessed.Load().Size
+	// A write that finishes after its timeout is like that of another process.
 	_, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (struct{}, error) {
-		return struct{}{}, deployment.WriteWitness(directory, c.index, chain.GetGeneration(), witnessed.Size, saved)
+		return struct{}{}, deployment.WriteWitness(directory, c.index, chain.GetGeneration(), previousSize, witnessed.Size, saved)
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, deployment.ErrNewerWitness) {
 		return fmt.Errorf("%w; make %s writable, or free space on its disk: %w", ErrCheckpointNotSaved, deployment.GetWitnessDirectory(directory, c.index), err)
 	}
-	return nil
+	return err
 }
 
 // saveWitnessLocked requires epochsMutex. After an error the client refuses all calls until the
@@ -87,7 +96,7 @@ func (c *committee) saveWitnessLocked(chain *epochchain.Chain, witnessed *witnes
 	err := c.writeWitness(chain, witnessed)
 	if err == nil {
 		c.saveError.Store(nil)
-	} else if c.saveError.Swap(&err) == nil {
+	} else if !errors.Is(err, deployment.ErrNewerWitness) && c.saveError.Swap(&err) == nil {
 		c.client.options.Logger.Error("refusing all requests", "committee", c.index, "error", err)
 		c.client.workers.Go(c.retrySave)
 	}
@@ -112,7 +121,7 @@ func (n *node) witnessCheckpoint(ctx context.Context, received *witnessedCheckpo
 			return errGenerationChanged
 		}
 		err := n.proveConsistency(ctx, previous.Checkpoint, received.Checkpoint, ranges)
-		if errors.Is(err, errInconsistentLog) {
+		if errors.Is(err, errInconsistentLog) || err != nil && previous.isFromOtherProcess {
 			// The next call shows the witnessed checkpoint to the node, which then halts.
 			n.hasConfirmedLog.Store(false)
 		}
@@ -125,18 +134,42 @@ func (n *node) witnessCheckpoint(ctx context.Context, received *witnessedCheckpo
 	}
 }
 
-// replaceWitnessed reports false if a concurrent call has replaced previous.
+// replaceWitnessed reports false if a concurrent call or another process has replaced previous.
 func (c *committee) replaceWitnessed(previous, next *witnessedCheckpoint) (isReplaced bool, err error) {
 	c.epochsMutex.Lock()
 	defer c.epochsMutex.Unlock()
 	if c.witnessed.Load() != previous {
 		return false, nil
 	}
-	if err := c.saveWitnessLocked(c.epochs.Load(), next); err != nil {
+	if err := c.saveWitnessLocked(c.epochs.Load(), next); errors.Is(err, deployment.ErrNewerWitness) {
+		return false, c.adoptSavedCheckpointLocked()
+	} else if err != nil {
 		return false, err
 	}
 	c.witnessed.Store(next)
 	return true, nil
+}
+
+// adoptSavedCheckpointLocked replaces the witnessed checkpoint by the extension of it that another process has saved.
+func (c *committee) adoptSavedCheckpointLocked() error {
+	saved, err := stallguard.RunWithTimeout(&c.saveGuard, saveTimeout, func() (deployment.Witness, error) {
+		return deployment.ReadWitness(c.client.options.EpochDirectory, c.index)
+	})
+	if err != nil {
+		return err
+	}
+	adopted, err := c.parseSavedCheckpoint(saved.Checkpoint)
+	switch {
+	case err != nil:
+		return err
+	case adopted.Generation != c.getGeneration():
+		return errGenerationChanged
+	case adopted.Size <= c.witnessed.Load().Size:
+		return fmt.Errorf("the newest saved checkpoint has size %d, which is less than its file name states", adopted.Size)
+	}
+	adopted.isFromOtherProcess = true
+	c.witnessed.Store(adopted)
+	return nil
 }
 
 // proveConsistency returns nil if the shorter log of two checkpoints is a prefix of the longer one.

@@ -173,3 +173,33 @@ func TestClientNeedsAWritableDirectory(t *testing.T) {
 		require.ErrorIs(t, err, ErrCheckpointNotSaved)
 	})
 }
+
+func TestClientsOnOneDirectoryKeepEachOthersCheckpoints(t *testing.T) {
+	for _, forkIDs := range [][]string{{"x"}, {"x", "y"}, {"x", "y", "z"}} {
+		t.Run(fmt.Sprint(len(forkIDs), " records"), func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				directory, fork := t.TempDir(), newFixture(t)
+				idle := fork.newClient(clientKey, Options{EpochDirectory: directory})
+				original := newFixtureWithLog(t, directory, "a", "b")
+				writer := fork.newClient(clientKey, Options{})
+				for _, claimID := range forkIDs {
+					fork.decideClaim(writer, newClaim(claimID))
+				}
+				_, err := idle.Get(fork.ctx, "x")
+				require.ErrorIs(t, err, ErrUnavailable)
+				require.Equal(t, string(original.signedNote), mustGet(deployment.ReadWitness(directory, 0)).Checkpoint)
+			})
+		})
+	}
+}
+
+func TestClientsOnOneDirectoryFollowOneLog(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f, options := newFixture(t), Options{EpochDirectory: t.TempDir()}
+		clients := []*Client{f.newClient(clientKey, options), f.newClient(clientKey, options)}
+		for index := range 6 {
+			f.decideClaim(clients[index%2], newClaim(fmt.Sprint("A", index/3)))
+			require.Equal(t, f.ledger.GetLogSize(), mustGet(checkpoint.ParseUnverified([]byte(mustGet(deployment.ReadWitness(options.EpochDirectory, 0)).Checkpoint))).Size)
+		}
+	})
+}

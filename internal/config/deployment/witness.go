@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -63,8 +66,13 @@ func ReadWitness(directory string, committee int) (witness Witness, err error) {
 	}
 }
 
-// WriteWitness durably adds the version of generation and logSize, and deletes the older ones.
-func WriteWitness(directory string, committee int, generation uint32, logSize uint64, witness Witness) error {
+// ErrNewerWitness means that another process has saved a checkpoint that the caller has not seen.
+var ErrNewerWitness = errors.New("another process has saved a newer checkpoint")
+
+// WriteWitness durably adds the version of generation and logSize, and deletes the older ones. The caller
+// has proven that witness extends the saved version of previousSize. If another process has extended that
+// version too, the error is ErrNewerWitness. The newest version therefore extends all that were ever saved.
+func WriteWitness(directory string, committee int, generation uint32, previousSize, logSize uint64, witness Witness) error {
 	content, err := json.Marshal(witness)
 	if err != nil {
 		return err
@@ -73,14 +81,35 @@ func WriteWitness(directory string, committee int, generation uint32, logSize ui
 	if err := os.Mkdir(witnessDirectory, privateDirectoryMode); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	path := filepath.Join(witnessDirectory, fmt.Sprintf("%04d-%020d.json", generation, logSize))
+	locked, err := os.Open(witnessDirectory)
+	if err != nil {
+		return err
+	}
+	defer locked.Close()
+	if err := syscall.Flock(int(locked.Fd()), syscall.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", witnessDirectory, err)
+	}
+	paths, err := listWitnessFiles(witnessDirectory)
+	if err == nil && len(paths) == 0 {
+		err = syncDirectory(directory) // The entry of witnessDirectory may be new.
+	}
+	if err != nil {
+		return err
+	}
+	formatPath := func(size uint64) string {
+		return filepath.Join(witnessDirectory, fmt.Sprintf("%04d-%020d.json", generation, size))
+	}
+	isUnseen := func(path string) bool { return path > formatPath(previousSize) && path <= formatPath(math.MaxUint64) }
+	if logSize > previousSize && slices.ContainsFunc(paths, isUnseen) {
+		return ErrNewerWitness
+	}
+	path := formatPath(logSize)
 	if err := renameio.WriteFile(path, content, publicFileMode, renameio.WithTempDir(witnessDirectory)); err != nil {
 		return err
 	}
-	if err := syncDirectory(witnessDirectory); err != nil {
+	if err := locked.Sync(); err != nil {
 		return err
 	}
-	paths, err := listWitnessFiles(witnessDirectory)
 	for _, older := range paths {
 		if older < path {
 			err = errors.Join(err, os.RemoveAll(older))
