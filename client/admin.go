@@ -115,7 +115,7 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 		for position < c.getCertifiedSize() {
 			records, err := c.readCertifiedLog(ctx, position, maxLogReadCount)
 			if err != nil {
-				return nil, err
+				return nil, newUnknownOutcomeError(err)
 			}
 			position += uint64(len(records))
 			for _, proven := range records {
@@ -126,7 +126,7 @@ func (c *committee) executeCommand(ctx context.Context, command record.AdminComm
 			}
 		}
 		if err := c.client.sleepUnlessClosed(ctx, pollInterval); err != nil {
-			return nil, c.explainFailure(err)
+			return nil, newUnknownOutcomeError(c.explainFailure(err))
 		}
 	}
 }

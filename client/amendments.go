@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -22,20 +23,14 @@ func (c *Client) SubmitAmendments(ctx context.Context, subjects []*claim.Claim) 
 			return 0, &claim.FieldError{Field: "attempt", Problem: "must be 1; submit a later attempt by itself"}
 		}
 	}
-	var (
-		pendings []*Pending
-		last     *submission
-	)
+	var submissions []*submission
 	for _, subject := range subjects {
-		if last, err = c.enqueueAfter(ctx, subject, last); err != nil {
+		var s *submission
+		if s, err = c.newClaimSubmission(ctx, subject); err != nil {
 			break
 		}
-		pendings = append(pendings, last.pending)
+		submissions = append(submissions, s)
 	}
-	for index, pending := range pendings {
-		if err := pending.WaitAdmitted(); err != nil {
-			return index, err
-		}
-	}
-	return len(pendings), err
+	admittedCount, admissionErr := submitInOrder(submissions...)
+	return admittedCount, cmp.Or(admissionErr, err)
 }

@@ -28,12 +28,13 @@ func getAuthority(ctx context.Context) claim.Authority {
 	return authority
 }
 
-// setToken gives s, whose content is set, the token name and the authority of ctx.
+// setToken gives s, whose content is set, the token name, the authorization and the authority of ctx.
 func (s *submission) setToken(ctx context.Context) error {
 	tokenName, _ := ctx.Value(tokenNameKey{}).(string)
 	if err := claim.ValidateTokenName(tokenName); tokenName != "" && err != nil {
 		return err
 	}
+	s.authorization, _ = ctx.Value(authorizationKey{}).(*authorization)
 	// A resolution without a claim sets no terms, so it also succeeds under rules version 2.
 	authority := getAuthority(ctx)
 	authority.FixedTerms = authority.FixedTerms && s.encoded != nil

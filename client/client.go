@@ -172,7 +172,7 @@ func (c *Client) sleepUnlessClosed(ctx context.Context, duration time.Duration) 
 	case <-time.After(duration):
 		return nil
 	case <-ctx.Done():
-		return newUnavailableError(context.Cause(ctx))
+		return newUnavailableError(getContextError(ctx))
 	case <-c.lifetime.Done():
 		return newUnavailableError(context.Cause(c.lifetime))
 	}

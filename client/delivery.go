@@ -115,7 +115,10 @@ func (b *submitter) deliverBatch(d *delivery) {
 		if len(unresolved) == 0 {
 			return
 		}
-		entry := b.chooseEntryNode(d, tried)
+		var entry *node
+		if b.authorizeBatches(unresolved) {
+			entry = b.chooseEntryNode(d, tried)
+		}
 		if entry == nil {
 			tried = 0
 			_ = c.client.sleepUnlessClosed(c.client.lifetime, 4*pollInterval)

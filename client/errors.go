@@ -15,7 +15,8 @@ var (
 	// ErrPending means that the claim is admitted and has no decision yet.
 	ErrPending = errors.New("the claim is admitted and not yet decided")
 	// ErrOverloaded means that the submission was refused before it was signed, or was returned from the
-	// waiting line, so this call cannot lead to an admission.
+	// waiting line, so this call cannot lead to an admission. Except from Enqueue, which does not wait for
+	// the nodes, it also means that no earlier call has had the claim admitted.
 	ErrOverloaded = errors.New("the cluster is overloaded and this submission was not admitted")
 	// ErrUnavailable means that no proof arrived in time. The outcome of a submission is then
 	// unknown, and a retry is safe.
@@ -63,6 +64,31 @@ func newUnavailableError(cause error) error {
 		return cause
 	}
 	return unavailableError{cause}
+}
+
+// newUnknownOutcomeError returns the error of a request that may have taken effect. It matches
+// ErrUnavailable, and no refusal that cause matches.
+func newUnknownOutcomeError(cause error) error {
+	if errors.Is(cause, ErrUnavailable) {
+		return cause
+	}
+	return refusalError("the request may have taken effect: " + cause.Error())
+}
+
+// contextError has the text of a context's cause, but matches only the context's error. The caller
+// chooses the cause, which under errgroup.WithContext is the error of another call.
+type contextError struct{ err, cause error }
+
+func (e contextError) Unwrap() error { return e.err }
+func (e contextError) Error() string { return e.cause.Error() }
+
+// getContextError requires a context that has ended.
+func getContextError(ctx context.Context) error {
+	cause := context.Cause(ctx)
+	if _, isForwarded := cause.(contextError); isForwarded { //nolint:errorlint // Only Pending.Wait passes it unwrapped.
+		return cause
+	}
+	return contextError{ctx.Err(), cause}
 }
 
 // The values of ConflictError.Code.

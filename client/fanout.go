@@ -70,7 +70,7 @@ func pollNodes[Reply any](ctx context.Context, c *committee, call func(context.C
 		case <-ticker.C:
 			askNodes()
 		case <-ctx.Done():
-			return c.explainFailure(context.Cause(ctx))
+			return c.explainFailure(getContextError(ctx))
 		case <-c.client.lifetime.Done():
 			return newUnavailableError(context.Cause(c.client.lifetime))
 		}

@@ -117,7 +117,7 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 				}
 			}
 		case <-ctx.Done():
-			return noReply, c.explainFailure(context.Cause(ctx))
+			return noReply, c.explainFailure(getContextError(ctx))
 		case <-c.client.lifetime.Done():
 			return noReply, newUnavailableError(context.Cause(c.client.lifetime))
 		}

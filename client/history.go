@@ -26,6 +26,8 @@ type submission struct {
 	encoded   []byte
 	tokenName string
 	pending   *Pending
+	// authorization is nil without WithAuthorization.
+	authorization *authorization
 	// resolution is the encoded request of a Resolve call, and nil otherwise. Such a submission has
 	// attempt 0 in its key and no digest. resolutionIndex is the index of its record once it is admitted.
 	resolution      []byte
@@ -36,7 +38,9 @@ type submission struct {
 	history *history
 	// earlier is the previous submission of the same attempt in the history's queue.
 	earlier *submission
-	// isPrepared is set once the reads that precede signing are done.
+	// needsHint is set if a historyHint must be read before signing.
+	needsHint bool
+	// isPrepared is set once the authorization and the reads that precede signing are done.
 	isPrepared bool
 	// isAttemptTaken is set when the attempt is known to be admitted, or impossible, already.
 	isAttemptTaken bool
@@ -44,7 +48,7 @@ type submission struct {
 	wasSigned, wasChained bool
 	// isFinished is set once the caller's answer is fixed. The submission is never signed again.
 	isFinished bool
-	// hasFailed is set if that answer is an error, which dependent then gets too.
+	// hasFailed is set if that answer is an error, or that of a direct or indirect dependency is.
 	hasFailed bool
 	// dependent must not be admitted unless this submission is. It has hasDependency set.
 	dependent     *submission

@@ -81,7 +81,7 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 			retryInterval = min(2*retryInterval, maxQueryRetryInterval)
 			timer.Reset(retryInterval)
 		case <-ctx.Done():
-			return c.explainFailure(context.Cause(ctx))
+			return c.explainFailure(getContextError(ctx))
 		case <-c.client.lifetime.Done():
 			return newUnavailableError(context.Cause(c.client.lifetime))
 		}

@@ -176,7 +176,8 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_CLAIM_REQUIRED:
 		b.failLocked(s, claimRequiredError{receipt.GetRecordIndex()})
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_UNAUTHORIZED:
-		b.failLocked(s, ErrKeyRevoked)
+		// An execution before the revocation may have accepted the submission.
+		b.interruptLocked(s, ErrKeyRevoked)
 	case !isConflict:
 		// An earlier execution of the same claim may have admitted it.
 		b.failLocked(s, newUnavailableError(fmt.Errorf("the committee answered %s", receipt.Status)))
@@ -203,7 +204,7 @@ func (b *submitter) returnSubmissionLocked(s *submission) {
 
 // failSuccessorLocked ends a submission that has followsReturn set, and no receipt that voids it.
 func (b *submitter) failSuccessorLocked(s *submission) {
-	if s.wasSigned || s.isAttemptTaken {
+	if s.wasSigned || s.isAttemptTaken || s.resolution != nil {
 		b.failLocked(s, newUnavailableError(errors.New("an earlier submission of this history was refused because of overload")))
 	} else {
 		b.failLocked(s, ErrOverloaded)

@@ -40,10 +40,11 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 		}
 		s.encoded = subject.Encode()
 	}
-	if err := c.startSubmission(ctx, s, nil); err != nil {
+	if err := c.completeSubmission(ctx, s); err != nil {
 		return nil, err
 	}
-	committee, err := c.findCommittee(request.ClaimID), s.pending.WaitAdmitted()
+	committee := s.pending.committee
+	_, err = submitInOrder(s)
 	if required, isRequired := errors.AsType[claimRequiredError](err); isRequired && subject == nil {
 		if subject, err = committee.fetchClaim(ctx, required.recordIndex); err == nil {
 			// The claim is that of a decision, so it sets no terms.
@@ -60,7 +61,7 @@ func (c *Client) Resolve(ctx context.Context, request record.ResolutionRequest, 
 	}
 	proven, err := committee.fetchRecord(ctx, s.resolutionIndex)
 	if err != nil {
-		return nil, err
+		return nil, newUnknownOutcomeError(err)
 	}
 	return new(proven.buildEvent()), nil
 }

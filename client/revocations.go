@@ -105,8 +105,14 @@ func (c *Client) RevokeToken(ctx context.Context, tokenDigest claim.Digest, toke
 	return err
 }
 
-func (c *committee) certifyRevocation(ctx context.Context, signed *wire.SignedRevocation) error {
-	for sendTime := (time.Time{}); ; {
+func (c *committee) certifyRevocation(ctx context.Context, signed *wire.SignedRevocation) (err error) {
+	var sendTime time.Time
+	defer func() {
+		if err != nil && !sendTime.IsZero() {
+			err = newUnknownOutcomeError(err)
+		}
+	}()
+	for {
 		certified, err := c.readRevocations(ctx)
 		if err != nil || slices.ContainsFunc(certified, func(r record.Revocation) bool { return r.TokenDigest == claim.Digest(signed.TokenDigest) }) {
 			return err

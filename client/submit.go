@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"sync/atomic"
 
 	"github.com/lorvane/quorate/claim"
@@ -41,16 +40,17 @@ func (c *Client) Decide(ctx context.Context, subject *claim.Claim) (*verify.Resu
 // Submit returns once a quorum has admitted subject, now or earlier. It retries through
 // partitions and restarts until ctx ends, and then returns ErrUnavailable: the claim may still be
 // admitted, but never after a later submission to its history. The other errors are
-// ErrOverloaded, ErrModelsUnavailable, ErrKeyRevoked, *ConflictError and *claim.FieldError.
+// ErrOverloaded, ErrModelsUnavailable, ErrKeyRevoked, ErrForbidden, *ConflictError and *claim.FieldError.
+// After those the call never takes effect.
 func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	pending, err := c.Enqueue(ctx, subject)
+	s, err := c.newClaimSubmission(ctx, subject)
 	if err != nil {
 		return nil, err
 	}
-	if err := pending.WaitAdmitted(); err != nil {
+	if _, err := submitInOrder(s); err != nil {
 		return nil, err
 	}
-	return pending, nil
+	return s.pending, nil
 }
 
 // Enqueue is the non-blocking first half of Submit, and WaitAdmitted is the second. The claims of
@@ -58,29 +58,54 @@ func (c *Client) Submit(ctx context.Context, subject *claim.Claim) (*Pending, er
 // amendments. ctx governs the submission until it is admitted. Attempt 0 stands for attempt 1.
 // Both halves can return ErrOverloaded, because a claim that waits too long for room is returned.
 func (c *Client) Enqueue(ctx context.Context, subject *claim.Claim) (*Pending, error) {
-	s, err := c.enqueueAfter(ctx, subject, nil)
+	s, err := c.newClaimSubmission(ctx, subject)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := s.pending.committee.submitter.enqueueSubmissions(s); err != nil {
+		s.pending.abandon(nil)
 		return nil, err
 	}
 	return s.pending, nil
 }
 
-// enqueueAfter is Enqueue for a submission that must not be admitted unless dependency is.
-// dependency is nil or an earlier submission to the same history.
-func (c *Client) enqueueAfter(ctx context.Context, subject *claim.Claim, dependency *submission) (*submission, error) {
+// submitInOrder queues submissions of one history, of which none may be admitted unless the one before it is.
+// It returns how many were admitted, and the error of the next one.
+func submitInOrder(submissions ...*submission) (admittedCount int, err error) {
+	if len(submissions) == 0 {
+		return 0, nil
+	}
+	committee := submissions[0].pending.committee
+	queuedCount, err := committee.submitter.enqueueSubmissions(submissions...)
+	for _, s := range submissions[queuedCount:] {
+		if errors.Is(err, ErrOverloaded) {
+			go committee.resolveOverload(s)
+		} else {
+			s.pending.resolveAdmission(err)
+		}
+	}
+	for index, s := range submissions {
+		if err := s.pending.WaitAdmitted(); err != nil {
+			return index, err
+		}
+	}
+	return len(submissions), nil
+}
+
+func (c *Client) newClaimSubmission(ctx context.Context, subject *claim.Claim) (*submission, error) {
 	subject = subject.WithDefaultAttempt()
 	if err := subject.Validate(); err != nil {
 		return nil, err
 	}
 	facts := subject.GetFacts()
 	s := &submission{key: attemptKey{subject.ID, subject.Attempt}, digest: facts.ComputeDigest(), encoded: subject.Encode()}
-	return s, c.startSubmission(ctx, s, dependency)
+	return s, c.completeSubmission(ctx, s)
 }
 
-// startSubmission completes s, of which the key and the content are set, and queues it.
-func (c *Client) startSubmission(ctx context.Context, s, dependency *submission) error {
+// completeSubmission sets the remaining fields of s, of which the key and the content are set.
+func (c *Client) completeSubmission(ctx context.Context, s *submission) error {
 	if ctx.Err() != nil {
-		return newUnavailableError(context.Cause(ctx))
+		return newUnavailableError(getContextError(ctx))
 	}
 	if err := s.setToken(ctx); err != nil {
 		return err
@@ -93,16 +118,9 @@ func (c *Client) startSubmission(ctx context.Context, s, dependency *submission)
 	s.ctx, s.pending = ctx, &Pending{
 		client: c, committee: committee, logVersion: committee.logVersion.Load(), abandon: abandon, resolved: make(chan struct{}),
 	}
-	// During an outage of the models, the preparation tells a repeated submission from a new one.
-	needsPreparation := !s.key.isFirstOfHistory() || committee.checkModels() != nil
-	s.isPrepared = !needsPreparation
-	if err := committee.submitter.enqueueSubmission(s, dependency); err != nil {
-		abandon(err)
-		return err
-	}
-	if needsPreparation {
-		go committee.prepareSubmission(s)
-	}
+	// During an outage of the models, the hint tells a repeated submission from a new one.
+	s.needsHint = !s.key.isFirstOfHistory() || committee.checkModels() != nil
+	s.isPrepared = !s.needsHint && s.authorization == nil
 	return nil
 }
 
@@ -125,7 +143,7 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	select {
 	case <-p.resolved:
 	case <-ctx.Done():
-		p.abandon(context.Cause(ctx))
+		p.abandon(getContextError(ctx))
 	}
 	if err := p.WaitAdmitted(); err != nil {
 		return nil, err
@@ -141,7 +159,7 @@ func (p *Pending) Wait(ctx context.Context) (*verify.Result, error) {
 	case p.hasLeftGeneration() || isFinished && p.waiter.decision == nil:
 		return nil, ErrLossAccepted
 	case !isFinished:
-		return nil, fmt.Errorf("%w: %w", ErrPending, context.Cause(ctx))
+		return nil, fmt.Errorf("%w: %w", ErrPending, getContextError(ctx))
 	}
 	result := p.waiter.decision.buildResult()
 	if later := p.laterRecords.Load(); later != nil {
@@ -175,8 +193,12 @@ type historyHint struct {
 	isAttemptTaken bool
 }
 
-// prepareSubmission makes the reads that precede the signing of an amendment or a later attempt.
+// prepareSubmission authorizes s, and makes the reads that precede the signing of an amendment or a later attempt.
 func (c *committee) prepareSubmission(s *submission) {
+	if err := s.authorization.renewExpiry(s.ctx); err != nil || !s.needsHint {
+		c.submitter.finishPreparation(s, historyHint{}, err)
+		return
+	}
 	hint, err := c.readHistoryHint(s.ctx, s.key)
 	if err == nil && s.key.attempt > 1 && !hint.isAttemptTaken {
 		hint.isAttemptTaken, err = c.checkPreviousAttempt(s.ctx, s.key)
@@ -217,7 +239,7 @@ func (c *committee) readHistoryHint(ctx context.Context, key attemptKey) (histor
 // abort, although the caller was told of a conflict.
 func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (isCommitted bool, err error) {
 	newest, err := c.readNewest(ctx, key.claimID, selectClaim(key.claimID))
-	if errors.Is(err, ErrUnavailable) {
+	if err != nil && !errors.Is(err, ErrNotFound) && !errors.Is(err, ErrPending) {
 		return false, err
 	}
 	if err == nil {
@@ -226,25 +248,6 @@ func (c *committee) checkPreviousAttempt(ctx context.Context, key attemptKey) (i
 		}
 	}
 	return false, &ConflictError{Code: CodePreviousAttemptNotAborted}
-}
-
-// resolveDuplicate reports the admission of s together with the decision that it may already
-// have. If the attempt is still pending, the follower delivers the decision.
-func (c *committee) resolveDuplicate(s *submission) {
-	resolve := sync.OnceFunc(func() { s.pending.resolveAdmission(nil) })
-	defer resolve()
-	defer context.AfterFunc(s.ctx, resolve)()
-	lifetime := c.client.lifetime
-	for {
-		newest, err := c.readNewest(lifetime, s.key.claimID, selectWithLaterRecords(s.key.claimID, selectAttempt(s.key.claimID, s.key.attempt))...)
-		if err == nil {
-			s.pending.laterRecords.Store(newLaterRecords(newest))
-			c.follower.deliverRecords(newest[0])
-		}
-		if !errors.Is(err, ErrNotFound) || c.client.sleepUnlessClosed(lifetime, minQueryRetryInterval) != nil {
-			return
-		}
-	}
 }
 
 // buildConflictError adds the decision at recordIndex, which f+1 receipts name, to a refusal.

@@ -39,21 +39,27 @@ func newSubmitter(committee *committee) *submitter {
 	}
 }
 
-func (b *submitter) enqueueSubmission(s, dependency *submission) error {
+// enqueueSubmissions gives submissions consecutive positions in their history, and makes each depend on the one
+// before it. It returns how many it has queued, and the error of the next one.
+func (b *submitter) enqueueSubmissions(submissions ...*submission) (queuedCount int, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if cause := context.Cause(b.committee.client.lifetime); cause != nil {
-		return newUnavailableError(cause)
+		return 0, newUnavailableError(cause)
 	}
-	if err := b.checkCapacityLocked(s); err != nil {
-		return err
-	}
-	if s.hasDependency = dependency != nil; s.hasDependency {
-		if dependency.hasFailed {
-			return errDependencyFailed
+	for index, s := range submissions {
+		if err := b.checkCapacityLocked(s); err != nil {
+			return index, err
 		}
-		dependency.dependent = s
+		if s.hasDependency = index > 0; s.hasDependency {
+			submissions[index-1].dependent = s
+		}
+		b.enqueueLocked(s)
 	}
+	return len(submissions), nil
+}
+
+func (b *submitter) enqueueLocked(s *submission) {
 	originalID := claim.GetOriginalID(s.key.claimID)
 	h := b.histories[originalID]
 	if h == nil {
@@ -66,10 +72,13 @@ func (b *submitter) enqueueSubmission(s, dependency *submission) error {
 	s.stopWatchingContext = context.AfterFunc(s.ctx, func() {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		b.failLocked(s, b.committee.explainFailure(context.Cause(s.ctx)))
+		b.interruptLocked(s, b.committee.explainFailure(getContextError(s.ctx)))
 	})
-	b.scheduleLocked(h)
-	return nil
+	if s.isPrepared {
+		b.scheduleLocked(h)
+	} else {
+		go b.committee.prepareSubmission(s)
+	}
 }
 
 func (b *submitter) checkCapacityLocked(s *submission) error {
@@ -80,7 +89,9 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 	case isInFlight && isFull:
 		// ErrOverloaded would tell the caller that the claim is not admitted.
 		return newUnavailableError(errors.New("the submission queue is full, and an earlier submission of this claim is in flight"))
-	case isInFlight, s.resolution != nil && !isFull:
+	case s.resolution != nil && isFull:
+		return newUnavailableError(errors.New("the submission queue is full, and an earlier call may have recorded this resolution"))
+	case isInFlight, s.resolution != nil:
 		// A duplicate or a resolution causes no model calls, so the load of the nodes is no reason to refuse it.
 		return nil
 	case isFull || waiterCount+b.unadmittedCount >= options.MaxInFlightCount || b.committee.isOverloaded(b.unadmittedCount):
@@ -92,8 +103,11 @@ func (b *submitter) checkCapacityLocked(s *submission) error {
 func (b *submitter) finishPreparation(s *submission, hint historyHint, err error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if err != nil || s.isFinished {
-		b.failLocked(s, err)
+	if s.isFinished {
+		return
+	}
+	if err != nil {
+		b.interruptLocked(s, err)
 		return
 	}
 	s.isPrepared, s.isAttemptTaken = true, hint.isAttemptTaken
@@ -116,8 +130,8 @@ func (b *submitter) scheduleLocked(h *history) {
 // s.pending.
 func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 	s.isFinished, s.hasFailed = true, !isAdmitted
-	if s.hasFailed && s.dependent != nil {
-		defer b.failLocked(s.dependent, errDependencyFailed)
+	if s.hasFailed {
+		defer b.failDependentsLocked(s)
 	}
 	s.stopWatchingContext()
 	b.unadmittedCount--
@@ -131,11 +145,33 @@ func (b *submitter) finishLocked(s *submission, isAdmitted bool) {
 	b.scheduleLocked(s.history)
 }
 
+// failDependentsLocked also reaches the submissions behind a dependent that has finished as a duplicate.
+func (b *submitter) failDependentsLocked(s *submission) {
+	for next := s.dependent; next != nil && !next.hasFailed; next = next.dependent {
+		b.failLocked(next, errDependencyFailed)
+		next.hasFailed = true
+	}
+}
+
+// failLocked requires an err that is true of every signed copy of s. Otherwise use interruptLocked.
 func (b *submitter) failLocked(s *submission, err error) {
-	if !s.isFinished {
-		b.finishLocked(s, false)
+	if s.isFinished {
+		return
+	}
+	b.finishLocked(s, false)
+	if errors.Is(err, ErrOverloaded) && !s.wasSigned && s.resolution == nil {
+		go b.committee.resolveOverload(s)
+	} else {
 		s.pending.resolveAdmission(err)
 	}
+}
+
+// interruptLocked ends s for a cause that does not keep a signed copy from being admitted.
+func (b *submitter) interruptLocked(s *submission, cause error) {
+	if s.wasSigned {
+		cause = newUnknownOutcomeError(cause)
+	}
+	b.failLocked(s, cause)
 }
 
 // resolveLinkLocked stops counting receipts for l. An unfinished submission joins the next run.
@@ -213,6 +249,7 @@ func (b *submitter) buildDeliveries(canSend bool) []*delivery {
 			b.deferHistoryLocked(h, now)
 			continue
 		}
+		b.renewAuthorizationsLocked(h)
 		h.startRun()
 		// A run stays in one delivery, so that one node orders all of it.
 		if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= deliveryBytes) {

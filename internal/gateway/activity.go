@@ -4,12 +4,11 @@ import "cmp"
 
 // readActivity shows the health of the cluster even during an outage. It omits all claim data while the gateway cannot
 // confirm the token.
-func (h *handler) readActivity(r *request) (any, error) {
+func (h *handler) readActivity(*request) (any, error) {
 	report := h.monitor.GetReport()
 	if !h.revocations.hasRecentRead() {
 		report.Decisions, report.Events, report.Queue = nil, nil, nil
 		report.Error = cmp.Or(report.Error, errRevocationsUnread.Error())
 	}
-	// A read may have finished since confirmToken.
-	return report, h.checkRevocation(r)
+	return report, nil
 }

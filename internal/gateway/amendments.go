@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"net/http"
 
@@ -15,7 +14,7 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), minAdmissionTimeout)
+	ctx, cancel := r.beginAdmission()
 	defer cancel()
 	admittedCount, err := h.client.SubmitAmendments(ctx, subjects)
 	err = r.redactConflict(err)

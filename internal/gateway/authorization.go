@@ -17,9 +17,12 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// authenticateCaller returns the token that the Authorization header holds.
-func (h *handler) authenticateCaller(httpRequest *http.Request) (deployment.Token, error) {
-	scheme, secret, _ := strings.Cut(httpRequest.Header.Get("Authorization"), " ")
+// tokenFileMaxAge is how long after a read of a token's files the client may sign and send for that token.
+const tokenFileMaxAge = 500 * time.Millisecond
+
+// authenticateCaller returns the token that the value of an Authorization header holds.
+func (h *handler) authenticateCaller(authorization string) (deployment.Token, error) {
+	scheme, secret, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return deployment.Token{}, api.ErrUnauthorized
 	}
@@ -59,31 +62,65 @@ func (h *handler) confirmToken(r *request, current route) error {
 	if current.isLocal {
 		maxAge = math.MaxInt64
 	}
-	timeout := h.readTimeout
-	if current.method == http.MethodPost && slices.Contains(current.parameters, "wait") {
-		wait, err := r.getWait(api.DefaultWait)
-		if err != nil {
-			return err
-		}
-		timeout = max(timeout, wait)
+	timeout := h.readTimeout + r.wait
+	if current.isSubmission {
+		timeout = max(h.readTimeout, r.wait)
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), timeout)
+	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(timeout))
 	defer cancel()
-	start := time.Now()
 	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
 		return err
 	}
-	r.confirmationDelay += time.Since(start)
 	return h.checkRevocation(r)
 }
 
-// reconfirmToken repeats the checks of the caller's token, which may have been revoked or have expired since.
-func (h *handler) reconfirmToken(r *request, current route) error {
-	if err := h.confirmToken(r, current); err != nil {
-		return err
+// newSigningCheck returns the function that the client calls before it signs or sends the submissions of r.
+func (h *handler) newSigningCheck(r *request) func(context.Context) (time.Time, error) {
+	authorization := r.Header.Get("Authorization")
+	return func(ctx context.Context) (time.Time, error) {
+		r.ticket.leaveQueue() // The submissions have their positions in the client.
+		if err := h.revocations.waitForRead(ctx, RevocationDelay); err != nil {
+			return time.Time{}, err
+		}
+		expiries := []time.Time{h.revocations.getReadTime().Add(RevocationDelay)}
+		token, err := h.authenticateCaller(authorization)
+		expiries = append(expiries, time.Now().Add(tokenFileMaxAge))
+		if !token.Expires.IsZero() {
+			expiries = append(expiries, token.Expires)
+		}
+		return slices.MinFunc(expiries, time.Time.Compare), err
 	}
-	_, err := h.authenticateCaller(r.Request)
-	return err
+}
+
+// confirmResponse returns the body and the error of a route if the caller's token is still valid. It may have
+// expired or been revoked during any wait of the route.
+func (h *handler) confirmResponse(r *request, current route, body any, err error) (any, error) {
+	if !r.needsConfirmation || err != nil && api.ConvertError(err).Status >= http.StatusInternalServerError || err == nil && current.isSubmission && isAdmissionReport(body) {
+		return body, err
+	}
+	tokenErr := h.confirmToken(r, current)
+	if tokenErr == nil {
+		_, tokenErr = h.authenticateCaller(r.Header.Get("Authorization"))
+	}
+	if tokenErr == nil {
+		return body, err
+	}
+	if err != nil || current.method == http.MethodGet {
+		return nil, tokenErr
+	}
+	// The request has taken effect, so its status must not be a refusal.
+	if result, isResult := body.(*verify.Result); isResult {
+		return newPendingResponse(result.Decision.ClaimID), nil
+	}
+	return nil, api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable,
+		"the request may have taken effect, but its response is withheld: "+api.ConvertError(tokenErr).Detail)
+}
+
+// isAdmissionReport reports whether body says only that the caller's own submissions are admitted.
+func isAdmissionReport(body any) bool {
+	amendments, isAmendments := body.(*api.AmendmentsResponse)
+	_, isPending := body.(*api.PendingResponse)
+	return isPending || isAmendments && amendments.Problem == nil
 }
 
 func (h *handler) checkRevocation(r *request) error {

@@ -24,11 +24,11 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	start := time.Now().Add(-r.confirmationDelay)
+	start := r.receiveTime
 	h.metrics.waitingSubmissions.Inc()
 	defer h.metrics.waitingSubmissions.Dec()
 
-	admissionContext, cancelAdmission := context.WithDeadline(r.Context(), start.Add(max(wait, minAdmissionTimeout)))
+	admissionContext, cancelAdmission := r.beginAdmission()
 	defer cancelAdmission()
 	pending, err := h.client.Submit(admissionContext, subject)
 	if err != nil {

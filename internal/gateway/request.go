@@ -30,10 +30,14 @@ type request struct {
 	writer          http.ResponseWriter
 	query           url.Values
 	token           deployment.Token
-	// confirmationDelay is how long the request has waited for a read of the revocations.
-	confirmationDelay time.Duration
-	// reconfirmToken is called after the upload of the body, whose duration the caller chooses.
-	reconfirmToken func() error
+	// ticket is nil unless the route has isSubmission.
+	ticket *arrivalTicket
+	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
+	receiveTime time.Time
+	// wait is the value that getWait has returned.
+	wait time.Duration
+	// needsConfirmation is set once the response can depend on the cluster's data.
+	needsConfirmation bool
 }
 
 func newParameterProblem(name, format string, arguments ...any) error {
@@ -59,6 +63,7 @@ func (r *request) parseQuery(knownNames []string) (err error) {
 
 func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {
 	if !r.query.Has("wait") {
+		r.wait = defaultWait
 		return defaultWait, nil
 	}
 	text := r.query.Get("wait")
@@ -66,6 +71,7 @@ func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {
 	if err != nil || wait < 0 || wait > api.MaxWait {
 		return 0, newParameterProblem("wait", "%q is not a duration from 0s to %s, such as 30s", text, api.MaxWait)
 	}
+	r.wait = wait
 	return wait, nil
 }
 
@@ -127,6 +133,10 @@ func (r *request) getTime(name string) (time.Time, error) {
 	}
 	// The plus sign of an offset arrives as a space unless the caller has escaped it.
 	instant, err := time.Parse(time.RFC3339, strings.Replace(r.query.Get(name), " ", "+", 1))
+	if err == nil {
+		// Parse accepts offsets that RFC 3339 does not, and that a response therefore cannot hold.
+		_, err = instant.MarshalText()
+	}
 	if err != nil {
 		return time.Time{}, newParameterProblem(name, "%q is not an RFC 3339 time, such as 2027-01-31T00:00:00Z", r.query.Get(name))
 	}
@@ -142,19 +152,20 @@ func (r *request) readClaim() (*claim.Claim, error) {
 }
 
 // readBody reads no more than maxBytes of the body, and none of it if the declared length is larger.
-func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
+func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err error) {
 	if r.ContentLength > maxBytes {
 		return nil, errTooLarge
 	}
 	if r.ContentLength >= 0 {
 		maxBytes = r.ContentLength
 	}
-	if reservation.Resize(r.bodyReservation, int(maxBytes)) != nil {
+	// A wait for room would keep the requests of all other tokens behind this one's ticket.
+	if !reservation.TryResize(r.bodyReservation, int(maxBytes)) {
 		return nil, errBodyCapacity
 	}
 	controller := http.NewResponseController(r.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	body, err := io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes))
+	r.ticket = r.ticket.holdDuringUpload(func() { body, err = io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes)) })
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, errTooLarge
 	}
@@ -164,5 +175,13 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) ([]byte, error) {
 	reservation.Shrink(r.bodyReservation, len(body))
 	// An expired read deadline would cancel the request while it waits for its decision.
 	_ = controller.SetReadDeadline(time.Time{})
-	return body, r.reconfirmToken()
+	r.receiveTime, r.needsConfirmation = time.Now(), true
+	return body, nil
+}
+
+// beginAdmission waits until all earlier submissions have reached the client, which their own timeouts bound.
+// It returns the context for the admission of this one.
+func (r *request) beginAdmission() (context.Context, context.CancelFunc) {
+	<-r.ticket.reachedFront
+	return context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
 }

@@ -26,14 +26,10 @@ const (
 func newReadPool() *reservation.Pool { return reservation.NewPool(readCapacity, readQueueTimeout) }
 
 // A request reserves the bytes of its body from before they are read until its response is written.
-const (
-	// One token's half of bodyCapacity holds 2,048 claims of the largest size.
-	bodyCapacity = 256 << 20
-	// bodyQueueTimeout is short, because an unread body takes the flow-control window of its HTTP/2 connection.
-	bodyQueueTimeout = time.Second
-)
+// One token's half of bodyCapacity holds 2,048 claims of the largest size.
+const bodyCapacity = 256 << 20
 
 var errBodyCapacity = api.NewProblem(http.StatusTooManyRequests, api.CodeOverloaded,
 	fmt.Sprintf("the requests in progress may have %d MiB of bodies, and those of one token half of that", bodyCapacity>>20))
 
-func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, bodyQueueTimeout) }
+func newBodyPool() *reservation.Pool { return reservation.NewPool(bodyCapacity, 0) }

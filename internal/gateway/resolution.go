@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"errors"
 
 	"github.com/lorvane/quorate/claim"
@@ -31,7 +30,7 @@ func (h *handler) submitResolution(r *request) (*verify.Event, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(r.Context(), minAdmissionTimeout)
+	ctx, cancel := r.beginAdmission()
 	defer cancel()
 	return h.client.Resolve(ctx, resolution, subject)
 }

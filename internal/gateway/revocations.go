@@ -128,10 +128,14 @@ func (t *revocationTracker) isCertifiedEverywhere(digest claim.Digest) bool {
 	return !slices.ContainsFunc(t.certified, func(digests map[claim.Digest]bool) bool { return !digests[digest] })
 }
 
-func (t *revocationTracker) hasRecentRead() bool {
+func (t *revocationTracker) getReadTime() time.Time {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return time.Since(t.readTime) <= RevocationDelay
+	return t.readTime
+}
+
+func (t *revocationTracker) hasRecentRead() bool {
+	return time.Since(t.getReadTime()) <= RevocationDelay
 }
 
 // waitForRead returns nil once a quorum read has finished that began at most maxAge before the call.

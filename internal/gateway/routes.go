@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	_ "embed" // For openapi.json.
 	"fmt"
@@ -36,6 +35,7 @@ type handler struct {
 	logger         *slog.Logger
 	metrics        *metrics
 	revocations    *revocationTracker
+	arrivals       arrivalQueue
 	readPool       *reservation.Pool
 	bodyPool       *reservation.Pool
 	// readTimeout is that of the client.
@@ -51,6 +51,9 @@ type route struct {
 	// isLocal marks a route that is answered from memory, and so keeps working while the nodes are unreachable.
 	// Its caller's token may then have been revoked at another gateway.
 	isLocal bool
+	// isSubmission marks a route whose body joins a history. It takes its position before it waits for anything,
+	// and the client confirms the token when it signs.
+	isSubmission bool
 	// scope is what the token must have. If it is empty, any token may call the route.
 	scope deployment.Scope
 	// parameters names the query parameters. Any other is refused, because a misspelled cursor
@@ -62,14 +65,14 @@ type route struct {
 
 func (h *handler) listRoutes() []route {
 	return []route{
-		{method: http.MethodPost, path: "/v1/claims", scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
-		{method: http.MethodPost, path: "/v1/amendments", scope: deployment.ScopeSubmit, serve: h.submitAmendments},
+		{method: http.MethodPost, path: "/v1/claims", isSubmission: true, scope: deployment.ScopeSubmit, parameters: []string{"wait"}, serve: h.submitClaim},
+		{method: http.MethodPost, path: "/v1/amendments", isSubmission: true, scope: deployment.ScopeSubmit, serve: h.submitAmendments},
 		{method: http.MethodGet, path: "/v1/claims/{id}", scope: deployment.ScopeRead, serve: serveClaimRead(h.readClaimRecord)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/latest", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetLatestState)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/history", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetFullHistory)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/progress", scope: deployment.ScopeRead, serve: serveClaimRead(h.client.GetProgress)},
 		{method: http.MethodGet, path: "/v1/claims/{id}/audit", scope: deployment.ScopeAudit, parameters: []string{"attempt"}, serve: h.readAudit},
-		{method: http.MethodPost, path: "/v1/claims/{id}/resolution", scope: deployment.ScopeResolve, serve: h.resolveClaim},
+		{method: http.MethodPost, path: "/v1/claims/{id}/resolution", isSubmission: true, scope: deployment.ScopeResolve, serve: h.resolveClaim},
 		{method: http.MethodGet, path: "/v1/decisions", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait", "outcome", "since", "until"}, serve: h.readFeed},
 		{method: http.MethodGet, path: "/v1/payments", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "wait"}, serve: h.readPayments},
 		{method: http.MethodGet, path: "/v1/queue", scope: deployment.ScopeRead, parameters: []string{"after", "limit", "cause", "progress"}, serve: h.readQueue},
@@ -111,7 +114,7 @@ func (h *handler) newMux() http.Handler {
 func (h *handler) serveRoute(current route) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		start := time.Now()
-		r := &request{Request: httpRequest, writer: writer, bodyReservation: httpRequest.Context()}
+		r := &request{Request: httpRequest, writer: writer, bodyReservation: httpRequest.Context(), receiveTime: start}
 		defer func() {
 			reservation.Release(r.Context())
 			reservation.Release(r.bodyReservation)
@@ -132,8 +135,16 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	if current.isPublic {
 		return current.serve(r)
 	}
-	var err error
-	if r.token, err = h.authenticateCaller(r.Request); err != nil {
+	body, err := h.serveCaller(current, r)
+	return h.confirmResponse(r, current, body, err)
+}
+
+func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
+	if current.isSubmission {
+		r.ticket = h.arrivals.takeTicket()
+		defer func() { r.ticket.leaveQueue() }()
+	}
+	if r.token, err = h.authenticateCaller(r.Header.Get("Authorization")); err != nil {
 		return nil, err
 	}
 	if current.scope != "" {
@@ -144,22 +155,19 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 	if err := r.parseQuery(current.parameters); err != nil {
 		return nil, err
 	}
-	if err := h.confirmToken(r, current); err != nil {
-		return nil, err
+	ctx := client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority())
+	if current.isSubmission {
+		ctx = client.WithAuthorization(ctx, h.newSigningCheck(r))
+	} else {
+		if err := h.confirmToken(r, current); err != nil {
+			return nil, err
+		}
+		r.needsConfirmation = true
+		ctx = client.WithElapsedTime(ctx, time.Since(r.receiveTime))
 	}
-	r.reconfirmToken = func() error { return h.reconfirmToken(r, current) }
-	r.Request = r.WithContext(client.WithAuthority(client.WithTokenName(r.Context(), r.token.Name), r.token.GetAuthority()))
-	if current.method == http.MethodGet {
-		r.Request = r.WithContext(client.WithElapsedTime(r.Context(), r.confirmationDelay))
-	}
-	r.bodyReservation = h.bodyPool.NewContext(r.Context(), r.token.Name)
-	r.Request = r.WithContext(h.readPool.NewContext(r.Context(), r.token.Name))
-	body, err := current.serve(r)
-	if current.method == http.MethodGet {
-		// A long poll must not deliver records to a token that was revoked while it waited.
-		err = cmp.Or(h.checkRevocation(r), err)
-	}
-	return body, err
+	r.bodyReservation = h.bodyPool.NewContext(ctx, r.token.Name)
+	r.Request = r.WithContext(h.readPool.NewContext(ctx, r.token.Name))
+	return current.serve(r)
 }
 
 // limitWait returns a context that ends at deadline, or as soon as a shutdown begins.

@@ -64,6 +64,25 @@ func Resize(ctx context.Context, size int) error {
 	return nil
 }
 
+// TryResize is Resize without a wait. It reports false, and leaves the reservation empty, if there is no room.
+func TryResize(ctx context.Context, size int) bool {
+	r, exists := ctx.Value(contextKey{}).(*reservation)
+	if !exists {
+		return true
+	}
+	Release(ctx)
+	weight := min(int64(size), r.pool.ownerCapacity)
+	if !r.share.TryAcquire(weight) {
+		return false
+	}
+	if !r.pool.total.TryAcquire(weight) {
+		r.share.Release(weight)
+		return false
+	}
+	r.size = weight
+	return true
+}
+
 // Shrink lowers the reservation of ctx, if it has one, to at most size. It never waits.
 func Shrink(ctx context.Context, size int) {
 	if r, exists := ctx.Value(contextKey{}).(*reservation); exists && r.size > int64(size) {

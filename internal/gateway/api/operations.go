@@ -92,7 +92,7 @@ func (c *Client) decideClaim(ctx context.Context, subject *claim.Claim, isAdmitt
 			return result, err
 		}
 		if !delay.Sleep(ctx, time.Second) {
-			return nil, fmt.Errorf("%w: %w", client.ErrPending, context.Cause(ctx))
+			return nil, fmt.Errorf("%w: %w", client.ErrPending, ctx.Err())
 		}
 	}
 }
