@@ -3,6 +3,7 @@ package admin_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"path/filepath"
@@ -269,6 +270,10 @@ func TestChangePolicyAndClientKeysUnderLoad(t *testing.T) {
 	defer cancel()
 	// finishLoad fails if this claim enters the log.
 	_, err = branchClient.Submit(ctx, testcluster.NewClaim(1<<30))
+	// A client that has signed before it learns of the revocation cannot know the outcome.
+	require.ErrorContains(t, err, client.ErrKeyRevoked.Error())
+	require.Eventually(t, func() bool { return errors.Is(branchClient.CheckReadable(), client.ErrKeyRevoked) }, 30*time.Second, 10*time.Millisecond)
+	_, err = branchClient.Submit(f.ctx, testcluster.NewClaim(1<<30))
 	require.ErrorIs(t, err, client.ErrKeyRevoked)
 	require.False(t, branchClient.IsReady())
 
