@@ -10,7 +10,8 @@ node extracted it. Every honest node therefore sent a response that the client r
 buffered the whole JSON, in which a zero byte takes 6 bytes, against a fixed reservation of 3.5 MB.
 
 **Fix.** All three limits are 256 KiB, which no release has exceeded for an honest reply. A larger reply counts as withheld. The gateway
-writes an audit without buffering it, and reserves the size of the largest audit of 13 replicas.
+writes an audit without buffering it, and reserves the size of the largest audit of 13 replicas. A node no longer waits 3 s for
+stopped holders after a segment has proved invalid.
 
 **Cost.** An audit is encoded twice, once for its `Content-Length`. One token runs 10 audits at once instead of 32.
 

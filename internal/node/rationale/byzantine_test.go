@@ -208,7 +208,9 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 				_, err := committee.sendShards(client, shards[holder])
 				require.NoError(t, err)
 			}
+			start := time.Now()
 			_, err := reader.Retrieve(committee.newContext(), author, Locator{shards[0].GetSegment(), digest})
+			require.Less(t, time.Since(start), minRetrievalTimeout, "an invalid segment must not wait for its stopped author")
 			require.ErrorIs(t, err, ErrUnavailable)
 			require.ErrorContains(t, err, expectedMessage)
 		}

@@ -59,7 +59,7 @@ func (c *coder) getCode(shard *wire.Shard) erasureCode {
 }
 
 func (c *coder) encodeSegment(id segmentID, isHighRate bool, segment []byte) []*wire.Shard {
-	header := &wire.Shard{Author: id.author, Segment: id.number}
+	header := &wire.Shard{Author: id.author, Segment: id.number, VocabularySegment: parseVocabularyNumber(segment)}
 	if isHighRate {
 		header.DataShardCount = uint32(c.highRate.dataShardCount)
 	}
@@ -109,7 +109,7 @@ func hashShardData(data [][]byte) [][]byte {
 func newShard(header *wire.Shard, root []byte, inclusionProof [][]byte, data []byte) *wire.Shard {
 	return &wire.Shard{
 		Author: header.GetAuthor(), Segment: header.GetSegment(), DataShardCount: header.GetDataShardCount(),
-		Root: root, Proof: inclusionProof, Data: data,
+		VocabularySegment: header.GetVocabularySegment(), Root: root, Proof: inclusionProof, Data: data,
 	}
 }
 
@@ -172,7 +172,10 @@ func (c *coder) rebuildShard(shards []*wire.Shard, holder int) (*wire.Shard, err
 	if err != nil || !bytes.Equal(root, header.GetRoot()) {
 		return nil, errors.New("the rebuilt shards do not match the root")
 	}
-	return newShard(header, root, inclusionProof, data[holder]), nil
+	rebuilt := newShard(header, root, inclusionProof, data[holder])
+	// The root does not cover this field of the other holders' shards.
+	rebuilt.VocabularySegment = parseVocabularyNumber(data...)
+	return rebuilt, nil
 }
 
 func isPresent(shard *wire.Shard) bool { return shard != nil }

@@ -47,7 +47,8 @@ type holderAnswer struct {
 type collection struct {
 	shards      []*wire.Shard
 	answerCount int
-	// largestSetSize is the size of the largest shard set.
+	// largestSet is the largest shard set, which has largestSetSize shards.
+	largestSet     []*wire.Shard
 	largestSetSize int
 	// missingCount is the smallest number of further shards that could complete a set, also a new one.
 	// It is negative if a set has spare shards.
@@ -70,7 +71,9 @@ func (c *collection) addShard(holder int, shard *wire.Shard) (set []*wire.Shard,
 			setSize++
 		}
 	}
-	c.largestSetSize = max(c.largestSetSize, setSize)
+	if setSize > c.largestSetSize {
+		c.largestSet, c.largestSetSize = set, setSize
+	}
 	return set, setSize
 }
 

@@ -16,8 +16,9 @@
 //     few holders answer, it stops after a few segments, however many are missing.
 //   - No amplification. Congestion lowers the bytes that the node requests and sends. Audits then download
 //     one segment at a time, no reply is repeated for its due time, and no shard in transit is rebuilt.
-//   - All-clear. Health.Progress is 1 only after the process has read every shard that it inherited,
-//     and has compared them with the lists of a quorum and with the votes.
+//   - All-clear. Health.Progress is 1 only while this process has read, through the path of its file, its
+//     shard of every segment that a vote requires, directly or as a vocabulary. Exempt are the segments that
+//     nobody can rebuild, and new ones that this node has never held. Any sign of damage withdraws it.
 //   - Retention. A segment's number is a time that is not before the admission of any attempt that
 //     needs the segment, directly or as its vocabulary. Dropping the segments below a number
 //     therefore loses nothing that a later attempt needs.
@@ -40,7 +41,7 @@
 //	vocabulary:   up to 30,848 entries of 8 bytes: a token of 1 to 8 bytes, padded with zeros.
 //	              Only its first byte can be zero.
 //	shard:        Shard of rationale.proto: author, segment number, RFC 6962 root over the SHA-256 of
-//	              all shards, inclusion proof, data, and k unless it is f+1
+//	              all shards, inclusion proof, data, k unless it is f+1, and the vocabulary segment
 //	file header:  "QRTSHARD" (8) | version 1 (4) | random marker (8) | CRC-32C of those (4)
 //	file record:  marker (8) | shard length (4) | CRC-32C of the shard (4) | shard
 //

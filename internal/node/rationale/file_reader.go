@@ -3,6 +3,7 @@ package rationale
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 
@@ -88,7 +89,7 @@ func (r *fileReader) closeFile() {
 	}
 }
 
-// readEntries returns the intact shards of entries, by segment. It queues the others for repair.
+// readEntries returns the intact shards of entries, by segment. It marks the others as missing.
 func (s *shardStore) readEntries(entries []entry) (map[segmentID]*wire.Shard, error) {
 	entries = slices.SortedFunc(slices.Values(entries), func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.file, b.file), cmp.Compare(a.offset, b.offset))
@@ -99,15 +100,32 @@ func (s *shardStore) readEntries(entries []entry) (map[segmentID]*wire.Shard, er
 		shard, err := reader.readRecord(stored, entries[index+1:]...)
 		if err == nil {
 			shards[stored.id] = shard
+			s.damage.recordVerified(stored)
 			continue
 		}
-		s.warnings.Do(func() {
-			s.files.Logger.Warn("a shard is unreadable and will be rebuilt",
-				"path", s.files.getPath(stored.file), "offset", stored.offset, "error", err)
-		})
-		if err := s.index.queueCorrupt(s.self, stored); err != nil {
-			return nil, err
+		if isNew, markErr := s.index.markUnreadable(stored); markErr != nil {
+			return nil, markErr
+		} else if isNew {
+			s.damage.reportDamage(stored.file)
+			s.warnings.Do(func() {
+				s.files.Logger.Warn("a shard is unreadable and will be rebuilt",
+					"path", s.files.getPath(stored.file), "offset", stored.offset, "error", err)
+			})
 		}
 	}
 	return shards, nil
+}
+
+// verifyWrittenRecords reads entries, which are sorted by position, through the path of their file. A
+// write through a descriptor also succeeds after the file was removed or replaced, or has lost its header.
+func (s *shardStore) verifyWrittenRecords(entries []entry) error {
+	reader := s.files.newReader()
+	defer reader.closeFile()
+	for index, written := range entries {
+		if _, err := reader.readRecord(written, entries[index+1:]...); err != nil {
+			return fmt.Errorf("read back %s at offset %d: %w", s.files.getPath(written.file), written.offset, err)
+		}
+		s.damage.recordVerified(written)
+	}
+	return nil
 }

@@ -7,8 +7,8 @@ const maxUnfinishedProgress = 0.99
 
 // Health is what the node knows of its own shards and of the segments whose shards it lacks.
 type Health struct {
-	// Progress is 1 once this process has read all its shard files, has compared them with its peers'
-	// lists and with the votes, and has rebuilt what it can. Until then it is an estimate below 1.
+	// Progress is 1, the all-clear, while this process has read its shard of every segment that a vote requires
+	// and that is not lost, and has seen no damage since. Otherwise it is an estimate below 1.
 	Progress float32
 	Redundancy
 }
@@ -18,20 +18,20 @@ type Health struct {
 type startupCheck struct {
 	scrubbedBytes atomic.Uint64
 	isScrubbed    atomic.Bool
-	// isSurveyed is set by the first complete survey that began after isScrubbed.
-	isSurveyed atomic.Bool
 }
 
 // GetHealth does not block.
 func (s *Service) GetHealth() Health {
 	uncomparedCount := 0
 	for _, peer := range s.peers {
-		if !peer.isCompared.Load() {
+		if peer.index != s.config.Self && !peer.isCompared.Load() {
 			uncomparedCount++
 		}
 	}
 	// The checks publish their results before their completion, so the completion is read first.
-	isChecked := s.startupCheck.isSurveyed.Load() && uncomparedCount <= s.membership.Load().GetFaultLimit()
+	surveyedCount := s.surveyedDamageCount.Load()
+	isChecked := surveyedCount != nil && *surveyedCount == s.store.damage.reportCount.Load() &&
+		uncomparedCount <= s.membership.Load().GetFaultLimit()
 	progress, _ := s.GetRebuildProgress()
 	if !isChecked {
 		progress = min(progress, maxUnfinishedProgress)

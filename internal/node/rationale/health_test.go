@@ -24,7 +24,8 @@ func newVoteLister(voted []savedText) func(uint64) (VotedSegments, error) {
 	}
 }
 
-func startCommitteeWithDefaultPolls(t *testing.T, replicaCount int) *testCommittee {
+func startCommitteeWithDefaultPolls(t *testing.T) *testCommittee {
+	const replicaCount = 4
 	committee := newTestCommittee(t, replicaCount)
 	for _, replica := range committee.replicas {
 		replica.settings.pollInterval = newDefaultSettings().pollInterval
@@ -45,7 +46,7 @@ func (c *testCommittee) waitForAllClear(index int) Health {
 func TestAllClearFollowsTheRepairOfEachDiskInTurn(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee := startCommitteeWithDefaultPolls(t, 4)
+		committee := startCommitteeWithDefaultPolls(t)
 		saved := committee.storeSegments(40, 100_000, false)
 		for holder, damage := range []func(disk vfs.FS, path string){
 			func(disk vfs.FS, path string) { require.NoError(t, disk.Remove(path)) },
@@ -72,7 +73,7 @@ func TestAllClearFollowsTheRepairOfEachDiskInTurn(t *testing.T) {
 func TestAllClearNeedsTheListsOfAQuorum(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee := startCommitteeWithDefaultPolls(t, 4)
+		committee := startCommitteeWithDefaultPolls(t)
 		committee.stopReplicas(1, 2)
 		committee.wipeReplicas(0)
 		time.Sleep(3 * listTimeout)
@@ -108,12 +109,16 @@ func TestSurveyCountsLostAndAtRiskSegments(t *testing.T) {
 		waitForCounts := func(description string, expected Redundancy) {
 			waitUntil(t, description, func() bool { return replica.GetHealth().Redundancy == expected })
 		}
-		require.Equal(t, Redundancy{LostCount: 2, AtRiskCount: 1}, committee.waitForAllClear(surveyor).Redundancy)
+		waitForCounts("all holders answer", Redundancy{LostCount: 2, AtRiskCount: 1})
+		time.Sleep(time.Second)
+		require.Equal(t, Redundancy{LostCount: 2, AtRiskCount: 1}, replica.GetHealth().Redundancy)
+		require.Less(t, replica.GetHealth().Progress, float32(1), "the surveyor lacks shards that can be rebuilt")
 		committee.stopReplicas(3)
 		waitForCounts("a stopped holder may have any shard", Redundancy{LostCount: 1, AtRiskCount: 3})
 		committee.startReplicas(3)
 		replica.SetLedgerState(LedgerState{AdmissionCount: 10})
 		waitForCounts("a rebuild ends the risk", Redundancy{LostCount: 2})
+		require.Equal(t, Redundancy{LostCount: 2}, committee.waitForAllClear(surveyor).Redundancy)
 		replica.SetLedgerState(LedgerState{RetentionHorizon: time.Unix(0, 3)})
 		waitForCounts("retention ends the loss", Redundancy{})
 	})

@@ -1,6 +1,8 @@
 package rationale
 
 import (
+	"bytes"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,6 +35,8 @@ type index struct {
 	mutex    sync.RWMutex
 	database *storage.Database
 
+	// instance caches the prefixInstance row.
+	instance []byte
 	// storedBytes caches the prefixStoredBytes rows.
 	storedBytes [cluster.MaxReplicaCount]atomic.Uint64
 }
@@ -142,6 +146,15 @@ func (x *index) getReplayPosition() (position, error) {
 	return parsePosition(value), nil
 }
 
+func (x *index) loadInstance() (err error) {
+	if x.instance, err = x.getValue(newKey(prefixInstance)); x.instance != nil || err != nil {
+		return err
+	}
+	x.instance = make([]byte, 8)
+	_, _ = rand.Read(x.instance)
+	return x.writeRows(func(batch kv.Batch) { batch.Put(newKey(prefixInstance), x.instance) })
+}
+
 func (x *index) loadStoredBytes() error {
 	return x.scanRows(newKey(prefixStoredBytes), newKey(prefixStoredBytes+1), func(key, value []byte) bool {
 		x.storedBytes[binary.BigEndian.Uint32(key[1:])].Store(binary.BigEndian.Uint64(value))
@@ -196,10 +209,11 @@ func (x *index) listEntries(after *segmentID) (entries []entry, err error) {
 }
 
 // listArrivals returns the page after cursor. An unknown cursor dates from before a loss or
-// rollback of this disk, so the list starts again.
+// rollback of this disk, so the list starts again. So does a cursor of another instance, because
+// this one may have indexed further files before the cursor.
 func (x *index) listArrivals(cursor []byte) (*wire.ListShardsResponse, error) {
 	lower := newKey(prefixArrival)
-	if len(cursor) == positionBytes {
+	if len(cursor) > positionBytes && bytes.Equal(cursor[positionBytes:], x.instance) {
 		last := parsePosition(cursor)
 		if value, err := x.getValue(last.appendTo(newKey(prefixArrival))); err != nil {
 			return nil, err
@@ -210,7 +224,7 @@ func (x *index) listArrivals(cursor []byte) (*wire.ListShardsResponse, error) {
 	page := &wire.ListShardsResponse{}
 	return page, x.scanRows(lower, newKey(prefixArrival+1), func(key, value []byte) bool {
 		page.Segments = append(page.Segments, parseArrival(key, value).newSummary())
-		page.Cursor = append(page.Cursor[:0], key[1:]...)
+		page.Cursor = append(append(page.Cursor[:0], key[1:]...), x.instance...)
 		return len(page.Segments) < maxPageEntries
 	})
 }

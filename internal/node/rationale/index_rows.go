@@ -9,7 +9,8 @@ import (
 
 // The rows of the index, by first key byte. Integers are big-endian.
 const (
-	// segment number (8), author (4) -> file (8), offset (4), length (4), root prefix (16)
+	// segment number (8), author (4) -> file (8), offset (4), length (4), root prefix (16), and the
+	// segment number of the vocabulary (8) if the shard names one
 	prefixShard = 's'
 	// file (8), offset (4) -> segment number (8), author (4), length (4)
 	prefixArrival = 'a'
@@ -23,10 +24,15 @@ const (
 	prefixPeerCursor = 'c'
 	// no key -> the last segment number (8) and author (4) that the scrubber verified
 	prefixScrubCursor = 'v'
-	// segment number (8), author (4) -> nothing. A vote names the segment and its shard is absent, or the shard is corrupt.
+	// segment number (8), author (4) -> nothing if the shard is required and absent, or the file (8) and
+	// offset (4) of its unreadable record
 	prefixMissing = 'm'
-	// no key -> the cursor (8) of the votes whose segments were looked up
+	// segment number (8), author (4) -> 1. A vote names the segment, or one that has it as its vocabulary.
+	prefixRequired = 'n'
+	// no key -> a cursor (8) of the votes, which only earlier releases store
 	prefixVoteCursor = 'w'
+	// no key -> random bytes (8), which distinguish this index from one that it has replaced
+	prefixInstance = 'i'
 )
 
 const (
@@ -77,10 +83,12 @@ type entry struct {
 	position
 	length     uint32
 	rootPrefix [rootPrefixBytes]byte
+	// vocabularyNumber is wire.Shard.VocabularySegment.
+	vocabularyNumber uint64
 }
 
 func newEntry(shard *wire.Shard, start position, length int) entry {
-	return entry{getSegmentID(shard), start, uint32(length), getRootPrefix(shard)}
+	return entry{getSegmentID(shard), start, uint32(length), getRootPrefix(shard), shard.GetVocabularySegment()}
 }
 
 func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
@@ -92,12 +100,20 @@ func getRootPrefix(shard *wire.Shard) (prefix [rootPrefixBytes]byte) {
 func (e entry) getEnd() uint32 { return e.offset + e.length }
 
 func (e entry) encodeValue() []byte {
-	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes))
-	return append(binary.BigEndian.AppendUint32(value, e.length), e.rootPrefix[:]...)
+	value := e.appendTo(make([]byte, 0, positionBytes+4+rootPrefixBytes+8))
+	value = append(binary.BigEndian.AppendUint32(value, e.length), e.rootPrefix[:]...)
+	if e.vocabularyNumber != 0 {
+		value = binary.BigEndian.AppendUint64(value, e.vocabularyNumber)
+	}
+	return value
 }
 
 func parseEntry(id segmentID, value []byte) entry {
-	return entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:])}
+	parsed := entry{id, parsePosition(value), binary.BigEndian.Uint32(value[positionBytes:]), [rootPrefixBytes]byte(value[positionBytes+4:]), 0}
+	if suffix := value[positionBytes+4+rootPrefixBytes:]; len(suffix) > 0 {
+		parsed.vocabularyNumber = binary.BigEndian.Uint64(suffix)
+	}
+	return parsed
 }
 
 // parseArrival returns the entry of a prefixArrival row, which has no root prefix.
@@ -114,6 +130,8 @@ func newKey(prefix ...byte) []byte { return append(make([]byte, 0, 16), prefix..
 func newShardKey(id segmentID) []byte { return id.appendTo(newKey(prefixShard)) }
 
 func newMissingKey(id segmentID) []byte { return id.appendTo(newKey(prefixMissing)) }
+
+func newRequiredKey(id segmentID) []byte { return id.appendTo(newKey(prefixRequired)) }
 
 func newRepairKey(source int, id segmentID) []byte {
 	return id.appendTo(newKey(prefixRepair, byte(source)))

@@ -43,7 +43,7 @@ func (s *Service) rebuildSegments(ctx context.Context, source int, segments []*w
 }
 
 // selectRebuilds returns the segments whose shards to rebuild now. It postpones those in transit, and those of an
-// author without quota. The node's own queue holds corrupt shards, which are indexed and already counted.
+// author without quota.
 func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, result *rebuildResult) (selected []*wire.ShardSummary, err error) {
 	slices.SortFunc(segments, compareSummaries)
 	// A source that repeats a segment must not have it stored, and charged to its author, many times.
@@ -56,8 +56,6 @@ func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, resu
 	for index, segment := range segments {
 		switch {
 		case segment.GetSegment() < cutoff:
-		case source == s.config.Self:
-			selected = append(selected, segment)
 		case entries[index] != nil:
 		case s.isInTransit(segment), !s.hasRepairQuota(source, segment.GetAuthor()):
 			result.postponed = append(result.postponed, segment)
@@ -73,9 +71,13 @@ func (s *Service) selectRebuilds(source int, segments []*wire.ShardSummary, resu
 func (s *Service) isInTransit(segment *wire.ShardSummary) bool {
 	number, backlogStart := segment.GetSegment(), s.peers[segment.GetAuthor()].backlogStart.Load()
 	// backlogStart is as old as the last batch that has arrived, so it omits the newest segments.
-	sealTime := time.Unix(0, int64(number))
-	isRecent := sealTime.After(s.startTime) && s.settings.readClock().Sub(sealTime).Abs() < s.settings.pollInterval
-	return isRecent || backlogStart != 0 && number >= backlogStart || s.isDeferredByAuthor(segment)
+	return s.isSealedWithin(segment, s.settings.pollInterval) || backlogStart != 0 && number >= backlogStart || s.isDeferredByAuthor(segment)
+}
+
+// isSealedWithin reports whether segment was sealed after the start of this process, and less than maxAge from now.
+func (s *Service) isSealedWithin(segment *wire.ShardSummary, maxAge time.Duration) bool {
+	sealTime := time.Unix(0, int64(segment.GetSegment()))
+	return sealTime.After(s.startTime) && s.settings.readClock().Sub(sealTime).Abs() < maxAge
 }
 
 // rebuildWindow is one turn of source. It rebuilds the first segments and returns the others.
@@ -119,10 +121,7 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 		return nil, err
 	}
 	if rebuiltBytes > 0 {
-		s.rebuildReports.Do(func() {
-			progress, _ := s.GetRebuildProgress()
-			s.config.Logger.Info("rebuilt rationale shards", "progress", progress)
-		})
+		s.logRebuildProgress()
 	}
 	s.rebuildCongestion.recordTransfer(rebuiltBytes, longestDownload)
 	if result.failedAuthors.Count() > s.membership.Load().GetFaultLimit() {
@@ -133,6 +132,10 @@ func (s *Service) rebuildWindow(ctx context.Context, source int, segments []*wir
 		delay.Sleep(ctx, min(longestDownload, 2*transferTimeTarget))
 	}
 	return remaining, ctx.Err()
+}
+
+func (s *Service) logRebuildProgress() {
+	s.rebuildReports.Do(func() { s.config.Logger.Info("rebuilt rationale shards", "progress", s.GetHealth().Progress) })
 }
 
 // splitSegments cuts segments after the one that reaches byteLimit or countLimit.

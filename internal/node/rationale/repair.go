@@ -23,13 +23,11 @@ const firstRetryDivisor = 128
 // after it. It bounds the cost of a source that never runs out of segments.
 const idlePageBackoffFactor = 4
 
-// repairer finds the shards that the node lacks according to one source: a peer, whose shards it
-// lists, or the node itself, which queues the corrupt ones. Each source has its own cursor, queue and
-// pauses, so one that lists false segments delays the others by at most its turn in rebuildSegments.
+// repairer finds the shards that the node lacks according to the list of one peer, its source. Each source has its own
+// cursor, queue and pauses, so one that lists false segments delays the others by at most its turn in rebuildSegments.
 type repairer struct {
 	*Service
 	source int
-	// client is nil for the node itself.
 	client rpc.ShardServiceClient
 	// retryStarts holds, for each author, the segment number at which retryQueue continues.
 	retryStarts [cluster.MaxReplicaCount]uint64
@@ -55,7 +53,8 @@ func (s *Service) runRepair(ctx context.Context, source int, client rpc.ShardSer
 
 // repairQueue retries the source's queue. isListed means that the queue holds all that the node lacks.
 func (r *repairer) repairQueue(ctx context.Context, isListed bool) {
-	// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing.
+	// Byzantine authors can leave segments that nobody can rebuild, so f authors prove nothing. The
+	// survey covers those of their segments that votes name.
 	if r.retryQueue(ctx).Count() <= r.membership.Load().GetFaultLimit() && isListed && ctx.Err() == nil {
 		r.peers[r.source].hasMissingShards.Store(false)
 		r.peers[r.source].isCompared.Store(true)
@@ -160,7 +159,7 @@ func (s *Service) GetRebuildProgress() (progress float32, isRebuilding bool) {
 		}
 	}
 	// Up to f peers may list false segments and report false sizes.
-	if sourceCount <= faultLimit && !s.peers[s.config.Self].hasMissingShards.Load() {
+	if sourceCount <= faultLimit {
 		return 1, false
 	}
 	slices.Sort(peerBytes)

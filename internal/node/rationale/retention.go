@@ -34,6 +34,12 @@ func (s *Service) runRetention() {
 
 // dropSegments frees the disk space of the segments with numbers below cutoff.
 func (s *shardStore) dropSegments(ctx context.Context, cutoff uint64) error {
+	err := s.index.writeRows(func(batch kv.Batch) {
+		batch.DeleteRange(newKey(prefixRequired), newRequiredKey(segmentID{number: cutoff}))
+	})
+	if err != nil {
+		return err
+	}
 	numbers, err := s.listFilesBefore(cutoff)
 	for _, number := range numbers {
 		if err != nil || ctx.Err() != nil {
@@ -89,6 +95,7 @@ func (s *shardStore) compactFile(number, cutoff uint64) error {
 		records = slices.DeleteFunc(records, func(record entry) bool { return record.id.number >= cutoff })
 		err = s.eraseRecords(number, records)
 	} else if err = s.copyRecords(kept); err == nil {
+		s.damage.untrackFile(number)
 		err = errors.Join(s.files.FileSystem.RemoveAll(s.files.getPath(number)), storage.SyncDirectory(s.files.FileSystem, s.files.directory))
 	}
 	if err != nil {
@@ -120,24 +127,30 @@ func sumLengths(records []entry) (byteCount int) {
 	return byteCount
 }
 
-// copyRecords stores the shards of records again. It queues the unreadable ones for repair.
+// splitRecords cuts records after the one that reaches batchBytes.
+func splitRecords(records []entry) (batch, remaining []entry) {
+	count := 0
+	for byteCount := 0; count < len(records) && byteCount < batchBytes; count++ {
+		byteCount += int(records[count].length)
+	}
+	return records[:count], records[count:]
+}
+
+// copyRecords stores the shards of records again. It marks the unreadable ones as missing.
 func (s *shardStore) copyRecords(records []entry) error {
 	for len(records) > 0 {
-		count := 0
-		for byteCount := 0; count < len(records) && byteCount < batchBytes; count++ {
-			byteCount += int(records[count].length)
-		}
-		intact, err := s.readEntries(records[:count])
+		var batch []entry
+		batch, records = splitRecords(records)
+		intact, err := s.readEntries(batch)
 		if err != nil {
 			return err
 		}
 		var shards []*wire.Shard
-		for _, record := range records[:count] {
+		for _, record := range batch {
 			if shard := intact[record.id]; shard != nil {
 				shards = append(shards, shard)
 			}
 		}
-		records = records[count:]
 		if _, err := s.appendShards(shards); err != nil {
 			return err
 		}

@@ -87,14 +87,15 @@ func (s *Service) rebuildText(ctx context.Context, deadline time.Time, author in
 	decode := func(set []*wire.Shard) bool {
 		finishDownload() // The vocabulary needs a turn of its own.
 		text, err = s.coder.decodeText(set, locator.Digest, loadVocabulary)
-		return err == nil
+		// A set includes a shard of an honest holder, so no other set of an honest author exists.
+		return true
 	}
 	result := s.collectShards(collectContext, collectRequest{
 		segments: segments, holders: s.rankHolders(), firstCount: quorum, hedgeDelay: s.downloads.getHedgeDelay(),
 		retryInterval: transport.StreamRetryInterval, reportQuorum: reportQuorum, decode: decode,
 	})[0]
 	switch {
-	case result.isComplete:
+	case result.isComplete && err == nil:
 		return text, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()

@@ -85,6 +85,18 @@ func appendHeader(segment []byte, vocabulary Locator) []byte {
 	return append(segment, vocabulary.Digest[:]...)
 }
 
+// parseVocabularyNumber returns the vocabulary segment in the header of the concatenation of parts, or 0.
+func parseVocabularyNumber(parts ...[]byte) uint64 {
+	header := make([]byte, 0, segmentHeaderBytes)
+	for _, part := range parts {
+		header = append(header, part[:min(len(part), segmentHeaderBytes-len(header))]...)
+	}
+	if len(header) < segmentHeaderBytes || header[0] != segmentVersion {
+		return 0
+	}
+	return binary.BigEndian.Uint64(header[5:])
+}
+
 // packTokens sets p.packed and returns true, unless vocabulary does not fit texts.
 func (p *packer) packTokens(texts [][]byte, vocabulary *vocabulary) bool {
 	streams := &p.streams

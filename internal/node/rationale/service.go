@@ -150,6 +150,9 @@ type Service struct {
 
 	startupCheck startupCheck
 	redundancy   atomic.Pointer[Redundancy]
+	// surveyedDamageCount is the damageTracker.reportCount that the last survey has covered. It is nil unless
+	// that survey was complete and left no required shard to rebuild.
+	surveyedDamageCount atomic.Pointer[uint64]
 
 	ctx     context.Context
 	cancel  context.CancelFunc

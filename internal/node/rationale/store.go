@@ -33,11 +33,12 @@ type appendRequest struct {
 	result chan []bool
 }
 
-// shardStore holds the node's shards. A record is fsynced before it is indexed or acknowledged.
+// shardStore holds the node's shards. A record is fsynced and read back before it is indexed or acknowledged.
 type shardStore struct {
 	self      int
 	files     shardFiles
 	index     *index
+	damage    *damageTracker
 	fileBytes int64
 	// firstOwnNumber is above the numbers of the files that earlier processes wrote.
 	firstOwnNumber uint64
@@ -63,7 +64,7 @@ func openShardStore(directory string, self int, settings settings, fail func(err
 	store := &shardStore{
 		self: self, files: shardFiles{settings.environment, directory}, fileBytes: settings.fileBytes,
 		requests: make(chan appendRequest), tasks: make(chan func() error), stopped: make(chan struct{}),
-		warnings: rate.Sometimes{Interval: 10 * time.Second},
+		warnings: rate.Sometimes{Interval: 10 * time.Second}, damage: newDamageTracker(),
 	}
 	err := storage.CreateDirectory(store.files.FileSystem, directory)
 	if err == nil {
@@ -90,7 +91,7 @@ func openShardStore(directory string, self int, settings settings, fail func(err
 
 // replayFiles indexes the records that were written after the index was last synced.
 func (s *shardStore) replayFiles() error {
-	if err := s.index.loadStoredBytes(); err != nil {
+	if err := errors.Join(s.index.loadStoredBytes(), s.index.loadInstance(), s.index.resetMissing(s.self)); err != nil {
 		return err
 	}
 	start, err := s.index.getReplayPosition()
@@ -191,15 +192,48 @@ func (s *shardStore) runWriter() {
 	}
 }
 
+// commitGroup repeats group in a new file if it cannot be read back. A second failure is an error.
 func (s *shardStore) commitGroup(group []appendRequest) (err error) {
-	if s.writer == nil {
-		if s.writer, err = s.files.createFile(s.lastNumber); err != nil {
+	var entries []entry
+	var results [][]bool
+	for isRetry := false; ; isRetry = true {
+		if entries, results, err = s.writeGroup(group); err != nil {
 			return err
 		}
-		s.lastNumber = s.writer.end.file
+		if err = s.verifyWrittenRecords(entries); err == nil {
+			break
+		} else if isRetry {
+			return err
+		}
+		s.files.Logger.Warn("the current shard file is damaged; continuing in a new file", "error", err)
+		s.damage.reportDamage(s.writer.end.file)
+		if err := s.finishFile(); err != nil {
+			return err
+		}
 	}
-	var entries []entry
-	results := make([][]bool, len(group))
+	if err := s.index.addEntries(entries, s.writer.end); err != nil {
+		return err
+	}
+	for index, request := range group {
+		request.result <- results[index]
+	}
+	if int64(s.writer.end.offset) >= s.fileBytes {
+		return s.finishFile()
+	}
+	return nil
+}
+
+// writeGroup syncs the accepted shards of group to the current file.
+func (s *shardStore) writeGroup(group []appendRequest) (entries []entry, results [][]bool, err error) {
+	if s.writer == nil {
+		if s.writer, err = s.files.createFile(s.lastNumber); err != nil {
+			return nil, nil, err
+		}
+		s.lastNumber = s.writer.end.file
+	} else if end := s.writer.end; !s.files.hasLength(end.file, end.offset) {
+		s.damage.reportDamage(end.file) // The write restores the length of a truncated file.
+	}
+	results = make([][]bool, len(group))
 	groupEntries := map[segmentID]entry{}
 	for index, request := range group {
 		segments := make([]*wire.ShardSummary, len(request.shards))
@@ -208,7 +242,7 @@ func (s *shardStore) commitGroup(group []appendRequest) (err error) {
 		}
 		indexed, err := s.index.findEntries(segments)
 		if err != nil {
-			return err
+			return nil, nil, err
 		}
 		for shardIndex, shard := range request.shards {
 			previous, exists := groupEntries[getSegmentID(shard)]
@@ -225,21 +259,12 @@ func (s *shardStore) commitGroup(group []appendRequest) (err error) {
 	}
 	start := time.Now()
 	if err := s.writer.syncRecords(); err != nil {
-		return err
+		return nil, nil, err
 	}
 	if s.syncPause = min(time.Since(start), maxSyncPause); s.syncPause < slowSyncDuration || sumLengths(entries) >= batchBytes {
 		s.syncPause = 0
 	}
-	if err := s.index.addEntries(entries, s.writer.end); err != nil {
-		return err
-	}
-	for index, request := range group {
-		request.result <- results[index]
-	}
-	if int64(s.writer.end.offset) >= s.fileBytes {
-		return s.finishFile()
-	}
-	return nil
+	return entries, results, nil
 }
 
 // finishFile closes the current file, if any, and syncs the index so that no restart replays it.

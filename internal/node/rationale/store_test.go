@@ -227,7 +227,7 @@ func TestReadEntriesIsolatesDamagedRecords(t *testing.T) {
 	for _, number := range []int{0, 3, 38} {
 		require.True(t, shards[number].EqualVT(intact[stored[number].id]), "segment %d", number)
 	}
-	queued, err := store.index.listRepairs(store.self, nil, len(stored), func(segmentID) bool { return true })
+	queued, err := store.index.listMissing(nil, len(stored))
 	require.NoError(t, err)
-	require.Equal(t, []*wire.ShardSummary{stored[2].newSummary(), stored[39].newSummary()}, queued)
+	require.Equal(t, []*wire.ShardSummary{{Segment: 2}, {Segment: 39}}, queued)
 }

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
-	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A survey counts the shards that the peers hold of each segment whose shard this node lacks. While a
-// quorum runs, every segment without a spare shard is lacked by a running node, so one of them counts it.
+// A survey downloads the peers' shards of each segment whose shard this node lacks. It rebuilds that shard, or
+// else counts the segment. While a quorum runs, every segment without a spare shard is lacked by a running node,
+// so one of them counts it.
 //
 // The votes say which segments must exist. The peers' lists cannot: they omit a segment that all holders
 // have lost, and include those that a crash interrupted before any vote named them.
@@ -33,48 +34,80 @@ type Redundancy struct {
 	AtRiskCount uint64
 }
 
+const (
+	// The timeout of a batch doubles after each batch without a result, so that a slow link completes a large segment.
+	minSurveyTimeout, maxSurveyTimeout = 2 * repairHedgeDelay, 64 * repairHedgeDelay
+	// maxBacklogPolls bounds, in poll intervals, the age of a segment that a survey leaves to its author's backlog.
+	maxBacklogPolls = 10
+)
+
+// surveyor holds the state of runSurveys.
+type surveyor struct {
+	*Service
+	voteCursor   uint64
+	batchTimeout time.Duration
+
+	// The remaining fields describe the current survey.
+	counts Redundancy
+	// pendingAuthors have a required segment that is not lost, and whose shard the node may still lack.
+	pendingAuthors replicaset.Set
+	hasRebuilt     bool
+}
+
 func (s *Service) runSurveys() {
-	for {
+	v := &surveyor{Service: s, batchTimeout: minSurveyTimeout}
+	minPause := s.settings.pollInterval / firstRetryDivisor
+	for retryPause := minPause; ; {
 		isScrubbed := s.startupCheck.isScrubbed.Load()
-		hasAllVotes := s.findMissingShards()
-		start := time.Now()
-		if s.surveyMissingShards() && hasAllVotes && isScrubbed {
-			s.startupCheck.isSurveyed.Store(true)
+		damageCount, err := s.store.verifyDamagedFiles(s.ctx)
+		if err != nil {
+			return
 		}
-		pause := s.settings.pollInterval
-		if !s.startupCheck.isSurveyed.Load() {
-			pause /= firstRetryDivisor
+		hasAllVotes := v.findMissingShards()
+		start, pause := time.Now(), minPause
+		var surveyedCount *uint64
+		switch {
+		case !v.surveyMissingShards() || !hasAllVotes || !isScrubbed:
+		case v.pendingAuthors == 0:
+			surveyedCount, pause, retryPause = &damageCount, s.settings.pollInterval, minPause
+		default:
+			if pause, retryPause = retryPause, min(2*retryPause, s.settings.pollInterval); pause == retryPause {
+				s.config.Logger.Warn("shards that votes require cannot be rebuilt yet", "authors", slices.Collect(v.pendingAuthors.All()))
+			}
 		}
-		if !delay.Sleep(s.ctx, max(pause, idlePageBackoffFactor*time.Since(start))) {
+		s.surveyedDamageCount.Store(surveyedCount)
+		if !v.hasRebuilt {
+			pause = max(pause, idlePageBackoffFactor*time.Since(start))
+		}
+		select {
+		case <-time.After(pause):
+		case <-s.store.damage.reported:
+		case <-s.ctx.Done():
 			return
 		}
 	}
 }
 
 // findMissingShards looks up the segments of the new votes, and reports whether it has seen all votes.
-func (s *Service) findMissingShards() bool {
+func (s *surveyor) findMissingShards() bool {
 	if s.config.ListVotedSegments == nil {
 		return true
 	}
 	for {
 		start := time.Now()
-		cursor, err := s.store.index.getVoteCursor()
-		if err != nil {
-			return false
-		}
-		page, err := s.config.ListVotedSegments(cursor)
+		page, err := s.config.ListVotedSegments(s.voteCursor)
 		if err != nil || s.store.index.addMissing(page) != nil {
 			return false
 		}
-		if page.IsLast || !delay.Sleep(s.ctx, idlePageBackoffFactor*time.Since(start)) {
+		if s.voteCursor = page.Cursor; page.IsLast || !delay.Sleep(s.ctx, idlePageBackoffFactor*time.Since(start)) {
 			return page.IsComplete
 		}
 	}
 }
 
 // surveyMissingShards updates s.redundancy. It returns false if it stopped because no quorum answered.
-func (s *Service) surveyMissingShards() bool {
-	var counts Redundancy
+func (s *surveyor) surveyMissingShards() bool {
+	s.counts, s.pendingAuthors, s.hasRebuilt = Redundancy{}, 0, false
 	var cursor *segmentID
 	previous := *s.redundancy.Load()
 	for batchSize := 1; ; {
@@ -84,16 +117,18 @@ func (s *Service) surveyMissingShards() bool {
 			return false
 		}
 		if len(segments) == 0 {
-			s.redundancy.Store(&counts)
-			if counts.LostCount > previous.LostCount {
-				s.config.Logger.Error("too few shards remain to rebuild rationales that votes name", "segment_count", counts.LostCount)
+			s.redundancy.Store(new(s.counts))
+			if s.counts.LostCount > previous.LostCount {
+				s.config.Logger.Error("too few shards remain to rebuild rationales that votes name", "segment_count", s.counts.LostCount)
 			}
 			return true
 		}
-		if cursor = s.surveyBatch(segments, &counts); cursor == nil {
+		if cursor = s.surveyBatch(segments); cursor == nil {
+			s.batchTimeout = min(max(s.batchTimeout, 2*time.Since(start)), maxSurveyTimeout)
 			return false
 		}
-		s.redundancy.Store(&Redundancy{max(counts.LostCount, previous.LostCount), max(counts.AtRiskCount, previous.AtRiskCount)})
+		s.batchTimeout = minSurveyTimeout
+		s.redundancy.Store(&Redundancy{max(s.counts.LostCount, previous.LostCount), max(s.counts.AtRiskCount, previous.AtRiskCount)})
 		duration := time.Since(start)
 		if batchSize = min(2*batchSize, maxBatchShards); duration > transferTimeTarget {
 			batchSize = max(1, len(segments)/2)
@@ -104,56 +139,45 @@ func (s *Service) surveyMissingShards() bool {
 	}
 }
 
-// surveyBatch adds a prefix of segments to counts, and returns its last segment, or nil if it is empty.
-func (s *Service) surveyBatch(segments []*wire.ShardSummary, counts *Redundancy) (last *segmentID) {
+// surveyBatch rebuilds or counts a prefix of segments, and returns its last segment, or nil if it is empty.
+func (s *surveyor) surveyBatch(segments []*wire.ShardSummary) (last *segmentID) {
 	missing, err := s.selectMissing(segments)
 	if err != nil {
 		return nil
 	}
-	var collections []collection
-	if missing = slices.DeleteFunc(missing, s.isInTransit); len(missing) > 0 {
-		ctx, cancel := context.WithTimeout(s.ctx, 2*repairHedgeDelay)
-		defer cancel()
-		// The shards themselves are fetched, because a faulty holder could claim to have any.
-		collections = s.collectShards(ctx, collectRequest{
-			segments: missing, holders: s.rankRepairHolders(), hedgeDelay: repairHedgeDelay, spareCount: 1,
-			decode: func([]*wire.Shard) bool { return true },
-		})
+	collections := s.downloadShardSets(missing)
+	isStored, err := s.rebuildMissing(missing, collections)
+	if err != nil {
+		return nil
 	}
 	for index, result := range collections {
+		// The peers may have dropped the segment during the download.
+		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= s.getRetentionCutoff()
 		switch {
-		case result.isComplete:
-		case result.isSettled():
-			counts.LostCount++
-		case result.answerCount >= s.membership.Load().GetQuorum():
-			counts.AtRiskCount++
-		default:
+		case isStored[index], result.isComplete:
+		case !result.isSettled() && result.answerCount < s.membership.Load().GetQuorum():
 			return last
+		case !isCounted:
+		case result.isSettled():
+			s.counts.LostCount++
+		default:
+			s.counts.AtRiskCount++
 		}
-		last = new(getSegmentID(missing[index]))
+		last = new(getSegmentID(missing[index].segment))
 	}
 	return new(getSegmentID(segments[len(segments)-1]))
 }
 
-// selectMissing returns the segments whose shards are still needed and missing, and deletes the rows of the others.
-func (s *Service) selectMissing(segments []*wire.ShardSummary) (missing []*wire.ShardSummary, err error) {
-	for remaining := segments; len(remaining) > 0; {
-		batch, err := s.readLocalShards(remaining)
-		if err != nil {
-			return nil, err
-		}
-		for index, shard := range batch.GetShards() {
-			if len(shard.GetData()) == 0 && remaining[index].GetSegment() >= s.getRetentionCutoff() {
-				missing = append(missing, remaining[index])
-			}
-		}
-		remaining = remaining[len(batch.GetShards()):]
+// downloadShardSets fetches the shards themselves also for a count, because a faulty holder could claim to have any.
+func (s *surveyor) downloadShardSets(missing []missingShard) []collection {
+	if len(missing) == 0 {
+		return nil
 	}
-	return missing, s.store.index.writeRows(func(batch kv.Batch) {
-		for _, segment := range segments {
-			if !slices.Contains(missing, segment) {
-				batch.Delete(newMissingKey(getSegmentID(segment)))
-			}
-		}
-	})
+	request := collectRequest{holders: s.rankRepairHolders(), hedgeDelay: s.batchTimeout / 2, spareCount: 1, decode: func([]*wire.Shard) bool { return true }}
+	for _, shard := range missing {
+		request.segments = append(request.segments, shard.segment)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, s.batchTimeout)
+	defer cancel()
+	return s.collectShards(ctx, request)
 }
