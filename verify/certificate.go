@@ -161,6 +161,21 @@ func (v *Verifier) verifyResolution(result *Result) error {
 	if resolution := result.Resolution.Record.Resolution; resolution == nil || claim.GetOriginalID(resolution.ClaimID) != claim.GetOriginalID(result.Decision.ClaimID) {
 		return errors.New("resolution is not a resolution in the history of the decision")
 	}
+	// The latest result of a history without a commit is its newest abort, with the resolution of any earlier claim.
+	if result.Decision.IsCommit() || result.Resolution.Record.Resolution.ClaimID == result.Decision.ClaimID {
+		return checkResolutionOrder(result)
+	}
+	return nil
+}
+
+// checkResolutionOrder fails if the verified result has a resolution that precedes its decision.
+func checkResolutionOrder(result *Result) error {
+	if result.Resolution == nil {
+		return nil
+	}
+	if sequence := result.Resolution.Record.Resolution.Sequence; sequence <= result.Decision.Sequence {
+		return fmt.Errorf("resolution has sequence %d, which does not follow the decision's sequence %d", sequence, result.Decision.Sequence)
+	}
 	return nil
 }
 

@@ -30,6 +30,11 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 		return "", fmt.Errorf("the document is not a JSON object: %w", err)
 	}
 	switch {
+	case members["status"] != nil && members["standing"] != nil:
+		description, err := verifyAs(members["standing"], "result", v.verifyResultDocument)
+		return description + "; the error that holds it is not certified", err
+	case members["lines"] != nil:
+		return v.verifyExportPage(data)
 	case members["result"] != nil:
 		return verifyAs(data, "audit bundle", v.verifyAuditDocument)
 	case members["decision"] != nil && members["owed_cents"] != nil:
@@ -67,6 +72,14 @@ func verifyAs[T any](data []byte, typeName string, verifyValue func(*T) (string,
 }
 
 func (v documentVerifier) verifyResultDocument(result *Result) (string, error) {
+	description, err := v.verifyResultRecords(result)
+	if err != nil {
+		return "", err
+	}
+	return description, checkResolutionOrder(result)
+}
+
+func (v documentVerifier) verifyResultRecords(result *Result) (string, error) {
 	if err := v.VerifyResult(result); err != nil {
 		return "", err
 	}
@@ -83,7 +96,8 @@ func (v documentVerifier) verifyAuditDocument(bundle *AuditBundle) (string, erro
 	if err := v.VerifyAudit(bundle); err != nil {
 		return "", err
 	}
-	return describeAudit(bundle), v.forks.addCertificate(&bundle.Result.Certificate, record.Entry{Decision: &bundle.Result.Decision})
+	_, err := v.verifyResultDocument(&bundle.Result)
+	return describeAudit(bundle), err
 }
 
 func (v documentVerifier) verifyEventDocument(event *Event) (string, error) {

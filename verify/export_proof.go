@@ -23,10 +23,10 @@ import (
 // Times never decrease along a log. The records just outside the period therefore prove its bounds,
 // and the Merkle root proves that no record between them is missing or changed.
 func (v *Verifier) VerifyExport(input io.Reader, checkpoints ...string) (description string, err error) {
-	return v.verifyExport(newDecoder(input), nil, checkpoints)
+	return v.verifyExport(newDecoder(input), nil, checkpoints, true)
 }
 
-func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Value, checkpoints []string) (string, error) {
+func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Value, checkpoints []string, requiresProof bool) (string, error) {
 	proof := exportProof{Verifier: v, earlier: map[string]checkpoint.Checkpoint{}}
 	for _, signedNote := range checkpoints {
 		earlier, err := checkpoint.ParseUnverified([]byte(signedNote))
@@ -44,12 +44,17 @@ func (v *Verifier) verifyExport(decoder *jsontext.Decoder, firstLine jsontext.Va
 	if committee := len(proof.summaries); committee < len(v.config.Committees) {
 		return "", fmt.Errorf("the export lacks committee %d", committee)
 	}
+	if requiresProof && proof.unprovenOrigin != "" {
+		return "", fmt.Errorf("the export has no record of %s, and no certificate proves that its log is empty", proof.unprovenOrigin)
+	}
 	return strings.Join(proof.summaries, "\n"), nil
 }
 
 // exportProof checks the lines of an export in order, in constant space.
 type exportProof struct {
 	*Verifier
+	// unprovenOrigin names a committee without a certificate, whose log may or may not be empty.
+	unprovenOrigin string
 	// earlier holds, by origin, the checkpoints that the log must extend.
 	earlier map[string]checkpoint.Checkpoint
 	header  *ExportHeader
@@ -148,7 +153,9 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 	if err != nil {
 		return err
 	}
-	section.lastTime = entry.GetTime()
+	if section.lastTime = entry.GetTime(); section.lastTime.Before(p.header.Since) {
+		return fmt.Errorf("record %d is before the period", *line.Index)
+	}
 	section.prefix.Append(line.Record)
 	p.observePrefix(section.prefix)
 
@@ -183,6 +190,8 @@ func (p *exportProof) endSection(end *ExportEnd) error {
 		}
 	} else if section.prefix.GetSize() > 0 || !end.Until.IsZero() || end.Extends != nil {
 		return errors.New("end.certificate is missing")
+	} else {
+		p.unprovenOrigin = section.origin
 	}
 	summary := p.describeSection(end)
 	if earlier, found := p.earlier[section.origin]; found {

@@ -16,9 +16,16 @@ var ErrFork = errors.New("the log has a fork")
 
 // forkKey names something of which one log has only one value.
 type forkKey struct {
-	// format describes the conflict, given name and number.
-	format, name string
-	number       uint64
+	// format describes the conflict, given name, number and, only if it is not 0, firstIndex.
+	format, name       string
+	number, firstIndex uint64
+}
+
+func (k forkKey) describeConflict() string {
+	if k.firstIndex == 0 {
+		return fmt.Sprintf(k.format, k.name, k.number)
+	}
+	return fmt.Sprintf(k.format, k.name, k.number, k.firstIndex)
 }
 
 type forkValue struct {
@@ -32,14 +39,16 @@ type forkDetector map[forkKey]forkValue
 // addCertificate returns ErrFork if certificate, which is valid and holds entry, contradicts an earlier one.
 func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entry) (err error) {
 	signed, prefix := extractPrefix(certificate)
-	addValue := func(format, name string, number uint64, digest [32]byte) {
-		key := forkKey{format, name, number}
+	addKey := func(key forkKey, digest [32]byte) {
 		switch earlier, found := d[key]; {
 		case !found:
 			d[key] = forkValue{digest, signed.Generation}
 		case earlier.digest != digest && err == nil:
-			err = newForkError(fmt.Sprintf(format, name, number), earlier.generation, signed.Generation)
+			err = newForkError(key.describeConflict(), earlier.generation, signed.Generation)
 		}
+	}
+	addValue := func(format, name string, number uint64, digest [32]byte) {
+		addKey(forkKey{format, name, number, 0}, digest)
 	}
 	digest := sha256.Sum256(certificate.Record)
 	if decided := entry.Decision; decided != nil {
@@ -69,6 +78,13 @@ func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entr
 	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
 	prefix.Append(certificate.Record)
 	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
+	for _, subtree := range merklelog.ListSubtrees(certificate.Record, certificate.Index, certificate.InclusionProof, signed.Size) {
+		key := forkKey{rootConflict, signed.Origin, subtree.End, subtree.First}
+		if subtree.First > 0 {
+			key.format = "%[1]s has two different hashes for its records [%[3]d, %[2]d)"
+		}
+		addKey(key, subtree.Root)
+	}
 	return err
 }
 

@@ -108,3 +108,14 @@ func TestResponsesMustFollowFromTheirRecords(t *testing.T) {
 	require.ErrorContains(t, log.verifyTogether(result), "is not a resolution")
 	require.ErrorContains(t, log.verifyTogether(latestResponse{Result: result}), "is not a resolution")
 }
+
+func TestSubtreesOfTwoProofsShowAFork(t *testing.T) {
+	f := newFixture(t, 1)
+	for _, test := range []struct{ changedIndex, firstIndex, firstSize, secondIndex, secondSize int }{
+		{2, 9, 10, 12, 13}, {6, 0, 9, 2, 10}, {6, 0, 9, 12, 13}, {10, 9, 13, 1, 12},
+	} {
+		log, forked := f.newExampleLog(13), f.newExampleLog(13)
+		forked.entries[test.changedIndex].Decision.ClaimID = "OTHER"
+		require.ErrorIs(t, f.verifyTogether(log.certifyRecord(test.firstIndex, test.firstSize), forked.certifyRecord(test.secondIndex, test.secondSize)), ErrFork, test)
+	}
+}

@@ -1,15 +1,18 @@
 package verify
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/record"
 )
 
 // This file checks the gateway's responses, which wrap results and events.
@@ -47,9 +50,12 @@ type queueAdvice struct {
 }
 
 func (v documentVerifier) verifyLatestResponse(latest *latestResponse) (string, error) {
-	description, err := v.verifyResultDocument(&latest.Result)
+	description, err := v.verifyResultRecords(&latest.Result)
 	if err != nil {
 		return "", err
+	}
+	if checkResolutionOrder(&latest.Result) != nil {
+		description += ", which precedes the abort"
 	}
 	return description + "; owed_cents and sequence are not certified", nil
 }
@@ -86,6 +92,22 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 	return description, nil
 }
 
+// verifyExportPage checks a page that holds a whole export. The records of any other page have no proof of their own.
+func (v documentVerifier) verifyExportPage(data []byte) (string, error) {
+	var page struct {
+		Lines  []jsontext.Value `json:"lines"`
+		Cursor string           `json:"cursor"`
+	}
+	if err := json.Unmarshal(data, &page, json.RejectUnknownMembers(true)); err != nil {
+		return "", fmt.Errorf("malformed page of an export: %w", err)
+	}
+	description, err := v.verifyExport(newDecoder(bytes.NewReader(slices.Concat(page.Lines...))), nil, nil, false)
+	if err != nil {
+		return "", fmt.Errorf("invalid page of an export: %w; if there are several pages, verify the lines of all pages as one file", err)
+	}
+	return description, nil
+}
+
 // verifyList checks the response of the history, feed, evidence, payments or queue endpoint.
 func (v documentVerifier) verifyList(data []byte) (string, error) {
 	var list struct {
@@ -107,21 +129,43 @@ func (v documentVerifier) verifyList(data []byte) (string, error) {
 		return "", fmt.Errorf("malformed list: %w", err)
 	}
 	var lines []string
+	originalIDs := map[string]bool{}
+	verifyResult := func(result *Result) (string, error) {
+		originalIDs[claim.GetOriginalID(result.Decision.ClaimID)] = true
+		return v.verifyResultDocument(result)
+	}
+	verifyEventOfKind := func(kind string) func(*Event) (string, error) {
+		return func(event *Event) (string, error) {
+			if event.Record.Kind != kind {
+				return "", fmt.Errorf("record has kind %q instead of %q", event.Record.Kind, kind)
+			}
+			if claimID, _, isInHistory := event.Record.GetHistoryPosition(); isInHistory {
+				originalIDs[claim.GetOriginalID(claimID)] = true
+			}
+			return v.verifyEventDocument(event)
+		}
+	}
 	err := errors.Join(
-		verifyElements(&lines, list.Results, "results", "result", v.verifyResultDocument),
+		verifyElements(&lines, list.Results, "results", "result", verifyResult),
 		verifyElements(&lines, list.Events, "events", "event", v.verifyEventDocument),
-		verifyElements(&lines, list.Evidence, "evidence", "evidence", v.verifyEventDocument),
-		verifyElements(&lines, list.Resolutions, "resolutions", "event", v.verifyEventDocument),
-		verifyElements(&lines, list.LateDissents, "late_dissents", "event", v.verifyEventDocument),
+		verifyElements(&lines, list.Evidence, "evidence", "evidence", verifyEventOfKind(record.KindExclusion)),
+		verifyElements(&lines, list.Resolutions, "resolutions", "event", verifyEventOfKind(record.KindResolution)),
+		verifyElements(&lines, list.LateDissents, "late_dissents", "event", verifyEventOfKind(record.KindLateDissent)),
 		verifyElements(&lines, list.Payments, "payments", "payment", v.verifyPayment),
 		verifyElements(&lines, list.Items, "items", "queue item", v.verifyQueueItem),
 	)
 	if err != nil {
 		return "", err
 	}
+	if list.OwedCents != nil && len(originalIDs) > 1 {
+		return "", fmt.Errorf("invalid history: it has records of %d histories", len(originalIDs))
+	}
 	summary := fmt.Sprintf("valid list of length %d; its order, completeness and cursor are not certified", len(lines))
 	if list.Total != nil || list.OwedCents != nil || list.Sequence != nil {
 		summary += ", and neither are its totals"
+	}
+	if list.QueueCause != "" {
+		summary += "; queue_cause is not certified"
 	}
 	return strings.Join(append(lines, summary), "\n"), nil
 }

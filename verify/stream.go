@@ -40,7 +40,7 @@ func (v *Verifier) VerifyStream(input io.Reader, output io.Writer) error {
 		}
 		var description string
 		if line := (ExportLine{}); number == 1 && json.Unmarshal(document, &line) == nil && line.Export != nil {
-			if description, err = v.verifyExport(decoder, document, nil); err != nil {
+			if description, err = v.verifyExport(decoder, document, nil, false); err != nil {
 				return err
 			}
 		} else if description, err = documents.verifyDocument(document); err != nil {
@@ -73,7 +73,7 @@ func ReadCheckpoints(input io.Reader) (signedNotes []string, err error) {
 		} else if err != nil {
 			return nil, errors.New("the input is neither a checkpoint nor valid JSON with a certificate")
 		}
-		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 || token.String() != "checkpoint" {
+		if kind, length := decoder.StackIndex(decoder.StackDepth()); kind != '{' || length%2 == 0 || token.String() != "checkpoint" || decoder.PeekKind() != '"' {
 			continue
 		}
 		var signedNote string

@@ -180,3 +180,20 @@ func TestCommitThatNeedsAPersonIsNoGroundTruth(t *testing.T) {
 		require.Equal(t, test.expected, form.Verdict, "case %d", index)
 	}
 }
+
+// The amendment was admitted before the original was decided, so its context has no total.
+func TestUnchangedPolicyChangesNoHoldInAPartialHistory(t *testing.T) {
+	report, err := ReplayPolicy(checker.GetDefaultPolicy(), encodeExport(t, newAmendmentLine('l', "lllllllllllll", claim.PayoutDecrease)))
+	require.NoError(t, err)
+	require.Empty(t, report.Changes)
+}
+
+func TestLastResolutionIsTheGroundTruth(t *testing.T) {
+	audit := newDecisionLine("A", 'a', "aaaaaaaaaaaaa").Audit
+	newOverturn := func(verdict claim.Verdict) record.Entry {
+		return record.Entry{Resolution: &record.Resolution{Verdict: verdict, ReasonCodes: []string{"CODE"}, Terms: audit.Claim.GetSummary()}}
+	}
+	form, isResolution := groundTruth{{"A", 1}: newOverturn(claim.Deny), {"A", 2}: newOverturn(claim.Approve)}.findAnswer(audit)
+	require.True(t, isResolution)
+	require.Equal(t, claim.Approve, form.Verdict)
+}

@@ -33,21 +33,26 @@ func readGroundTruth(export io.Reader) (truth groundTruth, claimCount int, err e
 	return truth, claimCount, nil
 }
 
-// findAnswer returns the right answer to the claim of audit: that of the person who settled or overturned
+// findAnswer returns the right answer to the claim of audit: that of the last person who settled or overturned
 // it, or else its semantic commit unless that needs a person. It is the zero form if there is neither. An
 // overturn with other terms answers another claim, and a kept total answers none, so they do not count.
 func (t groundTruth) findAnswer(audit *verify.AuditBundle) (form claim.Form, isResolution bool) {
 	decided := &audit.Result.Decision
 	position, hasLateDissent := historyPosition{claim.GetOriginalID(decided.ClaimID), decided.Sequence}, false
-	for ; t[position].LateDissent != nil; position.sequence++ {
-		hasLateDissent = true
+	for ; t[position].LateDissent != nil || t[position].Resolution != nil; position.sequence++ {
+		switch resolution := t[position].Resolution; {
+		case resolution == nil:
+			hasLateDissent = true
+		case resolution.Action == record.KeepTotal:
+			hasLateDissent = false
+		case len(resolution.ReasonCodes) > 0 && resolution.Terms == audit.Claim.GetSummary():
+			form, isResolution = resolution.GetForm(), true
+		}
 	}
-	resolution := t[position].Resolution
-	isKept := resolution != nil && resolution.Action == record.KeepTotal
-	if resolution != nil && !isKept && len(resolution.ReasonCodes) > 0 && resolution.Terms == audit.Claim.GetSummary() {
-		return resolution.GetForm(), true
+	if isResolution {
+		return form, true
 	}
-	if decided.Outcome == claim.SemanticCommit && decided.Hold == "" && (!hasLateDissent || isKept) {
+	if decided.Outcome == claim.SemanticCommit && decided.Hold == "" && !hasLateDissent {
 		return getDecisionForm(decided), false
 	}
 	return claim.Form{}, false

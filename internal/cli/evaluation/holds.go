@@ -36,6 +36,10 @@ func findCandidateHold(prior record.HistoryState, recorded *claim.Decision, resu
 	if !recorded.SupportsHolds() {
 		return ""
 	}
+	// prior is only an estimate for a history that began before the export, while the recorded hold is exact.
+	if result.Outcome == recorded.Outcome && result.Form.Verdict == recorded.Verdict && (recorded.PayoutCents == nil || *recorded.PayoutCents == result.Form.PayoutCents) {
+		return recorded.Hold
+	}
 	if recorded.IsCommit() {
 		prior.HasOpenDissent = recorded.Hold == claim.EarlierDissent
 	}
