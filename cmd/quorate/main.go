@@ -11,6 +11,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/logqueue"
 	"github.com/lorvane/quorate/internal/localcluster/supervisor"
+	"github.com/lorvane/quorate/internal/node/model"
 )
 
 func main() { supervisor.RunMain("quorate", newRootCommand().ExecuteContext) }
@@ -34,6 +35,7 @@ func newRootCommand() *cobra.Command {
 				logOutput = logqueue.NewWriter(logOutput)
 			}
 			slog.SetDefault(slog.New(slog.NewTextHandler(logOutput, &slog.HandlerOptions{Level: level})))
+			model.RedactStandardLog()
 			return nil
 		},
 	}

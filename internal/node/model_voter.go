@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/voter"
 )
 
@@ -14,6 +15,7 @@ func newModelVoter(n *node, options Options) *modelVoter {
 	v := &modelVoter{}
 	v.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{
 		Model: options.Model, Timeout: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
+		GetPolicy:    func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
 		GetAdmission: func() *voter.Admission { return v.GetAdmission() },
 		GetProgress:  n.getTallyProgress, HasModelQuorum: func() bool { return n.view.Load().hasModelQuorum },
 	})

@@ -72,12 +72,15 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	reply := Reply{PromptVersion: e.config.PromptVersion, ModelName: e.config.Model}
 	instructions, err := e.getPrompt(call.Policy)
 	if err != nil {
-		return reply, err
+		return reply, &EndpointError{Cause: err}
 	}
 	reply.PromptDigest = instructions.digest[:]
 	request := chatRequest{
 		instructions: instructions.text, userText: insertNonce(quoteClaim(call.Claim)), replySchema: instructions.replySchema,
 		isStreamed: e.shouldStream(call), recordProbe: call.RecordContextProbe,
+	}
+	if call.IsReplyUnused {
+		request.maxReplyTokens = unusedReplyTokens
 	}
 	releaseSlot, err := e.limiter.acquireCallSlot(ctx, cmp.Or(call.ConcurrencyLimit, e.config.MaxConcurrency), call.Claim == ProbeClaim)
 	if err != nil {
@@ -162,7 +165,7 @@ func newTransportError(err error) error {
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
 		err = withURL.Err
 	}
-	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", err), IsTransient: true}
+	return &EndpointError{Cause: fmt.Errorf("model request failed: %w", redactedError{err}), IsTransient: true}
 }
 
 // shouldStream also streams a first retry after a proxy's timeout, because a stream keeps the connection

@@ -24,6 +24,8 @@ type Call struct {
 	Index int
 	// RetryCount is the number of earlier, failed requests for this call.
 	RetryCount int
+	// IsReplyUnused lets the endpoint end the reply after a few tokens.
+	IsReplyUnused bool
 	// ConcurrencyLimit bounds the calls and context probes in flight together. If it is 0, max_concurrency does.
 	ConcurrencyLimit int
 	// RecordContextProbe, unless nil, receives the cost of each further request that the call causes to
@@ -166,4 +168,10 @@ func (s *CallSettings) GetCallsPerBallot() float64 {
 // Configured is implemented by a Model that has its own CallSettings, which may change at any time.
 type Configured interface {
 	GetCallSettings() CallSettings
+}
+
+// Remote is implemented by a Model that calls a server, which can fail while the node is idle.
+type Remote interface {
+	// RefreshSettings applies changed settings if their prompt renders under policy. It returns the number of changes so far.
+	RefreshSettings(policy *checker.Policy) (changeCount int)
 }

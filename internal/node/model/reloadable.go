@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/config/descriptors"
 )
 
@@ -28,7 +30,11 @@ type reloadable struct {
 	mutex        sync.Mutex
 	current      *endpoint
 	lastLoadTime time.Time
-	hasLoadError bool
+	// lastLoadError is empty after a successful load.
+	lastLoadError string
+	changeCount   int
+	// policy is the one in force, or nil if it is unknown.
+	policy atomic.Pointer[checker.Policy]
 }
 
 // OpenReloadable returns the model that the Settings file at path describes. It
@@ -56,6 +62,14 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 
 func (r *reloadable) GetCallSettings() CallSettings { return r.getEndpoint().config.CallSettings }
 
+func (r *reloadable) RefreshSettings(policy *checker.Policy) (changeCount int) {
+	r.policy.Store(policy)
+	r.getEndpoint()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.changeCount
+}
+
 func (r *reloadable) getEndpoint() *endpoint {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -63,13 +77,16 @@ func (r *reloadable) getEndpoint() *endpoint {
 		return r.current
 	}
 	hasChanged, err := r.loadEndpointLocked()
-	if err != nil && !r.hasLoadError {
+	if err == nil {
+		r.lastLoadError = ""
+	} else if err.Error() != r.lastLoadError {
+		r.lastLoadError = err.Error()
 		slog.Error("model settings are invalid; the previous settings remain in effect", "path", r.path, "error", err)
 	}
 	if hasChanged {
+		r.changeCount++
 		slog.Info("model settings reloaded", "path", r.path, "model", r.current.config.Model, "prompt_version", r.current.config.PromptVersion)
 	}
-	r.hasLoadError = err != nil
 	return r.current
 }
 
@@ -80,6 +97,9 @@ func (r *reloadable) loadEndpointLocked() (hasChanged bool, err error) {
 		return false, err
 	}
 	loaded, err := newEndpoint(config, r.client, &r.limiter, r.allowSimulator)
+	if policy := r.policy.Load(); err == nil && policy != nil {
+		_, err = loaded.getPrompt(policy)
+	}
 	if err != nil {
 		return false, err
 	}

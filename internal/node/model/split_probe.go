@@ -11,8 +11,8 @@ const (
 	overlapBytes = 128
 	// maxSplitDepth bounds the probes for one prompt.
 	maxSplitDepth = 4
-	// splitReplyTokens limits the reply to a split probe, of which only the usage is read. Some servers refuse less.
-	splitReplyTokens = 16
+	// unusedReplyTokens limits a reply whose text is not read. Some servers refuse less.
+	unusedReplyTokens = 16
 )
 
 // byteRange is a half-open range in the concatenated messages of a request.
@@ -63,7 +63,7 @@ func (v *splitVerifier) startSplitProbes(ctx context.Context, whole byteRange, t
 
 // countPromptTokens omits the limit on the reply if the server refuses it, because no name of that parameter suits every server.
 func (e *endpoint) countPromptTokens(ctx context.Context, request chatRequest) (probeResult, error) {
-	request.maxReplyTokens = splitReplyTokens
+	request.maxReplyTokens = unusedReplyTokens
 	reply, err := e.sendProbe(ctx, request)
 	if err != nil && !isTransientError(err) {
 		request.maxReplyTokens = 0

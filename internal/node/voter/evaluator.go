@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/model"
@@ -35,6 +36,8 @@ type EvaluatorConfig struct {
 	// HasModelQuorum reports whether a quorum of the committee has an available model. It must not block.
 	// It is nil outside a committee, where no ballot waits for the end of an outage.
 	HasModelQuorum func() bool
+	// GetPolicy returns the policy in force, which probes use. If it is nil, they use that of the latest ballot.
+	GetPolicy func() *checker.Policy
 	// GetAdmission is Voter.GetAdmission, or nil outside a committee.
 	GetAdmission func() *Admission
 	Logger       *slog.Logger
@@ -105,6 +108,13 @@ func (e *ModelEvaluator) lockState() {
 
 // updateState does the work that depends on the passage of time.
 func (e *ModelEvaluator) updateState(ctx context.Context) {
+	var target probeTarget
+	if e.config.GetPolicy != nil {
+		target.policy = e.config.GetPolicy()
+		if remote, isRemote := e.config.Model.(model.Remote); isRemote {
+			target.isRemote, target.changeCount = true, remote.RefreshSettings(target.policy)
+		}
+	}
 	settings := model.NewCallSettings(model.HighestMaxConcurrency)
 	if configured, ok := e.config.Model.(model.Configured); ok {
 		settings = configured.GetCallSettings()
@@ -115,9 +125,10 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
 	e.updateOutage()
-	if e.outage.startProbe(e.now) {
-		e.workers.Go(func() { e.probeEndpoint(ctx) })
+	if target.policy != nil {
+		e.outage.setTarget(target)
 	}
+	e.startDueProbe(ctx)
 }
 
 // EvaluateAttempt implements Evaluator.

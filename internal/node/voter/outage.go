@@ -2,20 +2,13 @@ package voter
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
-	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
-	"github.com/lorvane/quorate/internal/core/timing"
-	"github.com/lorvane/quorate/internal/node/model"
 )
 
 const (
-	probeInterval = 500 * time.Millisecond
-	// During an outage, probes follow the endpoint's Retry-After up to maxProbeInterval.
-	maxProbeInterval = 10 * time.Second
 	// An outage is confirmed by minFailedProbeCount failed probes, once no new call has been served
 	// for minOutageDuration.
 	minFailedProbeCount = 2
@@ -68,8 +61,11 @@ func (s *suspicion) recordRejectedProbe(inFlightCount int) (isBusy bool) {
 // raises a suspicion, because the claims may be the cause. Probes then confirm the suspicion, unless
 // the endpoint serves a probe or another call that started later.
 type outageDetector struct {
-	// policy is that of the latest ballot, so that a probe has the same prompt and schema.
-	policy *checker.Policy
+	probeTarget
+	// cancelProbe ends the latest probe. It is nil before the first.
+	cancelProbe context.CancelFunc
+	// isIdleProbe is true if the latest probe started without a suspicion.
+	isIdleProbe bool
 	// suspicion is nil while there is none.
 	suspicion                     *suspicion
 	isProbing                     bool
@@ -137,15 +133,6 @@ func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion) bool
 	}
 }
 
-// startProbe reports whether a probe is due, and records its start if so.
-func (o *outageDetector) startProbe(now time.Duration) bool {
-	if o.suspicion == nil || o.isProbing || now < o.nextProbeTime {
-		return false
-	}
-	o.isProbing, o.probeStartTime = true, now
-	return true
-}
-
 // recordEndpointSuccess takes a served call that started at startTime. It requires e.mutex.
 func (e *ModelEvaluator) recordEndpointSuccess(startTime time.Duration) {
 	o := &e.outage
@@ -162,41 +149,6 @@ func (e *ModelEvaluator) recordEndpointSuccess(startTime time.Duration) {
 		e.limiter.recordRecovery()
 	}
 	o.suspicion = nil
-}
-
-// probeEndpoint makes one probe. It takes no slot, because calls that hang may hold all of them. Its
-// timeout is that of a ballot, because a model that replies within it is only slow.
-func (e *ModelEvaluator) probeEndpoint(ctx context.Context) {
-	o := &e.outage
-	e.lockState()
-	startTime, servedCount, policy := e.now, e.limiter.servedCount, o.policy
-	isOverLimit := e.limiter.inFlightCount > e.limiter.getLimit()
-	e.mutex.Unlock()
-	probeContext, cancel := context.WithTimeout(ctx, e.config.Timeout)
-	defer cancel()
-	_, err := e.askModel(probeContext, probeCall, model.Call{Claim: model.ProbeClaim, Policy: policy})
-
-	e.lockState()
-	defer e.mutex.Unlock()
-	o.isProbing, o.nextProbeTime = false, e.now+probeInterval
-	failure, isFailure := errors.AsType[*model.EndpointError](err)
-	isTimeout := err != nil && probeContext.Err() != nil
-	switch {
-	case !isFailure && !isTimeout:
-		e.recordEndpointSuccess(startTime)
-	case ctx.Err() != nil || o.suspicion == nil:
-	case isTimeout:
-		// The probe proves nothing if it was queued behind other calls, or if the process was paused.
-		isQueued := e.limiter.servedCount > servedCount || isOverLimit
-		if !isQueued && e.now-startTime >= e.config.Timeout-timing.PauseThreshold {
-			e.recordFailedProbe(err)
-		}
-	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
-		e.recordFailedProbe(err)
-		if o.isConfirmed() {
-			o.nextProbeTime = e.now + min(max(failure.RetryAfter, probeInterval), maxProbeInterval)
-		}
-	}
 }
 
 // recordFailedProbe requires e.mutex.

@@ -79,7 +79,12 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 
 	e.lockState()
 	e.limiter.ballotCount++
-	e.outage.policy = attempt.Policy
+	if e.outage.isIdleProbe {
+		e.outage.cancelProbe() // It may occupy the endpoint's only slot.
+	}
+	if e.config.GetPolicy == nil {
+		e.outage.policy = attempt.Policy
+	}
 	if attempt.isSecondBallot() {
 		// The primary call is charged but never refused.
 		e.hedging.budget.spendCall()

@@ -1,0 +1,91 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/core/timing"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+const (
+	probeInterval = 500 * time.Millisecond
+	// During an outage, probes follow the endpoint's Retry-After up to maxProbeInterval.
+	maxProbeInterval = 10 * time.Second
+	// idleProbeInterval is the time without a call after which a probe checks a remote endpoint.
+	idleProbeInterval = 5 * time.Second
+)
+
+// probeTarget is what determines the request of a probe.
+type probeTarget struct {
+	// policy gives a probe the prompt and the schema of the next ballot.
+	policy *checker.Policy
+	// changeCount is the result of model.Remote.RefreshSettings.
+	changeCount int
+	isRemote    bool
+}
+
+// setTarget replaces the running probe, or ends the delay of the next, if the policy or the settings have changed.
+func (o *outageDetector) setTarget(target probeTarget) {
+	if target != o.probeTarget && o.cancelProbe != nil {
+		o.cancelProbe()
+		o.nextProbeTime = 0
+	}
+	o.probeTarget = target
+}
+
+// startDueProbe requires e.mutex. A probe's timeout is that of a ballot, because a model that replies within it is only slow.
+func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
+	o := &e.outage
+	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
+	if o.suspicion == nil && !isIdle || o.isProbing || e.now < o.nextProbeTime {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)
+	o.isProbing, o.probeStartTime, o.cancelProbe, o.isIdleProbe = true, e.now, cancel, o.suspicion == nil
+	call := model.Call{Claim: model.ProbeClaim, Policy: o.policy, IsReplyUnused: o.isIdleProbe}
+	e.workers.Go(func() {
+		defer cancel()
+		e.probeEndpoint(ctx, call)
+	})
+}
+
+// probeEndpoint makes one probe. It takes no slot, because calls that hang may hold all of them.
+func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
+	o := &e.outage
+	e.lockState()
+	startTime, servedCount := e.now, e.limiter.servedCount
+	isOverLimit := e.limiter.inFlightCount > e.limiter.getLimit()
+	e.mutex.Unlock()
+	_, err := e.askModel(ctx, probeCall, call)
+
+	e.lockState()
+	defer e.mutex.Unlock()
+	o.isProbing, o.nextProbeTime = false, e.now+probeInterval
+	failure, isFailure := errors.AsType[*model.EndpointError](err)
+	isTimeout := err != nil && ctx.Err() != nil
+	switch {
+	case !isFailure && !isTimeout:
+		e.recordEndpointSuccess(startTime)
+	case errors.Is(ctx.Err(), context.Canceled):
+		o.nextProbeTime = e.now
+	case isTimeout:
+		// The probe proves nothing if it was queued behind other calls, or if the process was paused.
+		isQueued := e.limiter.servedCount > servedCount || isOverLimit
+		if !isQueued && e.now-startTime >= e.config.Timeout-timing.PauseThreshold {
+			e.raiseSuspicion()
+			e.recordFailedProbe(err)
+		}
+	case call.IsReplyUnused:
+		// The server may refuse only the limit on the reply, which the next probe omits.
+		e.raiseSuspicion()
+	case o.suspicion == nil:
+	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
+		e.recordFailedProbe(err)
+		if o.isConfirmed() {
+			o.nextProbeTime = e.now + min(max(failure.RetryAfter, probeInterval), maxProbeInterval)
+		}
+	}
+}
