@@ -183,14 +183,15 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 func (p *exportProof) endSection(end *ExportEnd) error {
 	section := p.section
 	var signed checkpoint.Checkpoint
-	if end.Certificate != nil {
+	switch {
+	case end.Certificate != nil:
 		var err error
 		if signed, err = p.checkEnd(end); err != nil {
 			return err
 		}
-	} else if section.prefix.GetSize() > 0 || !end.Until.IsZero() || end.Extends != nil {
+	case section.prefix.GetSize() > 0 || !end.Until.IsZero() || end.Extends != nil:
 		return errors.New("end.certificate is missing")
-	} else {
+	default:
 		p.unprovenOrigin = section.origin
 	}
 	summary := p.describeSection(end)

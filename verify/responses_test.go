@@ -3,6 +3,7 @@ package verify
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,7 +55,7 @@ func TestExportHoldsNoRecordBeforeItsPeriodAndProvesItsEnd(t *testing.T) {
 	lines[0].Export.Since = getExampleTime(4)
 	require.ErrorContains(t, log.verifyExportLines(lines), "record 3 is before the period")
 
-	emptied := append(log.buildExport(0, 9)[:2], ExportLine{End: &ExportEnd{}})
+	emptied := slices.Concat(log.buildExport(0, 9)[:2], []ExportLine{{End: &ExportEnd{}}})
 	require.ErrorContains(t, log.verifyExportLines(emptied), "no certificate proves")
 	require.NoError(t, log.verifier.VerifyStream(log.encodeExport(emptied), io.Discard))
 }
