@@ -41,6 +41,11 @@ func checkExpression(environment *cel.Env, expression string) (*cel.Ast, error) 
 	return checked, nil
 }
 
+// hasMessageLiteral reports whether checked builds a message. A google.protobuf.Any hides the type of its value from checkNode.
+func hasMessageLiteral(checked *cel.Ast) bool {
+	return len(ast.MatchDescendants(ast.NavigateAST(checked.NativeRep()), ast.KindMatcher(ast.StructKind))) > 0
+}
+
 func convertIssues(issues *cel.Issues) error {
 	first := issues.Errors()[0]
 	return fmt.Errorf("invalid expression at column %d: %.200s", first.Location.Column()+1, first.Message)

@@ -95,23 +95,35 @@ var loadDefaultPolicy = sync.OnceValue(func() *Policy {
 func GetDefaultPolicy() *Policy { return loadDefaultPolicy() }
 
 // ParsePolicy validates and compiles a JSON policy document, which may start with a byte-order mark.
-func ParsePolicy(document []byte) (*Policy, error) { return parsePolicy(document, true) }
+func ParsePolicy(document []byte) (*Policy, error) {
+	return parsePolicy(document, policyChecks{limitsCost: true, refusesMessageLiterals: true})
+}
+
+// ParsePolicyWithMessageLiterals is ParsePolicy as rules versions 2 and 3 apply it.
+func ParsePolicyWithMessageLiterals(document []byte) (*Policy, error) {
+	return parsePolicy(document, policyChecks{limitsCost: true})
+}
 
 // ParseAdoptedPolicy is ParsePolicy for a document that a committee has already adopted, such as
 // the one in a snapshot or behind a certified decision. It does not estimate the cost again, because
 // the estimate of an earlier release accepted some documents that the current one refuses.
-func ParseAdoptedPolicy(document []byte) (*Policy, error) { return parsePolicy(document, false) }
+func ParseAdoptedPolicy(document []byte) (*Policy, error) {
+	return parsePolicy(document, policyChecks{})
+}
 
-func parsePolicy(document []byte, limitsCost bool) (*Policy, error) {
+// policyChecks selects the checks that an adopted policy may fail.
+type policyChecks struct{ limitsCost, refusesMessageLiterals bool }
+
+func parsePolicy(document []byte, checks policyChecks) (*Policy, error) {
 	document = textdecoding.DecodeBytes(document)
 	policy := &Policy{}
-	if err := policy.loadDocument(document, limitsCost); err != nil {
+	if err := policy.loadDocument(document, checks); err != nil {
 		return nil, fmt.Errorf("policy: %w", locateError(document, err))
 	}
 	return policy, nil
 }
 
-func (p *Policy) loadDocument(document []byte, limitsCost bool) error {
+func (p *Policy) loadDocument(document []byte, checks policyChecks) error {
 	if len(document) > MaxPolicyBytes {
 		return fmt.Errorf("document has %d bytes; the limit is %d", len(document), MaxPolicyBytes)
 	}
@@ -134,7 +146,7 @@ func (p *Policy) loadDocument(document []byte, limitsCost bool) error {
 	p.document, p.digest = canonical, sha256.Sum256(canonical)
 
 	p.variables = newVariableSet(p.definition.Facts)
-	compiler, err := newRuleCompiler(p.variables, limitsCost)
+	compiler, err := newRuleCompiler(p.variables, checks)
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -73,25 +74,28 @@ func (r *compiledRule) evaluateInput(input *ruleInput) error {
 
 // ruleCompiler compiles the expressions of one policy against one cost budget.
 type ruleCompiler struct {
-	environment   *cel.Env
-	variables     variableSet
-	limitsCost    bool
+	environment *cel.Env
+	variables   variableSet
+	policyChecks
 	remainingCost uint64
 }
 
-func newRuleCompiler(variables variableSet, limitsCost bool) (*ruleCompiler, error) {
+func newRuleCompiler(variables variableSet, checks policyChecks) (*ruleCompiler, error) {
 	var options []cel.EnvOption
 	for name, declaration := range variables {
 		options = append(options, cel.Variable(name, declaration.celType))
 	}
 	environment, err := getBaseEnvironment().Extend(options...)
-	return &ruleCompiler{environment: environment, variables: variables, limitsCost: limitsCost, remainingCost: maxPolicyCost}, err
+	return &ruleCompiler{environment: environment, variables: variables, policyChecks: checks, remainingCost: maxPolicyCost}, err
 }
 
 func (c *ruleCompiler) compileRule(name string, verdict claim.Verdict, expression string) (*compiledRule, error) {
 	checked, err := checkExpression(c.environment, expression)
 	if err != nil {
 		return nil, err
+	}
+	if c.refusesMessageLiterals && hasMessageLiteral(checked) {
+		return nil, errors.New("expression has a message literal, which can hold a timestamp or a double")
 	}
 	// An expression cannot read a variable without spelling its name, and evaluating a rule that
 	// only appears to read the payout does no harm.

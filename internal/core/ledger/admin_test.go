@@ -80,7 +80,6 @@ func TestInvalidAdminCommandIsRecordedAndChangesNothing(t *testing.T) {
 		"verifier_key is malformed": {Action: record.ActionReplaceReplica, VerifierKey: "x"},
 		"already the key":           f.newReplacement(3, f.keys[4]),
 		"not a valid policy":        {Action: record.ActionSetPolicy, Policy: []byte(`{}`)},
-		"supporters is 14":          {Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":[]`, `"tiers":[{"above_cents":1,"supporters":14}]`)},
 		"public_key has 1 bytes":    {Action: record.ActionAddClientKey, Name: "short", PublicKey: []byte{1}},
 		"already the name":          {Action: record.ActionAddClientKey, Name: "gateway", PublicKey: signing.GetPublicKey(adminKey)},
 		"both empty":                {Action: record.ActionRevokeClientKey},

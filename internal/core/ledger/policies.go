@@ -11,12 +11,16 @@ import (
 )
 
 func (l *Ledger) setPolicy(document []byte) error {
-	policy, err := checker.ParsePolicy(document)
+	parsePolicy, checksAsInit := checker.ParsePolicy, l.GetRules().Voting.ChecksPolicyAsInit
+	if !checksAsInit {
+		parsePolicy = checker.ParsePolicyWithMessageLiterals
+	}
+	policy, err := parsePolicy(document)
 	if err != nil {
 		return errors.New("policy is not a valid policy document")
 	}
 	for index, tier := range policy.GetTiers() {
-		if tier.Supporters > l.membership.GetSize() {
+		if !checksAsInit && tier.Supporters > l.membership.GetSize() {
 			return fmt.Errorf("policy.tiers[%d].supporters is %d; the committee has %d replicas", index, tier.Supporters, l.membership.GetSize())
 		}
 	}
