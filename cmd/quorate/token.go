@@ -118,20 +118,23 @@ func newTokenRevokeCommand() *cobra.Command {
 		Use:   "revoke NAME",
 		Short: "Revoke the tokens that have a name",
 		Long: `Revoke every token named NAME in this gateway's directory, and have the nodes certify that, so that
-other gateways refuse their copies too. If the nodes do not certify it, the command fails, and this gateway
-submits the revocation once it can. The name "default" also gets a new secret in the token file.`,
+other gateways refuse their copies too. If the nodes do not certify it, the command fails. This gateway
+submits the revocation once it can, and so does a repeat of the command.
+The name "default" also gets a new secret in the token file.`,
 		Args: cobra.ExactArgs(1),
 	}
 	keepsNewest := command.Flags().Bool("keep-newest", false, "finish a rotation: revoke all but the newest token of that name")
 	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, arguments []string) error {
 		revoked, err := store.RevokeTokens(arguments[0], *keepsNewest)
-		if err != nil {
-			return err
+		// An earlier command may have left tombstones whose revocation is not certified.
+		tombstones, listErr := store.ListTombstonesByName(arguments[0])
+		if err != nil && (len(tombstones) == 0 || !errors.Is(err, deployment.ErrUnknownToken)) {
+			return errors.Join(err, listErr)
 		}
-		if _, err = fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], len(revoked)); err != nil || len(revoked) == 0 {
-			return err
+		if _, err = fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], len(revoked)); err != nil || len(tombstones) == 0 {
+			return errors.Join(err, listErr)
 		}
-		if err := certifyRevocations(command.Context(), command.Flag("directory").Value.String(), revoked); err != nil {
+		if err := errors.Join(listErr, certifyRevocations(command.Context(), command.Flag("directory").Value.String(), tombstones)); err != nil {
 			return fmt.Errorf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %w", err)
 		}
 		command.PrintErrln("certified, and in effect on every gateway")
@@ -150,6 +153,7 @@ func certifyRevocations(ctx context.Context, gatewayDirectory string, tokens []d
 	ctx, cancel := context.WithTimeout(ctx, certificationTimeout)
 	defer cancel()
 	var submissions errgroup.Group
+	submissions.SetLimit(gateway.MaxConcurrentRevocations)
 	for _, token := range tokens {
 		submissions.Go(func() error { return clusterClient.RevokeToken(ctx, token.Digest, token.Name) })
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -9,7 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
+	"github.com/lorvane/quorate/record"
 )
 
 func TestTokenCommands(t *testing.T) {
@@ -59,4 +62,29 @@ func TestTokenCommands(t *testing.T) {
 	_, err = runCommand("revoke denier")
 	require.ErrorContains(t, err, "not yet certified")
 	require.NotContains(t, requireOutput("list"), "denier")
+}
+
+func TestRepeatedRevocationCertifiesTheTombstonesOfAFailedOne(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	running := testcluster.Start(t, testcluster.Options{})
+	running.StopGateway()
+	reader := running.NewClient()
+	store, err := deployment.OpenTokenStore(running.Gateway.Directory)
+	require.NoError(t, err)
+	for index, name := range []string{"plain", "rotated", "rotated"} {
+		_, err := store.AddToken(deployment.Token{Name: name, Scopes: []deployment.Scope{deployment.ScopeRead}}, index == 2)
+		require.NoError(t, err)
+	}
+	for _, arguments := range [][]string{{"default"}, {"rotated", "--keep-newest"}, {"plain"}} {
+		// This is all that a command does while the nodes are unreachable.
+		uncertified, err := store.RevokeTokens(arguments[0], len(arguments) > 1)
+		require.NoError(t, err)
+		_, err = executeCommandLine(t, "", append([]string{"token", "revoke", "--directory", running.Gateway.Directory}, arguments...)...)
+		require.NoError(t, err, arguments)
+		certified, err := reader.ReadRevocations(t.Context(), 0)
+		require.NoError(t, err)
+		require.True(t, slices.ContainsFunc(certified, func(r record.Revocation) bool { return r.TokenDigest == uncertified[0].Digest }), arguments)
+	}
+	_, err = executeCommandLine(t, "", "token", "revoke", "--directory", running.Gateway.Directory, "misspelled")
+	require.ErrorIs(t, err, deployment.ErrUnknownToken)
 }

@@ -24,8 +24,8 @@ const (
 	// token reach the nodes. A gateway requires a quorum read that began no longer ago.
 	RevocationDelay        = 3 * time.Second
 	revocationPollInterval = 500 * time.Millisecond
-	// maxConcurrentRevocations bounds the submissions after an activation of rules or a loss.
-	maxConcurrentRevocations = 16
+	// MaxConcurrentRevocations bounds the submissions after an activation of rules or a loss.
+	MaxConcurrentRevocations = 16
 )
 
 var errRevocationsUnread = fmt.Errorf("%w: the gateway cannot confirm that the token is not revoked", client.ErrUnavailable)
@@ -105,7 +105,7 @@ func (t *revocationTracker) synchronizeDirectory(ctx context.Context) error {
 	applyErr := t.tokens.ApplyRevocations(t.isRevoked)
 	uncertified, listErr := t.tokens.ListTombstones(t.isCertifiedEverywhere)
 	var submissions errgroup.Group
-	submissions.SetLimit(maxConcurrentRevocations)
+	submissions.SetLimit(MaxConcurrentRevocations)
 	for _, token := range uncertified {
 		submissions.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, minAdmissionTimeout)

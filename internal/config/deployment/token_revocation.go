@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 
@@ -17,6 +18,9 @@ import (
 // RevokeTokens revokes the tokens that have name, except the newest one if keepsNewest is set, and
 // returns them. A gateway always has a default token, so that one gets a new secret.
 func (s TokenStore) RevokeTokens(name string, keepsNewest bool) ([]Token, error) {
+	if err := s.checkOwner(); err != nil {
+		return nil, err
+	}
 	tokens, err := s.listTokensByName(name)
 	if err != nil {
 		return nil, err
@@ -55,6 +59,12 @@ func (s TokenStore) MarkRevoked(token Token) error {
 // ListTombstones returns the revoked tokens. It does not read those for which isSkipped reports true.
 func (s TokenStore) ListTombstones(isSkipped func(claim.Digest) bool) ([]Token, error) {
 	return s.readTokens(tombstoneExtension, isSkipped)
+}
+
+// ListTombstonesByName returns every revoked token that has name, also if its revocation is not certified.
+func (s TokenStore) ListTombstonesByName(name string) ([]Token, error) {
+	tokens, err := s.ListTombstones(func(claim.Digest) bool { return false })
+	return slices.DeleteFunc(tokens, func(token Token) bool { return token.Name != name }), err
 }
 
 // ApplyRevocations calls MarkRevoked for each token without a tombstone for which isRevoked reports true.

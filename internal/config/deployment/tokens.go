@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -48,6 +49,8 @@ const (
 
 var (
 	allScopes = []Scope{ScopeRead, ScopeSubmit, ScopeResolve, ScopeAudit}
+	// getEffectiveUserID is replaced in tests, which may lack the privilege to change an owner.
+	getEffectiveUserID = os.Geteuid
 
 	// ErrUnknownToken means that a gateway has no token with the given secret or name.
 	ErrUnknownToken = errors.New("the gateway has no such token")
@@ -109,6 +112,20 @@ func (s TokenStore) readDefaultSecret() (string, error) {
 		return "", fmt.Errorf("%s holds a token of %d bytes; the minimum is %d", path, len(secret), minTokenLength)
 	}
 	return string(secret), nil
+}
+
+// checkOwner must precede a change. The gateway runs as the owner of its secrets, and could not read
+// the files that another user creates.
+func (s TokenStore) checkOwner() error {
+	info, err := os.Stat(filepath.Join(s.directory, TokenFileName))
+	if err != nil {
+		return err
+	}
+	if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); ownerID != getEffectiveUserID() {
+		return fmt.Errorf("the tokens of %s belong to user %d, whose gateway could not read the files of user %d; repeat the command with sudo -u '#%[2]d'",
+			s.directory, ownerID, getEffectiveUserID())
+	}
+	return nil
 }
 
 func (s TokenStore) readDefaultToken() (Token, error) {
@@ -216,7 +233,7 @@ func (s TokenStore) listTokensByName(name string) ([]Token, error) {
 // AddToken stores token under a new secret and returns that secret, which is not stored. isRotation must
 // be set exactly if the name is in use. The earlier tokens of that name then stay valid until they are revoked.
 func (s TokenStore) AddToken(token Token, isRotation bool) (secret string, err error) {
-	if err := token.validateFields(); err != nil {
+	if err := cmp.Or(token.validateFields(), s.checkOwner()); err != nil {
 		return "", err
 	}
 	switch existing, err := s.listTokensByName(token.Name); {
