@@ -30,6 +30,9 @@ type Status struct {
 	ExclusionRecords []uint64            `json:"exclusion_records"`
 	ClientKeys       []cluster.ClientKey `json:"client_keys"`
 	Admins           cluster.Admins      `json:"admins"`
+	// RevokedClientKeys can never be added again. It is empty before rules version 4, and lacks the keys that
+	// were both added and revoked before that version.
+	RevokedClientKeys []cluster.ClientKey `json:"revoked_client_keys,omitempty"`
 	// RulesVersion is the version of the replicated rules that the next admission pins.
 	RulesVersion uint32 `json:"rules_version"`
 	// Time is the time that the next record would carry.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -17,7 +18,7 @@ import (
 
 // AddClientKey writes a gateway directory with a new key and token, and authorizes the key under
 // name on every committee. If an interrupted call has already created outputDirectory, its key
-// is used. With a suppliedKey from the gateway's own machine, the directory gets no secret.
+// is used, but a revoked key never is. With a suppliedKey from the gateway's own machine, the directory gets no secret.
 func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string, suppliedKey ed25519.PublicKey) ([]Outcome, error) {
 	if name == "" {
 		return nil, errors.New("the name of the client key is empty")
@@ -30,13 +31,31 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
+	if err := checkKeyNotRevoked(publicKey, outputDirectory, statuses); err != nil {
+		return nil, err
+	}
 	for committee, status := range statuses {
 		if err := s.client.ExportEpochs(ctx, committee, status.Epoch, outputDirectory); err != nil {
 			return nil, err
 		}
 	}
 	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: publicKey}
-	return s.applyToAll(ctx, command)
+	outcomes, err := s.applyToAll(ctx, command)
+	if err != nil || s.isProposing {
+		return outcomes, err
+	}
+	return outcomes, deployment.MarkKeyAdded(outputDirectory)
+}
+
+// checkKeyNotRevoked also consults directory, because the rules before version 4 forget a revoked key.
+func checkKeyNotRevoked(publicKey ed25519.PublicKey, directory string, statuses []record.Status) error {
+	hasKey := func(key cluster.ClientKey) bool { return bytes.Equal(key.PublicKey, publicKey) }
+	for _, status := range statuses {
+		if slices.ContainsFunc(status.RevokedClientKeys, hasKey) || !slices.ContainsFunc(status.ClientKeys, hasKey) && !deployment.IsKeyPending(directory) {
+			return fmt.Errorf("the client key of %s was revoked, or its addition was lost; add a new key with an output directory that does not exist", directory)
+		}
+	}
+	return nil
 }
 
 // RevokeClientKey removes the key that has name from every committee.
@@ -46,7 +65,10 @@ func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, 
 		return nil, err
 	}
 	// Reporting success for a misspelled name would leave a leaked key in force.
-	if !hasClientKey(statuses, name) {
+	wasRevoked := slices.ContainsFunc(statuses, func(status record.Status) bool {
+		return slices.ContainsFunc(status.RevokedClientKeys, func(key cluster.ClientKey) bool { return key.Name == name })
+	})
+	if !wasRevoked && !hasClientKey(statuses, name) {
 		return nil, fmt.Errorf("no client key is named %q; quorate status lists the names", name)
 	}
 	command := record.AdminCommand{Action: record.ActionRevokeClientKey, Name: name}

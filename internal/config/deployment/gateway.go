@@ -2,12 +2,17 @@ package deployment
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
+
+// pendingKeyFileName marks the directory of an add-client-key command that has not finished.
+const pendingKeyFileName = "client.key.pending"
 
 // GatewayConfig is the content of a gateway directory.
 type GatewayConfig struct {
@@ -25,6 +30,7 @@ func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey,
 	key := generateKey()
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, key)
+	writer.createFile(filepath.Join(directory, pendingKeyFileName), nil, publicFileMode)
 	return signing.GetPublicKey(key), writer.finishTree()
 }
 
@@ -38,7 +44,19 @@ func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Co
 func CreateGatewayWithoutSecrets(directory string, config *cluster.Config) error {
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, nil)
+	writer.createFile(filepath.Join(directory, pendingKeyFileName), nil, publicFileMode)
 	return writer.finishTree()
+}
+
+// IsKeyPending reports whether directory was created for a new client key, and not yet passed to MarkKeyAdded.
+func IsKeyPending(directory string) bool {
+	_, err := os.Stat(filepath.Join(directory, pendingKeyFileName))
+	return err == nil
+}
+
+// MarkKeyAdded durably records that every committee has added the client key of directory.
+func MarkKeyAdded(directory string) error {
+	return errors.Join(os.RemoveAll(filepath.Join(directory, pendingKeyFileName)), syncDirectory(directory))
 }
 
 // LoadGateway reads and validates a gateway directory.

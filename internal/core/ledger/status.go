@@ -63,6 +63,12 @@ func (l *Ledger) GetStatus() record.Status {
 	for _, client := range l.state.Clients {
 		status.ClientKeys = append(status.ClientKeys, cluster.ClientKey{Name: client.Name, PublicKey: client.PublicKey})
 	}
+	// Under earlier rules the nodes can run different releases, whose reports must agree.
+	if l.GetRules().Ledger.MaxClientKeys > 0 {
+		for _, client := range l.listRevokedClients() {
+			status.RevokedClientKeys = append(status.RevokedClientKeys, cluster.ClientKey{Name: client.Name, PublicKey: client.PublicKey})
+		}
+	}
 	status.Admins = l.getAdmins()
 	status.FaultBudget = record.NewFaultBudget(status.Replicas)
 	return status

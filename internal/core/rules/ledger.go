@@ -21,6 +21,9 @@ type Ledger struct {
 	// MaxRevocationsPerClient bounds the revoked tokens that one client key adds to the state. If it is 0,
 	// the log has no revocation records.
 	MaxRevocationsPerClient int
+	// MaxClientKeys is the number of current and revoked client keys at which no further one is added. If it
+	// is 0, there is no limit, and the ledger forgets a revoked key.
+	MaxClientKeys int
 
 	// With DecidesEarly, no attempt waits for a ballot that cannot change its outcome, or for a second
 	// ballot that its commit does not need.
@@ -94,6 +97,7 @@ func newLedgerVersion3() Ledger {
 
 func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
+	version4.MaxClientKeys = 1024
 	version4.PinsAtAdmission = true
 	return version4
 }

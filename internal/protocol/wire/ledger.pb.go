@@ -165,6 +165,8 @@ type LedgerState struct {
 	AdminKeys      [][]byte        `protobuf:"bytes,23,rep,name=admin_keys,json=adminKeys,proto3" json:"admin_keys,omitempty"`
 	AdminThreshold uint32          `protobuf:"varint,24,opt,name=admin_threshold,json=adminThreshold,proto3" json:"admin_threshold,omitempty"`
 	RevokedTokens  []*RevokedToken `protobuf:"bytes,60,rep,name=revoked_tokens,json=revokedTokens,proto3" json:"revoked_tokens,omitempty"`
+	// The client keys that were revoked under rules with MaxClientKeys, which bounds them.
+	RevokedClients []*AuthorizedClient `protobuf:"bytes,61,rep,name=revoked_clients,json=revokedClients,proto3" json:"revoked_clients,omitempty"`
 	// The number of claims that have ever joined the waiting line.
 	LineCount     uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
 	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
@@ -373,6 +375,13 @@ func (x *LedgerState) GetAdminThreshold() uint32 {
 func (x *LedgerState) GetRevokedTokens() []*RevokedToken {
 	if x != nil {
 		return x.RevokedTokens
+	}
+	return nil
+}
+
+func (x *LedgerState) GetRevokedClients() []*AuthorizedClient {
+	if x != nil {
+		return x.RevokedClients
 	}
 	return nil
 }
@@ -968,7 +977,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xef\b\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xb6\t\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -997,7 +1006,8 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"admin_keys\x18\x17 \x03(\fR\tadminKeys\x12'\n" +
 	"\x0fadmin_threshold\x18\x18 \x01(\rR\x0eadminThreshold\x12?\n" +
-	"\x0erevoked_tokens\x18< \x03(\v2\x18.quorate.v1.RevokedTokenR\rrevokedTokens\x12\x1d\n" +
+	"\x0erevoked_tokens\x18< \x03(\v2\x18.quorate.v1.RevokedTokenR\rrevokedTokens\x12E\n" +
+	"\x0frevoked_clients\x18= \x03(\v2\x1c.quorate.v1.AuthorizedClientR\x0erevokedClients\x12\x1d\n" +
 	"\n" +
 	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
 	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\"\x83\x01\n" +
@@ -1093,15 +1103,16 @@ var file_quorate_v1_ledger_proto_depIdxs = []int32{
 	11, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
 	4,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
 	12, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	2,  // 6: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	3,  // 7: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	6,  // 8: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	8,  // 9: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	4,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	2,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	3,  // 8: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	6,  // 9: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	8,  // 10: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }

@@ -242,6 +242,23 @@ func (this *LedgerState) EqualVT(that *LedgerState) bool {
 			}
 		}
 	}
+	if len(this.RevokedClients) != len(that.RevokedClients) {
+		return false
+	}
+	for i, vx := range this.RevokedClients {
+		vy := that.RevokedClients[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &AuthorizedClient{}
+			}
+			if q == nil {
+				q = &AuthorizedClient{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -647,6 +664,20 @@ func (m *LedgerState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RevokedClients) > 0 {
+		for iNdEx := len(m.RevokedClients) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.RevokedClients[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0xea
+		}
 	}
 	if len(m.RevokedTokens) > 0 {
 		for iNdEx := len(m.RevokedTokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -1496,6 +1527,12 @@ func (m *LedgerState) SizeVT() (n int) {
 	}
 	if len(m.RevokedTokens) > 0 {
 		for _, e := range m.RevokedTokens {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.RevokedClients) > 0 {
+		for _, e := range m.RevokedClients {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2740,6 +2777,40 @@ func (m *LedgerState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RevokedTokens = append(m.RevokedTokens, &RevokedToken{})
 			if err := m.RevokedTokens[len(m.RevokedTokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedClients", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedClients = append(m.RevokedClients, &AuthorizedClient{})
+			if err := m.RevokedClients[len(m.RevokedClients)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -5062,6 +5133,40 @@ func (m *LedgerState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokedTokens = append(m.RevokedTokens, &RevokedToken{})
 			if err := m.RevokedTokens[len(m.RevokedTokens)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedClients", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedClients = append(m.RevokedClients, &AuthorizedClient{})
+			if err := m.RevokedClients[len(m.RevokedClients)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
