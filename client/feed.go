@@ -170,12 +170,29 @@ func (c *committee) searchTime(ctx context.Context, instant time.Time, size uint
 
 // WaitFeed blocks until the log has a record after cursor, which is a cursor of the feed or of the payments.
 func (c *Client) WaitFeed(ctx context.Context, cursor string) error {
+	return c.WaitPeriod(ctx, Period{}, cursor)
+}
+
+// WaitPeriod is WaitFeed for a cursor of ReadPeriod. It ignores the records after period, until every committee has one.
+func (c *Client) WaitPeriod(ctx context.Context, period Period, cursor string) error {
 	positions, err := c.parseCursor(feedCursorFormat, cursor)
+	isFinished := make([]bool, len(c.committees))
 	for err == nil {
 		for index, committee := range c.committees {
-			if committee.getCertifiedSize() > positions[index].size {
+			if isFinished[index] || committee.getCertifiedSize() <= positions[index].size {
+				continue
+			}
+			if period.Until.IsZero() {
 				return nil
 			}
+			next, err := committee.fetchRecord(ctx, positions[index].size)
+			if err != nil || next.entry.GetTime().Before(period.Until) {
+				return err
+			}
+			isFinished[index] = true
+		}
+		if !slices.Contains(isFinished, false) {
+			return nil
 		}
 		err = c.sleepUnlessClosed(ctx, pollInterval)
 	}

@@ -173,17 +173,26 @@ func (c *committee) checkAccess() error {
 	return c.getWitnessError()
 }
 
-// checkOrdering returns ErrUnavailable if f+1 nodes, and so an honest one, have completed no recent round.
+// findStalledNodes returns the responsive nodes that have completed no recent round, and the number of the other responsive nodes.
+func (c *committee) findStalledNodes() (stalled replicaset.Set, orderingCount int) {
+	for _, n := range c.nodes {
+		if report := n.getReport(); report != nil && report.OrderingStalled {
+			stalled.Add(n.index)
+		} else if report != nil {
+			orderingCount++
+		}
+	}
+	return stalled, orderingCount
+}
+
+// checkOrdering returns ErrUnavailable if stalled nodes leave less than a quorum.
 func (c *committee) checkOrdering() error {
-	stalledCount := c.countNodes(func(n *node) bool {
-		report := n.getReport()
-		return report != nil && report.OrderingStalled
-	})
-	if stalledCount < c.weakQuorumSize {
+	stalled, orderingCount := c.findStalledNodes()
+	if stalled == 0 || orderingCount >= c.quorum {
 		return nil
 	}
 	return newUnavailableError(fmt.Errorf("%d of the %d nodes of committee %d complete no rounds; check the links between the nodes",
-		stalledCount, len(c.nodes), c.index))
+		stalled.Count(), len(c.nodes), c.index))
 }
 
 // checkModels returns ErrModelsUnavailable if a quorum responds and fewer have a model that answers.
@@ -205,6 +214,11 @@ func (c *committee) checkModels() error {
 		} else {
 			available.SetMember(n.index, time.Since(*cmp.Or(n.modelAvailableTime.Load(), &n.creationTime)) < modelReportTimeout)
 		}
+	}
+	// The votes of a node that is cut off from an ordering quorum reach no tally. Without such a quorum nothing
+	// is admitted, so a submission can wait for the end of the partition.
+	if stalled, orderingCount := c.findStalledNodes(); orderingCount >= c.quorum {
+		available &^= stalled
 	}
 	if availableCount := (available &^ excluded).Count(); responsiveCount >= c.quorum && availableCount < c.quorum {
 		return fmt.Errorf("%w; %d of the %d replicas of committee %d can answer and are not excluded, and %d are required",

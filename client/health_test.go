@@ -108,3 +108,22 @@ func TestElapsedTimeShortensTheReadTimeout(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(start))
 	})
 }
+
+func TestModelOfAnIsolatedNodeDoesNotCount(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		stall := script{editNotification: func(notification *wire.Notification) { notification.OrderingStalled = true }}
+		f.setScript(0, faultLimit, script{editNotification: func(notification *wire.Notification) { notification.ModelUnavailable = true }})
+		f.setScript(faultLimit, faultLimit+1, stall)
+		c := f.newClient(clientKey, Options{})
+		require.ErrorIs(t, c.CheckReady(), ErrModelsUnavailable)
+		_, err := c.Submit(f.ctx, newClaim("A"))
+		require.ErrorIs(t, err, ErrModelsUnavailable)
+
+		f.setScript(0, replicaCount, stall)
+		time.Sleep(time.Second)
+		require.ErrorIs(t, c.CheckReady(), ErrUnavailable)
+		_, err = c.Submit(f.ctx, newClaim("A"))
+		require.NoError(t, err, "a partition of the whole committee refuses no submission")
+	})
+}

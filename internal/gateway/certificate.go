@@ -1,11 +1,13 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/config/deployment"
 )
 
 const certificateReloadInterval = 2 * time.Second
@@ -36,8 +39,10 @@ func openCertificateFiles(certificatePath, keyPath string) (*certificateFiles, e
 }
 
 func (f *certificateFiles) loadCertificate() error {
-	certificate, err := tls.LoadX509KeyPair(f.certificatePath, f.keyPath)
-	if err != nil {
+	encodedCertificate, certificateErr := os.ReadFile(f.certificatePath)
+	encodedKey, keyErr := deployment.ReadSecret(f.keyPath)
+	certificate, err := tls.X509KeyPair(encodedCertificate, encodedKey)
+	if err := cmp.Or(certificateErr, keyErr, err); err != nil {
 		return fmt.Errorf("load TLS certificate %s with key %s: %w", f.certificatePath, f.keyPath, err)
 	}
 	f.current.Store(&certificate)

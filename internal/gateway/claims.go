@@ -3,11 +3,13 @@ package gateway
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -73,14 +75,20 @@ func (h *handler) readAudit(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return serveClaimRead(func(ctx context.Context, claimID string) (*verify.AuditBundle, error) {
+	return serveClaimRead(func(ctx context.Context, claimID string) (bundle *verify.AuditBundle, err error) {
 		if err := reservation.Resize(ctx, auditReadSize); err != nil {
 			return nil, err
 		}
 		if attempt == 0 {
-			return h.client.GetAudit(ctx, claimID)
+			bundle, err = h.client.GetAudit(ctx, claimID)
+		} else {
+			bundle, err = h.client.GetAttemptAudit(ctx, claimID, attempt)
 		}
-		return h.client.GetAttemptAudit(ctx, claimID, attempt)
+		// The votes sign the history context, so a bundle without that resolution would not verify.
+		if scopeErr := r.requireScope(deployment.ScopeRead); err == nil && scopeErr != nil && bundle.History.Resolution != nil {
+			return nil, fmt.Errorf("%w, and the bundle holds an earlier resolution", scopeErr)
+		}
+		return bundle, err
 	})(r)
 }
 

@@ -29,7 +29,7 @@ func (h *handler) readFeed(r *request) (any, error) {
 		return nil, err
 	}
 	var page client.Page
-	err = h.pollLog(r, func(cursor string, limit int) (_ string, _ bool, err error) {
+	err = h.pollLog(r, period, func(cursor string, limit int) (_ string, _ bool, err error) {
 		page, err = h.client.ReadPeriod(r.Context(), period, cursor, limit)
 		if len(outcomes) > 0 {
 			page.Events = nil
@@ -45,7 +45,7 @@ func (h *handler) readFeed(r *request) (any, error) {
 
 func (h *handler) readPayments(r *request) (any, error) {
 	var page client.PaymentPage
-	err := h.pollLog(r, func(cursor string, limit int) (_ string, _ bool, err error) {
+	err := h.pollLog(r, client.Period{}, func(cursor string, limit int) (_ string, _ bool, err error) {
 		page, err = h.client.ReadPayments(r.Context(), cursor, limit)
 		return page.Cursor, len(page.Payments) > 0, err
 	})
@@ -54,7 +54,7 @@ func (h *handler) readPayments(r *request) (any, error) {
 
 // pollLog applies the parameters after, limit and wait. It calls readPage until a page is useful, or
 // the wait is over.
-func (h *handler) pollLog(r *request, readPage pageReader) error {
+func (h *handler) pollLog(r *request, period client.Period, readPage pageReader) error {
 	limit, err := r.getLimit()
 	if err != nil {
 		return err
@@ -84,8 +84,8 @@ func (h *handler) pollLog(r *request, readPage pageReader) error {
 			reservation.Release(r.Context())
 		}
 		isScanOver := waitContext.Err() != nil && time.Since(start) >= minScanDuration
-		// WaitFeed returns at once, even after the wait, if unread records remain.
-		if isUseful || isScanOver || h.client.WaitFeed(waitContext, cursor) != nil {
+		// WaitPeriod returns at once, even after the wait, if unread records remain.
+		if isUseful || isScanOver || h.client.WaitPeriod(waitContext, period, cursor) != nil {
 			return nil //nolint:nilerr // The end of the wait returns the empty page.
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"errors"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/verify"
 )
@@ -17,6 +19,10 @@ func (h *handler) resolveClaim(r *request) (any, error) {
 		problem := api.ConvertError(err)
 		problem.Code = api.CodeInvalidResolution
 		return nil, problem
+	}
+	// The committee answers an equal request of another token with that token's record.
+	if err == nil && event.Record.Resolution.Submitter.TokenName != r.token.Name && r.requireScope(deployment.ScopeRead) != nil {
+		return nil, &client.ConflictError{Code: client.CodeStaleSequence}
 	}
 	return event, err
 }
