@@ -35,8 +35,9 @@ func TestAdminCommandNeedsSignatureAndSequence(t *testing.T) {
 	require.Equal(t, []record.Entry{{Kind: record.KindAdmin, Admin: &record.Admin{Command: command, Applied: true, Signers: [][]byte{signing.GetPublicKey(adminKey)}}}}, f.listEntries())
 	require.Equal(t, "UNAUTHORIZED", getStatusName(t, f.executeSubmissions(f.newSubmission(newClaim("A", 1)))))
 
-	f.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "again", PublicKey: signing.GetPublicKey(clientKey)})
-	f.admitClaim("A", 1)
+	nextKey := simkeys.DeriveKey("next client")
+	f.executeCommand(record.AdminCommand{Action: record.ActionAddClientKey, Name: "next", PublicKey: signing.GetPublicKey(nextKey)})
+	require.Len(t, f.executeCommit(f.signBlock(0, encodeBatch(f.signBatch(nextKey, f.newSubmission(newClaim("A", 1)))))).Admitted, 1)
 }
 
 func TestAdminCommandNeedsTheThresholdOfDistinctKeys(t *testing.T) {

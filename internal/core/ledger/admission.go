@@ -87,6 +87,9 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 		return e.line.deferRefusal(refusal, &facts, source), nil
 	}
 	if refusal, err := e.checkTerms(submitter.Authority, &facts, state.history); refusal != nil || err != nil {
+		if e.GetRules().Histories.DefersTermsRefusal && state.AdmittedCount > state.DecidedCount {
+			refusal = &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_LEDGER_FULL}
+		}
 		return refusal, err
 	}
 	if lastWaiting != nil {

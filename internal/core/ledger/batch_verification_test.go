@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
 
@@ -52,6 +53,8 @@ func TestBatchIsJudgedByTheClientsAtItsPositionInTheCommit(t *testing.T) {
 		return getStatusName(t, f.executeCommit(f.signBlock(0, f.encodeCommand(adminKey, command)), f.signBlock(1, batch)))
 	}
 	require.Equal(t, "UNAUTHORIZED", executeAfter(record.AdminCommand{Sequence: 1, Action: record.ActionRevokeClientKey, Name: "gateway"}))
+	nextKey := simkeys.DeriveKey("next client")
+	batch = encodeBatch(f.signBatch(nextKey, f.newSubmission(newClaim("A", 1))))
 	require.Equal(t, "ADMITTED",
-		executeAfter(record.AdminCommand{Sequence: 2, Action: record.ActionAddClientKey, Name: "again", PublicKey: signing.GetPublicKey(clientKey)}))
+		executeAfter(record.AdminCommand{Sequence: 2, Action: record.ActionAddClientKey, Name: "next", PublicKey: signing.GetPublicKey(nextKey)}))
 }

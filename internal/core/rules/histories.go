@@ -10,6 +10,9 @@ type Histories struct {
 	// RepeatableRecordCount is the number of a history's newest records whose claims a token with
 	// fixed terms may repeat, besides the original claim.
 	RepeatableRecordCount uint64
+	// With DefersTermsRefusal, a claim is not refused for its terms while its history has an undecided attempt.
+	// That attempt's record can make the terms repeatable, and a node could then replay the refused claim.
+	DefersTermsRefusal bool
 }
 
 var (
@@ -19,5 +22,6 @@ var (
 
 func newHistoriesVersion4() Histories {
 	version4 := historiesVersion3
+	version4.DefersTermsRefusal = true
 	return version4
 }
