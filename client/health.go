@@ -161,6 +161,11 @@ func (c *Client) CheckReadable() error {
 	return nil
 }
 
+// IsDeciding reports whether a quorum of committee serves this client and completes rounds. It ignores the models.
+func (c *Client) IsDeciding(committee int) bool {
+	return c.checkCommittee(committee) == nil && c.committees[committee].hasResponsiveQuorum() && c.committees[committee].checkOrdering() == nil
+}
+
 // checkAccess returns the error of a condition that no retry can end. It takes a quorum of refusals
 // to prove a revocation, because an honest node that lags refuses a key that was just added.
 func (c *committee) checkAccess() error {

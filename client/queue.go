@@ -97,7 +97,8 @@ func (c *Client) ReadQueue(ctx context.Context, cursor string, limit int, causes
 type QueueBacklog struct {
 	Cause string
 	Count uint64
-	// OldestTime is the time of the oldest item's record. It is zero if Count is 0 or that record has no time.
+	// OldestTime is the time of the oldest item's record, or zero if Count is 0. For a record of format 1, which
+	// has no time, it is that of the committee's first record with one.
 	OldestTime time.Time
 }
 
@@ -110,12 +111,32 @@ func (c *Client) ReadQueueBacklogs(ctx context.Context) ([]QueueBacklog, error) 
 		reads.Go(func() error {
 			page, err := c.ReadQueue(ctx, "", 1, cause)
 			if backlogs[index] = (QueueBacklog{Cause: cause, Count: page.Total}); len(page.Items) > 0 {
-				backlogs[index].OldestTime = page.Items[0].Record.GetTime()
+				backlogs[index].OldestTime, err = c.findItemTime(ctx, &page.Items[0])
 			}
 			return err
 		})
 	}
 	return backlogs, reads.Wait()
+}
+
+// findItemTime returns the earliest certified time at which item was in the queue.
+func (c *Client) findItemTime(ctx context.Context, item *QueueItem) (time.Time, error) {
+	if recordTime := item.Record.GetTime(); !recordTime.IsZero() {
+		return recordTime, nil
+	}
+	ctx, cancel := c.limitRead(ctx)
+	defer cancel()
+	owner := c.committees[c.config.FindCommittee(item.ClaimID)]
+	size := owner.getCertifiedSize()
+	index, err := owner.searchTime(ctx, time.UnixMilli(1), size)
+	if err != nil || index == size {
+		return time.Time{}, err
+	}
+	proven, err := owner.fetchRecord(ctx, index)
+	if err != nil {
+		return time.Time{}, err
+	}
+	return proven.entry.GetTime(), nil
 }
 
 // readQueue returns the records of a list that f+1 nodes report. The request names a certified log

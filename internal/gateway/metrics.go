@@ -47,7 +47,7 @@ func newMetrics(clusterClient *client.Client) *metrics {
 	m := &metrics{
 		registry: registry,
 		requests: factory.NewCounterVec(prometheus.CounterOpts{
-			Name: "quorate_gateway_requests_total", Help: "HTTP requests by route and status code.",
+			Name: "quorate_gateway_requests_total", Help: "HTTP requests by route and status code. 499 counts those that failed after their caller had disconnected.",
 		}, []string{"route", "code"}),
 		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "quorate_gateway_request_duration_seconds", Help: "Duration of HTTP requests by route.", Buckets: durationBuckets,
@@ -103,6 +103,9 @@ func (m *metrics) initializeSeries() {
 func (m *metrics) newHandler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError})
 }
+
+// statusClientClosedRequest appears only in metrics and logs.
+const statusClientClosedRequest = 499
 
 func (m *metrics) observeRequest(route string, status int, duration time.Duration) {
 	m.requests.WithLabelValues(route, strconv.Itoa(status)).Inc()

@@ -122,8 +122,11 @@ func (h *handler) serveRoute(current route) http.HandlerFunc {
 		body, err := h.callRoute(current, r)
 		status := writeResponse(writer, body, err)
 		duration := time.Since(start)
+		if status >= http.StatusInternalServerError && httpRequest.Context().Err() != nil {
+			status = statusClientClosedRequest
+		}
 		h.metrics.observeRequest(current.path, status, duration)
-		if status >= http.StatusInternalServerError && !current.isPublic && httpRequest.Context().Err() == nil {
+		if status >= http.StatusInternalServerError && !current.isPublic {
 			h.failureLog.Do(func() { h.logger.Warn("request failed", "route", current.path, "status", status, "error", err) })
 		}
 		h.logger.LogAttrs(h.serving, slog.LevelDebug, "request",

@@ -18,7 +18,7 @@ func describeCommitteeGauge(name, help string, labels ...string) *prometheus.Des
 
 var (
 	reachableNodesGauge    = describeCommitteeGauge("quorate_gateway_reachable_nodes", "Nodes that currently serve this gateway.")
-	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reported its status. The other committee metrics are absent otherwise.")
+	committeeUpGauge       = describeCommitteeGauge("quorate_committee_up", "1 if a quorum reports its status and completes rounds. The other committee metrics need only the status.")
 	epochGauge             = describeCommitteeGauge("quorate_committee_epoch", "Number of replica replacements.")
 	logSizeGauge           = describeCommitteeGauge("quorate_committee_log_size", "Records in the log.")
 	undecidedGauge         = describeCommitteeGauge("quorate_committee_undecided_claims", "Admitted attempts without a decision.")
@@ -52,7 +52,7 @@ func (c *statusCollector) Collect(output chan<- prometheus.Metric) {
 			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, slices.Concat([]string{strconv.Itoa(committee)}, labels)...)
 		}
 		setGauge(reachableNodesGauge, float64(len(reachable[committee])))
-		setGauge(committeeUpGauge, convertBool(status != nil))
+		setGauge(committeeUpGauge, convertBool(status != nil && c.client.IsDeciding(committee)))
 		if status != nil {
 			exportStatus(status, setGauge)
 		}

@@ -72,6 +72,11 @@ func TestMigrationKeepsEverythingThatClientsSaw(t *testing.T) {
 	require.NoError(t, err)
 	oldest := queue.Items[0]
 	require.True(t, oldest.PredatesMigration)
+	backlogs, err := service.ReadQueueBacklogs(ctx)
+	require.NoError(t, err)
+	for _, backlog := range backlogs {
+		require.Equal(t, backlog.Count == 0, backlog.OldestTime.IsZero(), backlog.Cause)
+	}
 	_, err = service.Resolve(ctx, record.ResolutionRequest{
 		ClaimID: oldest.ClaimID, ExpectedSequence: oldest.Sequence, Verdict: claim.Approve, PayoutCents: 1, ReasonCodes: []string{"COVERED_LOSS"},
 	}, nil)

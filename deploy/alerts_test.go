@@ -1,0 +1,87 @@
+package deploy_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// alertCase has the values of one series, in promtool's notation, with and without the alert's condition.
+type alertCase struct {
+	alert, series, faulty, healthy string
+	// interval separates the samples. The alert must fire at firingTime, and not yet at silentTime.
+	interval, silentTime, firingTime string
+	// totalSeries grows by 100 in each interval, and completes the denominator of a ratio.
+	totalSeries string
+}
+
+var alertCases = []alertCase{
+	{"NoQuorum", `quorate_committee_up`, "0x9", "0 1x9", "15s", "15s", "30s", ""},
+	{"GatewayDown", `up{job="quorate-gateway"}`, "0x9", "0 1x9", "30s", "30s", "1m", ""},
+	{"FaultBudgetSpent", `quorate_fault_budget_remaining`, "0x9", "1x9", "1m", "1m", "2m", ""},
+	{"ReplicaExcluded", `quorate_replica_standing{standing="excluded"}`, "0 1", "0 0", "1m", "0m", "1m", ""},
+	{"ReplicaAbstaining", `quorate_replica_standing{standing="abstaining"}`, "1x11", "0x11", "1m", "9m", "10m", ""},
+	{"FamilyDrifted", `quorate_family_baseline`, "0.16x11", "0.15x11", "1m", "9m", "10m", ""},
+	{"PayableShareLow", `quorate_gateway_decisions_total{outcome="held"}`, "0+12x20", "0+11x20", "1m", "15m", "16m", `quorate_gateway_decisions_total{outcome="semantic_commit"}`},
+	{"ModelFailing", `quorate_votes_total{result="error"}`, "0+26x9", "0+24x9", "1m", "5m", "6m", `quorate_votes_total{result="answer"}`},
+	{"NodeHalted", `quorate_halted`, "1x9", "1 0x9", "30s", "30s", "1m", ""},
+	{"NodeNotReady", `quorate_ready`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
+	{"NodeNotReady", `up{job="quorate-node"}`, "0x9", "0x3 1x9", "1m", "4m", "5m", ""},
+	{"RationalesLost", `quorate_lost_segments`, "0 1", "0 0", "1m", "0m", "1m", ""},
+	{"RationalesLost", `quorate_lost_segments`, "5x99 6", "5x100", "1m", "99m", "100m", ""},
+	{"RationalesAtRisk", `quorate_at_risk_segments`, "1x9", "1 0x9", "1m", "1m", "2m", ""},
+	{"DiskFilling", `quorate_disk_available_ratio`, "0.14x9", "0.15x9", "1m", "4m", "5m", ""},
+	{"ClockOffset", `quorate_clock_offset_seconds`, "-31x9", "30x9", "15s", "15s", "30s", ""},
+	{"IncarnationConflict", `quorate_incarnation_conflicts_total`, "3 4", "3 0", "1m", "0m", "1m", ""},
+	{"Overloaded", `quorate_vote_delay_seconds`, "2x9", "1x9", "1m", "1m", "2m", ""},
+	{"Overloaded", `quorate_headroom`, "0x9", "0 1x9", "30s", "1m", "2m", ""},
+	{"RequestsFailing", `quorate_gateway_requests_total{route="/v1/claims",code="503"}`, "0+6x9", "0+5x9", "1m", "2m", "3m", `quorate_gateway_requests_total{route="/v1/claims",code="499"}`},
+	{"CertificateExpiring", `quorate_gateway_tls_certificate_expiry_timestamp_seconds`, "604830x9", "700000x9", "1m", "0m", "1m", ""},
+	{"QueueItemOverdue", `quorate_queue_oldest_age_seconds`, "259200+60x9", "259200 0", "1m", "0m", "1m", ""},
+	{"QueueGrowing", `quorate_queue_depth`, "0+5x50", "0+4x50", "1h", "40h", "49h", ""},
+}
+
+// buildUnitTest expects the alert to fire at firingTime if isFaulty is set, and no alert to fire otherwise.
+func (c alertCase) buildUnitTest(isFaulty bool) map[string]any {
+	values, expected := c.healthy, []any{}
+	if isFaulty {
+		values, expected = c.faulty, []any{map[string]any{"labels": fmt.Sprintf(`{alertname="Quorate%s"}`, c.alert), "value": 1}}
+	}
+	input := []any{map[string]string{"series": c.series, "values": values}}
+	if c.totalSeries != "" {
+		input = append(input, map[string]string{"series": c.totalSeries, "values": "0+100x20"})
+	}
+	const firing = `count by (alertname) (ALERTS{alertstate="firing"})`
+	return map[string]any{"interval": c.interval, "input_series": input, "promql_expr_test": []any{
+		map[string]any{"expr": firing, "eval_time": c.silentTime},
+		map[string]any{"expr": firing, "eval_time": c.firingTime, "exp_samples": expected},
+	}}
+}
+
+func TestEachAlertFiresOnlyOnItsCondition(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	rulesPath, err := filepath.Abs("alerts.yml")
+	require.NoError(t, err)
+	testPath, testedAlerts := filepath.Join(t.TempDir(), "test.yml"), map[string]bool{}
+	for _, current := range alertCases {
+		document, err := json.Marshal(map[string]any{
+			"rule_files": []string{rulesPath}, "evaluation_interval": current.interval, "tests": []any{current.buildUnitTest(true), current.buildUnitTest(false)},
+		})
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(testPath, document, 0o600))
+		output, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", testPath).CombinedOutput()
+		require.NoError(t, err, "%s: %s", current.alert, output)
+		testedAlerts[current.alert] = true
+	}
+	rules, err := os.ReadFile(rulesPath)
+	require.NoError(t, err)
+	require.Len(t, regexp.MustCompile(`alert: Quorate`).FindAll(rules, -1), len(testedAlerts))
+}
