@@ -47,6 +47,6 @@ func TestMetricsShowAPartitionAndNoFailureOfACanceledRequest(t *testing.T) {
 		require.Error(t, err)
 		return hasMetric(`quorate_gateway_requests_total{code="499",route="/v1/claims"}`)
 	})
-	require.False(t, hasMetric(`code="503",route="/v1/claims"`))
+	require.True(t, hasMetric(`code="503",route="/v1/claims"} 0`))
 	waitUntil(t, func() bool { return hasMetric(`quorate_committee_up{committee="0"} 0`) })
 }
