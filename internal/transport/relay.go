@@ -130,16 +130,6 @@ func (r *Relay) GetRoute(peer int) Route {
 	return *r.peers[peer].route.Load()
 }
 
-// CountRelayedPeers returns the number of routes that are relayed.
-func (r *Relay) CountRelayedPeers() (peerCount int) {
-	for peer := range cluster.MaxReplicaCount {
-		if r.GetRoute(peer).IsRelayed() {
-			peerCount++
-		}
-	}
-	return peerCount
-}
-
 func (r *Relay) setMembership(membership *cluster.Membership) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -47,7 +47,7 @@ func BenchmarkEncodeTexts(b *testing.B) {
 			replyCount, byteCount := 0, 0
 			for b.Loop() {
 				packSegment(replies[replyCount%len(replies):][:textCount], vocabulary, func(segment []byte) {
-					replyCount, byteCount = replyCount+textCount, byteCount+13*coder.encodeSegment(segmentID{}, true, segment)[0].SizeVT()
+					replyCount, byteCount = replyCount+textCount, byteCount+13*coder.encodeSegment(segmentID{}, segment)[0].SizeVT()
 				})
 			}
 			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(replyCount), "µs/reply")

@@ -91,7 +91,7 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 		},
 		"valid shards of another segment": func(_ context.Context, holder int) func(any) {
 			return editShards(func(shard *wire.Shard) {
-				other := coder.encodeSegment(getSegmentID(shard), false, []byte("another segment"))[holder]
+				other := coder.encodeSegment(getSegmentID(shard), []byte("another segment"))[holder]
 				shard.Root, shard.Proof, shard.Data = other.Root, other.Proof, other.Data
 			})
 		},
@@ -123,7 +123,7 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 				committee.startReplicas(0, 3, 4, 5, 6)
 				base := committee.disperseTexts(2, 0, 3)
 				committee.startReplicas(1, 2)
-				highRate := committee.disperseHighRateTexts(0, 3)
+				highRate := committee.storeHighRateTexts(0, 3)
 				committee.waitForShards(append(highRate, base...), 0, 3, 4, 5, 6)
 				// Each step leaves exactly as many honest shards as the code has data shards.
 				committee.wipeReplicas(3)
@@ -146,7 +146,7 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 		committee.startReplicas(0, 1, 2)
 		saved := committee.disperseTexts(1, 0)
 		coder := committee.replicas[holder].coder
-		newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, false, segment)[holder] }
+		newShard := func(id segmentID, segment []byte) *wire.Shard { return coder.encodeSegment(id, segment)[holder] }
 		own, segment := segmentID{1, sender}, []byte("segment")
 		// One connection serves all cases, because a key may hold only a few.
 		client := committee.dialHolder(sender, holder)
@@ -155,7 +155,7 @@ func TestHolderRefusesInvalidShards(t *testing.T) {
 
 		for expectedMessage, shards := range map[string][]*wire.Shard{
 			"replica 3 sent a shard of replica 0": {newShard(segmentID{saved[0].locator.Segment, 0}, segment)},
-			"is not shard 1":                      {coder.encodeSegment(own, false, segment)[2]},
+			"is not shard 1":                      {coder.encodeSegment(own, segment)[2]},
 			"invalid size":                        {newShard(own, make([]byte, maxSegmentBytes+2))},
 			"bytes of unknown fields":             {padded},
 			"data_shard_count is 1":               {{Author: sender, DataShardCount: 1}},
@@ -191,7 +191,7 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 		digest := sha256.Sum256(text)
 		clients := []rpc.ShardServiceClient{committee.dialHolder(author, 0), committee.dialHolder(author, 1), committee.dialHolder(author, 2)}
 		encodeTexts := func(number uint64, vocabulary *vocabulary, texts ...[]byte) (shards []*wire.Shard) {
-			packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, false, segment) })
+			packSegment(texts, vocabulary, func(segment []byte) { shards = reader.coder.encodeSegment(segmentID{number, author}, segment) })
 			return shards
 		}
 		prose := generateProse(1, 1000)
@@ -201,7 +201,7 @@ func TestRetrieveRefusesInvalidSegments(t *testing.T) {
 			"size exceeds":                 encodeTexts(1, nil, text, make([]byte, 4*maxSegmentBytes)),
 			"no reply with the digest":     encodeTexts(2, nil, []byte("another text")),
 			"depend on another vocabulary": encodeTexts(3, selfReferring, prose),
-			"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, false, generateText(1, 100)),
+			"not of format version":        reader.coder.encodeSegment(segmentID{4, author}, generateText(1, 100)),
 			"decode the segment":           buildShards(&wire.Shard{Segment: 5, Author: author}, [][]byte{{1}, {1, 2}, {1, 2, 3}, {1}}),
 		} {
 			for holder, client := range clients {
@@ -231,7 +231,7 @@ func TestPeerThatNeverReadsHoldsFewResponses(t *testing.T) {
 		})
 		committee.startReplicas(0)
 		holder := committee.replicas[0]
-		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*batchBytes))[:1])
+		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*batchBytes))[:1])
 		require.NoError(t, err)
 		client := committee.dialHolder(3, 0, grpc.WithStaticStreamWindowSize(64<<10))
 		const readLimit = maxConcurrentFetches + 1
@@ -270,7 +270,7 @@ func TestAuthorCannotExceedDiskQuota(t *testing.T) {
 		limited := committee.replicas[0]
 		var saved []savedText
 		sendSegment := func(number uint64, holders ...int) {
-			shards := limited.coder.encodeSegment(segmentID{number, author}, false, make([]byte, 2*baseQuotaBytes))
+			shards := limited.coder.encodeSegment(segmentID{number, author}, make([]byte, 2*baseQuotaBytes))
 			for _, holder := range holders {
 				_, err := committee.sendShards(committee.dialHolder(author, holder), shards[holder])
 				assert.NoError(t, err)
@@ -317,7 +317,7 @@ func TestAuthorCannotExceedTransferRate(t *testing.T) {
 		var sender sync.WaitGroup
 		sender.Go(func() {
 			for seed := range 3 {
-				_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, false, generateText(seed, burstBytes))[0])
+				_, err := committee.sendShards(client, limited.coder.encodeSegment(segmentID{1, author}, generateText(seed, burstBytes))[0])
 				assert.NoError(t, err)
 				answerCount.Add(1)
 			}
@@ -341,7 +341,7 @@ func TestExcludedReplicaIsNeitherServedNorSentShards(t *testing.T) {
 		committee.wipeReplicas(0)
 		holder, client := committee.replicas[0], committee.dialHolder(excluded, 0)
 		holder.SetLedgerState(LedgerState{Excluded: 1 << excluded})
-		shard := holder.coder.encodeSegment(segmentID{1, excluded}, false, []byte("segment"))[0]
+		shard := holder.coder.encodeSegment(segmentID{1, excluded}, []byte("segment"))[0]
 		_, err := committee.sendShards(client, shard)
 		require.Equal(t, codes.PermissionDenied, status.Code(err))
 		_, err = client.ListShards(t.Context(), &wire.ListShardsRequest{})
@@ -393,7 +393,7 @@ func TestPeerCannotExceedReadRate(t *testing.T) {
 		holder.settings.readBytesPerSecond = readBytesPerSecond
 		holder.settings.readClock = func() time.Time { return time.Unix(1, 0) }
 		committee.startReplicas(0)
-		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, false, make([]byte, 2*readBytesPerSecond))[:1])
+		_, err := holder.store.appendShards(holder.coder.encodeSegment(segmentID{number: 1}, make([]byte, 2*readBytesPerSecond))[:1])
 		require.NoError(t, err)
 		fetchShard := func(client rpc.ShardServiceClient, timeout time.Duration) error {
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)

@@ -24,8 +24,8 @@ var shardBuffers = mem.NewTieredBufferPool(1<<10, 2<<10, 4<<10, 8<<10, 16<<10, 3
 // for a missing shard, whose shards have the same root and code.
 type coder struct {
 	shardCount int
-	// The base code has f+1 data shards, and the high-rate code n-f-1. A committee with f = 1
-	// uses only the base code.
+	// The base code has f+1 data shards, and the high-rate code n-f-1. Only earlier releases
+	// disperse segments in the high-rate code.
 	base, highRate erasureCode
 }
 
@@ -58,11 +58,13 @@ func (c *coder) getCode(shard *wire.Shard) erasureCode {
 	return c.highRate
 }
 
-func (c *coder) encodeSegment(id segmentID, isHighRate bool, segment []byte) []*wire.Shard {
-	header := &wire.Shard{Author: id.author, Segment: id.number, VocabularySegment: parseVocabularyNumber(segment)}
-	if isHighRate {
-		header.DataShardCount = uint32(c.highRate.dataShardCount)
-	}
+// encodeSegment returns the shards of segment in the base code.
+func (c *coder) encodeSegment(id segmentID, segment []byte) []*wire.Shard {
+	return c.encodeShards(&wire.Shard{Author: id.author, Segment: id.number, VocabularySegment: parseVocabularyNumber(segment)}, segment)
+}
+
+// encodeShards returns the shards of segment in the code of header.
+func (c *coder) encodeShards(header *wire.Shard, segment []byte) []*wire.Shard {
 	code := c.getCode(header)
 	// The allocations are separate, so that the backlog of a slow peer retains only that peer's shards.
 	data := make([][]byte, c.shardCount)

@@ -14,7 +14,7 @@ func TestRebuiltShardEqualsTheOriginal(t *testing.T) {
 	for _, replicaCount := range []int{1, 2, 3, 4, 5, 7, 10, 13, 16, 17, 31} {
 		coder := newCoder(replicaCount, true)
 		for trial := range 12 {
-			shards := coder.encodeSegment(segmentID{number: 1}, trial%2 == 0, generateText(trial, 300))
+			shards := coder.encodeInCode(segmentID{number: 1}, trial%2 == 0, generateText(trial, 300))
 			set := make([]*wire.Shard, replicaCount)
 			for _, holder := range random.Perm(replicaCount)[:coder.getCode(shards[0]).dataShardCount] {
 				set[holder] = shards[holder]

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"log/slog"
@@ -241,23 +242,28 @@ func waitUntil(t testing.TB, description string, isReached func() bool) {
 	require.Eventually(t, isReached, testTimeout, 5*time.Millisecond, description)
 }
 
-// isHighRate reports whether the segment of a reply is in the high-rate code.
-func (c *testCommittee) isHighRate(saved savedText) bool {
-	c.waitForShards([]savedText{saved}, saved.author)
-	batch, err := c.replicas[saved.author].readLocalShards([]*wire.ShardSummary{{Author: uint32(saved.author), Segment: saved.locator.Segment}})
-	require.NoError(c.t, err)
-	return batch.GetShards()[0].GetDataShardCount() != 0
+// encodeInCode is encodeSegment with a choice of the code.
+func (c *coder) encodeInCode(id segmentID, isHighRate bool, segment []byte) []*wire.Shard {
+	if !isHighRate {
+		return c.encodeSegment(id, segment)
+	}
+	return c.encodeShards(&wire.Shard{Author: id.author, Segment: id.number, DataShardCount: uint32(c.highRate.dataShardCount)}, segment)
 }
 
-// disperseHighRateTexts disperses replies until each author has used the high-rate code, and returns
-// the last of each.
-func (c *testCommittee) disperseHighRateTexts(authors ...int) (saved []savedText) {
-	ctx := c.newContext()
-	for len(saved) < len(authors) {
-		require.NoError(c.t, ctx.Err(), "the author must select the high-rate code")
-		if next := c.disperseTexts(1, authors[len(saved)])[0]; c.isHighRate(next) {
-			saved = append(saved, next)
-		}
+// storeHighRateTexts gives the running replicas one reply of each author, as an earlier release dispersed it.
+func (c *testCommittee) storeHighRateTexts(authors ...int) (saved []savedText) {
+	for _, author := range authors {
+		c.textCount++
+		text, id := generateText(c.textCount, 2000), segmentID{uint64(c.textCount), uint32(author)}
+		packSegment([][]byte{text}, nil, func(segment []byte) {
+			for holder, shard := range newCoder(len(c.replicas), false).encodeInCode(id, true, segment) {
+				if replica := c.replicas[holder]; replica.Service != nil {
+					_, err := replica.store.appendShards([]*wire.Shard{shard})
+					require.NoError(c.t, err)
+				}
+			}
+		})
+		saved = append(saved, savedText{author, Locator{id.number, sha256.Sum256(text)}, text})
 	}
 	return saved
 }
@@ -294,7 +300,7 @@ func (c *testCommittee) storeSegments(segmentCount, segmentBytes int, isHighRate
 		batches := make([][]*wire.Shard, len(c.replicas))
 		for _, number := range numbers {
 			author := number % len(c.replicas)
-			for holder, shard := range coder.encodeSegment(segmentID{uint64(number), uint32(author)}, isHighRate, content[number:][:segmentBytes]) {
+			for holder, shard := range coder.encodeInCode(segmentID{uint64(number), uint32(author)}, isHighRate, content[number:][:segmentBytes]) {
 				batches[holder] = append(batches[holder], shard)
 			}
 			saved = append(saved, savedText{author: author, locator: Locator{Segment: uint64(number)}})

@@ -49,14 +49,13 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 	})
 }
 
-// Other replies have used up sealBurst, and two holders that the high-rate code needs have stopped.
+// Other replies have used up sealBurst, and two holders have stopped.
 func TestReplyWithinItsWindowIsSealedByItsDueTime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 7)
-		committee.disperseHighRateTexts(0)
+		committee.disperseTexts(2, 0)
 		author := committee.replicas[0]
-		author.codeSelector.recordQuorum(time.Minute)
 		committee.stopReplicas(5, 6)
 		var group sync.WaitGroup
 		for index := range 40 {

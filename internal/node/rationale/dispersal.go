@@ -5,14 +5,10 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 )
 
-// Disperse puts a reply into a new segment after each of these errors.
-var (
-	errSegmentConflict = errors.New("the segment number is already in use")
-	errTooFewHolders   = errors.New("too few holders acknowledged the high-rate code in time")
-)
+// errSegmentConflict makes Disperse put its reply into a new segment.
+var errSegmentConflict = errors.New("the segment number is already in use")
 
 // dispersal is one segment, from its first reply until enough holders have stored it.
 type dispersal struct {
@@ -23,51 +19,28 @@ type dispersal struct {
 	number    uint64
 	// hasVocabulary is set if a text is a vocabulary, which must not depend on another.
 	hasVocabulary bool
-	// needsBaseCode is set for the texts that may not wait for the stragglers.
-	needsBaseCode bool
-	isHighRate    bool
-	sealTime      time.Time
-	// sealed is closed once the fields above are final.
-	sealed chan struct{}
 
 	waiterCount, storedCount, conflictCount atomic.Int32
-	hasQuorum                               atomic.Bool
 	// done is closed once err is final.
 	done       chan struct{}
 	completion sync.Once
 	err        error
-
-	stragglerWait sync.Once
 }
 
 func (d *dispersal) isFull() bool {
 	return d.byteCount >= d.byteLimit || len(d.texts) >= maxSegmentTexts
 }
 
-// waitForResult returns the result of the segment, or the error of ctx. It returns errTooFewHolders if
-// the segment is in the high-rate code and still has no result when due is ready and any congestion has ended.
-func (s *Service) waitForResult(ctx context.Context, segment *dispersal, due <-chan time.Time) error {
+// waitForResult returns the result of the segment, or the error of ctx.
+func (s *Service) waitForResult(ctx context.Context, segment *dispersal) error {
 	defer segment.waiterCount.Add(-1)
-	var sealed <-chan struct{}
-	for {
-		select {
-		case <-segment.done:
-			return segment.err
-		case <-due:
-			if s.quorumQueue.isCongested() {
-				due = time.After(timelyQuorumTime)
-			} else {
-				sealed = segment.sealed
-			}
-		case <-sealed:
-			if sealed = nil; segment.isHighRate {
-				return errTooFewHolders
-			}
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-s.ctx.Done():
-			return ErrClosed
-		}
+	select {
+	case <-segment.done:
+		return segment.err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.ctx.Done():
+		return ErrClosed
 	}
 }
 
@@ -79,8 +52,7 @@ func (d *dispersal) setResult(err error) {
 	})
 }
 
-// recordAnswer counts the answer of one holder, which answers at most once. A segment is saved once
-// f more holders have stored it than its code has data shards.
+// recordAnswer counts the answer of one holder, which answers at most once.
 func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 	membership := s.membership.Load()
 	quorum, faultLimit := membership.GetQuorum(), membership.GetFaultLimit()
@@ -90,23 +62,7 @@ func (s *Service) recordAnswer(segment *dispersal, isStored bool) {
 		}
 		return
 	}
-	storedCount, highRateHolderCount := int(segment.storedCount.Add(1)), s.coder.highRate.dataShardCount+faultLimit
-	switch storedCount {
-	case quorum:
-		segment.hasQuorum.Store(true)
-		if !segment.isHighRate {
-			segment.setResult(nil)
-		}
-		time.AfterFunc(s.codeSelector.recordQuorum(time.Since(segment.sealTime)), func() { s.settleStragglers(segment, errTooFewHolders) })
-	case highRateHolderCount:
-		s.settleStragglers(segment, nil)
+	if int(segment.storedCount.Add(1)) == quorum {
+		segment.setResult(nil)
 	}
-}
-
-// settleStragglers ends the wait for the holders beyond a quorum. Only its first call has an effect.
-func (s *Service) settleStragglers(segment *dispersal, err error) {
-	segment.stragglerWait.Do(func() {
-		s.codeSelector.recordOutcome(segment, err == nil)
-		segment.setResult(err)
-	})
 }

@@ -235,7 +235,7 @@ func TestHighRateRepliesSurviveFaultLimitOfDisks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		committee := newTestCommittee(t, 7)
 		committee.startReplicas(listRange(0, 6)...)
-		saved := committee.disperseHighRateTexts(0)
+		saved := committee.storeHighRateTexts(0)
 		for _, replica := range committee.replicas[2:6] {
 			replica.setDisk(replica.disk.CrashClone(vfs.CrashCloneCfg{}))
 		}
@@ -245,18 +245,14 @@ func TestHighRateRepliesSurviveFaultLimitOfDisks(t *testing.T) {
 	})
 }
 
-func TestAuthorFallsBackToBaseCodeWhenHoldersFail(t *testing.T) {
+func TestRepliesOfAHealthyCommitteeSurviveEightLostDisks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee := newTestCommittee(t, 7)
-		committee.startReplicas(listRange(0, 7)...)
-		committee.disperseHighRateTexts(0)
-		committee.stopReplicas(5, 6)
-		saved := committee.disperseTexts(1, 0)
-		committee.stopReplicas(3, 4)
-		committee.requireRetrievable(1, saved)
-		committee.startReplicas(3, 4, 5, 6)
-		committee.disperseHighRateTexts(0)
+		committee := startTestCommittee(t, 13)
+		saved := committee.disperseTexts(5, 0)
+		committee.waitForShards(saved, listRange(0, 13)...)
+		committee.stopReplicas(listRange(0, 8)...)
+		committee.requireRetrievable(8, saved)
 	})
 }
 
@@ -287,14 +283,12 @@ func TestCongestionWindowFollowsBandwidth(t *testing.T) {
 	require.Less(t, transferRepeatedly(100<<10), 2*transferTimeTarget)
 }
 
-// One slow quorum has raised the stragglers' timeout to its maximum, and then two holders stop.
 func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 7)
-		committee.disperseHighRateTexts(0)
+		committee.disperseTexts(2, 0)
 		author := committee.replicas[0]
-		author.codeSelector.recordQuorum(time.Minute)
 		committee.stopReplicas(5, 6)
 		var group sync.WaitGroup
 		start := time.Now()
@@ -304,7 +298,7 @@ func TestStragglersCannotDelayAReplyBeyondItsDueTime(t *testing.T) {
 				text := generateText(100+index, 1000)
 				locator, err := author.Disperse(WithDueTime(t.Context(), start.Add(dueDelay)), text)
 				assert.NoError(t, err)
-				assert.WithinDuration(t, start.Add(min(dueDelay, maxOverloadTimeout)), time.Now(), 2*timing.SealInterval)
+				assert.WithinDuration(t, start, time.Now(), 2*timing.SealInterval)
 				saved[index] = savedText{0, locator, text}
 			})
 		}

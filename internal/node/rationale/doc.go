@@ -3,10 +3,8 @@
 // An author batches its replies into segments, compresses each, and Reed-Solomon codes it into n
 // shards. Replica i is the holder of shard i. The package maintains these invariants:
 //
-//   - Durability. Disperse returns only when so many holders have fsynced their shards that the
-//     segment survives any f of them. That is n-f holders for the base code, which has f+1 data
-//     shards, and n-1 for the high-rate code, which has n-f-1. An author that does not get n-1
-//     acknowledgements promptly repeats the replies in the base code, so f holders cannot stop it.
+//   - Durability. Disperse returns only when n-f holders have fsynced their shards. The base code has
+//     f+1 data shards, so the segment then survives any f of them.
 //   - Authenticity. A holder accepts a shard only from its author, and never replaces it with one of
 //     another root. A reader needs at least f+1 shards under one root, so one of them comes from an
 //     honest holder. That rule needs no key of the author, so it outlives key replacements.
@@ -27,8 +25,9 @@
 //
 // A segment's number is the time of its sealing in Unix nanoseconds, and never less than the ledger's time, so
 // a wrong clock cannot have it dropped early. An author builds each vocabulary from its recent replies, and
-// stores it like a reply, in the base code and in a segment that uses none. That segment's number is 6 hours
-// later, so it outlives the segments that use it. Format 1 used only the base code.
+// stores it like a reply, in a segment that uses none. That segment's number is 6 hours
+// later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
+// code with n-f-1 data shards, which holders still accept, read and rebuild.
 //
 // Shards 0 to k-1 are consecutive equal parts of the zero-padded segment. The code is Reed-Solomon over
 // GF(2^8) modulo 0x11d: at each offset, the byte of shard i is p(i), for one polynomial p of degree below k.

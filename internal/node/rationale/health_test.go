@@ -95,7 +95,7 @@ func TestSurveyCountsLostAndAtRiskSegments(t *testing.T) {
 		committee.startReplicas(listRange(0, surveyor)...)
 		// The base code needs 3 shards. Segment i has i holders, and no vote names segment 1.
 		for number := range surveyor {
-			shards := committee.replicas[0].coder.encodeSegment(segmentID{number: uint64(number)}, false, generateText(number, 100))
+			shards := committee.replicas[0].coder.encodeSegment(segmentID{number: uint64(number)}, generateText(number, 100))
 			for holder := range number {
 				_, err := committee.replicas[holder].store.appendShards(shards[holder : holder+1])
 				require.NoError(t, err)

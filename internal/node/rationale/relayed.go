@@ -19,10 +19,6 @@ const (
 // isRelayed reports whether the traffic to peer passes through other nodes.
 func (s *Service) isRelayed(peer int) bool { return s.config.Relay.GetRoute(peer).IsRelayed() }
 
-// reachesHighRateHolders reports whether the n-1 holders that the high-rate code needs have direct paths.
-// Otherwise its segments would wait for deferralTimeout, and then send all their shards through other nodes.
-func (s *Service) reachesHighRateHolders() bool { return s.config.Relay.CountRelayedPeers() <= 1 }
-
 // queueShards hands shard i of segment to the outbox of holder i.
 func (s *Service) queueShards(segment *dispersal, shards []*wire.Shard) {
 	deferred := s.selectDeferredHolders(segment)

@@ -23,9 +23,8 @@ func TestRepairRestoresWipedDisks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		committee := startTestCommittee(t, 13)
-		// The first segment of each author is in the base code.
 		base := committee.disperseTexts(1, listRange(0, 13)...)
-		saved := slices.Concat(base, committee.disperseTexts(2, listRange(0, 13)...), committee.disperseHighRateTexts(0))
+		saved := slices.Concat(base, committee.disperseTexts(2, listRange(0, 13)...), committee.storeHighRateTexts(0))
 		for first := 0; first < 12; first += 4 {
 			committee.wipeReplicas(listRange(first, first+4)...)
 			committee.waitForShards(saved, listRange(first, first+4)...)
@@ -220,7 +219,7 @@ func TestRepairLeavesBacklogToItsAuthor(t *testing.T) {
 		holder := committee.replicas[0]
 		stream, err := committee.dialHolder(3, 0).StoreShards(committee.newContext())
 		require.NoError(t, err)
-		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.coder.encodeSegment(segmentID{1, 3}, false, []byte("segment"))[:1], BacklogStart: 5}))
+		require.NoError(t, stream.Send(&wire.ShardBatch{Shards: holder.coder.encodeSegment(segmentID{1, 3}, []byte("segment"))[:1], BacklogStart: 5}))
 		selectRebuilds := func() (selected, postponed []*wire.ShardSummary) {
 			var result rebuildResult
 			selected, _ = holder.selectRebuilds(1, []*wire.ShardSummary{{Author: 3, Segment: 1}, {Author: 3, Segment: 4}, {Author: 3, Segment: 5}, {Author: 2, Segment: 6}}, &result)

@@ -131,9 +131,7 @@ type Service struct {
 	links       *transport.Links
 	peers       []*peer
 
-	batcher      batcher
-	codeSelector codeSelector
-	quorumQueue  quorumQueue
+	batcher batcher
 	// vocabulary is nil until the first one has been built from samples.
 	vocabulary atomic.Pointer[vocabulary]
 	samples    chan [][]byte

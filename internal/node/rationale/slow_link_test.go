@@ -107,7 +107,7 @@ func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
 		committee, servedBytes := startSlowCommittee(t, 4)
 		time.Sleep(5 * time.Second)
 		holder, number := committee.replicas[0], convertToSegmentNumber(time.Now())
-		shards := holder.coder.encodeSegment(segmentID{number, 3}, false, generateText(0, 1000))
+		shards := holder.coder.encodeSegment(segmentID{number, 3}, generateText(0, 1000))
 		for _, index := range []int{1, 2} {
 			_, err := committee.replicas[index].store.appendShards(shards[index:][:1])
 			require.NoError(t, err)
@@ -116,19 +116,5 @@ func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
 		time.Sleep(holder.settings.pollInterval - time.Second)
 		require.Zero(t, servedBytes.Load())
 		committee.waitForShards([]savedText{{author: 3, locator: Locator{Segment: number}}}, 0)
-	})
-}
-
-// The burst needs about 11 s in the high-rate code, and its replies are due after 4 s.
-func TestCongestionRepeatsNoReplyInTheBaseCode(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		committee, _ := startSlowCommittee(t, 7)
-		time.Sleep(3 * time.Second)
-		committee.disperseHighRateTexts(0)
-		// The congestion ends when the last segment has a quorum, so that one may be repeated.
-		for _, saved := range committee.disperseBurst(WithDueTime(committee.newContext(), time.Now().Add(4*time.Second)), 70)[:60] {
-			require.True(t, committee.isHighRate(saved))
-		}
 	})
 }
