@@ -71,6 +71,9 @@ func (s *clientService) ListQueue(ctx context.Context, request *wire.QueueReques
 		if response, err = current.ledger.ListQueue(request); errors.Is(err, ledger.ErrQueueUnavailable) {
 			return status.Error(codes.Unavailable, err.Error())
 		}
+		if err == nil && request.HorizonMs > 0 {
+			response.ExpiredIndex, err = current.ledger.FindSubmittedBefore(response.RecordIndexes, request.HorizonMs)
+		}
 		return err
 	})
 	return response, err

@@ -64,13 +64,13 @@ func (s *Session) SetPolicy(ctx context.Context, document []byte) ([]Outcome, er
 // SetRetention makes every committee drop the narratives and rationales from before horizon. Unless
 // dropsQueued is set, it refuses while a claim from before horizon still waits for a person.
 func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueued bool) ([]Outcome, error) {
-	queue, err := s.client.ReadQueue(ctx, "", 1)
-	if err != nil {
-		return nil, err
-	}
-	if !dropsQueued && len(queue.Items) > 0 && queue.Items[0].Record.GetTime().Before(horizon) {
-		return nil, fmt.Errorf("claim %s is older than the horizon and still needs a person, who would lose its narrative and votes; "+
-			"resolve the old items of quorate queue, or pass --drop-queued", queue.Items[0].ClaimID)
+	if !dropsQueued {
+		if claimID, err := s.client.FindQueuedBefore(ctx, horizon); err != nil {
+			return nil, err
+		} else if claimID != "" {
+			return nil, fmt.Errorf("claim %s is older than the horizon and still needs a person, who would lose its narrative and votes; "+
+				"resolve the old items of quorate queue, or pass --drop-queued", claimID)
+		}
 	}
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon.UTC()})
 }

@@ -30,6 +30,8 @@ type snapshotRetention struct {
 
 	durability snapshotDurability
 	retained   []retainedSnapshot
+	// inheritedIndex is the commit index of the last snapshot that loadRetained has found, which is durable.
+	inheritedIndex uint64
 	// firstRetained is the round before which the orderer may prune its blocks.
 	firstRetained epochRound
 }
@@ -39,6 +41,9 @@ type snapshotRetention struct {
 func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, hasCheckpoint bool) {
 	info, position := s.ledger.GetSnapshotInfo(), s.ledger.GetPosition()
 	firstRound := consensus.ComputeGarbageRound(s.config, position) + 1
+	if len(s.retained) == 0 {
+		s.loadRetained(info.CommitIndex)
+	}
 	s.retained = append(s.retained, retainedSnapshot{info.CommitIndex, epochRound{s.ledger.GetMembership().Epoch, firstRound}})
 	if info.CommitIndex == 0 {
 		return covering, false
@@ -55,17 +60,21 @@ func (s *snapshotRetention) registerSnapshot() (covering checkpoint.Checkpoint, 
 // pruneSnapshots deletes old snapshots and blocks, but never the newest certified or synced snapshot or the
 // blocks after it: they are what a peer without state, or the next incarnation, starts from.
 func (s *snapshotRetention) pruneSnapshots(certifiedCommitIndex uint64) {
-	dropCount, neededIndex := 0, min(certifiedCommitIndex, s.durability.syncedIndex.Load())
+	dropCount, neededIndex := 0, min(certifiedCommitIndex, max(s.inheritedIndex, s.durability.syncedIndex.Load()))
 	for len(s.retained)-dropCount > retainedSnapshotCount && s.retained[dropCount+1].commitIndex <= neededIndex {
 		dropCount++
 	}
 	if dropCount > 0 {
 		s.dropOldest(dropCount)
 	}
+	s.storeRetained()
 }
 
 // pruneReplacedSnapshots follows a state transfer, after which no replay can start from an earlier snapshot.
-func (s *snapshotRetention) pruneReplacedSnapshots() { s.dropOldest(len(s.retained) - 1) }
+func (s *snapshotRetention) pruneReplacedSnapshots() {
+	s.dropOldest(len(s.retained) - 1)
+	s.storeRetained()
+}
 
 func (s *snapshotRetention) dropOldest(dropCount int) {
 	s.retained = s.retained[dropCount:]

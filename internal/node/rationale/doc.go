@@ -23,8 +23,8 @@
 //
 // # Stored format
 //
-// A segment's number is the time of its sealing in Unix nanoseconds, and never less than the ledger's time, so
-// a wrong clock cannot have it dropped early. An author builds each vocabulary from its recent replies, and
+// A segment's number is the time of its sealing in Unix nanoseconds, limited to the 10 s from the ledger's time, so
+// a wrong clock cannot have it dropped early or kept. An author builds each vocabulary from its recent replies, and
 // stores it like a reply, in a segment that uses none. That segment's number is 6 hours
 // later, so it outlives the segments that use it. Earlier releases of formats 2 and 3 also wrote a high-rate
 // code with n-f-1 data shards, which holders still accept, read and rebuild.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -20,14 +21,17 @@ func (s *Service) getRetentionCutoff() uint64 {
 }
 
 func (s *Service) runRetention() {
+	var retry <-chan time.Time
 	for {
 		select {
 		case <-s.cutoffChanged:
+		case <-retry:
 		case <-s.ctx.Done():
 			return
 		}
 		if err := s.store.dropSegments(s.ctx, s.getRetentionCutoff()); err != nil && s.ctx.Err() == nil {
-			s.config.Logger.Error("dropping the shards before the retention horizon failed", "error", err)
+			s.config.Logger.Error("dropping the shards before the retention horizon failed; retrying", "error", err)
+			retry = time.After(s.settings.pollInterval)
 		}
 	}
 }

@@ -892,7 +892,9 @@ type QueueRequest struct {
 	FirstIndex uint64 `protobuf:"varint,2,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	MaxCount   uint32 `protobuf:"varint,3,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	// Elements of record.ListQueueCauses. An empty list selects all.
-	Causes        []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
+	Causes []string `protobuf:"bytes,4,rep,name=causes,proto3" json:"causes,omitempty"`
+	// A retention horizon in Unix milliseconds, which requests expired_index.
+	HorizonMs     int64 `protobuf:"varint,5,opt,name=horizon_ms,json=horizonMs,proto3" json:"horizon_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,12 +957,21 @@ func (x *QueueRequest) GetCauses() []string {
 	return nil
 }
 
+func (x *QueueRequest) GetHorizonMs() int64 {
+	if x != nil {
+		return x.HorizonMs
+	}
+	return 0
+}
+
 type QueueResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest record of each queued history, in ascending order.
 	RecordIndexes []uint64 `protobuf:"varint,1,rep,packed,name=record_indexes,json=recordIndexes,proto3" json:"record_indexes,omitempty"`
 	// The number of histories with the requested causes, whatever first_index is.
-	Total         uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	Total uint64 `protobuf:"varint,2,opt,name=total,proto3" json:"total,omitempty"`
+	// The first of record_indexes whose claim was submitted before horizon_ms, if there is one.
+	ExpiredIndex  *uint64 `protobuf:"varint,3,opt,name=expired_index,json=expiredIndex,proto3,oneof" json:"expired_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1005,6 +1016,13 @@ func (x *QueueResponse) GetRecordIndexes() []uint64 {
 func (x *QueueResponse) GetTotal() uint64 {
 	if x != nil {
 		return x.Total
+	}
+	return 0
+}
+
+func (x *QueueResponse) GetExpiredIndex() uint64 {
+	if x != nil && x.ExpiredIndex != nil {
+		return *x.ExpiredIndex
 	}
 	return 0
 }
@@ -1611,16 +1629,20 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\x0efirst_sequence\x18\x02 \x01(\x04R\rfirstSequence\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\"?\n" +
 	"\x0fHistoryResponse\x12,\n" +
-	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"\x89\x01\n" +
+	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\"\xa8\x01\n" +
 	"\fQueueRequest\x12\x19\n" +
 	"\blog_size\x18\x01 \x01(\x04R\alogSize\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
 	"\tmax_count\x18\x03 \x01(\rR\bmaxCount\x12 \n" +
-	"\x06causes\x18\x04 \x03(\tB\b\x88\xb5\x18@\x90\xb5\x18@R\x06causes\"S\n" +
+	"\x06causes\x18\x04 \x03(\tB\b\x88\xb5\x18@\x90\xb5\x18@R\x06causes\x12\x1d\n" +
+	"\n" +
+	"horizon_ms\x18\x05 \x01(\x03R\thorizonMs\"\x8f\x01\n" +
 	"\rQueueResponse\x12,\n" +
 	"\x0erecord_indexes\x18\x01 \x03(\x04B\x05\x90\xb5\x18\x80 R\rrecordIndexes\x12\x14\n" +
-	"\x05total\x18\x02 \x01(\x04R\x05total\"o\n" +
+	"\x05total\x18\x02 \x01(\x04R\x05total\x12(\n" +
+	"\rexpired_index\x18\x03 \x01(\x04H\x00R\fexpiredIndex\x88\x01\x01B\x10\n" +
+	"\x0e_expired_index\"o\n" +
 	"\x0eReadLogRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
@@ -1747,6 +1769,7 @@ func file_quorate_v1_client_proto_init() {
 	file_quorate_v1_client_proto_msgTypes[4].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[7].OneofWrappers = []any{}
 	file_quorate_v1_client_proto_msgTypes[8].OneofWrappers = []any{}
+	file_quorate_v1_client_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,50 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// FindQueuedBefore returns the claim ID of an item of the queue whose claim was submitted before horizon, so
+// that retention would drop it. It returns "" if there is none.
+func (c *Client) FindQueuedBefore(ctx context.Context, horizon time.Time) (_ string, err error) {
+	defer c.guardGeneration()(&err)
+	claimIDs, err := mapCommittees(c, func(committee *committee) (claimID string, err error) {
+		for first, isLast := uint64(0), false; claimID == "" && !isLast && err == nil; {
+			claimID, first, err = committee.findQueuedBefore(ctx, horizon, first)
+			isLast = first == 0
+		}
+		return claimID, err
+	})
+	return cmp.Or(claimIDs...), err
+}
+
+// findQueuedBefore searches the page of the queue that starts at record index first. next starts the
+// following page, and is 0 if the search has ended.
+func (c *committee) findQueuedBefore(ctx context.Context, horizon time.Time, first uint64) (claimID string, next uint64, err error) {
+	ctx, cancel := c.client.limitRead(ctx)
+	defer cancel()
+	if err := c.waitForQuorum(ctx); err != nil {
+		return "", 0, err
+	}
+	request := &wire.QueueRequest{LogSize: c.getCertifiedSize(), FirstIndex: first, MaxCount: maxRecordCount, HorizonMs: horizon.UnixMilli()}
+	page, err := readAgreedReply(ctx, c, func(ctx context.Context, n *node) (*wire.QueueResponse, error) {
+		return n.getService().ListQueue(ctx, request)
+	})
+	if err != nil || len(page.RecordIndexes) == 0 {
+		return "", 0, err
+	}
+	// Nodes of earlier releases ignore horizon_ms, but the time of the oldest record is certified.
+	candidate, err := c.fetchRecord(ctx, *cmp.Or(page.ExpiredIndex, &page.RecordIndexes[0]))
+	if err != nil {
+		return "", 0, err
+	}
+	if page.ExpiredIndex == nil && !candidate.entry.GetTime().Before(horizon) {
+		return "", page.RecordIndexes[len(page.RecordIndexes)-1] + 1, nil
+	}
+	claimID, _, _ = candidate.entry.GetHistoryPosition()
+	return claimID, 0, nil
+}
