@@ -38,8 +38,9 @@ type committee struct {
 	epochsMutex sync.Mutex
 	isClosed    bool
 	// saveError is set from a failed write of the witnessed checkpoint until a write succeeds.
-	saveError atomic.Pointer[error]
-	saveGuard stallguard.Guard
+	saveError             atomic.Pointer[error]
+	saveGuard             stallguard.Guard
+	retiredSignersWarning sync.Once
 
 	checkpoints *lru.Cache[string, checkpoint.Checkpoint]
 	records     *lru.Cache[uint64, *provenRecord]

@@ -70,8 +70,18 @@ func (c *committee) adoptChainLocked(chain *epochchain.Chain) {
 	}
 	if options.EpochDirectory != "" {
 		if err := c.saveEpochs(options.EpochDirectory); err != nil {
-			logger.Warn("cannot save the epoch certificates", "error", err)
+			logger.Error("cannot save the epoch certificates, and will retry", "error", err)
+			c.client.workers.Go(c.retryEpochSave)
 		}
+	}
+}
+
+// retryEpochSave returns once the epoch certificates are saved or the client is closed.
+func (c *committee) retryEpochSave() {
+	for isSaved := false; !isSaved && c.client.sleepUnlessClosed(c.client.lifetime, saveRetryInterval) == nil; {
+		c.epochsMutex.Lock()
+		isSaved = c.saveEpochs(c.client.options.EpochDirectory) == nil
+		c.epochsMutex.Unlock()
 	}
 }
 

@@ -35,7 +35,14 @@ func (c *committee) learnGeneration(encodedAcceptance []byte) error {
 	acceptLoss := func(chain *epochchain.Chain) (*epochchain.Chain, error) {
 		return chain.AcceptLoss(encodedAcceptance, 0)
 	}
-	return c.updateChain(acceptLoss, c.startGenerationLocked)
+	err := c.updateChain(acceptLoss, c.startGenerationLocked)
+	if errors.Is(err, epochchain.ErrRetiredSigners) {
+		c.retiredSignersWarning.Do(func() {
+			c.client.options.Logger.Warn("ignoring a loss acceptance that omits a certified key change; if the admin has signed it, "+
+				"repeat that change, delete epochs-*.jsonl in this client's directory and restart it", "committee", c.index)
+		})
+	}
+	return err
 }
 
 // startGenerationLocked forgets everything that the client has read of the earlier log, and fails the calls

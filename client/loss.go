@@ -2,15 +2,20 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -34,7 +39,9 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 		return nil, err
 	}
 	for target := c.committees[committee]; !target.hasResponsiveQuorum(); {
-		states := target.collectStates(ctx, target.buildHistoryReport(target.witnessed.Load()))
+		report := target.buildHistoryReport(target.witnessed.Load())
+		report.IsDrafting = true
+		states := target.collectStates(ctx, report)
 		if draft := target.findHaltedLog(states); draft != nil {
 			if err := checkNoLongerLog(draft, states); err != nil {
 				return nil, err
@@ -43,14 +50,16 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 			return draft.Encode(), nil
 		}
 		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
-			return nil, fmt.Errorf("%w; %d nodes must be ready, or be halted at the same commit: start more nodes, or restore them again", err, target.quorum)
+			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
+				`start more nodes, or follow "Accept a loss" in docs/runbooks.md`, err, target.quorum)
 		}
 	}
 	return nil, nil
 }
 
 // CheckLossAcceptance returns nil if encoded, apart from its signatures and expiry, is the current result
-// of DraftLossAcceptance and has not expired, or has already taken effect. Each admin calls it before signing.
+// of DraftLossAcceptance and has not expired, or has started the generation that the committee serves.
+// Each admin calls it before signing.
 func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded []byte) error {
 	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
 	if err != nil {
@@ -60,14 +69,11 @@ func (c *Client) CheckLossAcceptance(ctx context.Context, committee int, encoded
 	if err != nil {
 		return err
 	}
-	encodeUnsigned := func(signed checkpoint.LossAcceptance) []byte {
-		signed.Expiry, signed.Signatures, signed.EpochCertificates, signed.Endorsements = time.Time{}, nil, nil, nil
-		return signed.Encode()
-	}
-	if current := c.committees[committee].epochs.Load().Acceptance; current != nil && bytes.Equal(encodeUnsigned(*current), encodeUnsigned(*acceptance)) {
+	digest := acceptance.ComputeDigest()
+	if current := c.committees[committee].epochs.Load().Acceptance; draft == nil && current != nil && bytes.Equal(current.ComputeDigest(), digest) {
 		return nil
 	}
-	if expected, err := checkpoint.ParseLossAcceptance(draft); err != nil || !bytes.Equal(encodeUnsigned(*expected), encodeUnsigned(*acceptance)) {
+	if expected, err := checkpoint.ParseLossAcceptance(draft); err != nil || !bytes.Equal(expected.ComputeDigest(), digest) {
 		return errors.New("the nodes' log has changed since the loss acceptance was drafted, so it was not signed or sent; delete the proposal")
 	}
 	// The hour allows for differences between the admins' clocks.
@@ -93,10 +99,6 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 		return err
 	}
 	for target.getGeneration() < acceptance.Generation || !target.hasResponsiveQuorum() || target.getCertifiedSize() < acceptance.Size {
-		if target.getGeneration() >= acceptance.Generation && errors.Is(target.checkAccess(), ErrKeyRevoked) {
-			c.options.Logger.Warn("the loss includes the change that added this key; the earlier keys apply again", "committee", committee)
-			return nil
-		}
 		report := target.buildHistoryReport(target.witnessed.Load())
 		report.LossAcceptance = acceptance.Encode()
 		target.collectStates(ctx, report)
@@ -109,26 +111,30 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 
 // collectEndorsements completes acceptance, unless its generation has already started.
 func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpoint.LossAcceptance) error {
-	for proposed := acceptance.Encode(); c.getGeneration() < acceptance.Generation; {
-		chain, report := c.epochs.Load(), c.buildHistoryReport(c.witnessed.Load())
-		if err := acceptance.VerifyAdminSignatures(chain.GetMembership()); err != nil {
-			return err
-		}
-		report.ProposedLossAcceptance, acceptance.EpochCertificates, acceptance.Endorsements = proposed, nil, make([][]byte, len(c.nodes))
-		for _, certificate := range chain.EncodedCertificates {
-			acceptance.EpochCertificates = append(acceptance.EpochCertificates, certificate)
-		}
+	signers, err := c.epochs.Load().ProveSigners(acceptance)
+	if err != nil {
+		return err
+	}
+	if err := acceptance.VerifyAdminSignatures(signers.GetMembership()); err != nil {
+		return err
+	}
+	proposed := acceptance.Encode()
+	acceptance.Endorsements = make([][]byte, len(c.nodes))
+	for c.getGeneration() < acceptance.Generation {
+		report := c.buildHistoryReport(c.witnessed.Load())
+		report.ProposedLossAcceptance = proposed
 		for replica, state := range c.collectStates(ctx, report) {
 			if len(state.GetEndorsement()) == ed25519.SignatureSize {
 				acceptance.Endorsements[replica] = state.Endorsement
 			}
 		}
-		err := acceptance.VerifyEndorsements(chain.GetMembership())
+		err := acceptance.VerifyEndorsements(signers.GetMembership())
 		if err == nil {
 			break
 		}
 		if c.client.sleepUnlessClosed(ctx, watchRetryInterval) != nil {
-			return fmt.Errorf("%w; check that the nodes are still halted, and that their clocks are right", err)
+			return fmt.Errorf("%w; check that the nodes are still halted, that their directories are writable and that their clocks are right, "+
+				"and repeat the command", err)
 		}
 	}
 	return nil
@@ -147,21 +153,48 @@ func (c *committee) collectStates(ctx context.Context, report *wire.HistoryRepor
 
 // findHaltedLog returns the unsigned acceptance of the commit at which a quorum has halted, or nil.
 func (c *committee) findHaltedLog(states []*wire.HistoryState) *checkpoint.LossAcceptance {
-	counts := map[string]int{}
+	groups := map[string][]*wire.HistoryState{}
 	for _, state := range states {
-		if state.GetProblem() == "" || len(state.LogRoot) != len(checkpoint.LossAcceptance{}.Root) {
+		draft := c.epochs.Load().DraftAcceptance(state)
+		if draft == nil {
 			continue
 		}
-		draft := &checkpoint.LossAcceptance{
-			Origin: c.origin, Generation: c.getGeneration() + 1,
-			CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot), EpochDigests: state.EpochDigests,
-		}
-		encoded := string(draft.Encode())
-		if counts[encoded]++; counts[encoded] >= c.quorum {
+		digest := string(draft.ComputeDigest())
+		if groups[digest] = append(groups[digest], state); len(groups[digest]) >= c.quorum {
+			draft.RevokedClientKeys = c.listRevokedClientKeys(states)
+			c.selectGeneration(draft, groups[digest])
 			return draft
 		}
 	}
 	return nil
+}
+
+// listRevokedClientKeys returns the keys that more than f nodes, and so an honest one, know to be revoked.
+func (c *committee) listRevokedClientKeys(states []*wire.HistoryState) (revokedKeys [][]byte) {
+	reporters := map[string]replicaset.Set{}
+	for replica, state := range states {
+		for _, key := range state.GetRevokedClientKeys() {
+			keyReporters := reporters[string(key)]
+			keyReporters.Add(replica)
+			reporters[string(key)] = keyReporters
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(reporters)) {
+		if reporters[key].Count() >= c.weakQuorumSize {
+			revokedKeys = append(revokedKeys, []byte(key))
+		}
+	}
+	return revokedKeys
+}
+
+// selectGeneration gives draft the next generation, or skips those for which an interrupted command has collected
+// endorsements of another acceptance. f faulty nodes can make it skip at most one.
+func (c *committee) selectGeneration(draft *checkpoint.LossAcceptance, endorsers []*wire.HistoryState) {
+	slices.SortFunc(endorsers, func(a, b *wire.HistoryState) int { return cmp.Compare(b.EndorsedGeneration, a.EndorsedGeneration) })
+	draft.Generation = max(c.getGeneration()+1, endorsers[c.weakQuorumSize-1].EndorsedGeneration)
+	if slices.ContainsFunc(endorsers, func(state *wire.HistoryState) bool { return !epochchain.MayEndorse(state, draft) }) {
+		draft.Generation++
+	}
 }
 
 func checkNoLongerLog(draft *checkpoint.LossAcceptance, states []*wire.HistoryState) error {

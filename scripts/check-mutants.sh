@@ -148,6 +148,12 @@ expect_failure revote-awaits-withheld-votes "$simulation_package" TestWithheldVo
 replace_text internal/core/replica/cold_start.go 'now >= c.deadline' 'true'
 expect_failure cold-start-with-a-quorum "$simulation_package" TestNineOldDisksContinueFromFourCurrentOnes
 
+replace_text internal/core/replica/cold_start.go '(known&^c.restoredReplicas).Count()' 'known.Count()'
+expect_failure restored-quorum-continues "$simulation_package" TestRestoredQuorumWaitsForEveryReplicaAndClientKey
+
+replace_text internal/core/replica/conflict.go 'd.endorsement.getGeneration() > d.epochs.getChain().GetGeneration()' 'false'
+expect_failure endorser-continues-old-generation "$simulation_package" TestWithheldAcceptanceVoidsNoLaterCertificate
+
 replace_text internal/core/replica/cold_start.go '&& hasCaughtUp {' '{'
 expect_failure sign-below-shown-checkpoint "$simulation_package" TestShownCheckpointKeepsRestoredReplicasFromSigning
 

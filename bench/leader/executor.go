@@ -161,6 +161,12 @@ func (*executor) ExchangeHistory(*wire.HistoryReport) (*wire.HistoryState, error
 	return &wire.HistoryState{IncludesCheckpoints: true}, nil
 }
 
+func (*executor) ConfirmClient([]byte) {}
+
+func (*executor) EndorseLoss(*checkpoint.LossAcceptance) []byte { return nil }
+
+func (*executor) GetLossAcceptance() []byte { return nil }
+
 func (*executor) GetLogProblem() error { return nil }
 
 func (*executor) IsInColdStartWait() bool { return false }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
@@ -51,6 +52,10 @@ func newRestoredCluster(t *testing.T) *restoredCluster {
 	// A result proves only that a quorum holds it. The tests need it in the backup of the last node.
 	c.killProcess(nodeNames[0])
 	c.results, c.newCursor = append(c.results, c.decideClaim(2)), c.readFeed("").Cursor
+	require.Eventually(t, func() bool {
+		saved, _ := os.ReadFile(c.getPath(filepath.Join(nodeNames[3], deployment.NodeWitnessFileName)))
+		return strings.Contains(string(saved), strings.Split(c.results[2].Certificate.Checkpoint, "\n")[2])
+	}, time.Minute, 50*time.Millisecond)
 	c.backUpNodes("new")
 	return c
 }
@@ -102,6 +107,13 @@ func (c *restoredCluster) restoreNodes(backupNames ...string) {
 		if backupNames[index] != "" {
 			require.NoError(c.t, os.CopyFS(c.getDataPath(name), os.DirFS(c.getPath(filepath.Join(backupNames[index], name)))))
 		}
+	}
+}
+
+// removeNodeWitnesses also rolls back the node directories, as a restore on new machines does.
+func (c *restoredCluster) removeNodeWitnesses() {
+	for _, name := range nodeNames {
+		require.NoError(c.t, os.RemoveAll(c.getPath(filepath.Join(name, deployment.NodeWitnessFileName))))
 	}
 }
 
@@ -204,11 +216,27 @@ func TestRestoreContinuesFromOneNewestBackup(t *testing.T) {
 	c.setColdStartWait(time.Hour)
 	c.startProcesses(nodeNames[:3]...)
 	c.waitForReadiness("^503 waiting for the last nodes", nodeNames[:3]...)
-	c.startProcesses(nodeNames[3])
-	c.waitUntilReady(nodeNames...)
-	c.startProcesses(gatewayName)
-	c.waitUntilReady(gatewayName)
+	c.startProcesses(nodeNames[3], gatewayName)
+	c.waitUntilReady(append(nodeNames, gatewayName)...)
 	c.requireAllResults()
+}
+
+func TestCopiedDisksDoNotContinueAfterTheColdStartWait(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := newRestoredCluster(t)
+	c.restoreNodes("old", "", "old", "new")
+	c.removeNodeWitnesses()
+	c.setColdStartWait(time.Millisecond)
+	c.startProcesses(nodeNames[:3]...)
+	c.waitForReadiness(`^503 halted: too many disks were restored .* replica 3, client key "gateway" may hold`, nodeNames[:3]...)
+	c.startProcesses(nodeNames[3], gatewayName)
+	c.waitUntilReady(append(nodeNames, gatewayName)...)
+	c.requireAllResults()
+
+	// The disks are current again, so a power loss with f dead nodes needs neither a gateway nor an admin.
+	c.killAll()
+	c.startProcesses(nodeNames[:3]...)
+	c.waitUntilReady(nodeNames[:3]...)
 }
 
 func TestRestoreHaltsUntilTheNewestBackupStarts(t *testing.T) {
@@ -229,7 +257,7 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 	c := newRestoredCluster(t)
 	c.restoreNodes("old", "old", "old", "old")
 	c.startProcesses(nodeNames...)
-	c.waitUntilReady(nodeNames...)
+	c.waitForReadiness("^503 halted: this node's log lacks certified records", nodeNames...)
 	c.startProcesses(gatewayName)
 	c.waitUntilHalted(append(nodeNames, gatewayName)...)
 	lostPath := "/v1/claims/" + c.results[1].Decision.ClaimID
@@ -259,9 +287,10 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	c := newRestoredCluster(t)
 
-	// A gateway that has lost its checkpoint too lets the old backups certify another record 1.
+	// A gateway and nodes that have lost their checkpoints too let the old backups certify another record 1.
 	require.NoError(t, os.RemoveAll(deployment.GetWitnessDirectory(c.getPath(gatewayName), 0)))
 	c.restoreNodes("old", "old", "old", "old")
+	c.removeNodeWitnesses()
 	c.startAll()
 	forked := c.decideClaim(2)
 	c.backUpNodes("fork")

@@ -58,9 +58,7 @@ func runCluster(command *cobra.Command, directory, scenarioPath, listenAddress s
 	})
 	defer children.Stop()
 	ctx := command.Context()
-	if err = children.StartNodes(ctx); err == nil {
-		err = children.StartGateway(ctx, listenAddress)
-	}
+	err = children.StartAll(ctx, listenAddress)
 	if ctx.Err() != nil {
 		return nil
 	}

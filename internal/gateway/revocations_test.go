@@ -147,6 +147,7 @@ func TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation(t *testing.T) {
 	for index := range f.Nodes {
 		f.StopNode(index)
 		f.WipeNode(index)
+		require.NoError(t, os.RemoveAll(filepath.Join(f.Nodes[index].Directory, deployment.NodeWitnessFileName)))
 	}
 
 	defer backup.startServing(client.Options{ReadTimeout: time.Second})()

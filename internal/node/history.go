@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"path/filepath"
@@ -13,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -50,21 +50,32 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	if certificates := n.replica.GetEpochCertificates(); len(certificates) > len(report.GetEpochCertificates()) {
 		state.EpochCertificates = certificates
 	}
-	state.Endorsement = n.endorseLoss(proposed, state)
+	if state.IncludesCheckpoints {
+		n.replica.ConfirmClient(transport.GetCallerKey(ctx))
+	}
+	if state.StateDigest != nil {
+		for _, key := range n.witness.latest.Load().RevokedClientKeys {
+			if n.replica.GetLedger().GetClients().ContainsKey(key) {
+				state.RevokedClientKeys = append(state.RevokedClientKeys, key)
+			}
+		}
+	}
+	if state.Endorsement, err = n.endorseLoss(proposed); err != nil {
+		n.logger.Error("cannot save the endorsement of a loss acceptance; make the directory writable", "directory", n.config.Directory, "error", err)
+		return nil, status.Error(codes.Unavailable, err.Error())
+	}
 	return state, nil
 }
 
-// endorseLoss signs a loss acceptance if the current admins have signed it, it has not expired,
-// and the node has halted at its log. It returns nil otherwise.
-func (n *node) endorseLoss(acceptance *checkpoint.LossAcceptance, state *wire.HistoryState) []byte {
-	if state.Problem == "" || acceptance == nil {
-		return nil
+// endorseLoss returns nil unless acceptance has not expired and the replica endorses it. It requires n.executor.mutex.
+func (n *node) endorseLoss(acceptance *checkpoint.LossAcceptance) (signature []byte, err error) {
+	if acceptance == nil || time.Now().After(acceptance.Expiry) {
+		return nil, nil
 	}
-	if acceptance.CommitIndex != state.CommitIndex || acceptance.Size != state.LogSize || !bytes.Equal(acceptance.Root[:], state.LogRoot) ||
-		time.Now().After(acceptance.Expiry) || acceptance.VerifyAdminSignatures(n.replica.GetMembership()) != nil {
-		return nil
+	if signature = n.replica.EndorseLoss(acceptance); signature != nil {
+		err = deployment.WriteNodeState(n.config.Directory, deployment.EndorsedLossFileName, acceptance)
 	}
-	return acceptance.SignEndorsement(n.config.Key)
+	return signature, err
 }
 
 // reportLogProblem follows each change of the replica's log problem.

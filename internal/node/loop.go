@@ -57,7 +57,9 @@ func (n *node) advanceAndPublish(outputs chan<- replica.Output) (replica.Output,
 		n.saveConflict(err)
 		return output, err
 	}
-	n.publishView(current)
+	if err := n.publishView(current); err != nil {
+		return output, err
+	}
 	// Every change of the waiting line has a receipt.
 	if len(output.Attempts)+len(output.Decided)+len(output.Closed)+len(output.Receipts) > 0 {
 		outputs <- output
@@ -142,6 +144,7 @@ func (n *node) setConnected(peer int, connected bool) {
 
 func (n *node) deliverVote(vote *wire.Vote) {
 	n.metrics.countVote(vote)
+	n.hasVoted.Store(true)
 	n.votesMutex.Lock()
 	n.finishedVotes = append(n.finishedVotes, vote)
 	isFirst := len(n.finishedVotes) == 1

@@ -29,6 +29,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -81,6 +82,11 @@ type node struct {
 	// view is the replica's state as of the executor's last Advance, for readers that must not wait for it.
 	view atomic.Pointer[view]
 
+	witness *witness
+	// restoredDirectory is set from the start on a restored disk until the node is ready.
+	restoredDirectory *storage.Directory
+	hasVoted          atomic.Bool
+
 	clock clockFilter
 	disk  *storage.DiskMonitor
 	// isArchiveScrubbed is set once this process has read every entry of the archive.
@@ -97,10 +103,14 @@ type node struct {
 	sessions   sessions
 }
 
+// errVotesVoided ends an incarnation that has voted before an accepted loss. It could otherwise vote on the
+// same subject again, which rules version 2 takes for equivocation.
+var errVotesVoided = errors.New("an accepted loss has voided the votes of this incarnation")
+
 // Run runs a node until ctx ends, which is not an error, or until its disk fails.
 func Run(ctx context.Context, options Options) error {
 	for {
-		if err := runIncarnation(ctx, options); !errors.Is(err, errStoreQuarantined) {
+		if err := runIncarnation(ctx, options); !errors.Is(err, errStoreQuarantined) && !errors.Is(err, errVotesVoided) {
 			return storage.AddRepairInstruction(err)
 		}
 	}
@@ -131,7 +141,7 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	n.orderer, n.executor, n.server = newStageLoop(n.getTime), newStageLoop(n.getTime), newStageLoop(n.getTime)
 	n.dataDirectory = options.DataDirectory
 	n.metrics = newMetrics(n)
-	if err := n.openReplica(options.OpenReplica); err != nil {
+	if err := n.openReplica(options.OpenReplica, directory); err != nil {
 		return err
 	}
 	runContext, fail := context.WithCancelCause(ctx)
@@ -155,25 +165,38 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	defer fail(nil)
 	maintenance.Go(func() { fail(n.runArchiveScrubber(runContext, directory)) })
 	maintenance.Go(func() { fail(n.runEraser(runContext, directory)) })
+	maintenance.Go(func() { n.witness.runSaver(runContext) })
+	defer n.witness.saveState()
 
 	return ignoreAfterStop(ctx, n.serveCommittee(runContext, fail, listener, options))
 }
 
-// ignoreAfterStop returns nil if ctx has ended, because err is then the result of a requested stop.
+// ignoreAfterStop returns nil if err is the result of a requested stop, which has ended ctx.
 func ignoreAfterStop(ctx context.Context, err error) error {
-	if ctx.Err() == nil {
-		return err
+	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) {
+		return nil
 	}
-	return nil
+	return err
 }
 
-func (n *node) openReplica(open ReplicaOpener) error {
+func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (err error) {
 	if open == nil {
 		open = n.openDefaultReplica
 	}
-	epochCertificates, err := deployment.ReadEpochs(n.config.Directory, n.config.Committee)
+	if n.witness, err = openWitness(n.config, n.logger); err != nil {
+		return err
+	}
+	saved := n.witness.latest.Load()
+	endorsedLoss, err := deployment.ReadNodeState[checkpoint.LossAcceptance](n.config.Directory, deployment.EndorsedLossFileName)
 	if err != nil {
 		return err
+	}
+	isRestored, err := n.witness.detectRestore(directory)
+	if err != nil {
+		return err
+	}
+	if isRestored {
+		n.restoredDirectory = directory
 	}
 	var incarnation [8]byte
 	rand.Read(incarnation[:])
@@ -181,11 +204,19 @@ func (n *node) openReplica(open ReplicaOpener) error {
 	n.replica, err = open(replica.Config{
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
-		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: epochCertificates,
+		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
+		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss,
 		Wake: func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
 	}, n.store)
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)
+	}
+	report := &wire.HistoryReport{LossAcceptance: saved.LossAcceptance}
+	if saved.Checkpoint != "" {
+		report.Checkpoints = [][]byte{[]byte(saved.Checkpoint)}
+	}
+	if _, err := n.replica.ExchangeHistory(report); err != nil {
+		n.logger.Warn("ignoring "+deployment.NodeWitnessFileName+", which the node's epochs do not verify", "error", err)
 	}
 	for id, stage := range n.replica.GetStages() {
 		n.listStageLoops()[id].stage = stage

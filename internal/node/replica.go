@@ -7,6 +7,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -19,6 +20,8 @@ type Replica interface {
 	Submit(item *wire.Item) error
 	AddVote(vote *wire.Vote)
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
+	ConfirmClient(clientKey []byte)
+	EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte
 	SetHostState(state replica.HostState)
 
 	IsReady() bool
@@ -30,6 +33,7 @@ type Replica interface {
 	GetMembership() *cluster.Membership
 	GetCertified() replica.Certified
 	GetEpochCertificates() [][]byte
+	GetLossAcceptance() []byte
 	GetRound() uint64
 	GetExecutionLag() time.Duration
 	GetCounters() replica.Counters

@@ -1,11 +1,11 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
-	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/rationale"
@@ -47,6 +47,7 @@ type view struct {
 	// certifiedNote is the checkpoint of certifiedSize, and epochCertificates prove its keys.
 	certifiedNote     []byte
 	epochCertificates [][]byte
+	lossAcceptance    []byte
 	// certifiedChanged is closed when a later view has another certifiedSize or readiness.
 	certifiedChanged chan struct{}
 }
@@ -76,6 +77,7 @@ func (n *node) captureView(previous *view) *view {
 		counters:          n.replica.GetCounters(),
 		certifiedNote:     n.replica.GetCertified().Note,
 		epochCertificates: n.replica.GetEpochCertificates(),
+		lossAcceptance:    n.replica.GetLossAcceptance(),
 		certifiedChanged:  previous.certifiedChanged,
 	}
 	if now := n.getTime(); current.ledger != previous.ledger || now-current.statusTime >= maxStatusAge {
@@ -99,9 +101,19 @@ func (n *node) captureView(previous *view) *view {
 	return current
 }
 
-// publishView makes current visible and reacts to what changed since the previous view.
-func (n *node) publishView(current *view) {
+// publishView makes current visible and reacts to what changed since the previous view. An error ends the incarnation.
+func (n *node) publishView(current *view) error {
 	previous := n.view.Load()
+	n.witness.observeView(previous, current)
+	if n.hasVoted.Load() && !bytes.Equal(current.lossAcceptance, previous.lossAcceptance) {
+		return errVotesVoided
+	}
+	if current.ready && n.restoredDirectory != nil {
+		if err := n.restoredDirectory.MarkCurrent(); err != nil {
+			return err
+		}
+		n.restoredDirectory = nil
+	}
 	// The evidence must exist before /readyz names it.
 	if !errors.Is(current.logProblem, previous.logProblem) {
 		n.reportLogProblem(current)
@@ -121,12 +133,9 @@ func (n *node) publishView(current *view) {
 	if current.counters.StateTransfers != previous.counters.StateTransfers {
 		n.logger.Info("installed a certified snapshot", "log_size", current.logSize)
 	}
-	if current.membership == previous.membership {
-		return
+	if current.membership != previous.membership {
+		n.logger.Info("epoch changed", "epoch", current.membership.Epoch)
+		n.connectPeers(current.membership)
 	}
-	n.logger.Info("epoch changed", "epoch", current.membership.Epoch)
-	if err := deployment.WriteEpochs(n.config.Directory, n.config.Committee, n.replica.GetEpochCertificates()); err != nil {
-		n.logger.Warn("cannot save the epoch certificates beside the node's key", "error", err)
-	}
-	n.connectPeers(current.membership)
+	return nil
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func TestRetiredAdminKeyStaysRetiredUntilItsSuccessorsAcceptALoss(t *testing.T) {
+func TestRetiredAdminKeyStaysRetiredThroughAnAcceptedLoss(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	witness, proposalPath := c.NewClient(), filepath.Join(t.TempDir(), "proposal.json")
@@ -80,9 +80,17 @@ func TestRetiredAdminKeyStaysRetiredUntilItsSuccessorsAcceptALoss(t *testing.T) 
 			require.Equal(t, index == 1, isDelivered)
 		})
 	}
-	// The acceptance has voided the epochs of its own signers, and must still verify after a restart.
+	// The acceptance keeps both epochs although its log lacks them, and must still verify after a restart.
 	c.StopNode(0)
 	c.StartNode(0)
 	c.WaitUntilNodeReady(0)
-	requireDecisionInGeneration1(t.Context(), t, c.NewClient())
+	restarted := c.NewClient()
+	result, err := restarted.Decide(t.Context(), testcluster.NewClaim(1))
+	require.NoError(t, err)
+	require.Contains(t, result.Certificate.Checkpoint, "\ngeneration 1\n")
+	verifier, err := verify.New(c.Config)
+	require.NoError(t, errors.Join(err, verifier.VerifyResult(result)))
+	statuses, err := restarted.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, successors, statuses[0].Admins)
 }

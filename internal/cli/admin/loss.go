@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,10 +26,7 @@ type AcceptedLoss struct {
 // enough signatures. If the cluster requires several admins, the acceptances pass between them in
 // the file at proposalPath: the first call creates it, and each call adds one signature.
 func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses []AcceptedLoss, isDelivered bool, err error) {
-	if losses, err = readLosses(proposalPath); errors.Is(err, fs.ErrNotExist) {
-		losses, err = s.draftLosses(ctx)
-	}
-	if err != nil || len(losses) == 0 {
+	if losses, err = s.loadOrDraftLosses(ctx, proposalPath); err != nil || len(losses) == 0 {
 		return nil, false, err
 	}
 	isDelivered = true
@@ -55,6 +53,23 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		}
 	}
 	return losses, true, nil
+}
+
+// loadOrDraftLosses refuses a proposal that would leave a committee halted.
+func (s *Session) loadOrDraftLosses(ctx context.Context, proposalPath string) ([]AcceptedLoss, error) {
+	proposed, err := readLosses(proposalPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return s.draftLosses(ctx)
+	} else if err != nil {
+		return nil, err
+	}
+	drafts, err := s.draftLosses(ctx)
+	for _, draft := range drafts {
+		if !slices.ContainsFunc(proposed, func(loss AcceptedLoss) bool { return loss.Committee == draft.Committee }) {
+			return nil, fmt.Errorf("committee %d has halted since %s was drafted, so it was not signed or sent; delete the proposal", draft.Committee, proposalPath)
+		}
+	}
+	return proposed, err
 }
 
 func (s *Session) draftLosses(ctx context.Context) (losses []AcceptedLoss, err error) {

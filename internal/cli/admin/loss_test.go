@@ -2,12 +2,12 @@ package admin_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,12 +19,17 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/verify"
@@ -80,28 +85,160 @@ func requireDecisionInGeneration1(ctx context.Context, t *testing.T, witness *cl
 	require.Contains(t, result.Certificate.Checkpoint, "\ngeneration 1\n")
 }
 
-func TestAcceptedLossUndoesALostReplacement(t *testing.T) {
+func acceptLoss(t *testing.T, adminDirectory string) (losses []admin.AcceptedLoss) {
+	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+		accepted, isDelivered, err := session.AcceptLoss(ctx, "")
+		require.NoError(t, err)
+		require.True(t, isDelivered)
+		losses = accepted
+	})
+	return losses
+}
+
+// More than f keys of the restored log no longer exist, so the committee can run only with their replacements.
+func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, testcluster.Options{})
 	witness, adminDirectory := c.NewClient(), deployment.GetAdminDirectory(c.Directory)
-	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
-		_, err := session.ReplaceReplica(ctx, admin.Replacement{Replica: 3, OutputDirectory: filepath.Join(t.TempDir(), "node")})
+	for _, index := range []int{2, 3} {
+		replacement := admin.Replacement{Replica: index, OutputDirectory: filepath.Join(c.Directory, fmt.Sprint("replacement-", index))}
+		runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+			// The command refuses until the previous replacement counts as responsive.
+			require.Eventually(t, func() bool {
+				_, err := session.ReplaceReplica(ctx, replacement)
+				return err == nil
+			}, testTimeout, testTimeout/1000)
+		})
+		c.StopNode(index)
+		config, err := deployment.LoadNode(replacement.OutputDirectory)
 		require.NoError(t, err)
-	})
+		c.Nodes[index] = config
+		c.StartNode(index)
+		c.WaitUntilNodeReady(index)
+	}
+	require.NoError(t, witness.WaitReady(t.Context()))
 	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
-	require.Len(t, lost.Certificate.Epochs, 1)
 	restartWithEmptyDisks(t, c, lost)
-	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
-		_, isDelivered, err := session.AcceptLoss(ctx, "")
-		require.NoError(t, err)
-		require.True(t, isDelivered)
+	acceptLoss(t, adminDirectory)
 
-		// Every quorum now needs the key that the lost command had replaced.
-		c.WaitUntilNodeReady(3)
-		c.StopNode(0)
-		requireDecisionInGeneration1(ctx, t, witness)
+	result, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(1))
+	require.NoError(t, err)
+	require.EqualValues(t, 2, result.Certificate.Index, "the generation begins with the two epoch records")
+	require.Len(t, result.Certificate.Epochs, 2)
+	require.Contains(t, result.Certificate.Checkpoint, "\ngeneration 1\n")
+}
+
+func TestAcceptedLossKeepsALostRevocation(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	adminDirectory := deployment.GetAdminDirectory(c.Directory)
+	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+		_, err := session.RevokeClientKey(ctx, "gateway")
+		require.NoError(t, err)
 	})
+	restartCommitteeWithEmptyDisks(c, 0)
+	acceptLoss(t, adminDirectory)
+	c.WaitUntilNodeReady(0)
+	revoked, err := client.New(c.Config, c.Gateway.Key, client.Options{})
+	require.NoError(t, err)
+	defer revoked.Close()
+	require.Eventually(t, func() bool { return errors.Is(revoked.CheckReady(), client.ErrKeyRevoked) }, testTimeout, testTimeout/1000)
+}
+
+func restartCommitteeWithEmptyDisks(c *testcluster.Cluster, committee int) {
+	for _, step := range []func(int){c.StopNode, c.WipeNode, c.StartNode} {
+		for index, config := range c.Nodes {
+			if config.Committee == committee {
+				step(index)
+			}
+		}
+	}
+}
+
+func TestProposalOfAnEarlierLossIsRefused(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{ConfigureScenario: func(s *scenario.Scenario) { s.Committees = 2 }})
+	adminDirectory, proposalPath := deployment.GetAdminDirectory(c.Directory), filepath.Join(t.TempDir(), "proposal.json")
+	c.StopGateway()
+	for _, haltedCommittee := range []int{0, 1} {
+		restartCommitteeWithEmptyDisks(c, 0)
+		proposal, err := json.Marshal(acceptLoss(t, adminDirectory))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(proposalPath, proposal, 0o600))
+		restartCommitteeWithEmptyDisks(c, haltedCommittee)
+		runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+			_, _, err := session.AcceptLoss(ctx, proposalPath)
+			require.ErrorContains(t, err, "delete the proposal")
+		})
+	}
+}
+
+func TestEndorsementOutlastsARestoreAndIsSuperseded(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.StopGateway()
+	restartCommitteeWithEmptyDisks(c, 0)
+	c.StopNode(3)
+	withheld := draftSignedAcceptance(t, c, func(a *checkpoint.LossAcceptance) { a.RevokedClientKeys = [][]byte{{1}} })
+	state, err := exchangeHistory(t, c, &wire.HistoryReport{ProposedLossAcceptance: withheld.Encode()})
+	require.NoError(t, err)
+	require.NotNil(t, state.Endorsement)
+
+	c.StopNode(0)
+	c.WipeNode(0)
+	c.StartNode(0)
+	state, err = exchangeHistory(t, c, &wire.HistoryReport{})
+	require.NoError(t, err)
+	require.Contains(t, state.Problem, "has endorsed a loss acceptance")
+	require.EqualValues(t, 2, acceptLoss(t, deployment.GetAdminDirectory(c.Directory))[0].Acceptance.Generation)
+}
+
+// draftSignedAcceptance waits until the first node has halted, and signs the acceptance of its log after edit.
+func draftSignedAcceptance(t *testing.T, c *testcluster.Cluster, edit func(*checkpoint.LossAcceptance)) (acceptance *checkpoint.LossAcceptance) {
+	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
+	require.NoError(t, err)
+	chain, err := epochchain.New(c.Config, 0)
+	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		state, _ := exchangeHistory(t, c, &wire.HistoryReport{IsDrafting: true})
+		acceptance = chain.DraftAcceptance(state)
+		return acceptance != nil
+	}, testTimeout, testTimeout/1000)
+	acceptance.Generation, acceptance.Expiry = 1, time.Now().Add(time.Hour)
+	edit(acceptance)
+	acceptance.AddSignature(config.Key)
+	return acceptance
+}
+
+// Rules version 2 takes two votes of one incarnation on one subject for evidence, even across an accepted loss.
+func TestNodeThatHasVotedStartsAnotherIncarnationInTheNextGeneration(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var incarnationCount atomic.Int32
+	c := testcluster.Start(t, testcluster.Options{ConfigureNode: func(index int, options *node.Options) {
+		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
+			if index == 0 {
+				incarnationCount.Add(1)
+			}
+			return replica.Open(config, store, 0)
+		}
+	}})
+	c.StopNode(3)
+	_, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
+	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
+	require.NoError(t, err)
+	acceptance := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1, CommitIndex: 1_000_000}
+	acceptance.AddSignature(config.Key)
+	for _, endorser := range c.Nodes {
+		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(endorser.Key))
+	}
+	_, _ = exchangeHistory(t, c, &wire.HistoryReport{LossAcceptance: acceptance.Encode()}) // The restart may end the call.
+	require.Eventually(t, func() bool { return incarnationCount.Load() == 2 }, testTimeout, testTimeout/1000)
 }
 
 func TestAcceptedLossNeedsTheAdminThreshold(t *testing.T) {
@@ -154,30 +291,27 @@ func TestNodesEndorseOnlyACurrentLossAcceptance(t *testing.T) {
 	witness := c.NewClient()
 	lost, err := witness.Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
-	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
-	require.NoError(t, err)
 
 	restartWithEmptyDisks(t, c, lost)
-	require.Eventually(t, func() bool {
-		state, _ := exchangeHistory(t, c, &wire.HistoryReport{})
-		return state.GetProblem() != ""
-	}, testTimeout, testTimeout/1000)
+	isEndorsed := func(edit func(*checkpoint.LossAcceptance)) bool {
+		acceptance := draftSignedAcceptance(t, c, edit)
+		state, err := exchangeHistory(t, c, &wire.HistoryReport{ProposedLossAcceptance: acceptance.Encode()})
+		require.NoError(t, err)
+		_, err = exchangeHistory(t, c, &wire.HistoryReport{LossAcceptance: acceptance.Encode()})
+		require.Error(t, err, "admin signatures alone start no generation")
+		return state.Endorsement != nil
+	}
 	for name, edit := range map[string]func(*checkpoint.LossAcceptance){
-		"current":      func(*checkpoint.LossAcceptance) {},
+		"no state":     func(a *checkpoint.LossAcceptance) { a.StateDigest = nil },
+		"other epochs": func(a *checkpoint.LossAcceptance) { a.EpochDigests = [][]byte{{1}} },
 		"expired":      func(a *checkpoint.LossAcceptance) { a.Expiry = time.Now().Add(-time.Minute) },
 		"other commit": func(a *checkpoint.LossAcceptance) { a.CommitIndex++ },
 		"other log":    func(a *checkpoint.LossAcceptance) { a.Root[0]++ },
 		"other signer": func(a *checkpoint.LossAcceptance) { a.AddSignature(simkeys.DeriveKey("other")) },
 	} {
-		acceptance := &checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1, Root: sha256.Sum256(nil), Expiry: time.Now().Add(time.Hour)}
-		edit(acceptance)
-		acceptance.AddSignature(config.Key)
-		state, err := exchangeHistory(t, c, &wire.HistoryReport{ProposedLossAcceptance: acceptance.Encode()})
-		require.NoError(t, err)
-		require.Equal(t, name == "current", state.Endorsement != nil, name)
-		_, err = exchangeHistory(t, c, &wire.HistoryReport{LossAcceptance: acceptance.Encode()})
-		require.Error(t, err, "admin signatures alone start no generation")
+		require.False(t, isEndorsed(edit), name)
 	}
+	require.True(t, isEndorsed(func(*checkpoint.LossAcceptance) {}))
 }
 
 func TestAcceptedLossEndsEveryWaitWithoutAVoidCertificate(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"github.com/google/renameio/v2"
 )
 
 // getEpochPath returns the file that holds the certificates of a committee's epoch records as
@@ -27,7 +25,7 @@ func ReadEpochs(directory string, committee int) ([][]byte, error) {
 	return bytes.FieldsFunc(content, func(character rune) bool { return character == '\n' || character == '\r' }), err
 }
 
-// WriteEpochs atomically replaces what ReadEpochs returns.
+// WriteEpochs atomically and durably replaces what ReadEpochs returns.
 func WriteEpochs(directory string, committee int, certificates [][]byte) error {
-	return renameio.WriteFile(getEpochPath(directory, committee), append(bytes.Join(certificates, []byte("\n")), '\n'), publicFileMode)
+	return replaceFileDurably(getEpochPath(directory, committee), append(bytes.Join(certificates, []byte("\n")), '\n'))
 }

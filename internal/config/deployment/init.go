@@ -9,6 +9,7 @@ import (
 	"math"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -115,6 +116,7 @@ func Init(directory string, options InitOptions) error {
 		nodeOptions, err := options.describeNode(node, config)
 		writer.recordError(err)
 		writer.createNodeDirectory(GetNodeDirectory(directory, node), config, key.private, nodeOptions)
+		writer.createFile(filepath.Join(GetNodeDirectory(directory, node), FirstStartFileName), nil, publicFileMode)
 	}
 	// cluster.json is written last, so that it marks a complete deployment.
 	writer.createClusterFile(directory, config)

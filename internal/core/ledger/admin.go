@@ -40,16 +40,19 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 		e.activateRules(command.RulesVersion)
 	}
 	if next := e.nextMembership; next != nil {
-		replaced := next.Replicas[command.Replica]
-		e.replacedReplica = command.Replica
-		// The addresses in cluster.json may differ between nodes, so only a command's address is replicated.
-		if command.Address != "" {
-			e.state.Replicas[command.Replica].Address = command.Address
-		}
-		e.state.EpochRecords = append(e.state.EpochRecords, e.appendRecord(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{
-			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: replaced.VerifierKey, Address: command.Address, Admins: command.Admins,
-		}}))
+		e.appendEpochRecord(&record.Epoch{
+			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: next.Replicas[command.Replica].VerifierKey, Address: command.Address, Admins: command.Admins,
+		})
 	}
+}
+
+func (e *execution) appendEpochRecord(epoch *record.Epoch) {
+	e.replacedReplica = epoch.Replica
+	// The addresses in cluster.json may differ between nodes, so only a command's address is replicated.
+	if epoch.Address != "" {
+		e.state.Replicas[epoch.Replica].Address = epoch.Address
+	}
+	e.state.EpochRecords = append(e.state.EpochRecords, e.appendRecord(record.Entry{Kind: record.KindEpoch, Epoch: epoch}))
 }
 
 // verifyAdminSignatures reports whether enough admin keys have signed, and returns those keys.

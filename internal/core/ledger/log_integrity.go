@@ -2,27 +2,74 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
 
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/record"
 )
 
 // ComputeLogRoot returns the root of the first size records, which the log must have.
 func (l *Ledger) ComputeLogRoot(size uint64) ([32]byte, error) { return l.log.ComputePrefixRoot(size) }
 
-// HasUnreplayedRecords reports whether the store holds a record beyond the log.
+// ComputeStateDigest returns the digest that a snapshot of the current state would have.
+func (l *Ledger) ComputeStateDigest() []byte {
+	hasher := sha256.New()
+	for part := range l.encodeSnapshot {
+		hasher.Write(part)
+	}
+	return hasher.Sum(nil)
+}
+
+// HasUnreplayedRecords reports whether the store holds a record that a later commit has appended. No commit
+// begins with an epoch record, so such a record is from an EnterGeneration that a crash has interrupted.
 func (l *Ledger) HasUnreplayedRecords() (bool, error) {
 	stored, err := l.store.Get(buildIndexKey(prefixRecord, l.GetLogSize()))
-	return stored != nil, err
+	if stored == nil {
+		return false, err
+	}
+	entry, err := record.Decode(stored)
+	return entry.Kind != record.KindEpoch, err
 }
 
 // EnterGeneration skips a commit index, so that the snapshot that starts the log generation has an index
 // that no earlier snapshot has. It also skips the admin sequence numbers of earlier generations, because
 // a Byzantine replica could otherwise replay some commands of the void log.
-func (l *Ledger) EnterGeneration(generation uint32) {
+//
+// It then repeats the key changes of the void log: lostEpochRecords are its certified epoch records, from the
+// ledger's next epoch, and revokedClientKeys the public keys that it has revoked.
+func (l *Ledger) EnterGeneration(generation uint32, lostEpochRecords, revokedClientKeys [][]byte) error {
 	l.state.CommitIndex++
 	l.state.AdminSequence = uint64(generation) * adminSequencesPerGeneration
+	for _, key := range revokedClientKeys {
+		_ = l.revokeClientKey("", key) // It fails only for a key that is not authorized.
+	}
+	for _, encoded := range lostEpochRecords {
+		if err := (&execution{Ledger: l}).repeatEpoch(encoded); err != nil {
+			return fmt.Errorf("repeat the record of epoch %d in log generation %d: %w", l.membership.Epoch+1, generation, err)
+		}
+	}
+	defer l.publisher.finishCommit()
+	return l.commitBatch()
+}
+
+func (e *execution) repeatEpoch(encoded []byte) error {
+	entry, err := record.Decode(encoded)
+	if err != nil {
+		return err
+	}
+	epoch := entry.Epoch
+	if epoch.Admins != nil {
+		err = e.setAdmins(&record.AdminCommand{Admins: epoch.Admins})
+	} else {
+		e.nextMembership, err = e.membership.WithReplacement(epoch.Replica, epoch.VerifierKey, epoch.Address)
+	}
+	if err == nil {
+		e.appendEpochRecord(epoch)
+		e.startEpoch()
+	}
+	return err
 }
 
 const adminSequencesPerGeneration = 1_000_000_000

@@ -17,7 +17,7 @@ func TestCommandOfAVoidLogIsNotExecutedInTheNextGeneration(t *testing.T) {
 	voidCommand := f.encodeCommand(adminKey, record.AdminCommand{
 		Sequence: f.GetStatus().AdminSequence + 1, Action: record.ActionAddClientKey, Name: "leaked", PublicKey: leakedKey,
 	})
-	f.EnterGeneration(1)
+	require.NoError(t, f.EnterGeneration(1, nil, nil))
 	f.executeCommit(f.signBlock(0, voidCommand))
 	require.False(t, f.GetClients().ContainsKey(leakedKey))
 }

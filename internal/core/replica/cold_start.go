@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 type coldStartState int
@@ -14,50 +18,98 @@ const (
 	coldStartAwaitingQuorum coldStartState = iota
 	// coldStartAwaitingAll lasts until all peers have reported, or until the deadline.
 	coldStartAwaitingAll
-	// coldStartCatchingUp lasts until the log includes every checkpoint that was reported.
+	// coldStartCatchingUp lasts until the log includes every checkpoint that was reported, and no
+	// absent party can hold a newer one.
 	coldStartCatchingUp
 	coldStartComplete
 )
 
-// coldStart keeps a replica from signing until it has seen the newest data of its committee.
+// coldStart keeps a replica from signing until it has seen the newest data of its committee. One of these proves that:
 //
-// A quorum of reports is enough while at most f disks have been lost. After a restore of more than
-// f, any single peer may be the only holder of the newest data, so the replica waits for all of
-// them. The wait begins when a quorum has reported, because that is the earliest time at which the
-// committee could continue without the holder. A replica that joins a running committee does not
-// wait: more than f running peers include an honest one, which has already waited.
+//   - A quorum whose disks were not restored has reported. It includes an honest signer of every certificate.
+//   - More than f peers are running. They include an honest one, which has completed its own cold start.
+//   - All replicas have reported, and every client key has shown its checkpoint.
+//   - The admin has accepted the loss of any newer data.
+//
+// No timeout replaces them. The wait for the last peers is in addition, for a rollback that left no trace on the machines.
 type coldStart struct {
 	state    coldStartState
+	self     int
 	wait     time.Duration
 	deadline time.Duration
 	// reportedPeers holds the peers that have reported, and runningPeers those of them whose newest
 	// report says that their own cold start is complete.
 	reportedPeers, runningPeers replicaset.Set
+	// restoredReplicas holds the starting replicas, this one included, whose disks were restored.
+	restoredReplicas replicaset.Set
+	// confirmedClientKeys holds the keys that have shown a checkpoint which the log includes.
+	confirmedClientKeys map[string]bool
+	// isLossAccepted is set once a loss acceptance that this incarnation has endorsed has taken effect.
+	isLossAccepted bool
+	// problem names the absent parties once the deadline has passed.
+	problem error
 }
 
-func (c *coldStart) addReport(peer int, isStarting bool) {
+// absenceError is comparable, so that the host reports each text once.
+type absenceError string
+
+func (e absenceError) Error() string {
+	return "too many disks were restored to rule out newer records, which " + string(e) + " may hold; " +
+		"start those nodes and the gateways of those keys, or, if they are lost, run `quorate admin accept-loss`"
+}
+
+func newColdStart(config Config) coldStart {
+	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}}
+	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
+	return c
+}
+
+func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.reportedPeers.Add(peer)
-	if isStarting {
-		c.runningPeers.Remove(peer)
-	} else {
-		c.runningPeers.Add(peer)
-	}
+	c.runningPeers.SetMember(peer, !report.GetIsStarting())
+	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
+}
+
+func (c *coldStart) isDiskRestored() bool {
+	return c.state != coldStartComplete && c.restoredReplicas.Contains(c.self)
 }
 
 // advanceState counts the peers whose checkpoints and rounds are both known. recoveryReporters holds
 // those whose rounds are known.
-func (c *coldStart) advanceState(now time.Duration, membership *cluster.Membership, recoveryReporters replicaset.Set, hasCaughtUp bool) {
-	knownPeerCount := (c.reportedPeers & recoveryReporters).Count()
-	if c.state == coldStartAwaitingQuorum && 1+knownPeerCount >= membership.GetQuorum() {
+func (c *coldStart) advanceState(
+	now time.Duration, membership *cluster.Membership, clients ledger.ClientSet, recoveryReporters replicaset.Set, hasCaughtUp bool,
+) {
+	known := c.reportedPeers & recoveryReporters
+	known.Add(c.self)
+	isCommitteeRunning := c.runningPeers.Count() > membership.GetFaultLimit()
+	if c.state == coldStartAwaitingQuorum && known.Count() >= membership.GetQuorum() {
 		c.state, c.deadline = coldStartAwaitingAll, now+c.wait
 	}
-	if c.state == coldStartAwaitingAll &&
-		(1+knownPeerCount == membership.GetSize() || c.runningPeers.Count() > membership.GetFaultLimit() || now >= c.deadline) {
+	if c.state == coldStartAwaitingAll && (known.Count() == membership.GetSize() || isCommitteeRunning || c.isLossAccepted || now >= c.deadline) {
 		c.state = coldStartCatchingUp
 	}
-	if c.state == coldStartCatchingUp && hasCaughtUp {
-		c.state = coldStartComplete
+	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
+		absent := c.listAbsentParties(membership, clients, known)
+		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || (known&^c.restoredReplicas).Count() >= membership.GetQuorum() {
+			c.state = coldStartComplete
+		} else if c.deadline <= now {
+			c.problem = absenceError(fmt.Sprintf("%.800s", strings.Join(absent, ", ")))
+		}
 	}
+}
+
+func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients ledger.ClientSet, known replicaset.Set) (absent []string) {
+	for index := range membership.GetSize() {
+		if !known.Contains(index) {
+			absent = append(absent, fmt.Sprintf("replica %d", index))
+		}
+	}
+	for _, client := range clients {
+		if !c.confirmedClientKeys[string(client.PublicKey)] {
+			absent = append(absent, fmt.Sprintf("client key %q", client.Name))
+		}
+	}
+	return absent
 }
 
 // isQuorumStarting reports whether a quorum has reported, of which at most f replicas are running.

@@ -93,10 +93,17 @@ func (d *forkDetector) getProblem() error {
 	switch {
 	case d.guard.conflict != nil:
 		return d.guard.conflict
+	case d.endorsement.getGeneration() > d.epochs.getChain().GetGeneration():
+		return errLossEndorsed
+	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.getChain().GetMembership().GetFaultLimit():
+		return errEpochOmitted
 	case d.logProgress.isStalled:
 		return errLogIncomplete
 	}
-	return nil
+	return d.coldStart.problem
 }
+
+var errEpochOmitted = errors.New("the other nodes have accepted a loss that omits a key change which this node holds; " +
+	"if they are ready, repeat that change, move this node's data directory, witness.json and epochs-*.jsonl away, and restart the node")
 
 var errLogIncomplete = errors.New("this node's log lacks certified records, and no running peer has supplied them; if that lasts, " + restoreInstruction)

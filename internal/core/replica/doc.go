@@ -24,6 +24,7 @@
 //   - If its log contradicts a certified checkpoint, or stays short of one, the replica halts: it signs
 //     nothing and is not ready (conflict.go). Only the missing records or a loss acceptance that the
 //     admin has signed release it (generation.go).
+//   - After it has endorsed a loss acceptance, it signs nothing more in an earlier generation (endorsement.go).
 //
 // # Components
 //
@@ -45,7 +46,7 @@
 //
 // # Start
 //
-// A replica cannot detect a rolled-back disk, and therefore always starts in four steps. In each of
+// A replica cannot detect every rollback of its disk, and therefore always starts in four steps. In each of
 // them it catches up by fetching rounds (catchup.go) or a certified snapshot (transfer.go).
 //
 //  1. In the cold start it learns its peers' checkpoints and reaches them (cold_start.go).

@@ -41,7 +41,7 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (
 		return true
 	})
 	chain, epochsErr := chain.Extend(0, stored)
-	chain, acceptanceErr := chain.AcceptLoss(store.getValue(keyLossAcceptance), state.GetMembership().Epoch)
+	chain, acceptanceErr := chain.RestoreAcceptance(store.getValue(keyLossAcceptance), state.GetMembership().Epoch)
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}

@@ -53,7 +53,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if e.epochs, err = openEpochStore(config, e.store, e.ledger); err != nil {
 		return nil, err
 	}
-	e.forkDetector = newForkDetector(config.ColdStartWait, e.store, log, e.ledger, e.epochs)
+	e.forkDetector = newForkDetector(config, e.store, log, e.ledger, e.epochs)
 	e.transfer = &transfer{self: e.self, ledger: e.ledger, peers: e.peers}
 	e.backfill = &archiveBackfill{archive: e.ledger, peers: e.peers, fetch: fetcher{peer: e.self}}
 	e.certifier = &certifier{self: e.self, key: config.Key, epochs: e.epochs, early: make([][]*wire.CheckpointSignature, len(e.peers))}
@@ -68,7 +68,7 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 		GetSilenceDuration: func(peer int) time.Duration { return e.peers.getSilenceDuration(e.now, peer) },
 	}, e.ledger)
 
-	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.extendChain(config.EpochCertificates)); err != nil {
+	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
 		return nil, err
 	}
 	if e.ledger.IsImporting() {

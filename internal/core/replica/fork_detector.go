@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -30,9 +31,12 @@ type forkDetector struct {
 	ledger *ledger.Ledger
 	epochs *epochStore
 
-	guard     logGuard
-	coldStart coldStart
-	reporter  historyReporter
+	guard       logGuard
+	coldStart   coldStart
+	reporter    historyReporter
+	endorsement endorsement
+	// outdatedPeers holds the peers whose last report failed with epochchain.ErrRetiredSigners.
+	outdatedPeers replicaset.Set
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
@@ -49,10 +53,11 @@ type historyReporter struct {
 	nextReceiveTimes map[int]time.Duration
 }
 
-func newForkDetector(coldStartWait time.Duration, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
+func newForkDetector(config Config, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
 	return &forkDetector{
 		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
-		coldStart: coldStart{wait: coldStartWait}, reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
+		coldStart: newColdStart(config), endorsement: endorsement{acceptance: config.EndorsedLoss},
+		reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
 	}
 }
 
@@ -127,7 +132,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
 	if !d.hasCompletedColdStart() {
-		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), recoveryReporters, hasCaughtUp)
+		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
 	}
 }
 
@@ -165,6 +170,7 @@ func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
 func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
 	report := &wire.HistoryReport{
 		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
+		IsDiskRestored: d.coldStart.isDiskRestored(),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):
@@ -186,7 +192,6 @@ func (d *forkDetector) describeLog(includesCheckpoints bool) *wire.HistoryState 
 	state := &wire.HistoryState{LossAcceptance: chain.EncodedAcceptance, IncludesCheckpoints: includesCheckpoints, LogSize: d.ledger.GetLogSize()}
 	if root := d.ledger.GetLogRoot(); !d.ledger.IsImporting() {
 		state.CommitIndex, state.LogRoot = d.ledger.GetCommitIndex(), root[:]
-		state.EpochDigests = chain.ListEpochDigests(d.ledger.GetMembership().Epoch)
 	}
 	if problem := d.getProblem(); problem != nil {
 		state.Problem = problem.Error()
@@ -231,6 +236,19 @@ func (d *forkDetector) checkShownNote(note []byte) (logState, error) {
 		d.raiseLargestCertified(Certified{asserted, note})
 	}
 	return state, nil
+}
+
+// adoptConfiguredEpochs fails only if Config.EpochCertificates is invalid by itself. Valid certificates do not
+// extend the chain of a backup that holds a void epoch. The loss acceptance halts such a replica, and names the repair.
+func (d *forkDetector) adoptConfiguredEpochs(config Config) error {
+	if d.extendChain(config.EpochCertificates) == nil {
+		return nil
+	}
+	genesis, err := epochchain.New(config.Cluster, config.Committee)
+	if err == nil {
+		_, err = genesis.Extend(0, config.EpochCertificates)
+	}
+	return err
 }
 
 // extendChain verifies and stores the certificates, from epoch 1, that the chain lacks.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -31,8 +32,9 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	}
 	// A report that cannot be verified does not count, because it may describe the newest data.
 	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
-		e.forkDetector.coldStart.addReport(peer, report.GetIsStarting())
+		e.forkDetector.coldStart.addReport(peer, report)
 	}
+	e.forkDetector.outdatedPeers.SetMember(peer, errors.Is(message.ProofError, epochchain.ErrRetiredSigners))
 	switch reply := e.forkDetector.buildReport(e.certifier.latest.Note, e.IsReady()); {
 	case report.GetEpoch() < reply.Epoch:
 		reply.EpochCertificates = e.GetEpochCertificates()
@@ -53,8 +55,22 @@ func (e *executor) ExchangeHistory(report *wire.HistoryReport) (*wire.HistorySta
 	if err != nil {
 		return nil, err
 	}
-	return e.forkDetector.describeLog(includesCheckpoints), nil
+	state := e.forkDetector.describeLog(includesCheckpoints)
+	if report.GetIsDrafting() {
+		e.forkDetector.describeHaltedLog(state)
+	}
+	return state, nil
 }
+
+// ConfirmClient tells the cold start that ExchangeHistory has found the checkpoints of clientKey in the log.
+func (e *executor) ConfirmClient(clientKey []byte) {
+	if !e.forkDetector.hasCompletedColdStart() {
+		e.forkDetector.coldStart.confirmedClientKeys[string(clientKey)] = true
+	}
+}
+
+// GetLossAcceptance returns the JSON loss acceptance that started the log generation, or nil in generation 0.
+func (e *executor) GetLossAcceptance() []byte { return e.epochs.getChain().EncodedAcceptance }
 
 // applyHistoryReport reports whether the log includes every checkpoint of report that is not void.
 func (e *executor) applyHistoryReport(report *wire.HistoryReport) (includesCheckpoints bool, err error) {
@@ -91,6 +107,12 @@ func (e *executor) enterGeneration() {
 		return
 	}
 	e.leaveConsensus()
-	e.ledger.EnterGeneration(e.epochs.getChain().Acceptance.Generation)
-	e.saveSnapshot(position)
+	chain := e.epochs.getChain()
+	var lostEpochRecords [][]byte
+	for epoch := int(e.ledger.GetMembership().Epoch); epoch < len(chain.Acceptance.EpochDigests); epoch++ {
+		lostEpochRecords = append(lostEpochRecords, chain.Certificates[epoch].Record)
+	}
+	if e.store.checkError(e.ledger.EnterGeneration(chain.GetGeneration(), lostEpochRecords, chain.Acceptance.RevokedClientKeys)) {
+		e.saveSnapshot(position)
+	}
 }

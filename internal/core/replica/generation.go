@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
@@ -13,6 +15,8 @@ import (
 func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 	d.guard = logGuard{ledger: d.ledger, unreplayed: d.guard.unreplayed}
 	d.logProgress, d.reporter.notes = stallDetector{}, [2][]byte{}
+	d.coldStart.problem = nil
+	d.coldStart.isLossAccepted = d.endorsement.isOfThisIncarnation && d.endorsement.getGeneration() == next.GetGeneration()
 
 	batch := d.store.NewBatch()
 	batch.Put([]byte{keyLossAcceptance}, next.EncodedAcceptance)
@@ -46,7 +50,9 @@ func (d *forkDetector) checkGenerationStart() *wire.ConsensusPosition {
 	if !d.store.checkError(err) {
 		return nil
 	}
-	if hasLaterRecords || d.ledger.GetLogRoot() != acceptance.Root {
+	epochDigests := d.epochs.getChain().ListEpochDigests(uint32(len(acceptance.EpochDigests)))
+	if hasLaterRecords || d.ledger.GetLogRoot() != acceptance.Root || !slices.EqualFunc(epochDigests, acceptance.EpochDigests, bytes.Equal) ||
+		len(acceptance.StateDigest) > 0 && !bytes.Equal(d.ledger.ComputeStateDigest(), acceptance.StateDigest) {
 		d.haltOnConflict(d.buildVoidLogConflict(acceptance))
 		return nil
 	}

@@ -76,20 +76,25 @@ func runExecutor(t *testing.T, r *Replica) {
 	r.applyExecution(r.orderer.toOrderer.takeWork())
 }
 
+// certifyReplacement returns the record that gives replica 1 newKey, and the note of a log with only that record.
+func certifyReplacement(t *testing.T, membership *cluster.Membership, keys []ed25519.PrivateKey, newKey ed25519.PrivateKey) (_, note []byte) {
+	verifierKey, err := cluster.FormatVerifierKey(1, signing.GetPublicKey(newKey))
+	require.NoError(t, err)
+	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: membership.Epoch + 1, Replica: 1, VerifierKey: verifierKey}})
+	head := checkpoint.Checkpoint{
+		Origin: membership.Origin, Epoch: membership.Epoch, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(epochRecord)), CommitIndex: 1, StateLength: 1,
+	}
+	signatures := map[int][]byte{}
+	for index, key := range keys {
+		signatures[index] = ed25519.Sign(key, head.FormatText())
+	}
+	return epochRecord, checkpoint.Assemble(head, membership, signatures)
+}
+
 // The host writes epoch certificates one to a line, reads them at every start and sends them to clients.
 func TestOfferedEpochCertificateIsNormalized(t *testing.T) {
 	r, committee := openReplica(t)
-	verifierKey, err := cluster.FormatVerifierKey(3, signing.GetPublicKey(committee.Keys[replicaCount]))
-	require.NoError(t, err)
-	epochRecord := record.Encode(record.Entry{Kind: record.KindEpoch, Epoch: &record.Epoch{Epoch: 1, Replica: 3, VerifierKey: verifierKey}})
-	head := checkpoint.Checkpoint{
-		Origin: r.GetMembership().Origin, Size: 1, Root: [32]byte(rfc6962.DefaultHasher.HashLeaf(epochRecord)), CommitIndex: 1, StateLength: 1,
-	}
-	signatures := map[int][]byte{}
-	for index, key := range committee.Keys[:replicaCount] {
-		signatures[index] = ed25519.Sign(key, head.FormatText())
-	}
-	note := checkpoint.Assemble(head, r.GetMembership(), signatures)
+	epochRecord, note := certifyReplacement(t, r.GetMembership(), committee.Keys[:replicaCount], committee.Keys[replicaCount])
 	padded, err := json.Marshal(verify.Certificate{
 		Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note),
 		Epochs: []verify.Certificate{{Record: make([]byte, 32<<10)}},

@@ -9,6 +9,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -35,6 +36,10 @@ type Config struct {
 	// ColdStartWait is how long a committee that starts from a full stop waits for its last replicas,
 	// once a quorum is running.
 	ColdStartWait time.Duration
+	// IsDiskRestored means that the store may lack what an earlier incarnation has signed: it is empty, a copy or quarantined.
+	IsDiskRestored bool
+	// EndorsedLoss is the last argument for which EndorseLoss has returned a signature, in any incarnation.
+	EndorsedLoss *checkpoint.LossAcceptance
 	// TransferLagRecords is the lag from which a recovering replica fetches a snapshot instead of
 	// replaying blocks; 0 selects the default.
 	TransferLagRecords uint64

@@ -42,8 +42,30 @@ type Cluster struct {
 // New starts nothing. The caller calls Stop or Kill, also after a failed start.
 func New(options Options) *Cluster { return &Cluster{options: options} }
 
+// StartAll starts every node and a gateway on address, and returns once all are ready. Nodes whose
+// directories were copied become ready only after the gateway has shown its checkpoint.
+func (c *Cluster) StartAll(ctx context.Context, address string) error {
+	if err := c.launchNodes(); err != nil {
+		return err
+	}
+	if err := c.launchGateway(address); err != nil {
+		return err
+	}
+	if err := c.waitForNodes(ctx, append(slices.Clip(c.nodes), c.gateway)); err != nil {
+		return err
+	}
+	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+}
+
 // StartNodes starts every node of the deployment and returns once all are ready.
-func (c *Cluster) StartNodes(ctx context.Context) (err error) {
+func (c *Cluster) StartNodes(ctx context.Context) error {
+	if err := c.launchNodes(); err != nil {
+		return err
+	}
+	return c.waitForNodes(ctx, c.nodes)
+}
+
+func (c *Cluster) launchNodes() (err error) {
 	if c.configs, err = deployment.LoadNodes(c.options.Directory); err != nil {
 		return err
 	}
@@ -61,8 +83,13 @@ func (c *Cluster) StartNodes(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	return nil
+}
+
+// waitForNodes fails if one of required exits.
+func (c *Cluster) waitForNodes(ctx context.Context, required []*process) error {
 	for node, config := range c.configs {
-		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, c.nodes); err != nil {
+		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, required); err != nil {
 			return err
 		}
 	}
@@ -70,15 +97,19 @@ func (c *Cluster) StartNodes(ctx context.Context) (err error) {
 }
 
 // StartGateway starts a gateway on address and returns once it is ready.
-func (c *Cluster) StartGateway(ctx context.Context, address string) (err error) {
+func (c *Cluster) StartGateway(ctx context.Context, address string) error {
+	if err := c.launchGateway(address); err != nil {
+		return err
+	}
+	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+}
+
+func (c *Cluster) launchGateway(address string) (err error) {
 	if err := portlease.CheckAddress(address); err != nil {
 		return fmt.Errorf("the gateway cannot start: %w", err)
 	}
 	c.gateway, err = c.startChild("gateway", nil, "gateway", deployment.GetGatewayDirectory(c.options.Directory), "--listen", address)
-	if err != nil {
-		return err
-	}
-	return waitUntilReady(ctx, address, "gateway", []*process{c.gateway})
+	return err
 }
 
 // CountNodes returns the number of nodes that StartNodes found.

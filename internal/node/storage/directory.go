@@ -92,8 +92,15 @@ func (d *Directory) openContents(environment Environment, path string, identity 
 		}
 	}
 	storePath := filepath.Join(path, storeName)
-	if err := errors.Join(CreateDirectory(fileSystem, storePath), CreateDirectory(fileSystem, d.RationalePath)); err != nil {
+	if err := errors.Join(finishQuarantine(fileSystem, storePath), CreateDirectory(fileSystem, d.RationalePath)); err != nil {
 		return fmt.Errorf("initialize data directory %s: %w", path, err)
+	}
+	return d.openStore(environment, storePath)
+}
+
+func (d *Directory) openStore(environment Environment, storePath string) (err error) {
+	if err := createStoreDirectory(environment.FileSystem, storePath); err != nil {
+		return fmt.Errorf("initialize %s: %w", storePath, err)
 	}
 	if d.log, err = openBlockLog(environment, storePath); err != nil {
 		return err

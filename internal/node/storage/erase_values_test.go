@@ -133,10 +133,10 @@ func TestQuarantinedStoreIsKeptUntilItIsRedundant(t *testing.T) {
 	}
 	directory := openDirectory()
 	putArchiveRows(t, directory.Store, []int{2})
-	require.NoError(t, directory.CloseAndQuarantine())
+	require.NoError(t, directory.CloseAndQuarantine(copyNoRows))
 	directory = openDirectory()
 	require.Empty(t, readRows(t, directory.Store))
-	require.Error(t, directory.CloseAndQuarantine(), "the first store must not be replaced")
+	require.Error(t, directory.CloseAndQuarantine(copyNoRows), "the first store must not be replaced")
 
 	directory = openDirectory()
 	defer directory.Close()

@@ -112,17 +112,24 @@ func writeIdentity(fileSystem vfs.FS, path string, identity Identity) error {
 	if err != nil {
 		return err
 	}
-	temporaryPath := filepath.Join(path, identityName+".tmp")
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	return replaceFile(fileSystem, filepath.Join(path, identityName), func(vfs.File) (string, error) { return string(encoded) + "\n", nil })
+}
+
+// replaceFile atomically and durably writes what buildContent returns for the new file.
+func replaceFile(fileSystem vfs.FS, path string, buildContent func(vfs.File) (string, error)) error {
+	file, err := fileSystem.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(encoded, '\n'))
+	content, err := buildContent(file)
+	if err == nil {
+		_, err = file.Write([]byte(content))
+	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := fileSystem.Rename(temporaryPath, filepath.Join(path, identityName)); err != nil {
+	if err := fileSystem.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, path)
+	return SyncDirectory(fileSystem, filepath.Dir(path))
 }

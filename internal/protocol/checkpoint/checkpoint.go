@@ -23,7 +23,7 @@ type Checkpoint struct {
 	// StateLength is 0 if the commit has no snapshot.
 	StateDigest [32]byte
 	StateLength uint64
-	// Generation counts the losses that the admin has accepted. See LossAcceptance.
+	// Generation rises with each loss that the admin accepts. See LossAcceptance.
 	Generation uint32
 }
 

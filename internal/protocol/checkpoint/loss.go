@@ -37,8 +37,9 @@ const (
 // quorum has certified records that the log of this commit lacks. It starts a new generation of
 // the log. Nodes and clients that hold it ignore the checkpoints of all earlier generations.
 //
-// It takes effect only with the endorsements of f+1 replicas. An honest one endorses it only before
-// Expiry and while it has halted at that commit, so unused admin signatures cannot void a later log.
+// It takes effect only with the endorsements of a quorum of the keys that the new generation has, which can
+// therefore run. An honest replica endorses it only before Expiry and while it has halted at that commit, and then
+// signs nothing more in an earlier generation. An acceptance that is withheld thus cannot void a later log.
 type LossAcceptance struct {
 	Origin     string `json:"origin"`
 	Generation uint32 `json:"generation"`
@@ -46,8 +47,13 @@ type LossAcceptance struct {
 	CommitIndex uint64   `json:"commit_index"`
 	Size        uint64   `json:"log_size"`
 	Root        [32]byte `json:"log_root"`
-	// EpochDigests holds the SHA-256 digest of each epoch record in that log, from epoch 1. Any
-	// other key change of an earlier generation is void.
+	// StateDigest is the SHA-256 digest of the ledger's snapshot at that commit. An acceptance of an earlier
+	// release has none, and needs only f+1 endorsements.
+	StateDigest []byte `json:"state_digest,omitempty"`
+	// RevokedClientKeys holds the public keys whose revocation is among the lost records. They stay revoked.
+	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
+	// EpochDigests holds the SHA-256 digest of each epoch record that the generation keeps, from epoch 1. It
+	// appends those that its log lacks. Any other key change of an earlier generation is void.
 	EpochDigests [][]byte                 `json:"epoch_digests"`
 	Expiry       time.Time                `json:"expiry"`
 	Signatures   []cluster.AdminSignature `json:"signatures"`
@@ -105,7 +111,7 @@ func (a *LossAcceptance) SignEndorsement(key ed25519.PrivateKey) []byte {
 	return signing.SignMessage(key, a.buildMessage(replicaRole))
 }
 
-// VerifyEndorsements returns nil if more than f replicas of membership have endorsed the acceptance.
+// VerifyEndorsements returns nil if a quorum of membership have endorsed the acceptance.
 func (a *LossAcceptance) VerifyEndorsements(membership *cluster.Membership) error {
 	message, validCount := a.buildMessage(replicaRole), 0
 	for replica := range min(len(a.Endorsements), membership.GetSize()) {
@@ -113,16 +119,34 @@ func (a *LossAcceptance) VerifyEndorsements(membership *cluster.Membership) erro
 			validCount++
 		}
 	}
-	if validCount <= membership.GetFaultLimit() {
-		return fmt.Errorf("%d halted nodes have endorsed the loss acceptance of generation %d; %d are required", validCount, a.Generation, membership.GetFaultLimit()+1)
+	requiredCount := membership.GetQuorum()
+	if len(a.StateDigest) == 0 {
+		requiredCount = membership.GetFaultLimit() + 1
+	}
+	if validCount < requiredCount {
+		return fmt.Errorf("%d halted nodes have endorsed the loss acceptance of generation %d; %d are required", validCount, a.Generation, requiredCount)
 	}
 	return nil
+}
+
+// ComputeDigest identifies what the acceptance states, apart from its expiry.
+func (a *LossAcceptance) ComputeDigest() []byte {
+	statement := *a
+	statement.Expiry = time.Time{}
+	digest := sha256.Sum256(statement.buildMessage(replicaRole))
+	return digest[:]
 }
 
 func (a *LossAcceptance) buildMessage(role string) []byte {
 	text := fmt.Appendf(nil, "%s\ngeneration %d\ncommit %d\nlog %d %x\nexpiry %d\n", role, a.Generation, a.CommitIndex, a.Size, a.Root, a.Expiry.Unix())
 	for _, digest := range a.EpochDigests {
 		text = fmt.Appendf(text, "epoch %x\n", digest)
+	}
+	if len(a.StateDigest) > 0 {
+		text = fmt.Appendf(text, "state %x\n", a.StateDigest)
+	}
+	for _, key := range a.RevokedClientKeys {
+		text = fmt.Appendf(text, "revoked %x\n", key)
 	}
 	return signing.BuildMessage(signing.DomainLoss, a.Origin, sha256.Sum256(text))
 }

@@ -55,7 +55,7 @@ func (c *Chain) FindMembership(epoch uint32) *cluster.Membership {
 	return c.memberships[epoch]
 }
 
-// GetGeneration returns the number of losses that the admin has accepted.
+// GetGeneration returns the log generation, which is 0 until the admin accepts a loss.
 func (c *Chain) GetGeneration() uint32 {
 	if c.Acceptance == nil {
 		return 0
@@ -157,41 +157,4 @@ func (c *Chain) isVoid(endedEpoch int, certificate *verify.Certificate) bool {
 	}
 	digest := sha256.Sum256(certificate.Record)
 	return endedEpoch >= len(c.Acceptance.EpochDigests) || !bytes.Equal(c.Acceptance.EpochDigests[endedEpoch], digest[:])
-}
-
-// AcceptLoss returns the chain of the generation that the encoded acceptance starts, without the
-// void epochs after minEpoch. It returns c itself if encoded is empty, invalid or not newer.
-func (c *Chain) AcceptLoss(encoded []byte, minEpoch uint32) (*Chain, error) {
-	if len(encoded) == 0 || bytes.Equal(encoded, c.EncodedAcceptance) {
-		return c, nil
-	}
-	acceptance, err := checkpoint.ParseLossAcceptance(encoded)
-	if err != nil || acceptance.Generation <= c.GetGeneration() {
-		return c, err
-	}
-	if err := c.verifyAcceptance(acceptance); err != nil {
-		return c, err
-	}
-	next := &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode()}
-	epoch := min(int(minEpoch), len(c.Certificates))
-	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
-		epoch++
-	}
-	next.memberships, next.Certificates, next.EncodedCertificates = c.memberships[:epoch+1], c.Certificates[:epoch], c.EncodedCertificates[:epoch]
-	return next, nil
-}
-
-// verifyAcceptance uses only the epochs that acceptance proves, so that every node and client gets the
-// same result, whichever epochs it knows. The endorsing replicas have checked that the admins are current.
-func (c *Chain) verifyAcceptance(acceptance *checkpoint.LossAcceptance) (err error) {
-	proven := &Chain{memberships: c.memberships[:1]}
-	for index, encoded := range acceptance.EpochCertificates {
-		if proven, err = proven.appendEpoch(encoded); err != nil {
-			return fmt.Errorf("epoch_certificates[%d] of the loss acceptance: %w", index, err)
-		}
-	}
-	if err := acceptance.VerifyAdminSignatures(proven.GetMembership()); err != nil {
-		return err
-	}
-	return acceptance.VerifyEndorsements(proven.GetMembership())
 }

@@ -53,6 +53,9 @@ func signAcceptance(acceptance *checkpoint.LossAcceptance) {
 
 func acceptLoss(t *testing.T, chain *Chain, generation uint32, epochDigests [][]byte) *Chain {
 	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: generation, EpochDigests: epochDigests}
+	for _, certificate := range chain.EncodedCertificates {
+		acceptance.EpochCertificates = append(acceptance.EpochCertificates, certificate)
+	}
 	signAcceptance(&acceptance)
 	next, err := chain.AcceptLoss(acceptance.Encode(), 0)
 	require.NoError(t, err)
@@ -113,4 +116,37 @@ func TestGenerationInheritsOnlyTheAcceptedKeyChanges(t *testing.T) {
 		require.Equal(t, later, extendChain(t, truncated, later).EncodedCertificates)
 	}
 	require.Equal(t, lost, lostChain.EncodedCertificates)
+}
+
+func TestAcceptanceWithAStateDigestNeedsAQuorumAndCoversItsFields(t *testing.T) {
+	for name, edit := range map[string]func(*checkpoint.LossAcceptance){
+		"valid":            func(*checkpoint.LossAcceptance) {},
+		"f+1 endorsements": func(a *checkpoint.LossAcceptance) { a.Endorsements[1] = nil },
+		"other state":      func(a *checkpoint.LossAcceptance) { a.StateDigest[0]++ },
+		"no state":         func(a *checkpoint.LossAcceptance) { a.StateDigest = nil },
+		"no revocation":    func(a *checkpoint.LossAcceptance) { a.RevokedClientKeys = nil },
+	} {
+		acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1, StateDigest: make([]byte, 32), RevokedClientKeys: [][]byte{{1}}}
+		signAcceptance(&acceptance)
+		acceptance.Endorsements[1] = acceptance.SignEndorsement(committee.Keys[1])
+		edit(&acceptance)
+		_, err := newChain(t).AcceptLoss(acceptance.Encode(), 0)
+		require.Equal(t, name == "valid", err == nil, "%s: %v", name, err)
+	}
+}
+
+func TestKeysOfAnEndedEpochAcceptNoLoss(t *testing.T) {
+	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1}
+	signAcceptance(&acceptance)
+	for generation, expected := range []error{ErrRetiredSigners, nil} {
+		_, certificates := certifyReplacement(t, "new", uint32(generation))
+		chain := extendChain(t, newChain(t), certificates)
+		next, err := chain.AcceptLoss(acceptance.Encode(), 0)
+		require.Equal(t, expected, err)
+		require.EqualValues(t, generation, next.GetGeneration())
+
+		next, err = chain.RestoreAcceptance(acceptance.Encode(), 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, next.GetGeneration())
+	}
 }

@@ -37,8 +37,12 @@ type HistoryReport struct {
 	IsStarting bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	// A JSON loss acceptance with the admins' signatures, which a client asks the node to endorse.
 	ProposedLossAcceptance []byte `protobuf:"bytes,6,opt,name=proposed_loss_acceptance,json=proposedLossAcceptance,proto3" json:"proposed_loss_acceptance,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The sender is starting, and its disk is empty, restored or quarantined.
+	IsDiskRestored bool `protobuf:"varint,7,opt,name=is_disk_restored,json=isDiskRestored,proto3" json:"is_disk_restored,omitempty"`
+	// The sender is a client that drafts a loss acceptance.
+	IsDrafting    bool `protobuf:"varint,8,opt,name=is_drafting,json=isDrafting,proto3" json:"is_drafting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -113,6 +117,20 @@ func (x *HistoryReport) GetProposedLossAcceptance() []byte {
 	return nil
 }
 
+func (x *HistoryReport) GetIsDiskRestored() bool {
+	if x != nil {
+		return x.IsDiskRestored
+	}
+	return false
+}
+
+func (x *HistoryReport) GetIsDrafting() bool {
+	if x != nil {
+		return x.IsDrafting
+	}
+	return false
+}
+
 // HistoryState is a node's answer to a client's HistoryReport.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -124,16 +142,23 @@ type HistoryState struct {
 	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
 	LogSize     uint64 `protobuf:"varint,3,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	LogRoot     []byte `protobuf:"bytes,4,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
-	// The SHA-256 digest of each epoch record in that log, from epoch 1.
+	// Only earlier releases set it.
 	EpochDigests [][]byte `protobuf:"bytes,5,rep,name=epoch_digests,json=epochDigests,proto3" json:"epoch_digests,omitempty"`
 	// Why the node's log keeps it from signing, and the operator action; empty if it does not.
 	Problem string `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
 	// JSON certificates of the epoch records, from epoch 1, if the report had fewer.
 	EpochCertificates [][]byte `protobuf:"bytes,8,rep,name=epoch_certificates,json=epochCertificates,proto3" json:"epoch_certificates,omitempty"`
 	// The node's signature of proposed_loss_acceptance, if it has halted at exactly that log.
-	Endorsement   []byte `protobuf:"bytes,9,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endorsement []byte `protobuf:"bytes,9,opt,name=endorsement,proto3" json:"endorsement,omitempty"`
+	// The SHA-256 digest of the snapshot that the ledger would have at commit_index.
+	StateDigest []byte `protobuf:"bytes,10,opt,name=state_digest,json=stateDigest,proto3" json:"state_digest,omitempty"`
+	// The generation and the digest of the last loss acceptance that the node has endorsed.
+	EndorsedGeneration uint32 `protobuf:"varint,11,opt,name=endorsed_generation,json=endorsedGeneration,proto3" json:"endorsed_generation,omitempty"`
+	EndorsedDigest     []byte `protobuf:"bytes,12,opt,name=endorsed_digest,json=endorsedDigest,proto3" json:"endorsed_digest,omitempty"`
+	// The client keys that the log authorizes, although the node has executed their revocation.
+	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -229,12 +254,40 @@ func (x *HistoryState) GetEndorsement() []byte {
 	return nil
 }
 
+func (x *HistoryState) GetStateDigest() []byte {
+	if x != nil {
+		return x.StateDigest
+	}
+	return nil
+}
+
+func (x *HistoryState) GetEndorsedGeneration() uint32 {
+	if x != nil {
+		return x.EndorsedGeneration
+	}
+	return 0
+}
+
+func (x *HistoryState) GetEndorsedDigest() []byte {
+	if x != nil {
+		return x.EndorsedDigest
+	}
+	return nil
+}
+
+func (x *HistoryState) GetRevokedClientKeys() [][]byte {
+	if x != nil {
+		return x.RevokedClientKeys
+	}
+	return nil
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xbc\x02\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x87\x03\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -243,7 +296,10 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\rR\x05epoch\x12\x1f\n" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x12F\n" +
-	"\x18proposed_loss_acceptance\x18\x06 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x16proposedLossAcceptance:\x06\xb0\xb5\x18\x80\x80@\"\x9a\x03\n" +
+	"\x18proposed_loss_acceptance\x18\x06 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x16proposedLossAcceptance\x12(\n" +
+	"\x10is_disk_restored\x18\a \x01(\bR\x0eisDiskRestored\x12\x1f\n" +
+	"\vis_drafting\x18\b \x01(\bR\n" +
+	"isDrafting:\x06\xb0\xb5\x18\x80\x80@\"\xde\x04\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -253,7 +309,12 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\repoch_digests\x18\x05 \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\fepochDigests\x12\x1f\n" +
 	"\aproblem\x18\x06 \x01(\tB\x05\x88\xb5\x18\x80 R\aproblem\x12?\n" +
 	"\x12epoch_certificates\x18\b \x03(\fB\x10\x88\xb5\x18\x80\x80\x04\x90\xb5\x18\x80\b\x98\xb5\x18\x80\x01R\x11epochCertificates\x12&\n" +
-	"\vendorsement\x18\t \x01(\fB\x04\x88\xb5\x18@R\vendorsement:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\vendorsement\x18\t \x01(\fB\x04\x88\xb5\x18@R\vendorsement\x12'\n" +
+	"\fstate_digest\x18\n" +
+	" \x01(\fB\x04\x88\xb5\x18 R\vstateDigest\x12/\n" +
+	"\x13endorsed_generation\x18\v \x01(\rR\x12endorsedGeneration\x12-\n" +
+	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
+	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once

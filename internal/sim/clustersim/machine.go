@@ -26,6 +26,8 @@ type machine struct {
 	isRetired bool
 	// epochCertificates is the operator's input to Config.EpochCertificates.
 	epochCertificates [][]byte
+	// isDiskRestored is the input to Config.IsDiskRestored. Without it, a restore is one that the host cannot detect.
+	isDiskRestored bool
 
 	// isUnrecovered holds from a disk loss until the machine is ready, has its archive, and has
 	// signed a round above every round that it signed before.
@@ -116,8 +118,8 @@ func (s *simulation) startMachine(m *machine) {
 	p.Replica, err = replica.Open(replica.Config{
 		Cluster: s.config, Key: m.key, Incarnation: p.incarnation, Expiry: s.parameters.expiry, Consensus: consensusConfig,
 		Ledger: ledger.Options{SnapshotInterval: s.parameters.snapshotInterval, IsSequential: true}, EpochCertificates: m.epochCertificates,
-		ColdStartWait: s.parameters.coldStartWait,
-		Wake:          func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
+		ColdStartWait: s.parameters.coldStartWait, IsDiskRestored: m.isDiskRestored,
+		Wake: func(id replica.StageID) { s.wakeStage(p.stages[id], s.parameters.maxInputDelay/10) },
 		ObserveCommit: func(commit consensus.Commit) {
 			s.signed.recordCommit(commit)
 			for _, delivered := range commit.Blocks {

@@ -15,7 +15,6 @@ import (
 	"github.com/lorvane/quorate/internal/core/consensus"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
-	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/record"
@@ -188,10 +187,10 @@ func (r *restore) continueWithReadyQuorum() bool {
 func (r *restore) acceptLoss() {
 	r.t.Helper()
 	findQuorumState := func() *wire.HistoryState {
-		states := r.exchangeHistory(&wire.HistoryReport{})
+		states := r.exchangeHistory(&wire.HistoryReport{IsDrafting: true})
 		first := states[0]
 		if len(slices.DeleteFunc(states, func(state *wire.HistoryState) bool {
-			return state.CommitIndex != first.CommitIndex || state.LogRoot == nil || !bytes.Equal(state.LogRoot, first.LogRoot)
+			return state.CommitIndex != first.CommitIndex || state.StateDigest == nil || !bytes.Equal(state.StateDigest, first.StateDigest)
 		})) < r.getQuorum() {
 			return nil
 		}
@@ -211,18 +210,10 @@ func (r *restore) acceptLoss() {
 	require.NotNil(r.t, state, r.describeMachines())
 	r.generation++
 	r.records, r.isForked = nil, false
-	acceptance := checkpoint.LossAcceptance{
-		Origin: r.config.GetOrigin(0), Generation: r.generation, CommitIndex: state.CommitIndex, Size: state.LogSize, Root: [32]byte(state.LogRoot),
-	}
-	acceptance.AddSignature(r.adminKey)
-	for _, m := range r.machines {
-		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(m.key))
-	}
+	acceptance := r.collectEndorsements(state, r.generation)
 	// One replica is enough, because it passes the acceptance on.
 	requireValue(r.machines[0].process.ExchangeHistory(&wire.HistoryReport{LossAcceptance: acceptance.Encode()}))
 	r.runFor(10 * time.Second)
-	// The acceptance may have voided a key change.
-	r.scheduleConnectionUpdate(0)
 	for _, m := range r.listMachines(isHalted) {
 		require.ErrorContains(r.t, m.process.GetLogProblem(), "move this node's data directory away", r.describeMachines())
 		r.wipeMachine(m, 0)
@@ -460,33 +451,38 @@ func TestReplayUnderOtherRulesChangesNoRecord(t *testing.T) {
 	})
 }
 
-// A lost epoch shares all keys but one with the epoch that repeats it, so its certificates would be
+// The new generation repeats a lost epoch with the same keys, so the certificates of the lost rounds would be
 // valid in the new DAG if that had the same rounds.
 func TestRepeatedEpochReusesNoRoundOfTheLostEpoch(t *testing.T) {
 	t.Parallel()
 	runRestore(t, 1, 4, 600, func(r *restore) {
-		listRoundsOfNextEpoch := func() (rounds []uint64) {
+		listRounds := func(epoch uint32, startEpoch func()) (rounds []uint64) {
 			r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
-				if acknowledgement := content.GetAcknowledgement(); acknowledgement.GetEpoch() == 1 {
+				if acknowledgement := content.GetAcknowledgement(); acknowledgement.GetEpoch() == epoch {
 					rounds = append(rounds, acknowledgement.Round)
 				}
 				return false
 			}
-			r.admin.sequence = r.machines[0].process.GetStatus().AdminSequence
-			r.replaceReplica(3)
-			waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetCertified().Epoch == 1 })
+			startEpoch()
+			waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetCertified().Epoch == epoch })
 			r.admin.isOutstanding, r.network.intercept = false, nil
 			return rounds
 		}
+		replaceLastReplica := func() {
+			r.admin.sequence = r.machines[0].process.GetStatus().AdminSequence
+			r.replaceReplica(3)
+		}
 		r.decideClaims(1)
 		old := r.backUpDisks()
-		lostRounds := listRoundsOfNextEpoch()
+		lostRounds := listRounds(1, replaceLastReplica)
 		lostEpochs := r.machines[0].process.GetEpochCertificates()
-		r.restoreDisks(old, nil)
-		r.runFor(time.Second + time.Millisecond)
-		r.exchangeHistory(&wire.HistoryReport{EpochCertificates: lostEpochs})
+		r.restoreDisks(append(old[:3], nil), nil)
+		r.machines[3].key = r.admin.replacement.key
+		for _, m := range r.machines {
+			m.epochCertificates = lostEpochs
+		}
 		r.requireHalt()
-		r.acceptLoss()
-		require.Greater(t, slices.Min(listRoundsOfNextEpoch()), slices.Max(lostRounds))
+		require.Greater(t, slices.Min(listRounds(1, r.acceptLoss)), slices.Max(lostRounds))
+		require.Greater(t, slices.Min(listRounds(2, replaceLastReplica)), slices.Max(lostRounds))
 	})
 }

@@ -1,0 +1,66 @@
+package deployment
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/go-json-experiment/json"
+	"github.com/google/renameio/v2"
+)
+
+// A node keeps these files beside its key, so that they outlast a restore of its data directory.
+const (
+	// FirstStartFileName marks a node of a new cluster that has never started, and so has lost no data.
+	FirstStartFileName = "first-start"
+	// NodeWitnessFileName holds a NodeWitness.
+	NodeWitnessFileName = "witness.json"
+	// EndorsedLossFileName holds the last loss acceptance that the node has endorsed.
+	EndorsedLossFileName = "endorsed-loss.json"
+)
+
+// NodeWitness is what a node knows to be certified, whatever its data directory holds.
+type NodeWitness struct {
+	Witness
+	// RevokedClientKeys holds the public keys whose revocation the node has executed.
+	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
+}
+
+// ConsumeFirstStart reports whether it has durably deleted FirstStartFileName. A file that cannot be
+// deleted proves nothing, because every earlier start has left it too.
+func ConsumeFirstStart(directory string) bool {
+	return os.Remove(filepath.Join(directory, FirstStartFileName)) == nil && syncDirectory(directory) == nil
+}
+
+// ReadNodeState decodes the JSON file fileName of a node directory. It returns nil if there is none.
+func ReadNodeState[T any](directory, fileName string) (state *T, err error) {
+	path := filepath.Join(directory, fileName)
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(content, &state); err != nil {
+		return nil, fmt.Errorf("%s is corrupt; if the other nodes are ready, delete it and restart the node: %w", path, err)
+	}
+	return state, nil
+}
+
+// WriteNodeState atomically and durably replaces what ReadNodeState returns.
+func WriteNodeState(directory, fileName string, state any) error {
+	content, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return replaceFileDurably(filepath.Join(directory, fileName), append(content, '\n'))
+}
+
+func replaceFileDurably(path string, content []byte) error {
+	if err := renameio.WriteFile(path, content, publicFileMode, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}

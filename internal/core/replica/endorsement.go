@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+var errLossEndorsed = errors.New("this node has endorsed a loss acceptance that has not taken effect; if a quorum of other nodes is ready, " +
+	"delete endorsed-loss.json beside its key and restart it; otherwise run `quorate admin accept-loss` again")
+
+// endorsement is the last loss acceptance that the replica has endorsed. The replica signs nothing more in an
+// earlier generation, so an acceptance that is withheld can void no certificate that is issued afterwards.
+type endorsement struct {
+	acceptance          *checkpoint.LossAcceptance
+	isOfThisIncarnation bool
+}
+
+func (e endorsement) getGeneration() uint32 {
+	if e.acceptance == nil {
+		return 0
+	}
+	return e.acceptance.Generation
+}
+
+// describeHaltedLog adds to state what a loss acceptance must state. It adds nothing if no generation could start here.
+func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
+	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.isLedgerEpochCertified() {
+		return
+	}
+	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
+	if endorsed := d.endorsement.acceptance; endorsed != nil {
+		state.EndorsedGeneration, state.EndorsedDigest = endorsed.Generation, endorsed.ComputeDigest()
+	}
+}
+
+// EndorseLoss signs acceptance if the current admins have signed it, the replica has halted in the state that it
+// names, and the replica has endorsed no other for the same or a later generation. It returns nil otherwise.
+// The host must save acceptance durably for Config.EndorsedLoss before it reveals the signature.
+func (e *executor) EndorseLoss(acceptance *checkpoint.LossAcceptance) []byte {
+	chain, state := e.epochs.getChain(), e.forkDetector.describeLog(false)
+	if acceptance.Generation <= chain.GetGeneration() || acceptance.VerifyAdminSignatures(chain.GetMembership()) != nil {
+		return nil
+	}
+	e.forkDetector.describeHaltedLog(state)
+	expected := chain.DraftAcceptance(state)
+	if expected == nil {
+		return nil
+	}
+	expected.Generation, expected.RevokedClientKeys = acceptance.Generation, acceptance.RevokedClientKeys
+	if !bytes.Equal(expected.ComputeDigest(), acceptance.ComputeDigest()) || !epochchain.MayEndorse(state, acceptance) {
+		return nil
+	}
+	e.forkDetector.endorsement = endorsement{acceptance, true}
+	return acceptance.SignEndorsement(e.config.Key)
+}

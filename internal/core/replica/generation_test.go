@@ -1,0 +1,50 @@
+package replica
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/verify"
+)
+
+func TestStoreWithAVoidEpochOpensBesideNewerEpochCertificates(t *testing.T) {
+	r, committee := openReplica(t)
+	certifyEpochs := func(keyNames ...string) [][]byte {
+		chain, keys := r.epochs.getChain(), slices.Clone(committee.Keys[:replicaCount])
+		for _, keyName := range keyNames {
+			epochRecord, note := certifyReplacement(t, chain.GetMembership(), keys, simkeys.DeriveKey(keyName))
+			encoded, err := json.Marshal(verify.Certificate{Version: verify.CertificateVersion, Record: epochRecord, Checkpoint: string(note)})
+			require.NoError(t, err)
+			chain, err = chain.Extend(chain.GetMembership().Epoch, [][]byte{encoded})
+			require.NoError(t, err)
+			keys[1] = simkeys.DeriveKey(keyName)
+		}
+		return chain.EncodedCertificates
+	}
+	disk, config := memstore.New(), r.executor.config
+	for _, config.EpochCertificates = range [][][]byte{certifyEpochs("void"), certifyEpochs("repeated", "later")} {
+		opened, err := Open(config, disk, 0)
+		require.NoError(t, err)
+		require.Equal(t, certifyEpochs("void"), opened.GetEpochCertificates())
+	}
+	config.EpochCertificates = certifyEpochs("repeated", "later")
+	config.EpochCertificates[1] = []byte("{}")
+	_, err := Open(config, disk, 0)
+	require.ErrorContains(t, err, "certificate of epoch 2")
+}
+
+// The certifier checks one signature of each peer on a commit, so one of the void log would displace the valid one.
+func TestNewGenerationDiscardsEarlySignatures(t *testing.T) {
+	r, _ := openReplica(t)
+	r.certifier.addPeerSignature(1, &wire.CheckpointSignature{CommitIndex: 9, Signature: make([]byte, ed25519.SignatureSize)}, 0)
+	require.Len(t, r.certifier.early[1], 1)
+	r.certifier.startGeneration(1)
+	require.Empty(t, r.certifier.early[1])
+}

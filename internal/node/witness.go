@@ -1,0 +1,150 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+)
+
+// witnessSaveInterval bounds the age of the saved checkpoint, and separates the retries of a failed write.
+const witnessSaveInterval = time.Second
+
+// witnessState is immutable.
+type witnessState struct {
+	deployment.NodeWitness
+	// logSize is that of Checkpoint.
+	logSize           uint64
+	epochCertificates [][]byte
+}
+
+// witness keeps the certified state beside the node's key, where a restore of the data directory does not roll it back.
+type witness struct {
+	config *deployment.NodeConfig
+	logger *slog.Logger
+	// hadFile is set if an earlier incarnation has saved a witness.
+	hadFile bool
+	latest  atomic.Pointer[witnessState]
+
+	// saveMutex guards saved.
+	saveMutex sync.Mutex
+	saved     witnessState
+	errorLog  rate.Sometimes
+}
+
+func openWitness(config *deployment.NodeConfig, logger *slog.Logger) (*witness, error) {
+	stored, err := deployment.ReadNodeState[deployment.NodeWitness](config.Directory, deployment.NodeWitnessFileName)
+	if err != nil {
+		return nil, err
+	}
+	w := &witness{config: config, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
+	if stored != nil {
+		asserted, _ := checkpoint.ParseUnverified([]byte(stored.Checkpoint)) // The replica verifies it.
+		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
+	}
+	w.saved.epochCertificates, err = deployment.ReadEpochs(config.Directory, config.Committee)
+	w.latest.Store(new(w.saved))
+	return w, err
+}
+
+// observeView saves a change of keys or of the generation at once, and leaves a new checkpoint to runSaver.
+func (w *witness) observeView(previous, current *view) {
+	last := w.latest.Load()
+	next := *last
+	// A store that has a conflict may hold void epochs.
+	if _, hasConflict := errors.AsType[*replica.Conflict](current.logProblem); !hasConflict {
+		next.epochCertificates = current.epochCertificates
+	}
+	isNewGeneration := !bytes.Equal(current.lossAcceptance, last.LossAcceptance)
+	if isNewGeneration {
+		next.Witness, next.logSize = deployment.Witness{LossAcceptance: current.lossAcceptance}, 0
+	}
+	if current.certifiedSize > next.logSize {
+		next.Checkpoint, next.logSize = string(current.certifiedNote), current.certifiedSize
+	}
+	if !slices.Equal(current.clients, previous.clients) || current.ready != previous.ready {
+		next.RevokedClientKeys = updateRevokedKeys(last.RevokedClientKeys, previous, current)
+	}
+	w.latest.Store(&next)
+	if isNewGeneration || current.membership != previous.membership || len(next.RevokedClientKeys) != len(last.RevokedClientKeys) {
+		w.saveState()
+	}
+}
+
+func updateRevokedKeys(revokedKeys [][]byte, previous, current *view) [][]byte {
+	revokedKeys = slices.Clone(revokedKeys)
+	for _, client := range previous.clients {
+		if !current.clients.ContainsKey(client.PublicKey) {
+			revokedKeys = append(revokedKeys, client.PublicKey)
+		}
+	}
+	// Only a current ledger shows that a key has been authorized again.
+	if current.ready {
+		revokedKeys = slices.DeleteFunc(revokedKeys, current.clients.ContainsKey)
+	}
+	slices.SortFunc(revokedKeys, bytes.Compare)
+	return slices.CompactFunc(revokedKeys, bytes.Equal)
+}
+
+// runSaver saves the state periodically until ctx ends.
+func (w *witness) runSaver(ctx context.Context) {
+	for delay.Sleep(ctx, witnessSaveInterval) {
+		w.saveState()
+	}
+}
+
+func (w *witness) saveState() {
+	w.saveMutex.Lock()
+	defer w.saveMutex.Unlock()
+	if err := w.writeChangedFiles(w.latest.Load()); err != nil {
+		w.errorLog.Do(func() {
+			w.logger.Error("cannot save the certified state beside the node's key, and will retry; make the directory writable",
+				"directory", w.config.Directory, "error", err)
+		})
+	}
+}
+
+// writeChangedFiles writes the epochs first, because they prove the keys of the checkpoint.
+func (w *witness) writeChangedFiles(latest *witnessState) error {
+	if !slices.EqualFunc(latest.epochCertificates, w.saved.epochCertificates, bytes.Equal) {
+		if err := deployment.WriteEpochs(w.config.Directory, w.config.Committee, latest.epochCertificates); err != nil {
+			return err
+		}
+	}
+	if !reflect.DeepEqual(latest.NodeWitness, w.saved.NodeWitness) {
+		if err := deployment.WriteNodeState(w.config.Directory, deployment.NodeWitnessFileName, latest.NodeWitness); err != nil {
+			return err
+		}
+	}
+	w.saved = *latest
+	return nil
+}
+
+// detectRestore reports whether the store of directory may lack what the node has signed. It otherwise marks the store as current.
+func (w *witness) detectRestore(directory *storage.Directory) (isRestored bool, err error) {
+	provenance, err := directory.ReadProvenance()
+	if err != nil {
+		return false, fmt.Errorf("check whether the data directory was restored: %w", err)
+	}
+	isFirstStart := deployment.ConsumeFirstStart(w.config.Directory)
+	// Without a witness, an unmarked store is that of a node that is being upgraded.
+	if provenance == storage.StoreCurrent || !w.hadFile && (provenance == storage.StoreUnmarked || provenance == storage.StoreCreated && isFirstStart) {
+		return false, directory.MarkCurrent()
+	}
+	w.logger.Info("the data directory is empty or a copy, so it counts as restored until the node is ready")
+	return true, nil
+}
