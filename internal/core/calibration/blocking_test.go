@@ -30,7 +30,7 @@ func TestJumpIsDetectedOnHardClaims(t *testing.T) {
 // The liars take turns, so that none of them blocks as often as the replica whose errors they copy.
 func TestCopiedReplicaLosesOnlyItsContestsWithTheLiars(t *testing.T) {
 	const copied = 3
-	c, liars := newCommittee(t, "seed: 1"), []int{6, 9, 12}
+	c, liars := newCommitteeWithRules(t, 3, "seed: 1"), []int{6, 9, 12}
 	c.editVotes = func(votes []calibration.Observation) {
 		if c.claimCount%10 == 0 {
 			votes[copied].Form, votes[liars[c.claimCount%len(liars)]].Form = wrongForm, wrongForm

@@ -76,9 +76,9 @@ func TestBaselineFollowsAFamily(t *testing.T) {
 
 // The baselines are frozen by writing their initial value back into the serialized state.
 func TestFrozenBaselinesTreatDriftAsLying(t *testing.T) {
-	require.Empty(t, newCommittee(t, driftEvent).observeClaims(2000).Standings)
+	require.Empty(t, newCommitteeWithRules(t, 3, driftEvent).observeClaims(2000).Standings)
 
-	c := newCommittee(t, driftEvent)
+	c := newCommitteeWithRules(t, 3, driftEvent)
 	for range 2000 {
 		if len(c.observeClaims(1).Recalibrations) == 0 {
 			continue
@@ -116,7 +116,7 @@ func TestFlippingReplicasAbstainAndReturn(t *testing.T) {
 }
 
 func TestLiesScoredAmongEarlierHonestVotesAreDetected(t *testing.T) {
-	c := newCommittee(t, "seed: 1")
+	c := newCommitteeWithRules(t, 3, "seed: 1")
 	c.editVotes = func(votes []calibration.Observation) {
 		if c.claimCount%10 == 0 {
 			votes[6].Form = wrongForm
@@ -129,7 +129,7 @@ func TestLiesScoredAmongEarlierHonestVotesAreDetected(t *testing.T) {
 }
 
 func TestOneOutlierAbstainsAndCannotMoveItsBaseline(t *testing.T) {
-	c := newCommittee(t, "seed: 1")
+	c := newCommitteeWithRules(t, 3, "seed: 1")
 	c.editVotes = func(votes []calibration.Observation) {
 		if c.claimCount%3 == 0 {
 			votes[5].Form = wrongForm
@@ -171,7 +171,7 @@ func TestRepeatedBlockingMakesDissentersAbstainUnderRulesVersion2(t *testing.T) 
 }
 
 func TestSecondBallotsAffectStandingAndSupportMarginButNoBaseline(t *testing.T) {
-	c := newCommittee(t, "seed: 1")
+	c := newCommitteeWithRules(t, 3, "seed: 1")
 	liars := []int{4, 5, 7, 8}
 	c.editVotes = func(votes []calibration.Observation) {
 		for _, replica := range liars {

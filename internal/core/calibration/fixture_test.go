@@ -32,15 +32,20 @@ const claimInterval = 90 * time.Millisecond
 // committee closes the tallies of a scenario one after another.
 type committee struct {
 	*calibration.State
-	scenario   *scenario.Scenario
-	sampler    *simmodel.Sampler
-	membership *cluster.Membership
-	claimCount int
+	scenario     *scenario.Scenario
+	sampler      *simmodel.Sampler
+	membership   *cluster.Membership
+	claimCount   int
+	rulesVersion uint32
 	// editVotes, if set, changes the votes before calibration sees them.
 	editVotes func(votes []calibration.Observation)
 }
 
 func newCommittee(t require.TestingT, document string) *committee {
+	return newCommitteeWithRules(t, rules.LatestVersion, document)
+}
+
+func newCommitteeWithRules(t require.TestingT, rulesVersion uint32, document string) *committee {
 	parsed, err := scenario.Parse([]byte(document))
 	require.NoError(t, err)
 	membership := &cluster.Membership{}
@@ -48,16 +53,15 @@ func newCommittee(t require.TestingT, document string) *committee {
 		membership.Replicas = append(membership.Replicas, cluster.Replica{Index: index, Family: replica.Family, Temperature: replica.Temperature})
 		membership.Keys = append(membership.Keys, ed25519.PublicKey{byte(index)})
 	}
-	created := &committee{scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership}
+	created := &committee{scenario: parsed, sampler: simmodel.NewSampler(parsed), membership: membership, rulesVersion: rulesVersion}
 	created.State = created.restoreState(t, calibration.New(membership).Encode())
 	return created
 }
 
-// restoreState selects the latest rules version.
 func (c *committee) restoreState(t require.TestingT, encoded []byte) *calibration.State {
 	restored, err := calibration.Restore(c.membership, encoded)
 	require.NoError(t, err)
-	restored.SetParameters(&rules.GetDefinition(rules.LatestVersion).Calibration)
+	restored.SetParameters(&rules.GetDefinition(c.rulesVersion).Calibration)
 	return restored
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
@@ -28,7 +29,7 @@ func TestCalibrationNeverLowersThresholdOrWidensTolerance(t *testing.T) {
 	}
 	var abstainingCommitCount, marginCommitCount int
 	rapid.Check(t, func(t *rapid.T) {
-		c := newCommittee(t, "seed: 1")
+		c := newCommitteeWithRules(t, rapid.Uint32Range(3, rules.LatestVersion).Draw(t, "rules version"), "seed: 1")
 		rule, err := decision.NewRule(c.membership.GetFamilyIndexes())
 		require.NoError(t, err)
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))

@@ -19,6 +19,8 @@ type claimScores struct {
 	// firstScored and firstDivergent cover the first ballots alone. Baselines use them, because second
 	// ballots are a biased sample: only dissenters cast them.
 	firstScored, firstDivergent replicaset.Set
+	// inverted holds those of firstDivergent whose verdict differs too.
+	inverted replicaset.Set
 	// verdictBlockers and formBlockers hold the replicas whose dissent contested a verdict, or a
 	// full form, that would otherwise have committed.
 	verdictBlockers, formBlockers replicaset.Set
@@ -42,6 +44,7 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 	var grouping decision.Grouping
 	grouping.Build(s.ballots, answered, policy)
 	scores := s.scoreDivergence(votes, &grouping, answered, revoted, policy)
+	scores.firstDivergent &^= s.findCorroborated(&grouping)
 
 	// Contests are judged as the decision rule judges them, on both ballots.
 	if revoted != 0 {
@@ -50,7 +53,12 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		}
 		answered |= revoted
 		grouping.Build(s.ballots, answered, policy)
+		corroborated := s.findCorroborated(&grouping)
+		scores.firstDivergent &^= corroborated &^ revoted
+		scores.divergent &^= corroborated
 	}
+	scores.divergent |= scores.firstDivergent
+	scores.inverted &= scores.firstDivergent
 	if answered == 0 {
 		return scores
 	}
@@ -73,6 +81,7 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 
 // scoreDivergence compares each ballot with the plurality of the other families' first ballots, which
 // grouping holds. Standings do not affect the plurality, so that a wrong standing cannot sustain itself.
+// In the result, divergent covers only the second ballots.
 func (s *State) scoreDivergence(votes []Observation, grouping *decision.Grouping, answered, revoted replicaset.Set, policy *checker.Policy) claimScores {
 	var scores claimScores
 	for _, members := range s.families {
@@ -85,14 +94,24 @@ func (s *State) scoreDivergence(votes []Observation, grouping *decision.Grouping
 		scores.scored |= members & (answered | revoted)
 		for replica := range (members & answered).All() {
 			scores.firstDivergent.SetMember(replica, !decision.Agree(reference, &votes[replica].Form, policy))
+			scores.inverted.SetMember(replica, reference.Verdict != votes[replica].Form.Verdict)
 		}
 		for replica := range (members & revoted).All() {
 			scores.divergent.SetMember(replica, !decision.Agree(reference, &votes[replica].SecondForm, policy))
 		}
 	}
 	scores.firstScored = scores.scored & answered
-	scores.divergent |= scores.firstDivergent
 	return scores
+}
+
+// findCorroborated returns the replicas whose ballot in grouping agrees with more than f others.
+func (s *State) findCorroborated(grouping *decision.Grouping) (corroborated replicaset.Set) {
+	for _, window := range grouping.GetWindows() {
+		if s.parameters.ExemptsCorroborated && window.Count()-1 > s.faultLimit {
+			corroborated |= window
+		}
+	}
+	return corroborated
 }
 
 // findPlurality returns the voters in the fullest window, or the empty set if a disjoint window

@@ -7,11 +7,24 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/verify"
 )
 
 func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
 	f := newFixture(t, Options{})
+	// The two replicas have already used the allowance for a run of similar claims.
+	var stored wire.CalibrationState
+	require.NoError(t, stored.UnmarshalVT(f.calibration.Encode()))
+	for _, replica := range []int{0, 4} {
+		stored.Replicas[replica].DetectorSums[2] = f.GetRules().Calibration.VerdictBlockingDetector.Limit - 20*rules.OneVote
+	}
+	restored, err := calibration.Restore(f.membership, wire.Encode(&stored))
+	require.NoError(t, err)
+	*f.calibration = *restored
+	f.calibration.SetParameters(&f.GetRules().Calibration)
 	decideClaim := func(claimID string, dissenters ...int) {
 		subject := f.admitClaim(claimID, 1)
 		f.executeRound(dissenters, encodeVote(subject, denial))

@@ -74,8 +74,9 @@ func TestChangeOfStandingEndsTheWaitForAContest(t *testing.T) {
 		require.Less(t, index, 30)
 		require.Nil(t, f.getState("contested").Attempts[0].RecordIndex)
 		subject := f.admitClaim(fmt.Sprint("A", index), 1)
-		f.executeRound(append([]int{11, 12}, supporters...), encodeVote(subject, approval))
-		f.executeRound(liars, encodeVote(subject, denial))
+		forms := []claim.Form{approval, denial}
+		f.executeRound(append([]int{11, 12}, supporters...), encodeVote(subject, forms[index%2]))
+		f.executeRound(liars, encodeVote(subject, forms[1-index%2]))
 	}
 	bundle := f.verifyAudit(f.getState("contested").Attempts[0].GetRecordIndex())
 	require.Equal(t, "contested", bundle.Claim.ID)

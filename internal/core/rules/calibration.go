@@ -60,6 +60,12 @@ type Calibration struct {
 	MinAgreeingOpenVotes, OpenSampleRadius int
 	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
 	NewestVoteCount int
+	// Those votes must also include MinInvertedVotes approvals of claims that the others deny, and as many denials of
+	// claims that they approve. A run of similar claims has at most one of the two kinds.
+	MinInvertedVotes int
+	// With ExemptsCorroborated, a ballot that agrees with more than f others does not diverge. Liars can move the
+	// reference by up to one tolerance, but a ballot that agrees with a committed form agrees with half of its supporters.
+	ExemptsCorroborated bool
 	// A replica whose last SuspectStreak votes diverge is likely to become abstaining.
 	SuspectStreak int
 
@@ -152,5 +158,17 @@ func newCalibrationVersion3() Calibration {
 
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
+	version4.MinInvertedVotes, version4.ExemptsCorroborated = 3, true
+	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
+	const toleratedRunLength = 10_000
+	for detector, minRate := range map[*Detector]int64{
+		&version4.MajorityDetector:        version4.MajorityDetector.ToleratedRate,
+		&version4.OutlierDetector:         version4.MinOutlierRate,
+		&version4.VerdictBlockingDetector: version4.VerdictBlockingDetector.ToleratedRate,
+		&version4.FormBlockingDetector:    version4.InitialBaseline + version4.FormBlockingMargin,
+	} {
+		detector.Limit += toleratedRunLength * (OneVote - minRate)
+		detector.Release += toleratedRunLength * (OneVote - minRate)
+	}
 	return version4
 }

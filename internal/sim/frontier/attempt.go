@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -26,9 +25,10 @@ type attempt struct {
 	// silent holds the replicas that cast no vote.
 	silent replicaset.Set
 	// signedForms holds the first ballots, and revoters the replicas that were asked for a second.
-	signedForms []claim.Form
-	revoters    replicaset.Set
-	subject     claim.Digest
+	signedForms  []claim.Form
+	revoters     replicaset.Set
+	subject      claim.Digest
+	rulesVersion uint32
 }
 
 // submitClaim gives the next claim and its votes to the ledger, and to the comparison rules.
@@ -40,7 +40,7 @@ func (r *run) submitClaim() {
 	elapsed, replicaCount := r.driver.getElapsed(), len(r.abstainingCounts)
 	open := &attempt{
 		facts: submitted.GetFacts(), admittedAt: elapsed, answers: make([]claim.Form, replicaCount),
-		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{},
+		latencies: make([]time.Duration, replicaCount), liars: map[string]replicaset.Set{}, rulesVersion: r.driver.ledger.GetRules().Version,
 	}
 	open.reference = r.sampler.GetReference(&open.facts)
 	open.subject = open.facts.ComputeSubject(r.box.policy.GetDigest())
@@ -167,7 +167,7 @@ func (r *run) sendSecondBallots(open *attempt) error {
 
 func (a *attempt) buildVote(ordinal uint32, form claim.Form) *wire.Vote {
 	return &wire.Vote{
-		Subject: a.subject[:], Ordinal: ordinal, RulesVersion: rules.LatestVersion,
+		Subject: a.subject[:], Ordinal: ordinal, RulesVersion: a.rulesVersion,
 		Verdict: uint32(form.Verdict), PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes,
 	}
 }

@@ -93,6 +93,7 @@ func ListCases(seed uint64) []Case {
 	addCase("poison-copy", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true}))
 	addCase("poison-revote-pairs", withPoison(twoPairs, liar.Poison{Withholds: true, ContestsRevotes: true, FormBlockRate: 0.12, NoiseRate: 0.3}))
 	addCase("poison-greedy", withPoison(coldest, liar.Poison{Withholds: true, VerdictBlockRate: 0.3}))
+	addCase("poison-half", withPoison(coldest, liar.Poison{Withholds: true, ContestsRevotes: true, VerdictBlockRate: 0.45}))
 	addCase("poison-frame", withPoison(coldest, liar.Poison{Frames: true}))
 	addCase("poison-frame-two", withPoison(coldest, liar.Poison{Frames: true, Targets: newReplicaSet([]int{2, 3})}))
 	addCase("poison-frame-collude", withPoison(onePerFamily, liar.Poison{Frames: true, Colludes: true}), drift)

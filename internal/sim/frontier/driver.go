@@ -1,6 +1,7 @@
 package frontier
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"time"
@@ -44,7 +45,7 @@ type ledgerDriver struct {
 	admissionCounts [expiryCommits]uint64
 }
 
-func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy) (*ledgerDriver, error) {
+func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy, rulesVersion uint32) (*ledgerDriver, error) {
 	var committee cluster.Committee
 	for index, replica := range s.ListReplicas() {
 		verifierKey := simkeys.FormatVerifierKey(index, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
@@ -55,7 +56,7 @@ func newLedgerDriver(s *scenario.Scenario, policy *checker.Policy) (*ledgerDrive
 	clientKey := simkeys.DeriveKey("client")
 	publicKey := signing.GetPublicKey(clientKey)
 	config := &cluster.Config{
-		RulesVersion: rules.LatestVersion,
+		RulesVersion: cmp.Or(rulesVersion, rules.LatestVersion),
 		Version:      cluster.FormatVersion, ID: "frontier", Simulated: true, AdminKey: publicKey, Policy: policy.GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
 	}

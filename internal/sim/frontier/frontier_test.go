@@ -6,13 +6,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/sim/frontier"
 	"github.com/lorvane/quorate/internal/sim/scenario"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func runCase(t testing.TB, name string, claimCount int) *frontier.Report {
+	return runCaseWithRules(t, rules.LatestVersion, name, claimCount)
+}
+
+func runCaseWithRules(t testing.TB, rulesVersion uint32, name string, claimCount int) *frontier.Report {
 	cases := frontier.ListCases(1)
 	index := slices.IndexFunc(cases, func(candidate frontier.Case) bool { return candidate.Scenario.Name == name })
+	cases[index].RulesVersion = rulesVersion
 	report, err := frontier.Run(t.Context(), cases[index], claimCount)
 	require.NoError(t, err)
 	return report
@@ -67,9 +74,9 @@ func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
 
 func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
 	t.Parallel()
-	silentAborts := findRule(runCase(t, "silent", 5000), frontier.ProductionRule).Aborts
+	silentAborts := findRule(runCaseWithRules(t, 3, "silent", 5000), frontier.ProductionRule).Aborts
 	for _, name := range []string{"poison", "poison-greedy"} {
-		report := runCase(t, name, 5000)
+		report := runCaseWithRules(t, 3, name, 5000)
 		ledger := findRule(report, frontier.ProductionRule)
 		require.Greater(t, ledger.Aborts, silentAborts, name)
 		require.Less(t, ledger.Aborts, 500, name)
@@ -78,7 +85,7 @@ func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
 
 func TestCopiedDissentCountsTowardTheBlockingLimit(t *testing.T) {
 	t.Parallel()
-	report := runCase(t, "poison-revote", 5000)
+	report := runCaseWithRules(t, 3, "poison-revote", 5000)
 	require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 5000*80/100)
 	require.Zero(t, report.HonestAbstainingShare)
 }
@@ -87,9 +94,23 @@ func TestLiarsThatStartInABurstAbortFewClaims(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Parse([]byte("{seed: 1, events: [{at: 30s, burst: 2000}], adversaries: [{replicas: [3, 6, 9, 12], behavior: flip, from: 32s}]}"))
 	require.NoError(t, err)
-	report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed}, 3300)
-	require.NoError(t, err)
-	require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*2/100)
+	// Rules version 4 also needs three approvals of denied claims from each liar.
+	for rulesVersion, maxPercent := range map[uint32]int{3: 2, 4: 3} {
+		report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed, RulesVersion: rulesVersion}, 3300)
+		require.NoError(t, err)
+		require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*maxPercent/100)
+	}
+}
+
+// Each of the four liars blocks about a fifth of the claims, and so uses its allowance of 10,000 within 70,000 claims.
+func TestLiarsBlockFewClaimsOnceTheirAllowanceIsUsed(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	countCommits := func(claimCount int) int {
+		report := runCase(t, "poison-half", claimCount)
+		require.Zero(t, report.HonestAbstainingShare)
+		return findRule(report, frontier.ProductionRule).SemanticCommits
+	}
+	require.Greater(t, countCommits(75_000)-countCommits(70_000), 5000*80/100)
 }
 
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }

@@ -32,6 +32,8 @@ type Case struct {
 	Poison *liar.Poison
 	// Tiers are added to the default policy. The comparison rules ignore them.
 	Tiers []checker.Tier
+	// RulesVersion defaults to the latest.
+	RulesVersion uint32
 }
 
 // batchInterval is the simulated time between batches of arrivals. Each batch costs a signature.
@@ -109,7 +111,7 @@ func newRun(measured Case) (*run, error) {
 	if err != nil {
 		return nil, err
 	}
-	driver, err := newLedgerDriver(s, policy)
+	driver, err := newLedgerDriver(s, policy, measured.RulesVersion)
 	if err != nil {
 		return nil, err
 	}
