@@ -193,8 +193,9 @@ func (r *csvReader) parseCell(target *parsedRow, cells []string, index int) erro
 	isInHeader := index < len(r.columns)
 	switch {
 	case index >= len(cells):
-		if r.columns[index] != nil && !r.columns[index].isOptional {
-			return fmt.Errorf("is missing; the row has %d cells and the header has %d", len(cells), len(r.columns))
+		// An unquoted line break or the end of a truncated file may have cut the row.
+		if isNonBlank(r.headings[index]) {
+			return fmt.Errorf("is missing; the row has %d cells and the header has %d; quote each cell with a line break, and write empty cells too", len(cells), len(r.columns))
 		}
 		return nil
 	case isInHeader && r.columns[index] != nil:

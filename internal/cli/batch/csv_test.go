@@ -153,3 +153,12 @@ func TestDateFactNeedsItsCentury(t *testing.T) {
 	requirePrefixes(t, describeRows(input, ReadOptions{DateOrder: "mdy", LoadPolicy: loadBirthDatePolicy}),
 		`row 2 A: column A (facts.birth_date): "1/3/55" has no century`, "row 3 B: <nil>")
 }
+
+func TestRowThatEndsBeforeItsLastHeadingIsRefused(t *testing.T) {
+	options := ReadOptions{IgnoreUnknownColumns: true, LoadPolicy: loadBirthDatePolicy}
+	for _, heading := range []string{"facts.birth_date", "attempt", "branch"} {
+		lines := describeRows(strings.TrimSpace(csvHeader)+","+heading+"\n"+formatCSVLine("A", "A van hit the"), options)
+		require.Len(t, lines, 1)
+		require.Contains(t, lines[0], "is missing; the row has 9 cells and the header has 10")
+	}
+}

@@ -77,7 +77,7 @@ func TestEveryFormatYieldsTheSameClaims(t *testing.T) {
 		"header case":         strings.ToUpper(strings.ReplaceAll(csvHeader, "_", " ")) + rows,
 		"title and empty row": "[Draft] by claim_id,,\n\n" + csvHeader + ",,,\n" + rows + "\n , ,\n",
 		"repeated header":     csvHeader + formatCSVRow("A") + csvHeader + formatCSVRow("B"),
-		"empty columns":       "," + strings.Replace(csvHeader, "\n", ",attempt,\n", 1) + "," + formatCSVRow("A") + "," + strings.TrimSpace(formatCSVRow("B")) + ",,,,",
+		"empty columns":       "," + strings.Replace(csvHeader, "\n", ",attempt,\n", 1) + "," + strings.TrimSpace(formatCSVRow("A")) + ",\n," + strings.TrimSpace(formatCSVRow("B")) + ",,,,",
 	} {
 		var claims []*claim.Claim
 		for row, err := range ReadRows(iotest.OneByteReader(strings.NewReader(input)), ReadOptions{}) {

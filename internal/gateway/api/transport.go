@@ -48,6 +48,8 @@ type Client struct {
 func NewClient(url, token string) *Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnections, maxIdleConnections
+	// A request's timeout ends only its stream, so every retry would otherwise use the same dead connection.
+	transport.HTTP2 = &http.HTTP2Config{SendPingTimeout: 15 * time.Second}
 	return &Client{
 		baseURL:       strings.TrimRight(url, "/"),
 		authorization: "Bearer " + token,
