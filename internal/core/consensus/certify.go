@@ -49,6 +49,9 @@ func (c *Core) applyCertificate(now time.Duration, state *roundState, certificat
 	for index, acknowledgement := range certificate {
 		candidates[index] = &heldAcknowledgement{Acknowledgement: acknowledgement, isVerified: isStored, isStored: isStored}
 	}
+	if isStored {
+		state.storedCertificate = append(state.storedCertificate, certificate...)
+	}
 	defer c.acceptBlocks(now, state.round)
 	for _, reference := range certificate.ListCertified(c.quorum) {
 		if !state.certified.Contains(reference.Author) && !c.certifyBlock(state, reference, candidates) {
@@ -84,7 +87,9 @@ func (c *Core) certifyBlock(state *roundState, reference block.Reference, candid
 	}
 	if unstored != nil {
 		c.effects.Certificates = append(c.effects.Certificates, unstored)
+		state.storedCertificate = append(state.storedCertificate, unstored...)
 	}
+	reference = c.selectStoredBlock(state, reference)
 	target := &state.slots[reference.Author]
 	state.certified.Add(reference.Author)
 	target.certifiedDigest = reference.Digest
@@ -96,6 +101,22 @@ func (c *Core) certifyBlock(state *roundState, reference block.Reference, candid
 		c.ownRound = max(c.ownRound, reference.Round)
 	}
 	return true
+}
+
+// selectStoredBlock returns the block of the slot of certified that a replay of the stored acknowledgements
+// certifies. It is another one only if more than f disks were lost, so that the slot has two certificates.
+func (c *Core) selectStoredBlock(state *roundState, certified block.Reference) block.Reference {
+	isContested := slices.ContainsFunc(state.storedCertificate, func(stored *block.Acknowledgement) bool {
+		return stored.Authors.Contains(certified.Author) && !stored.CoversBlock(certified)
+	})
+	if isContested {
+		for _, reference := range state.storedCertificate.ListCertified(c.quorum) {
+			if reference.Author == certified.Author {
+				return reference
+			}
+		}
+	}
+	return certified
 }
 
 func (c *Core) failsVerification(held *heldAcknowledgement) bool {

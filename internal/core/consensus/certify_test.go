@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -109,4 +110,21 @@ func TestUnsolicitedBlocksAreDropped(t *testing.T) {
 	f.addRound(101, f.all, proposal.Parents...)
 	f.addRound(102, f.all, f.all)
 	require.Len(t, f.takeCommits(), 1)
+}
+
+// After a fork, a slot has two certified blocks. The acknowledgements that certify two other slots add up to a
+// certificate of the first block, which no single message holds.
+func TestReplayCertifiesTheSameBlockOfAForkedSlot(t *testing.T) {
+	f := newFixture(4, nil)
+	first, second := f.signBlock(1, 1, nil), f.signBlock(1, 1, nil, []byte("other"))
+	others := []*block.Block{f.signBlock(1, 2, nil), f.signBlock(1, 3, nil)}
+	f.AddCertificate(0, block.RoundCertificate{f.signAcknowledgement(1, first, others[0]), f.signAcknowledgement(2, first, others[0]), f.signAcknowledgement(3, others[0])})
+	f.AddCertificate(0, block.RoundCertificate{f.signAcknowledgement(1, others[1]), f.signAcknowledgement(2, others[1]), f.signAcknowledgement(3, first, others[1])})
+	f.addCertified(second)
+	f.AddBlock(0, 1, first)
+
+	restarted := newFixture(4, nil)
+	restarted.RestoreRound(0, slices.Concat(f.TakeEffects().Certificates...), []*block.Block{first, second})
+	require.True(t, restarted.isHeld(first))
+	require.True(t, f.isHeld(first))
 }

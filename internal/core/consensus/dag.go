@@ -40,6 +40,8 @@ type roundState struct {
 	decided, committed replicaset.Set
 
 	acknowledgements []*heldAcknowledgement
+	// storedCertificate holds the acknowledgements that were passed to the caller or came from its disk, in that order.
+	storedCertificate block.RoundCertificate
 	// acknowledged is indexed by signer, and holds the authors in the acknowledgements that it sent.
 	acknowledged []replicaset.Set
 	// openTime is when this replica could first acknowledge the round, or NoDeadline.
