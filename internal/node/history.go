@@ -54,11 +54,7 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 		n.replica.ConfirmClient(transport.GetCallerKey(ctx))
 	}
 	if state.StateDigest != nil {
-		for _, key := range n.witness.latest.Load().RevokedClientKeys {
-			if n.replica.GetLedger().GetClients().ContainsKey(key) {
-				state.RevokedClientKeys = append(state.RevokedClientKeys, key)
-			}
-		}
+		state.RevokedClientKeys = n.witness.listRevokedKeys(n.replica.GetLedger().GetClients())
 	}
 	if state.Endorsement, err = n.endorseLoss(proposed); err != nil {
 		n.logger.Error("cannot save the endorsement of a loss acceptance; make the directory writable", "directory", n.config.Directory, "error", err)

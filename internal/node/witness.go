@@ -16,6 +16,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node/storage"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -23,6 +24,9 @@ import (
 
 // witnessSaveInterval bounds the age of the saved checkpoint, and separates the retries of a failed write.
 const witnessSaveInterval = time.Second
+
+// maxReportedRevokedKeys is the bound of HistoryState.revoked_client_keys.
+const maxReportedRevokedKeys = 1024
 
 // witnessState is immutable.
 type witnessState struct {
@@ -92,12 +96,28 @@ func updateRevokedKeys(revokedKeys [][]byte, previous, current *view) [][]byte {
 			revokedKeys = append(revokedKeys, client.PublicKey)
 		}
 	}
+	// A state transfer skips revocations, which the ledger lists from rules version 4.
+	for _, client := range current.status.RevokedClientKeys {
+		revokedKeys = append(revokedKeys, client.PublicKey)
+	}
 	// Only a current ledger shows that a key has been authorized again.
 	if current.ready {
 		revokedKeys = slices.DeleteFunc(revokedKeys, current.clients.ContainsKey)
 	}
 	slices.SortFunc(revokedKeys, bytes.Compare)
 	return slices.CompactFunc(revokedKeys, bytes.Equal)
+}
+
+// listRevokedKeys returns up to maxReportedRevokedKeys revoked keys, beginning with those in authorized.
+func (w *witness) listRevokedKeys(authorized ledger.ClientSet) (keys [][]byte) {
+	for _, key := range w.latest.Load().RevokedClientKeys {
+		if authorized.ContainsKey(key) {
+			keys = slices.Insert(keys, 0, key)
+		} else {
+			keys = append(keys, key)
+		}
+	}
+	return keys[:min(len(keys), maxReportedRevokedKeys)]
 }
 
 // runSaver saves the state periodically until ctx ends.

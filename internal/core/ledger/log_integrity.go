@@ -43,7 +43,9 @@ func (l *Ledger) EnterGeneration(generation uint32, lostEpochRecords, revokedCli
 	l.state.CommitIndex++
 	l.state.AdminSequence = uint64(generation) * adminSequencesPerGeneration
 	for _, key := range revokedClientKeys {
-		_ = l.revokeClientKey("", key) // It fails only for a key that is not authorized.
+		// The void log may also have added the key. Each call fails, without effect, if it is not needed.
+		_ = l.addClientKey(fmt.Sprintf("lost-%.8x", key), key)
+		_ = l.revokeClientKey("", key)
 	}
 	for _, encoded := range lostEpochRecords {
 		if err := (&execution{Ledger: l}).repeatEpoch(encoded); err != nil {

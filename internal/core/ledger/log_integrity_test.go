@@ -21,3 +21,13 @@ func TestCommandOfAVoidLogIsNotExecutedInTheNextGeneration(t *testing.T) {
 	f.executeCommit(f.signBlock(0, voidCommand))
 	require.False(t, f.GetClients().ContainsKey(leakedKey))
 }
+
+func TestKeyThatAVoidLogAddedAndRevokedCannotBeAddedAgain(t *testing.T) {
+	f := newFixture(t, Options{})
+	leakedKey := signing.GetPublicKey(simkeys.DeriveKey("leaked"))
+	for generation := range uint32(2) {
+		require.NoError(t, f.EnterGeneration(generation+1, nil, [][]byte{leakedKey}))
+		require.Len(t, f.GetStatus().RevokedClientKeys, 1)
+	}
+	require.ErrorContains(t, f.addClientKey("leaked", leakedKey), "a revocation is final")
+}

@@ -50,7 +50,7 @@ type LossAcceptance struct {
 	// StateDigest is the SHA-256 digest of the ledger's snapshot at that commit. An acceptance of an earlier
 	// release has none, and needs only f+1 endorsements.
 	StateDigest []byte `json:"state_digest,omitempty"`
-	// RevokedClientKeys holds the public keys whose revocation is among the lost records. They stay revoked.
+	// RevokedClientKeys holds the public keys that stay revoked even if their revocation is among the lost records.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
 	// EpochDigests holds the SHA-256 digest of each epoch record that the generation keeps, from epoch 1. It
 	// appends those that its log lacks. Any other key change of an earlier generation is void.

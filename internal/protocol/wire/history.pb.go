@@ -155,7 +155,7 @@ type HistoryState struct {
 	// The generation and the digest of the last loss acceptance that the node has endorsed.
 	EndorsedGeneration uint32 `protobuf:"varint,11,opt,name=endorsed_generation,json=endorsedGeneration,proto3" json:"endorsed_generation,omitempty"`
 	EndorsedDigest     []byte `protobuf:"bytes,12,opt,name=endorsed_digest,json=endorsedDigest,proto3" json:"endorsed_digest,omitempty"`
-	// The client keys that the log authorizes, although the node has executed their revocation.
+	// The client keys that the node knows to be revoked, in this log or in lost records.
 	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

@@ -149,3 +149,20 @@ func TestQuarantinedReplicaKeepsItsCheckpointAndItsHalt(t *testing.T) {
 		require.Equal(t, expected, r.machines[3].process.GetLogProblem())
 	})
 }
+
+// A block names its parents by author, so the shorter side of a fork can execute the later rounds of the longer one.
+func TestShorterSideOfAForkKeepsItsCertifiedRecords(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		r.decideClaims(1)
+		kept, keptRecords := r.backUpDisks(), r.records
+		r.restoreDisks(old, nil)
+		r.runUnderLoad(30 * time.Second)
+		r.restoreDisks(append(kept[:3], r.backUpDisks()[3]), nil)
+		r.requireHalt()
+		r.acceptLoss()
+		require.Equal(t, keptRecords, r.records[:len(keptRecords)])
+	})
+}
