@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -34,6 +35,10 @@ func (l *Ledger) computeAdmissionLimit() uint64 {
 	return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
 		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
 		if author.Excluded || author.Report == nil {
+			return 0
+		}
+		// The last limit of a stopped replica can be thousands of admissions ahead.
+		if l.GetRules().Voting.IgnoresUnreachableRoom && l.isReportedByQuorum(slices.Index(l.state.Replicas, author), (*wire.Report).GetUnreachableMask) {
 			return 0
 		}
 		return author.Room.GetAdmissionLimit()

@@ -1,19 +1,31 @@
 package ledger
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
-func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
+func TestRoomOfAnUnreachableReplicaDoesNotCount(t *testing.T) {
+	const stoppedMask = 0b1111 << 9
 	f := newFixtureWithoutRoom(t, Options{})
-	f.executeRound([]int{12}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(math.MaxUint64))}))
-	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
-	require.True(t, f.IsExcluded(12))
-	f.reportRoom(8, 100, 0)
-	require.Equal(t, []string{"WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A")...)))
+	f.reportRoom(replicaCount, 1000, 0)
+	f.executeRound(listRange(0, 8), encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1000)), UnreachableMask: stoppedMask}))
+	f.executeRound([]int{8}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1)), UnreachableMask: stoppedMask}))
+	require.Equal(t, []string{"ADMITTED", "WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A", "B")...)))
+}
+
+// Replica 8 is honest and has no room. Replicas 9 to 12 report room and never vote.
+func TestRoomOfReplicasThatDoNotVoteDoesNotCount(t *testing.T) {
+	f := newFixtureWithoutRoom(t, Options{})
+	f.executeRound(append(listRange(0, 8), listRange(9, replicaCount)...), encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(1000))}))
+	f.executeRound(listRange(0, 8), encodeVote(f.admitClaim("A", 1), approval))
+	f.executeWatermarks(listRange(0, replicaCount), 1)
+	require.Equal(t, claim.Expired, f.getLastEntry().Decision.AbortReason)
+	statuses := listReceiptStatuses(f.executeSubmissions(buildChain("B", "C")...))
+	knownissue.ExpectFailure(t, "bug-false-report-of-room.md", func(t testing.TB) { require.Contains(t, statuses, "WAITING") })
 }
