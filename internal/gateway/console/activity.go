@@ -5,6 +5,7 @@ import (
 	"math"
 	"path"
 	"slices"
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -84,6 +85,16 @@ type observedEvent struct {
 	ClaimID string `json:"claim_id,omitzero"`
 }
 
+func (d observedDecision) getTime() int64 { return d.TimeMilliseconds }
+func (e observedEvent) getTime() int64    { return e.TimeMilliseconds }
+
+// insertByTime inserts element after every element of sorted that is not newer. The feed is ordered
+// only within a committee.
+func insertByTime[T interface{ getTime() int64 }](sorted []T, element T) []T {
+	index := sort.Search(len(sorted), func(index int) bool { return sorted[index].getTime() > element.getTime() })
+	return slices.Insert(sorted, index, element)
+}
+
 // activity aggregates what a Monitor reads. It has no clock and no lock.
 type activity struct {
 	// startLogSizes holds, by committee, the number of records that predate the monitor.
@@ -128,7 +139,8 @@ func (a *activity) addPage(page client.Page) {
 		if result.Certificate.Index >= a.startLogSizes[getCommittee(&result.Certificate)] {
 			a.counts[result.Decision.Outcome]++
 		}
-		a.decisions = appendBounded(a.decisions, newObservedDecision(result.Decision), maxDecisionCount)
+		a.decisions = insertByTime(a.decisions, newObservedDecision(result.Decision))
+		a.decisions = a.decisions[max(len(a.decisions)-maxDecisionCount, 0):]
 	}
 	for _, event := range page.Events {
 		observed := observedEvent{
@@ -136,7 +148,7 @@ func (a *activity) addPage(page client.Page) {
 			Kind: event.Record.Kind, Summary: describeEvent(event.Record),
 		}
 		observed.ClaimID, _, _ = event.Record.GetHistoryPosition()
-		a.events = append(a.events, observed)
+		a.events = insertByTime(a.events, observed)
 		if a.eventCounts[observed.Kind]++; a.eventCounts[observed.Kind] > maxEventCount {
 			oldest := slices.IndexFunc(a.events, func(kept observedEvent) bool { return kept.Kind == observed.Kind })
 			a.events = slices.Delete(a.events, oldest, oldest+1)

@@ -94,7 +94,7 @@ func TestActivityIsBoundedAndKeepsRareEvents(t *testing.T) {
 	}})
 	for index := range uint64(2 * maxEventCount) {
 		a.addDecision(fmt.Sprint(index), claim.Abort, index)
-		addEvent(record.Entry{Kind: record.KindRecalibration, Recalibration: &record.Recalibration{Family: "a", Baseline: 0.25, Cause: "divergence_increase"}})
+		addEvent(record.Entry{Kind: record.KindRecalibration, Time: startTime, Recalibration: &record.Recalibration{Family: "a", Baseline: 0.25, Cause: "divergence_increase"}})
 	}
 	for range maxSampleCount + 1 {
 		a.takeSample(startTime, nil, nil)
@@ -103,7 +103,20 @@ func TestActivityIsBoundedAndKeepsRareEvents(t *testing.T) {
 	require.Len(t, built.Decisions, maxDecisionCount)
 	require.Len(t, built.Samples, maxSampleCount)
 	require.Equal(t, []observedEvent{
-		{Kind: record.KindRecalibration, Summary: "The baseline of family a moved from 0.0% to 25.0% because its divergence rose."},
+		{TimeMilliseconds: 1_000_000, Kind: record.KindRecalibration, Summary: "The baseline of family a moved from 0.0% to 25.0% because its divergence rose."},
 		{TimeMilliseconds: 1_000_000, Kind: record.KindAdmin, Summary: "The admin command to reinstate replica 6 was applied."},
 	}, built.Events[maxEventCount-1:])
+}
+
+func TestOlderRecordsOfAnotherCommitteeDisplaceNoNewerOnes(t *testing.T) {
+	a, newestTime := newStartedActivity(), startTime.Add(time.Hour)
+	for _, instant := range append([]time.Time{newestTime}, slices.Repeat([]time.Time{startTime}, maxEventCount)...) {
+		a.addPage(client.Page{
+			Results: []verify.Result{{Decision: claim.Decision{Time: instant}}},
+			Events:  []verify.Event{{Record: record.Entry{Kind: record.KindRecalibration, Time: instant, Recalibration: &record.Recalibration{}}}},
+		})
+	}
+	built := a.buildReport()
+	require.Equal(t, newestTime.UnixMilli(), built.Decisions[0].TimeMilliseconds)
+	require.Equal(t, newestTime.UnixMilli(), built.Events[0].TimeMilliseconds)
 }

@@ -97,8 +97,8 @@ func (b *browser) clickElement(selector string) {
 	b.evaluateScript(fmt.Sprintf("document.querySelector(%q).click(), true", selector))
 }
 
-// clickDuringRefresh holds the mouse button down on an element until the page has received new activity.
-func (b *browser) clickDuringRefresh(selector string) {
+// scrollToElement returns the coordinates of the element's center in the viewport.
+func (b *browser) scrollToElement(selector string) []float64 {
 	b.t.Helper()
 	center, err := chromedp.Run(b.ctx, chromedp.Evaluate[[]float64](fmt.Sprintf(`{
 		const element = document.querySelector(%q);
@@ -107,6 +107,21 @@ func (b *browser) clickDuringRefresh(selector string) {
 		[box.x + box.width / 2, box.y + box.height / 2];
 	}`, selector)))
 	require.NoError(b.t, err)
+	return center
+}
+
+// sendSecondClick sends the mouse events of the second half of a double click to the position of an element.
+func (b *browser) sendSecondClick(selector string) {
+	b.t.Helper()
+	center := b.scrollToElement(selector)
+	b.runActions(chromedp.MouseEvent("mousePressed", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(2)),
+		chromedp.MouseEvent("mouseReleased", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(2)))
+}
+
+// clickDuringRefresh holds the mouse button down on an element until the page has received new activity.
+func (b *browser) clickDuringRefresh(selector string) {
+	b.t.Helper()
+	center := b.scrollToElement(selector)
 	b.runActions(chromedp.MouseEvent("mousePressed", center[0], center[1], chromedp.ButtonLeft, chromedp.ClickCount(1)))
 	b.evaluateScript("performance.clearResourceTimings(), true")
 	b.waitForScript(`performance.getEntriesByType("resource").length > 0`)

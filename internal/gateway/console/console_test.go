@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -25,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
@@ -39,6 +41,9 @@ const (
 
 // narrative starts with "BMW hit Toyota from behind" in Arabic.
 var narrative = "BMW صدمت Toyota من الخلف\n" + hostileText + strings.Repeat("W", 1000)
+
+// escapeOverride returns text as a page shows it.
+func escapeOverride(text string) string { return strings.ReplaceAll(text, "\u202e", "[U+202E]") }
 
 // scriptedEvaluator is one replica. Its answer depends on the claim ID.
 type scriptedEvaluator struct {
@@ -93,18 +98,23 @@ type session struct {
 	isFrozen atomic.Bool
 	// replacedBodies maps a path to the value with which the proxy answers it.
 	replacedBodies sync.Map
-	retryReleased  chan struct{}
+	// interceptors maps a path to an interceptor.
+	interceptors  sync.Map
+	retryReleased chan struct{}
 }
 
-func startSession(t *testing.T) *session {
+// interceptor answers a request in the proxy. forward passes the request to the gateway.
+type interceptor func(writer http.ResponseWriter, forward func(http.ResponseWriter))
+
+func startSession(t *testing.T, nodeCount, committeeCount int) *session {
 	s := &session{browser: startBrowser(t), retryReleased: make(chan struct{})}
 	policy, err := checker.ParsePolicy([]byte(strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), "{", `{"facts": [
 		{"name": "policy_number", "type": "string"},
 		{"name": "line_items", "type": "object", "list": true, "fields": [{"name": "part", "type": "string"}, {"name": "price_cents", "type": "int"}]}],`, 1)))
 	require.NoError(t, err)
-	s.cluster = testcluster.Start(t, testcluster.Options{NodeCount: 13, Policy: policy, IsReal: true, ConfigureNode: func(index int, options *node.Options) {
+	s.cluster = testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, Policy: policy, IsReal: true, ConfigureNode: func(index int, options *node.Options) {
 		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator{index, s.retryReleased} }
-	}})
+	}, ConfigureScenario: func(simulated *scenario.Scenario) { simulated.Committees = committeeCount }})
 	s.gateway = api.NewClient(s.cluster.GatewayURL, s.cluster.Token)
 	gatewayURL, err := url.Parse(s.cluster.GatewayURL)
 	require.NoError(t, err)
@@ -116,6 +126,10 @@ func startSession(t *testing.T) *session {
 		}
 		if body, isReplaced := s.replacedBodies.Load(request.URL.Path); isReplaced {
 			assert.NoError(t, json.MarshalWrite(writer, body))
+			return
+		}
+		if intercept, exists := s.interceptors.Load(request.URL.Path); exists {
+			intercept.(interceptor)(writer, func(target http.ResponseWriter) { proxy.ServeHTTP(target, request) })
 			return
 		}
 		proxy.ServeHTTP(writer, request)
@@ -154,7 +168,7 @@ func (s *session) checkPage(name string) {
 // The steps share one cluster, and each starts from the state that the previous ones left.
 func TestConsoleInBrowser(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t)
+	s := startSession(t, 13, 1)
 	s.checkSignIn(t)
 	s.checkOverview(t)
 	s.checkClaimPage(t)
@@ -226,8 +240,8 @@ func (s *session) checkClaimPage(t *testing.T) {
 		require.Len(collect, bundle.Votes, 12)
 	}, waitTimeout, pollInterval)
 	s.submitForm("#search", "HOSTILE")
-	s.waitForTexts("#decision", "Approve $4,000.00")
-	require.Equal(t, []string{narrative}, s.readTexts("#narrative"))
+	s.waitForTexts("#decision", "Superseded: Approve $4,000.00")
+	require.Equal(t, []string{escapeOverride(narrative)}, s.readTexts("#narrative"))
 	require.Equal(t, []string{"BMW صدمت Toyota من الخلف\n"}, s.readTexts("#narrative :dir(rtl)"))
 	require.Equal(t, true, s.evaluateScript(`[...document.querySelectorAll("#narrative, #answers .scroll")]
 		.every((box) => box.scrollHeight <= box.clientHeight && box.scrollWidth <= box.clientWidth)`), "the narrative and the answers must not be clipped")
@@ -239,18 +253,19 @@ func (s *session) checkClaimPage(t *testing.T) {
 	require.Equal(t, []string{"Excluded", "Abstained"}, s.readTexts("#answers .badge:is(.excluded, .abstained)"))
 	require.Len(t, s.readTexts("#amounts .marker"), 11)
 	require.Contains(t, s.readTexts("#amounts .marker")[0], "Replica 11: $3,000.00")
-	require.Contains(t, s.readTexts("#evidence td"), "It signed a vote that fails the checker.")
+	s.waitForTexts("#evidence td:nth-child(2)", "It signed a vote that fails the checker.")
 	s.clickElement(".rationale:first-child button:nth-child(4)")
 	s.clickElement(".rationale:last-child button:nth-child(11)")
-	require.Equal(t, []string{"reply 3 " + hostileText, "\ufffd" + markup}, s.readTexts("#rationales pre")[:2])
+	require.Equal(t, []string{"reply 3 " + escapeOverride(hostileText), "\ufffd" + markup}, s.readTexts("#rationales pre")[:2])
 	s.checkPage("claim")
 	s.clickElement(".rationale:first-child button:nth-child(3)")
-	require.Equal(t, []string{"prose\n" + hostileText}, s.readTexts("#rationales p.quoted"))
+	require.Equal(t, []string{"prose\n" + escapeOverride(hostileText)}, s.readTexts("#rationales p.quoted"))
 	s.checkPage("claim-prose")
 	s.verifyDownload("#certificate button")
 	s.verifyDownload("#evidence button")
 	s.runActions(chromedp.EmulateViewport(phoneWidth, 844))
 	s.checkPage("claim-narrow")
+	require.Greater(t, s.evaluateScript(`document.querySelector("#amounts text").getBoundingClientRect().height`), 10.0)
 	s.runActions(chromedp.EmulateViewport(viewportWidth, 800))
 
 	// Only 7 first ballots agree, so at least 2 supporters have a second one.
@@ -303,7 +318,7 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.clickElement(`[value="deny"]`)
 	s.clickElement(`[value="SUSPECTED_FRAUD"]`)
 	s.clickElement("#resolve")
-	s.waitForTexts("#action-error", "Nothing was saved. Attempt 2 of SPLIT-1 has since been decided: Approve $4,000.00.")
+	s.waitForTexts("#action-error", "Nothing was saved. Attempt 2 of SPLIT-1 has since been decided: Held: Approve $4,000.00. $0.00 is now owed in all.")
 	s.clickElement("#skip")
 	s.waitForTexts("h1", "SPLIT-2 Abort")
 
@@ -326,6 +341,11 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("#confirmation, h1, #decision", "Attempt 2 of SPLIT-3 is admitted.", "SPREAD Verdict commit", "Approve, no amount")
 	require.Empty(t, s.readTexts(`#retry, [value="deny"]`))
 	s.checkPage("verdict-commit")
+	s.waitForScript(`document.querySelector("#payout:enabled") !== null`)
+	s.runActions(chromedp.SendKeys(chromedp.CSS("#payout"), "12"+kb.Tab))
+	require.Equal(t, "approve-codes", s.evaluateScript("document.activeElement.name"), "Tab and Enter must not replace a typed amount")
+	s.fillInput("payout", "")
+	require.Equal(t, "visible", s.evaluateScript(`getComputedStyle(document.querySelector("#use-suggestion")).visibility`))
 	s.clickElement("#use-suggestion")
 	s.clickElement(`[value="COVERED_LOSS"]`)
 	s.clickElement("#resolve-next")
@@ -347,7 +367,7 @@ func (s *session) checkAdjusterWork(t *testing.T) {
 	s.waitForTexts("#confirmation, #queue .empty", "SPLIT-3 is resolved: Approve $4,000.00. No further claim is available.", "No claim is waiting for a person.")
 
 	s.submitForm("#search", "SPLIT-2")
-	s.waitForTexts("h1, #resolution .quoted, #history .panel-heading .muted", "SPLIT-2 Abort Resolved", hostileText, "$1,234.50 is owed in all")
+	s.waitForTexts("h1, #resolution .quoted, #history .panel-heading .muted", "SPLIT-2 Abort Resolved", escapeOverride(hostileText), "$1,234.50 is owed in all")
 	require.Empty(t, s.readTexts("#actions"))
 	s.verifyDownload("#resolution button")
 	s.checkPage("resolved")

@@ -130,7 +130,7 @@ func (s *session) checkConcurrentWork(t *testing.T) {
 	_, err = otherClient.Resolve(ctx, denial, nil)
 	require.NoError(t, err)
 	s.clickElement("#retry")
-	s.waitForScript(`/^Nothing was submitted. ada resolved STALE-BULK on .*: Deny.$/.test(document.querySelector("#action-error").textContent)`)
+	s.waitForScript(`/^Nothing was submitted. ada resolved STALE-BULK on .*: Deny. \$0.00 is now owed in all.$/.test(document.querySelector("#action-error").textContent)`)
 	s.checkPage("stale")
 }
 

@@ -1,22 +1,25 @@
 // Resolving or retrying a claim whose history needs a person.
 
-import { describeError, fetchJSON, hasStatus } from "./api.js";
+import { describeError, fetchJSON, hasStatus, hasToken } from "./api.js";
 import { getClaimLocation, isDisagreement, summarizeDecision } from "./decisions.js";
-import { createElement, createPanel } from "./dom.js";
+import { createElement, createPanel, createText } from "./dom.js";
 import { attachDraft, deleteDraft } from "./drafts.js";
 import { fetchProgress, renderProgress } from "./progress.js";
 import { openNextItem } from "./queue.js";
 import { describeLimits, InputError, readResolution, renderResolutionFields } from "./resolution.js";
 
-/** A click that arrives sooner after a page appears was aimed at the previous claim. */
-const activationDelayMilliseconds = 1000;
+/** The gateway's limit on a claim's JSON, which includes the member "attempt" of a retry. */
+const maxClaimBytes = 65_536;
+/** A request that changes a claim outlives its page, so that its outcome can be reported. */
+const detachedSignal = new AbortController().signal;
 
 /** @typedef {(context: ActionContext, form: HTMLFormElement) => Promise<{confirmation: string, attempt?: string}>} Action */
 
 /** @type {Action} */
-const resolveClaim = async ({ decision: { claim_id: claimID }, history, page }, form) => {
-  const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, page.signal, { body: readResolution(form, history) });
-  deleteDraft(claimID);
+const resolveClaim = async (context, form) => {
+  const { decision: { claim_id: claimID }, history } = context;
+  const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, detachedSignal, { body: readResolution(form, history) });
+  deleteDraft(context);
   return { confirmation: `${claimID} is resolved: ${summarizeDecision(record)}.` };
 };
 
@@ -24,23 +27,29 @@ const resolveClaim = async ({ decision: { claim_id: claimID }, history, page }, 
 const retryClaim = async ({ decision, history, claim, page }) => {
   const [claimID, attempt] = [decision.claim_id, decision.attempt + 1];
   // A submission is idempotent, so its success would not show that someone else has made it already.
-  const { conflict } = await fetchProgress(claimID, history.sequence, page.signal);
+  const { conflict } = await fetchProgress(claimID, history.sequence, detachedSignal);
   if (conflict) throw new InputError(`Nothing was submitted. ${conflict}`);
-  await fetchJSON("claims?wait=0s", page.signal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
+  await fetchJSON("claims?wait=0s", detachedSignal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
   return { confirmation: `Attempt ${attempt} of ${claimID} is admitted.`, attempt: String(attempt) };
 };
 
-/** @type {(error: unknown, context: ActionContext, form: HTMLFormElement) => Promise<string>} */
-const describeFailure = async (error, context, form) => {
+/** @param {unknown} error @returns {error is import("./api.js").GatewayError} */
+const isRefusal = (error) => hasStatus(error, 400, 401, 403, 404, 409, 410, 413, 422, 429);
+
+/**
+ * hasUnconfirmedRequest means that a request of this page ended with an unknown outcome, which a later refusal does not settle.
+ * @type {(error: unknown, context: ActionContext, form: HTMLFormElement, hasUnconfirmedRequest: boolean) => Promise<string>}
+ */
+const describeFailure = async (error, context, form, hasUnconfirmedRequest) => {
   if (error instanceof InputError) return error.message;
   let cause = describeError(error);
-  if (!hasStatus(error, 400, 401, 403, 404, 409, 410, 413, 422, 429)) return `${cause} The request may have taken effect; it is safe to send it again.`;
+  if (!isRefusal(error)) return `${cause} The request may have taken effect; it is safe to send it again.`;
   if (error.status === 409) {
-    cause = await fetchProgress(context.decision.claim_id, context.history.sequence, context.page.signal).then(({ conflict }) => conflict ?? cause, () => cause);
+    cause = await fetchProgress(context.decision.claim_id, context.history.sequence, detachedSignal).then(({ conflict }) => conflict ?? cause, () => cause);
   } else if (error.status === 422 && new FormData(form).get("choice") === "approve") {
     cause += ` ${describeLimits(context)}`;
   }
-  return `Nothing was saved. ${cause}`;
+  return hasUnconfirmedRequest ? `This request was refused, but the earlier one may have taken effect. ${cause}` : `Nothing was saved. ${cause}`;
 };
 
 /** @type {(context: ActionContext) => {canRetry: boolean, caption: string}} */
@@ -48,6 +57,9 @@ const assessRetry = ({ decision, history, claim, token, maxAttempts, hasHolds })
   if (decision.outcome !== "abort" || !claim || !token.scopes.includes("submit")) return { canRetry: false, caption: "" };
   const disagreementCount = history.results.filter((other) => other.decision.claim_id === decision.claim_id && isDisagreement(other.decision)).length;
   if (disagreementCount >= maxAttempts) return { canRetry: false, caption: "The policy allows no further attempt." };
+  if (new Blob([JSON.stringify({ ...claim, attempt: decision.attempt + 1 })]).size > maxClaimBytes) {
+    return { canRetry: false, caption: "A retry would exceed the size limit of a claim. To ask the models again, submit a shorter amendment." };
+  }
   return { canRetry: true, caption: hasHolds && disagreementCount > 0 ? "The models disagreed, so the result of a retry normally returns to the queue." : "A retry asks the models again." };
 };
 
@@ -56,6 +68,9 @@ export const renderActions = (context) => {
   const { decision: { claim_id: claimID }, history, token, page } = context;
   const [canResolve, { canRetry, caption }] = [token.scopes.includes("resolve"), assessRetry(context)];
   const errorBanner = createElement("p", { id: "action-error", class: "banner danger", role: "alert" });
+  let hasUnconfirmedRequest = false;
+  // An expired token closes the page, possibly before the user has read the banner.
+  page.signal.addEventListener("abort", () => !hasToken() && errorBanner.textContent && page.reportOutcome(`${claimID}: ${errorBanner.textContent}`));
 
   /** @type {(action: Action, takesNext: boolean) => Promise<void>} */
   const performAction = async (action, takesNext) => {
@@ -63,10 +78,14 @@ export const renderActions = (context) => {
     buttons.toggleAttribute("disabled", true);
     try {
       const { confirmation, attempt } = await action(context, form);
-      if (takesNext) await openNextItem(page, claimID, confirmation);
+      if (page.signal.aborted) page.reportOutcome(confirmation);
+      else if (takesNext) await openNextItem(page, claimID, confirmation);
       else page.navigateTo(getClaimLocation(claimID, { ...page.query, attempt }), confirmation);
     } catch (error) {
-      errorBanner.textContent = await describeFailure(error, context, form);
+      hasUnconfirmedRequest ||= !(error instanceof InputError || isRefusal(error));
+      const message = await describeFailure(error, context, form, hasUnconfirmedRequest);
+      if (page.signal.aborted) return page.reportOutcome(`${claimID}: ${message}`);
+      errorBanner.replaceChildren(createText(message));
       errorBanner.scrollIntoView({ block: "nearest" });
       buttons.toggleAttribute("disabled", false);
     }
@@ -75,19 +94,18 @@ export const renderActions = (context) => {
   const renderButton = (id, label, action, takesNext) => createElement("button", { id, type: "button", click: () => performAction(action, takesNext) }, label);
 
   const submitButton = createElement("button", { id: "resolve-next", class: "primary" }, "Resolve and take next");
-  const buttons = createElement("fieldset", { class: "toolbar spread", disabled: true },
+  const buttons = createElement("fieldset", { class: "toolbar spread" },
     canResolve && createElement("span", { class: "toolbar" }, submitButton, renderButton("resolve", "Resolve", resolveClaim, false)),
     canRetry && createElement("span", { class: "toolbar" },
       canResolve && renderButton("retry-next", "Retry and take next", retryClaim, true), renderButton("retry", "Retry", retryClaim, false)));
-  setTimeout(() => buttons.toggleAttribute("disabled", false), activationDelayMilliseconds);
 
-  const form = /** @type {HTMLFormElement} */ (createElement("form", {},
-    canResolve ? renderResolutionFields(context) : createElement("p", { class: "muted" }, "Resolving a claim needs a token with the resolve scope."), errorBanner, buttons));
+  const form = /** @type {HTMLFormElement} */ (createElement("form", {}, createElement("fieldset", { "data-delayed": true },
+    canResolve ? renderResolutionFields(context) : createElement("p", { class: "muted" }, "Resolving a claim needs a token with the resolve scope."), errorBanner, buttons)));
   form.addEventListener("submit", (event) => {
     event.preventDefault();
     performAction(resolveClaim, true);
   });
   form.querySelector("textarea")?.addEventListener("keydown", ({ key, ctrlKey, metaKey }) => key === "Enter" && (ctrlKey || metaKey) && submitButton.click());
-  attachDraft(form, claimID, history.sequence);
-  return createPanel("actions", "Your decision", caption, renderProgress(context), form);
+  attachDraft(form, context);
+  return createPanel("actions", "Your decision", caption, renderProgress(claimID, history, token, page), form);
 };

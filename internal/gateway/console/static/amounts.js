@@ -51,7 +51,7 @@ export const renderAmounts = (participants, decision) => {
   const committed = decision.payout_cents;
 
   return createPanel("amounts", "Amounts", createLegend(roles.map((role) => [role, formatIdentifier(role)])),
-    createSVG("svg", {
+    createElement("div", { class: "scroll" }, createSVG("svg", {
       class: "chart", viewBox: `0 0 ${width} ${axisY + (committed ? 44 : 24)}`,
       role: "img", "aria-label": `Approved amounts from ${formatCents(lowest)} to ${formatCents(highest)}`,
     },
@@ -65,5 +65,5 @@ export const renderAmounts = (participants, decision) => {
     committed ? [
       createSVG("path", { class: "emphasis", d: `M${scaleCents(committed)} ${axisY}l6 10h-12Z` }),
       createSVG("text", { class: "emphasis", x: scaleCents(committed), y: axisY + 40, "text-anchor": "middle" }, `${decision.hold ? "Held" : "Committed"} ${formatCents(committed)}`),
-    ] : null));
+    ] : null)));
 };

@@ -3,6 +3,7 @@
 import { clearToken, describeError, fetchJSON, hasStatus, hasToken, storeToken } from "./api.js";
 import { loadClaimPage } from "./claim.js";
 import { getClaimLocation } from "./decisions.js";
+import { createElement, createText } from "./dom.js";
 import { renderEventsPage } from "./events.js";
 import { assessHealth } from "./health.js";
 import { renderOverviewPage } from "./overview.js";
@@ -10,6 +11,8 @@ import { patchChildren, waitForClick } from "./patch.js";
 import { loadQueuePage } from "./queue.js";
 
 const refreshIntervalMilliseconds = 2000;
+/** A click that arrives sooner after a page appears was aimed at the previous page. */
+const activationDelayMilliseconds = 1000;
 /** The gateway answers this request from memory, so a timeout means that the gateway itself is stuck. */
 const activityOptions = { timeoutMilliseconds: 4000 };
 
@@ -27,7 +30,21 @@ const scrollPositions = new Map();
  * An empty text hides the banner.
  * @type {(selector: string, text: string) => void}
  */
-const setBanner = (selector, text) => patchChildren(findElement(selector), text ? [new Text(text)] : []);
+const setBanner = (selector, text) => patchChildren(findElement(selector), text ? [createText(text)] : []);
+
+/** @type {PageContext["reportOutcome"]} */
+const reportOutcome = (text) => {
+  const banner = createElement("p", { class: "banner warning" }, text, " ", createElement("button", { type: "button", click: () => banner.remove() }, "Dismiss"));
+  findElement("#action-outcomes").append(banner);
+};
+
+/** @type {(content: HTMLElement) => void} */
+const delayActivation = (content) => {
+  for (const control of content.querySelectorAll("[data-delayed]")) {
+    control.toggleAttribute("disabled", true);
+    setTimeout(() => control.toggleAttribute("disabled", false), activationDelayMilliseconds);
+  }
+};
 
 /** @type {(health: {tone: string, text: string}, isStale: boolean) => void} */
 const showHealth = ({ tone, text }, isStale) => {
@@ -57,8 +74,12 @@ const runRefreshLoop = async (signal, refresh, showFailure) => {
 const showPage = async ({ content, isFinal }, signal) => {
   await waitForClick();
   signal.throwIfAborted();
-  if (isFinal) findElement("main").replaceChildren(content);
-  else patchChildren(findElement("main"), [content]);
+  if (isFinal) {
+    delayActivation(content);
+    findElement("main").replaceChildren(content);
+  } else {
+    patchChildren(findElement("main"), [content]);
+  }
   setBanner("#error", "");
   if (shownLocation === undefined) scrollTo(0, isFinal ? 0 : scrollPositions.get(location.hash) ?? 0);
   shownLocation = location.hash;
@@ -72,10 +93,9 @@ function startRefreshLoops(signal) {
   const query = Object.fromEntries(new URLSearchParams(search));
   /** @type {PageContext} */
   const context = {
-    query, signal,
+    query, signal, reportOutcome,
     navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation),
-    // The line at the top of the page reports the cause of a failure.
-    repeatRefresh: (refresh) => runRefreshLoop(signal, () => refresh().then(() => false), () => {}),
+    repeatRefresh: (refresh, showFailure) => runRefreshLoop(signal, refresh, showFailure),
   };
   const readsCluster = name === "claims" || name === "queue";
   runRefreshLoop(signal, async () => {
@@ -93,6 +113,8 @@ function startRefreshLoops(signal) {
 }
 
 function openPage(confirmation = "") {
+  // If a token expires during typing, the remaining keystrokes must not reach the token field.
+  const isEditing = document.activeElement?.matches(".needs-token :is(input, textarea)");
   pageController.abort();
   pageController = new AbortController();
   if (shownLocation !== undefined) scrollPositions.set(shownLocation, scrollY);
@@ -106,7 +128,7 @@ function openPage(confirmation = "") {
     link.setAttribute("aria-current", String(link.getAttribute("href") === (location.hash.split("?")[0] || "#/")));
   }
   if (hasToken()) startRefreshLoops(pageController.signal);
-  else findElement("#sign-in input").focus();
+  else if (!isEditing) findElement("#sign-in input").focus();
 }
 
 /**
@@ -121,8 +143,10 @@ function navigateTo(target, confirmation) {
 
 /** @param {string} message */
 function signOut(message) {
+  // The confirmation of an action remains if the token expired right after it.
+  const confirmation = hasToken() ? findElement("#confirmation").textContent ?? "" : "";
   clearToken();
-  openPage();
+  openPage(confirmation);
   setBanner("#error", message);
 }
 
@@ -144,6 +168,7 @@ handleForm("#search", (claimID) => navigateTo(getClaimLocation(claimID)));
 findElement("#sign-out").addEventListener("click", () => {
   sessionStorage.clear();
   signOut("");
+  findElement("#action-outcomes").replaceChildren();
 });
 history.scrollRestoration = "manual";
 addEventListener("hashchange", () => openPage());

@@ -7,10 +7,11 @@ import { fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
 import { getClaimLocation, isFinalDenial, renderClaimLink, renderOutcome, summarizeDecision } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
-import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs } from "./dom.js";
+import { createBadge, createDefinitions, createDownloadButton, createElement, createPanel, createTable, createTabs, createText } from "./dom.js";
 import { explainDecision, renderExplanation, renderHold, renderLateDissent } from "./explanation.js";
 import { formatDateTime, formatNumber, formatSentence } from "./format.js";
 import { findSuccessor, renderHistory } from "./history.js";
+import { renderProgress } from "./progress.js";
 import { getQueueLocation, openNextItem } from "./queue.js";
 import { renderClaim } from "./terms.js";
 
@@ -43,7 +44,7 @@ const renderCertificate = ({ decision, certificate }, bundleText) => {
 const renderResolution = ({ record, certificate }) => createPanel("resolution", "Resolved by a person",
   createDownloadButton("Download the resolution", `${record.claim_id}.resolution.json`, JSON.stringify({ record, certificate })),
   createDefinitions([
-    ["Decision", [createElement("strong", {}, summarizeDecision(record)), record.action === "accept" && ", by accepting the held decision"]],
+    ["Decision", [createElement("strong", { "data-current": true }, summarizeDecision(record)), record.action === "accept" && ", by accepting the held decision"]],
     ["Reason codes", record.reason_codes.length > 0 && createElement("code", {}, record.reason_codes.join(", "))],
     ["Token", record.submitter.token_name],
     ["Time", formatDateTime(record.time)],
@@ -51,24 +52,39 @@ const renderResolution = ({ record, certificate }) => createPanel("resolution", 
   record.note && createElement("p", { class: "quoted" }, renderParagraphs(record.note)));
 
 /** @type {(exclusions: ExclusionEvent[]) => HTMLElement} */
-const renderEvidence = (exclusions) => createPanel("evidence", "Evidence", "behind this committee's exclusions",
+const renderExclusions = (exclusions) =>
   createTable(["Replica", "Offense", "Record", ""], exclusions.map((exclusion) => [
     exclusion.record.replica, formatSentence(describeCause(exclusion.record.evidence.kind)), formatNumber(exclusion.certificate.index),
     createDownloadButton("Download", `exclusion-${exclusion.certificate.index}.json`, JSON.stringify(exclusion)),
-  ]), "No replica has been excluded."));
+  ]), "No replica has been excluded.");
 
-/** @type {(decision: Decision, resolution: ResolutionEvent | undefined, isFinal: boolean) => HTMLElement} */
-const renderHeading = (decision, resolution, isFinal) => createElement("div", { class: "claim-heading" },
+/**
+ * The panel loads by itself, because its request needs every committee and the rest of the page needs one.
+ * @type {(committee: number, page: PageContext) => HTMLElement}
+ */
+const renderEvidence = (committee, page) => {
+  const content = createElement("div", {}, "Loading…");
+  page.repeatRefresh(async () => {
+    /** @type {{evidence: ExclusionEvent[]}} */
+    const { evidence } = await fetchJSON("evidence", page.signal);
+    content.replaceChildren(renderExclusions(evidence.filter((exclusion) => getCommittee(exclusion.certificate) === committee)));
+    return true;
+  }, (message) => content.replaceChildren(createText(`${message} The console keeps trying.`)));
+  return createPanel("evidence", "Evidence", "behind this committee's exclusions", content);
+};
+
+/** @type {(decision: Decision, resolution: ResolutionEvent | undefined, isFinal: boolean, isSuperseded: boolean) => HTMLElement} */
+const renderHeading = (decision, resolution, isFinal, isSuperseded) => createElement("div", { class: "claim-heading" },
   createElement("div", {},
     createElement("h1", {}, decision.claim_id, " ", renderOutcome(decision), resolution && [" ", createBadge("accent", "Resolved")]),
     createElement("p", { class: "muted" }, `Attempt ${decision.attempt} · ${formatDateTime(decision.time)} · ${explainDecision(decision)}`,
       isFinal && " The denial is final, and needs no further action.")),
-  createElement("strong", { id: "decision" }, decision.hold && !resolution && "Held: ", summarizeDecision(resolution?.record ?? decision)));
+  createElement("strong", { id: "decision", "data-current": !isSuperseded || undefined }, isSuperseded && "Superseded: ", summarizeDecision(resolution?.record ?? decision)));
 
 /** @type {(claimID: string, token: Token, page: PageContext) => HTMLElement} */
 const renderQueueLinks = (claimID, token, page) => createElement("div", { class: "toolbar spread" },
   createElement("a", { id: "back-to-queue", href: getQueueLocation(page.query) }, "← Review queue"),
-  token.scopes.includes("resolve") && createElement("button", { id: "skip", type: "button", click: () => openNextItem(page, claimID) }, "Next in the queue →"));
+  token.scopes.includes("resolve") && createElement("button", { id: "skip", type: "button", "data-delayed": true, click: () => openNextItem(page, claimID) }, "Next in the queue →"));
 
 /**
  * Returns the decision that a resolution would name, if the history needs a person.
@@ -89,23 +105,24 @@ const renderWarnings = (shown, history, query) => {
 
 /**
  * The page still shows the certified record if the token lacks the scope or retention dropped the votes.
- * @type {(decision: Decision, signal: AbortSignal) => Promise<{bundleText?: string, absenceReason?: string}>}
+ * @type {(decision: Decision, signal: AbortSignal) => Promise<{bundleText?: string, absenceReason?: string, isDropped?: boolean}>}
  */
 const fetchAudit = async ({ claim_id: claimID, attempt }, signal) => {
   try {
     return { bundleText: await fetchText(`claims/${encodeURIComponent(claimID)}/audit?attempt=${attempt}`, signal, { timeoutMilliseconds: auditTimeoutMilliseconds }) };
   } catch (error) {
     if (!hasStatus(error, 403, 410)) throw error;
-    return { absenceReason: `The narrative, the votes and the rationales ${error.status === 410 ? "were dropped by retention" : "need a token with the audit scope"}.` };
+    const isDropped = error.status === 410;
+    return { isDropped, absenceReason: `The narrative, the votes and the rationales ${isDropped ? "were dropped by retention" : "need a token with the audit scope"}.` };
   }
 };
 
 /** @type {(result: Result, history: ClaimHistory, resolution: ResolutionEvent | undefined, token: Token, page: PageContext) => Promise<Child>} */
 const loadAttempt = async (result, history, resolution, token, page) => {
   const [{ decision }, { query, signal }, committee] = [result, page, getCommittee(result.certificate)];
-  /** @type {[Awaited<ReturnType<typeof fetchAudit>>, {evidence: ExclusionEvent[]}, CommitteeStatus, Policy]} */
-  const [{ bundleText, absenceReason }, { evidence }, status, policy] = await Promise.all([
-    fetchAudit(decision, signal), fetchJSON("evidence", signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
+  /** @type {[Awaited<ReturnType<typeof fetchAudit>>, CommitteeStatus, Policy]} */
+  const [{ bundleText, absenceReason, isDropped }, status, policy] = await Promise.all([
+    fetchAudit(decision, signal), fetchJSON(`status?committee=${committee}`, signal), fetchJSON(`policy?committee=${committee}`, signal),
   ]);
   /** @type {AuditBundle | undefined} */
   const bundle = bundleText && JSON.parse(bundleText);
@@ -115,15 +132,19 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   const isOpen = decision === findOpenDecision(history);
   const lateDissent = history.late_dissents?.findLast(({ record }) =>
     record.contested_sequence === decision.sequence || (isOpen && record.sequence > (history.resolutions.at(-1)?.record.sequence ?? 0)))?.record;
+  // A token without the audit scope learns of retention only from the status.
+  const isBeforeHorizon = !bundle && status.retention_horizon !== undefined && new Date(decision.time ?? 0) < new Date(status.retention_horizon);
   const review = [
     resolution && renderResolution(resolution), renderHold(decision, history, isOpen), lateDissent && renderLateDissent(lateDissent), renderExplanation(decision),
     isOpen && renderActions({
       decision, history, claim: bundle?.claim, policy: bundle?.policy ?? policy, maxAttempts: policy.max_attempts, hasHolds: status.rules_version >= 3, token, page,
+      isPolicyPinned: Boolean(bundle) || decision.policy_digest === status.policy_digest, isDropped: isDropped || isBeforeHorizon,
     }),
   ].filter(Boolean);
   return [
+    !isOpen && renderProgress(decision.claim_id, history, token, page),
     renderWarnings(decision, history, query),
-    renderHeading(decision, resolution, isFinalDenial(decision) && decision.sequence === history.sequence),
+    renderHeading(decision, resolution, isFinalDenial(decision) && decision.sequence === history.sequence, findSuccessor(decision, history) !== undefined),
     attempts.length > 1 && createTabs(attempts.map((attempt) =>
       [`Attempt ${attempt}`, getClaimLocation(decision.claim_id, { ...query, attempt: String(attempt) }), attempt === decision.attempt])),
     absenceReason && createElement("p", { id: "no-audit", class: "banner neutral" }, absenceReason),
@@ -132,7 +153,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
     bundle && [renderAnswers(participants, bundle), renderAmounts(participants, decision), renderRationales(participants)],
     renderHistory(history, query),
     createElement("div", { class: "columns two" },
-      renderCertificate(result, bundleText), renderEvidence(evidence.filter((exclusion) => getCommittee(exclusion.certificate) === committee))),
+      renderCertificate(result, bundleText), renderEvidence(committee, page)),
   ];
 };
 
@@ -175,9 +196,12 @@ export const loadClaimPage = async (claimID, page) => {
   const resolution = history.resolutions.find(({ record }) => record.claim_id === claimID);
   if (result) return buildPage(true, await loadAttempt(result, history, resolution, token, page));
   const historyPanel = renderHistory(history, page.query);
-  if (resolution) return buildPage(true, renderWarnings(resolution.record, history, page.query), createElement("h1", {}, claimID), renderResolution(resolution), historyPanel);
+  if (resolution) {
+    return buildPage(true, renderProgress(claimID, history, token, page), renderWarnings(resolution.record, history, page.query),
+      createElement("h1", {}, claimID), renderResolution(resolution), historyPanel);
+  }
   const subject = attempt ? `Attempt ${attempt}` : "This amendment";
   return await isAdmitted(claimID, history, page)
     ? buildPage(false, renderNotice(`${subject} has no decision yet.`), historyPanel)
-    : buildPage(true, renderNotice(`${subject} was never submitted.`), historyPanel);
+    : buildPage(true, renderProgress(claimID, history, token, page), renderNotice(`${subject} was never submitted.`), historyPanel);
 };

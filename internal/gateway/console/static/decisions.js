@@ -4,12 +4,20 @@ import { addQuery } from "./api.js";
 import { createBadge, createElement, createTable } from "./dom.js";
 import { formatCents, formatDateTime, formatIdentifier } from "./format.js";
 
-/** @type {(answer: {verdict?: string, payout_cents?: number, abort_reason?: string, action?: string}) => string} */
-export const summarizeDecision = ({ verdict, payout_cents: payoutCents, abort_reason: abortReason, action }) => {
+/** @typedef {{verdict?: string, payout_cents?: number, abort_reason?: string, action?: string, hold?: string}} Answer */
+
+/**
+ * Omits the hold, so the caller's label must state it.
+ * @type {(answer: Answer) => string}
+ */
+export const summarizeAnswer = ({ verdict, payout_cents: payoutCents, abort_reason: abortReason, action }) => {
   if (action === "keep") return `Keep ${formatCents(payoutCents ?? 0)}`;
   if (verdict !== "approve") return formatIdentifier(verdict ?? abortReason ?? "");
   return payoutCents === undefined ? "Approve, no amount" : `Approve ${formatCents(payoutCents)}`;
 };
+
+/** @type {(answer: Answer) => string} */
+export const summarizeDecision = (answer) => `${answer.hold ? "Held: " : ""}${summarizeAnswer(answer)}`;
 
 /**
  * A decision of format 1 has no explanation.
@@ -34,7 +42,8 @@ export const renderClaimLink = (claimID, query) => createElement("a", { href: ge
 /** @type {(time: number | string | undefined) => HTMLElement} */
 export const renderTime = (time) => createElement("time", {}, formatDateTime(time));
 
-/** @type {(observed: ObservedDecision[]) => HTMLElement} */
-export const renderDecisionTable = (observed) => createTable(["Time", "Claim", "Outcome", "Decision"],
+/** @type {(observed: ObservedDecision[], activity: Activity) => HTMLElement} */
+export const renderDecisionTable = (observed, { error }) => createTable(["Time", "Claim", "Outcome", "Decision"],
   observed.map(({ decision }) => [renderTime(decision.time), renderClaimLink(decision.claim_id), renderOutcome(decision), summarizeDecision(decision)]),
-  "No decisions yet.", observed.map(({ decision }) => `${decision.claim_id} ${decision.attempt}`));
+  error ? "Decisions are hidden while the gateway cannot read the cluster." : "No decisions yet.",
+  observed.map(({ decision }) => `${decision.claim_id} ${decision.attempt}`));

@@ -3,6 +3,21 @@
 /** @typedef {Record<string, string | number | boolean | undefined | (() => void)>} Attributes */
 
 /**
+ * Matches the characters that are invisible or reorder their neighbors. It omits line breaks, tabs, the soft
+ * hyphen and the two joiners, which ordinary spelling needs and which have no direction.
+ */
+const controlCharacter = /(?![\t\n\r\u00AD\u200C\u200D])[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu;
+
+/** @type {(text: string) => string} */
+const escapeControls = (text) => text.replace(controlCharacter, (character) => `[U+${character.codePointAt(0)?.toString(16).toUpperCase().padStart(4, "0")}]`);
+
+/**
+ * Every text node comes from here, so that no control character of a user's text takes effect.
+ * @type {(text: string) => Text}
+ */
+export const createText = (text) => new Text(escapeControls(text));
+
+/**
  * @template {Element} T
  * @param {T} element
  * @param {Attributes} attributes A function is registered as the listener of the event of that name.
@@ -12,12 +27,12 @@
 function populateElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (typeof value === "function") element.addEventListener(name, value);
-    else if (value !== undefined) element.setAttribute(name, String(value));
+    else if (value !== undefined) element.setAttribute(name, name === "title" ? escapeControls(String(value)) : String(value));
   }
   for (const child of children) {
     if (Array.isArray(child)) populateElement(element, {}, child);
     else if (child instanceof Node) element.append(child);
-    else if (child || child === 0) element.append(String(child));
+    else if (child || child === 0) element.append(createText(String(child)));
   }
   return element;
 }

@@ -1,7 +1,7 @@
 // Why an attempt ended as it did, and why a commit needs a person.
 
 import { describeAbstention } from "./codes.js";
-import { isFinalDenial, renderClaimLink, summarizeDecision } from "./decisions.js";
+import { isFinalDenial, renderClaimLink, summarizeAnswer, summarizeDecision } from "./decisions.js";
 import { renderParagraphs } from "./direction.js";
 import { createDefinitions, createElement, createPanel } from "./dom.js";
 import { formatCents, formatDateTime } from "./format.js";
@@ -80,8 +80,8 @@ export const renderHold = (decision, history, isOpen) => {
     sequence < decision.sequence && sequence > (resolution?.sequence ?? 0) && explanation?.disagreement)?.decision;
   return createPanel("hold", `Why this decision ${isOpen ? "is" : "was"} held`, isOpen && "It has not changed the total.", createDefinitions([
     ["Cause", disputeExplanations[decision.hold]],
-    ["Total now", isOpen && formatCents(computeTotalCents(history))],
-    ["Held decision", [summarizeDecision(decision), " ", createElement("code", {}, decision.reason_codes?.join(", "))]],
+    ["Total now", isOpen && createElement("span", { "data-current": true }, formatCents(computeTotalCents(history)))],
+    ["Held decision", [summarizeAnswer(decision), " ", createElement("code", {}, decision.reason_codes?.join(", "))]],
     ["Earlier dissent", dispute && [renderClaimLink(dispute.claim_id, { attempt: String(dispute.attempt) }), `, attempt ${dispute.attempt}: ${describeObstacle(dispute)}`]],
     ["Last resolution", resolution && [
       `${summarizeDecision(resolution)} `, createElement("code", {}, resolution.reason_codes.join(", ")),

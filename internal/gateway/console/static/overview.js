@@ -64,8 +64,8 @@ export const renderOverviewPage = (activity, committee) => {
     activity.committees.length > 1 && createTabs(activity.committees.map((_, index) => [`Committee ${index}`, `#/committees/${index}`, index === committee])),
     status && [renderReplicas(status, activity.nodes[committee]), renderFamilies(status, activity.samples)],
     createElement("div", { class: "columns two" },
-      createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount))),
+      createPanel("decisions", "Newest decisions", "", renderDecisionTable(activity.decisions.slice(0, visibleRowCount), activity)),
       createPanel("events", "Certified events",
         [status && `epoch ${status.epoch} · ${formatNumber(status.log_size)} records · `, createElement("a", { href: "#/events" }, "More events")],
-        renderEventTable(events, false))));
+        renderEventTable(events, false, activity))));
 };

@@ -2,45 +2,65 @@
 
 import { fetchJSON } from "./api.js";
 import { summarizeDecision } from "./decisions.js";
-import { createElement } from "./dom.js";
-import { formatDateTime } from "./format.js";
-import { listRecords } from "./history.js";
+import { createElement, createText } from "./dom.js";
+import { formatCents, formatDateTime } from "./format.js";
+import { listRecords, renderHistory } from "./history.js";
 import { patchChildren, waitForClick } from "./patch.js";
 
-/** @type {(history: ClaimHistory, seenSequence: number) => string} */
-const describeChange = (history, seenSequence) => {
-  const unseen = listRecords(history).filter(({ sequence }) => sequence > seenSequence);
-  const record = unseen.findLast(({ kind }) => kind === "resolution") ?? unseen.at(-1);
-  if (record?.kind === "resolution") {
-    return `${record.submitter.token_name ?? "Another program"} resolved ${record.claim_id} on ${formatDateTime(record.time)}: ${summarizeDecision(record)}.`;
-  }
-  return record?.kind === "decision" ? `Attempt ${record.attempt} of ${record.claim_id} has since been decided: ${summarizeDecision(record)}.` : "This history has changed.";
+/** @type {(record: HistoryRecord) => string} */
+const describeRecord = (record) => {
+  if (record.kind === "late_dissent") return `Late ballots would have contested the decision on ${record.contested_claim_id}.`;
+  if (record.kind === "decision") return `Attempt ${record.attempt} of ${record.claim_id} has since been decided: ${summarizeDecision(record)}.`;
+  return `${record.submitter.token_name ?? "Another program"} resolved ${record.claim_id} on ${formatDateTime(record.time)}: ${summarizeDecision(record)}.`;
 };
 
+/** @type {(history: ClaimHistory) => string} */
+const describeChange = (history) => `${describeRecord(listRecords(history).slice(-1)[0])} ${formatCents(history.owed_cents)} is now owed in all.`;
+
 /**
- * conflict says why an action on the page that shows seenSequence would be stale.
- * @type {(claimID: string, seenSequence: number, signal: AbortSignal) => Promise<{conflict?: string, leasedBy?: string}>}
+ * conflict says why an action on the page that shows seenSequence would be stale. newHistory is set if a record was added.
+ * @type {(claimID: string, seenSequence: number, signal: AbortSignal) => Promise<{conflict?: string, leasedBy?: string, newHistory?: ClaimHistory}>}
  */
 export const fetchProgress = async (claimID, seenSequence, signal) => {
   const path = `claims/${encodeURIComponent(claimID)}`;
   /** @type {Progress & {sequence: number}} */
   const { sequence, pending, leased_by: leasedBy } = await fetchJSON(`${path}/progress`, signal);
-  if (sequence !== seenSequence) return { conflict: describeChange(await fetchJSON(`${path}/history`, signal), seenSequence) };
+  if (sequence !== seenSequence) {
+    const newHistory = await fetchJSON(`${path}/history`, signal);
+    return { conflict: describeChange(newHistory), newHistory };
+  }
   return pending ? { conflict: "The models are working on a retry or an amendment of this claim." } : { leasedBy };
 };
 
 /**
- * Returns a banner that keeps itself up to date. It is hidden while there is nothing to report.
- * @type {(context: ActionContext) => HTMLElement}
+ * Shows newHistory, and labels each element with the attribute data-current, which presents an amount as the current one.
+ * The form still names the sequence with which the page was loaded.
+ * @type {(newHistory: ClaimHistory, query: Query) => void}
  */
-export const renderProgress = ({ decision, history, token, page }) => {
+const markPageOutdated = (newHistory, query) => {
+  for (const element of document.querySelectorAll("[data-current]")) {
+    element.removeAttribute("data-current");
+    element.prepend(createText("Outdated: "));
+  }
+  const panel = document.querySelector("#history");
+  if (panel) patchChildren(panel, [...renderHistory(newHistory, query).childNodes]);
+};
+
+/**
+ * Returns a banner that keeps itself up to date. It is hidden while there is nothing to report.
+ * @type {(claimID: string, history: ClaimHistory, token: Token, page: PageContext) => HTMLElement}
+ */
+export const renderProgress = (claimID, history, token, page) => {
   const banner = createElement("p", { id: "progress", class: "banner warning", role: "status" });
   const reloadButton = createElement("button", { type: "button", click: () => page.navigateTo(location.hash) }, "Reload");
   page.repeatRefresh(async () => {
-    const { conflict, leasedBy } = await fetchProgress(decision.claim_id, history.sequence, page.signal);
+    const { conflict, leasedBy, newHistory } = await fetchProgress(claimID, history.sequence, page.signal);
     await waitForClick();
-    if (conflict) patchChildren(banner, [new Text(`${conflict} `), reloadButton]);
-    else patchChildren(banner, leasedBy && leasedBy !== token.name ? [new Text(`${leasedBy} is working on this claim.`)] : []);
-  });
+    page.signal.throwIfAborted();
+    if (newHistory) markPageOutdated(newHistory, page.query);
+    if (conflict) patchChildren(banner, [createText(`${conflict} `), reloadButton]);
+    else patchChildren(banner, leasedBy && leasedBy !== token.name ? [createText(`${leasedBy} is working on this claim.`)] : []);
+    return false;
+  }, (message) => patchChildren(banner, [createText(`${message} This page may be out of date.`)]));
   return banner;
 };

@@ -27,27 +27,41 @@ const previousLocations = new Map();
 /** @type {(query: Query) => string} */
 export const getQueueLocation = ({ cause, after }) => addQuery("#/queue", { cause, after });
 
-/** The pages that have asked for an item. A second request would end the lease of the first. @type {WeakSet<AbortSignal>} */
-const leasingPages = new WeakSet();
+/** The request of each page for an item. A second request would end the lease of the first. @type {WeakMap<AbortSignal, Promise<void>>} */
+const leaseRequests = new WeakMap();
 
 /**
- * Leases the oldest available item other than that of currentID and opens it, or else opens the queue.
- * @type {(page: PageContext, currentID?: string, confirmation?: string) => Promise<void>}
+ * Leases the oldest available item other than that of currentID. Without one, target is the queue and reason says why.
+ * @type {(page: PageContext, currentID: string | undefined, hasSkipped: boolean) => Promise<{target: string, reason?: string}>}
  */
-export const openNextItem = async ({ query: { cause, skipped }, signal, navigateTo }, currentID, confirmation = "") => {
-  if (leasingPages.has(signal)) return;
-  leasingPages.add(signal);
+const leaseNextItem = async ({ query: { cause, skipped }, signal }, currentID, hasSkipped) => {
   try {
     for (;;) {
       /** @type {QueueItem & {cursor: string}} */
       const item = await fetchJSON(addQuery("queue/next", { cause, after: skipped }), signal, { body: {} });
-      if (item.claim_id !== currentID) return navigateTo(getClaimLocation(item.claim_id, { cause, skipped }), confirmation);
+      if (item.claim_id !== currentID) return { target: getClaimLocation(item.claim_id, { cause, skipped }) };
       skipped = item.cursor;
     }
   } catch (error) {
-    const reason = hasStatus(error, 204) ? "No further claim is available." : `No further claim was opened. ${describeError(error)}`;
-    navigateTo(getQueueLocation({ cause }), `${confirmation} ${reason}`.trim());
+    const endReason = hasSkipped ? "No claim is available after those that you skipped. Take next starts again with the oldest." : "No further claim is available.";
+    return { target: getQueueLocation({ cause }), reason: hasStatus(error, 204) ? endReason : `No further claim was opened. ${describeError(error)}` };
   }
+};
+
+/**
+ * Opens the next item, or else the queue. confirmation reports an action on currentID; without one, that claim is skipped.
+ * @type {(page: PageContext, currentID?: string, confirmation?: string) => Promise<void>}
+ */
+export const openNextItem = async (page, currentID, confirmation = "") => {
+  let isReported = !confirmation;
+  if (!leaseRequests.has(page.signal)) {
+    leaseRequests.set(page.signal, leaseNextItem(page, currentID, Boolean(page.query.skipped || (currentID && !confirmation))).then(({ target, reason = "" }) => {
+      isReported ||= !page.signal.aborted;
+      page.navigateTo(target, `${confirmation} ${reason}`.trim());
+    }));
+  }
+  await leaseRequests.get(page.signal);
+  if (!isReported) page.reportOutcome(confirmation);
 };
 
 /** @type {(item: QueueItem, query: Query) => Child[]} */
@@ -60,7 +74,7 @@ const renderItemCells = ({ claim_id: claimID, cause, record, suggested_cents: su
     createElement("span", { class: "toolbar" }, createBadge(decision && !decision.hold ? decision.outcome : "held", causeLabels[cause]),
       pending ? createBadge("accent", "Models running") : leasedBy && createBadge("accent", `With ${leasedBy}`)),
     [
-      decision?.hold && `Held: ${summarizeDecision(decision)}. `, disputeExplanations[cause] ?? (decision && describeObstacle(decision)),
+      decision?.hold && `${summarizeDecision(decision)}. `, disputeExplanations[cause] ?? (decision && describeObstacle(decision)),
       suggestedCents !== undefined && ` The median is ${formatCents(suggestedCents)}.`,
     ],
   ];

@@ -1,9 +1,12 @@
 // The fields of a resolution, and the request that they make.
 
-import { summarizeDecision } from "./decisions.js";
+import { summarizeAnswer } from "./decisions.js";
 import { createElement } from "./dom.js";
-import { formatCents, parseDollars } from "./format.js";
+import { formatCents, formatNumber, parseDollars } from "./format.js";
 import { computeTotalCents, getProposedCents } from "./history.js";
+
+/** The value of record.MaxNoteBytes. */
+const maxNoteBytes = 4096;
 
 /** InputError means that the console sent no request. Its message says why. */
 export class InputError extends Error {}
@@ -23,10 +26,11 @@ export const describeLimits = ({ decision, claim, token }) => {
 
 /** @type {(context: ActionContext) => Child} */
 const renderPayout = (context) => {
-  const input = /** @type {HTMLInputElement} */ (createElement("input", { id: "payout", name: "payout", inputmode: "decimal", autocomplete: "off", "aria-describedby": "limits" }));
+  const input = /** @type {HTMLInputElement} */ (createElement("input", { id: "payout", name: "payout", inputmode: "decimal", autocomplete: "off", placeholder: "", "aria-describedby": "limits" }));
   const suggestedCents = context.decision.suggested_cents;
   return [
     createElement("label", { for: "payout" }, "Total payout in dollars"),
+    // The style sheet hides the button while the input has a value, so that it cannot replace a typed amount.
     createElement("div", { class: "toolbar" }, input, suggestedCents !== undefined && createElement("button", {
       id: "use-suggestion", type: "button",
       click: () => {
@@ -34,35 +38,45 @@ const renderPayout = (context) => {
         input.dispatchEvent(new Event("input", { bubbles: true }));
       },
     }, `Use the models' median, ${formatCents(suggestedCents)}`)),
-    createElement("p", { id: "limits", class: "muted" }, describeLimits(context)),
+    createElement("p", { id: "limits", class: "muted" }, describeLimits(context), suggestedCents !== undefined && ` The models' median is ${formatCents(suggestedCents)}.`),
   ];
 };
 
 /** @type {(context: ActionContext) => Child} */
 export const renderResolutionFields = (context) => {
-  const { decision, history, policy, hasHolds } = context;
+  const { decision, history, policy, isPolicyPinned, isDropped, hasHolds } = context;
   const totalCents = computeTotalCents(history);
   const [totalText, proposedCents] = [formatCents(totalCents), getProposedCents(decision)];
   const isDisputed = decision.hold || history.queue_cause === "late_dissent";
-  const canKeep = hasHolds && (isDisputed || totalCents > 0 || history.resolutions.length > 0);
+  // The checker needs the dropped claim unless the record has all of its inputs.
+  const needsClaim = isDropped && (!decision.terms || (isPolicyPinned && Boolean(policy.facts?.length)));
+  const mayNeedClaim = needsClaim || (isDropped && !isPolicyPinned);
+  const canKeep = hasHolds && (mayNeedClaim || isDisputed || totalCents > 0 || history.resolutions.length > 0);
   // An undisputed verdict commit keeps its verdict.
-  const verdicts = decision.verdict && !isDisputed ? [decision.verdict] : ["approve", "deny"];
+  const verdicts = needsClaim ? [] : decision.verdict && !isDisputed ? [decision.verdict] : ["approve", "deny"];
   /** @type {Record<string, string>} */
   const verdictLabels = canKeep ? { approve: "Approve another total", deny: "Deny the whole claim" } : { approve: "Approve", deny: "Deny" };
   return [
-    totalCents > 0 && createElement("p", { id: "already-owed", class: "banner warning" },
+    mayNeedClaim && createElement("p", { id: "claim-required", class: "banner warning" },
+      `Retention dropped this claim, and an approval or a denial ${needsClaim ? "needs it" : "needs it if its policy declared facts"}. `,
+      "For such a decision, send the resolution through the API and include the original claim."),
+    totalCents > 0 && createElement("p", { id: "already-owed", class: "banner warning", "data-current": true },
       `${totalText} is already owed on this history, and an approval or a denial replaces that total.`, canKeep && !isDisputed && " To refuse only this amendment, keep the total."),
     createElement("div", { class: "choices", role: "radiogroup", "aria-label": "Decision" },
       decision.hold && proposedCents !== undefined && renderChoice("radio", "choice", "accept",
-        `Accept the held decision: ${summarizeDecision(decision)}${proposedCents < totalCents ? `, which takes back ${formatCents(totalCents - proposedCents)}` : ""}`),
+        `Accept the held decision: ${summarizeAnswer(decision)}${proposedCents < totalCents ? `, which takes back ${formatCents(totalCents - proposedCents)}` : ""}`),
       canKeep && renderChoice("radio", "choice", "keep", `Keep the total of ${totalText}`),
       verdicts.map((verdict) => renderChoice("radio", "choice", verdict, verdictLabels[verdict], verdicts.length === 1 && !canKeep))),
     // The style sheet shows only the fieldsets of the selected choice.
     verdicts.map((verdict) => createElement("fieldset", { class: verdict },
       verdict === "approve" && renderPayout(context),
       policy.codes.filter((code) => !code.informational && (code.verdict ?? verdict) === verdict).map(({ code, description }) =>
-        renderChoice("checkbox", `${verdict}-codes`, code, [createElement("code", {}, code), " ", createElement("bdi", { class: "muted" }, description)])))),
-    totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed", `Reduce the ${totalText} that is already owed`)),
+        renderChoice("checkbox", `${verdict}-codes`, code, [createElement("code", {}, code), " ", createElement("bdi", { class: "muted" }, description)])),
+      !isPolicyPinned && createElement("label", {},
+        "This claim is checked against an earlier policy, which may lack the codes above. Further codes of that policy, separated by commas",
+        createElement("input", { name: `${verdict}-other-codes`, autocomplete: "off", spellcheck: false })))),
+    totalCents > 0 && createElement("fieldset", { class: "own-answer" }, renderChoice("checkbox", "reduction", "confirmed",
+      createElement("span", { "data-current": true }, `Reduce the ${totalText} that is already owed`))),
     createElement("label", {}, "Note, which stays on the certified record", createElement("textarea", { name: "note", rows: 2, dir: "auto" })),
   ];
 };
@@ -72,10 +86,12 @@ export const readResolution = (form, history) => {
   const values = new FormData(form);
   const [choice, common] = [values.get("choice"), { expected_sequence: history.sequence, note: values.get("note") }];
   if (!choice) throw new InputError("Select a decision.");
+  const noteBytes = new Blob([common.note ?? ""]).size;
+  if (noteBytes > maxNoteBytes) throw new InputError(`Shorten the note. It has ${formatNumber(noteBytes)} bytes, and the limit is ${formatNumber(maxNoteBytes)}.`);
   if (choice === "accept" || choice === "keep") return { ...common, action: choice };
   const payoutCents = choice === "approve" ? parseDollars(String(values.get("payout"))) : 0;
   if (payoutCents === undefined) throw new InputError("Enter the payout in dollars, such as 1,234.50.");
-  const reasonCodes = values.getAll(`${choice}-codes`);
+  const reasonCodes = [...new Set([...values.getAll(`${choice}-codes`), ...String(values.get(`${choice}-other-codes`) ?? "").match(/[^\s,]+/g) ?? []])];
   if (reasonCodes.length === 0) throw new InputError("Select at least one reason code.");
   const totalCents = computeTotalCents(history);
   if (payoutCents < totalCents && !values.has("reduction")) {

@@ -36,7 +36,7 @@ interface QueueItem extends Progress {
 }
 interface Token { name: string; scopes: string[]; max_payout_cents?: number }
 interface QueuePage { items: QueueItem[]; total: number; cursor: string }
-interface Policy { max_attempts: number; codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
+interface Policy { max_attempts: number; facts?: object[]; codes: { code: string; verdict?: string; informational?: boolean; description?: string }[] }
 interface ExclusionEvent { record: { replica: number; evidence: { kind: string } }; certificate: Certificate }
 
 interface ReplicaStatus {
@@ -46,7 +46,7 @@ interface ReplicaStatus {
 interface FamilyStatus { name: string; baseline: number; prompt_versions: string[] }
 interface CommitteeStatus {
   committee: number; epoch: number; simulated: boolean; cautious: boolean; log_size: number; undecided_count: number; rules_version: number;
-  replicas: ReplicaStatus[]; families: FamilyStatus[];
+  policy_digest: string; retention_horizon?: string; replicas: ReplicaStatus[]; families: FamilyStatus[];
   fault_budget: { limit: number; excluded: number; unresponsive: number; stalled: number; model_unavailable: number; slow: number; abstaining: number; remaining: number };
 }
 
@@ -89,12 +89,18 @@ interface Participant {
 type Query = Record<string, string | undefined>;
 interface PageContext {
   query: Query; signal: AbortSignal; navigateTo: (target: string, confirmation?: string) => void;
-  /** Calls refresh periodically until the user leaves the page. */
-  repeatRefresh: (refresh: () => Promise<void>) => void;
+  /** Calls refresh periodically until it returns true or the user leaves the page. */
+  repeatRefresh: (refresh: () => Promise<boolean>, showFailure: (message: string) => void) => void;
+  /** Shows the outcome of an action whose page is closed, until the user dismisses it. */
+  reportOutcome: (text: string) => void;
 }
-/** The newest decision of a history that needs a person. policy is the one that the decision pinned, and claim is absent without an audit bundle. */
+/** The newest decision of a history that needs a person. claim is absent without an audit bundle. */
 interface ActionContext {
   decision: Decision; history: ClaimHistory; claim?: Claim; policy: Policy; maxAttempts: number; hasHolds: boolean; token: Token; page: PageContext;
+  /** If false, policy is the current one, and the decision pinned another that is unavailable. */
+  isPolicyPinned: boolean;
+  /** True if retention dropped the claim. */
+  isDropped: boolean;
 }
 /** A page that is not final is loaded again. */
 interface LoadedPage { content: HTMLElement; isFinal: boolean }
