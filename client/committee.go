@@ -48,6 +48,8 @@ type committee struct {
 
 	entryRanking, logRanking, readRanking, rationaleRanking *ranking
 
+	logPageLimit logPageLimit
+
 	lookups *batcher[*query]
 	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.
 	lookupLatency atomic.Int64

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -110,6 +111,20 @@ func (c *Client) parseCursor(format, cursor string) ([]logPosition, error) {
 		positions[index] = logPosition{size, root}
 	}
 	return positions, nil
+}
+
+// HasReachedCursor reports whether cursor is at or after end in every committee. Both must be cursors
+// that a page of the feed or of the payments of one cluster has returned.
+func HasReachedCursor(cursor, end string) bool {
+	const prefixFieldCount = 2
+	parseSize := func(field string) uint64 {
+		sizeText, _, _ := strings.Cut(field, "-")
+		size, _ := strconv.ParseUint(sizeText, 10, 63)
+		return size
+	}
+	fields, endFields := strings.Split(cursor, "."), strings.Split(end, ".")
+	return min(len(fields), len(endFields)) > prefixFieldCount &&
+		slices.EqualFunc(fields[prefixFieldCount:], endFields[prefixFieldCount:], func(field, endField string) bool { return parseSize(field) >= parseSize(endField) })
 }
 
 // verifyCursor waits for a quorum, and returns the positions of cursor if each is a prefix of its

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -19,6 +20,8 @@ const (
 	maxExportedClaimCount   = 128
 	maxConcurrentClaimReads = 16
 	exportCursorFormat      = "export.%d.%d.%d"
+	// maxExportedNarrativeBytes ends a page of large claims early, so that it can cross a slow link to the caller.
+	maxExportedNarrativeBytes = 1 << 20
 )
 
 // ExportRequest selects the content of an export.
@@ -119,12 +122,53 @@ func (c *committee) readExportLines(ctx context.Context, first, end uint64, incl
 		return nil, err
 	}
 	lines := make([]verify.ExportLine, len(records))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxConcurrentClaimReads)
 	for offset, proven := range records {
-		line := &lines[offset]
-		line.Index, line.Record = &proven.certificate.Index, proven.certificate.Record
-		if includesClaims && proven.entry.HasOwnClaim() {
+		lines[offset] = verify.ExportLine{Index: &proven.certificate.Index, Record: proven.certificate.Record}
+	}
+	if !includesClaims {
+		return lines, nil
+	}
+	completeCount, err := c.addExportClaims(ctx, lines, records)
+	return lines[:completeCount], err
+}
+
+// addExportClaims completes a prefix of lines, and returns its length, which is positive unless there is an error.
+// It starts no read in the second half of the time until the deadline of ctx.
+func (c *committee) addExportClaims(ctx context.Context, lines []verify.ExportLine, records []*provenRecord) (completeCount int, _ error) {
+	deadline, _ := ctx.Deadline()
+	lastStartTime := time.Now().Add(time.Until(deadline) / 2)
+	for batchSize, narrativeBytes := 1, 0; ; {
+		start, end := time.Now(), min(completeCount+batchSize, len(lines))
+		if err := c.fetchExportClaims(ctx, lines[completeCount:end], records[completeCount:end]); err != nil {
+			if completeCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) {
+				return completeCount, nil
+			}
+			return 0, err
+		}
+		for _, line := range lines[completeCount:end] {
+			if line.Audit != nil {
+				narrativeBytes += len(line.Audit.Claim.Narrative)
+			} else if line.Claim != nil {
+				narrativeBytes += len(line.Claim.Narrative)
+			}
+		}
+		if completeCount = end; end == len(lines) || narrativeBytes >= maxExportedNarrativeBytes || time.Now().After(lastStartTime) {
+			return completeCount, nil
+		}
+		// Concurrent reads share the link, so on a slow one none of many would finish.
+		if time.Since(start) < fastReadDuration {
+			batchSize = min(2*batchSize, maxConcurrentClaimReads)
+		} else {
+			batchSize = max(batchSize/2, 1)
+		}
+	}
+}
+
+// fetchExportClaims concurrently adds the claim and the votes of each of records to its line.
+func (c *committee) fetchExportClaims(ctx context.Context, lines []verify.ExportLine, records []*provenRecord) error {
+	reads, ctx := errgroup.WithContext(ctx)
+	for offset, proven := range records {
+		if line := &lines[offset]; proven.entry.HasOwnClaim() {
 			reads.Go(func() (err error) {
 				if proven.entry.Decision != nil {
 					line.Audit, err = c.fetchAuditBundle(ctx, proven.buildResult())
@@ -138,7 +182,7 @@ func (c *committee) readExportLines(ctx context.Context, first, end uint64, incl
 			})
 		}
 	}
-	return lines, reads.Wait()
+	return reads.Wait()
 }
 
 // fetchOverturnClaim returns the claim that an overturning resolution carried.

@@ -260,10 +260,11 @@ func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, max
 	if cached := c.listCachedRecords(firstIndex, pageCount); len(cached) >= max(pageCount, 1) {
 		return cached, nil
 	}
-	return hedgedCall[[]*provenRecord]{
+	maxCount = min(maxCount, c.logPageLimit.getLimit())
+	start := time.Now()
+	records, err := hedgedCall[[]*provenRecord]{
 		ranking: c.logRanking,
 		call: func(ctx context.Context, n *node) ([]*provenRecord, error) {
-			maxCount := min(maxCount, maxLogReadCount)
 			availableCount := min(c.getCertifiedSize()-firstIndex, uint64(maxCount), minFullReplyCount)
 			records, err := n.readLog(ctx, firstIndex, maxCount)
 			// An honest node can be one commit behind. One that is far short slows the feed.
@@ -273,4 +274,6 @@ func (c *committee) readCertifiedLog(ctx context.Context, firstIndex uint64, max
 			return records, err
 		},
 	}.callNodes(ctx, c)
+	c.logPageLimit.observeRead(min(pageCount, maxCount), time.Since(start), err)
+	return records, err
 }

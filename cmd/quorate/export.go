@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"log/slog"
 	"path"
@@ -13,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/cli/batch"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 )
 
@@ -34,6 +36,7 @@ A time is in RFC 3339, such as 2027-01-31T09:00:00Z, or is a date, which means m
 	command.Flags().BoolVar(&request.Claims, "claims", false, "add each claim and its votes, without rationales; needs the audit scope")
 	command.Flags().StringVar(&checkpointPath, "extends", "", "add the proof that the log extends the newest checkpoint in this `file`")
 	command.Flags().Bool("json", true, "the export is always JSON Lines")
+	retryTimeout := command.Flags().Duration("retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		gateway, err := flags.newClient()
 		if err != nil {
@@ -45,7 +48,11 @@ A time is in RFC 3339, such as 2027-01-31T09:00:00Z, or is a date, which means m
 		output := bufio.NewWriter(command.OutOrStdout())
 		encoder := jsontext.NewEncoder(output)
 		for cursor := ""; ; {
-			page, err := gateway.ReadExport(command.Context(), request, cursor)
+			var page client.ExportPage
+			err := batch.SendWithRetries(command.Context(), *retryTimeout, func(ctx context.Context) (err error) {
+				page, err = gateway.ReadExport(ctx, request, cursor)
+				return err
+			})
 			if err != nil {
 				return fmt.Errorf("export: %w", err)
 			}

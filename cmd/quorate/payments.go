@@ -1,11 +1,15 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/cli/batch"
 	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/gateway/api"
 )
@@ -14,8 +18,8 @@ func newPaymentsCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "payments",
 		Short: "List each change in what a claim is owed",
-		Long: `List the changes from --after to the end of the log. For each, pay owed_cents less what you have
-already paid on that claim ID. Standard error gets the cursor for the next run.
+		Long: `List the changes from --after to the current end of the log. For each, pay owed_cents less what you
+have already paid on that claim ID. Standard error gets the cursor for the next run.
 The decisions of simulated models owe nothing, so a simulated cluster has no payments.`,
 		Args: cobra.NoArgs,
 	}
@@ -26,23 +30,42 @@ The decisions of simulated models owe nothing, so a simulated cluster has no pay
 	)
 	set.StringVar(&cursor, "after", "", "start after this `cursor`, or at the current end with \"now\"")
 	set.DurationVar(&wait, "wait", 0, "how long to wait if there is no payment")
+	retryTimeout := set.Duration("retry-timeout", 2*time.Minute, "stop retrying when no request has succeeded for this long")
 	isJSON := set.Bool("json", false, "print each payment with its certificate as one line of JSON")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		gateway, err := flags.newClient()
 		if err != nil {
 			return err
 		}
+		maxLimit := api.MaxFeedLimit
+		readPage := func(cursor string, limit int, wait time.Duration) (page client.PaymentPage, err error) {
+			err = batch.SendWithRetries(command.Context(), *retryTimeout, func(ctx context.Context) (err error) {
+				if page, err = gateway.ReadPayments(ctx, cursor, min(limit, maxLimit), wait); errors.Is(err, context.DeadlineExceeded) {
+					maxLimit = max(maxLimit/8, 1) // The page may be too large for the link to the gateway.
+				}
+				return err
+			})
+			return page, err
+		}
+		// A busy log grows during every request, so the end is fixed first.
+		end, err := readPage(api.CursorNow, 1, 0)
+		if err != nil {
+			return err
+		}
+		if cursor == api.CursorNow {
+			cursor = end.Cursor
+		}
 		writer := display.NewPaymentWriter(command.OutOrStdout(), *isJSON)
 		for {
-			page, err := gateway.ReadPayments(command.Context(), cursor, api.MaxFeedLimit, wait)
+			page, err := readPage(cursor, api.MaxFeedLimit, wait)
 			if err != nil {
 				return err
 			}
 			if err := writer.WritePage(page.Payments); err != nil {
 				return err
 			}
-			if page.Cursor == cursor {
-				fmt.Fprintf(command.ErrOrStderr(), "cursor: %s\n", cursor)
+			if page.Cursor == cursor || client.HasReachedCursor(page.Cursor, end.Cursor) {
+				fmt.Fprintf(command.ErrOrStderr(), "cursor: %s\n", page.Cursor)
 				return nil
 			}
 			cursor, wait = page.Cursor, 0

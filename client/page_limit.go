@@ -1,0 +1,34 @@
+package client
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The next read is larger after one that took less than fastReadDuration, and smaller after one that
+	// took more than slowReadDuration. Both leave time for the duplicate replies of a hedged call.
+	fastReadDuration = congestedHedgeDelay / 2
+	slowReadDuration = 2 * congestedHedgeDelay
+	minLogPageLimit  = 64
+)
+
+// logPageLimit adapts the record count of a log read to the link, so that the read ends within its timeout.
+// The zero value allows maxLogReadCount records.
+type logPageLimit struct{ reduction atomic.Int64 }
+
+func (l *logPageLimit) getLimit() int { return maxLogReadCount - int(l.reduction.Load()) }
+
+// observeRead takes the duration of a read of recordCount records, whether or not it succeeded.
+func (l *logPageLimit) observeRead(recordCount int, duration time.Duration, err error) {
+	limit := l.getLimit()
+	switch {
+	case duration > slowReadDuration && recordCount > minLogPageLimit:
+		limit = max(min(limit, recordCount/4), minLogPageLimit)
+	case duration < fastReadDuration && recordCount >= limit && err == nil:
+		limit = min(2*limit, maxLogReadCount)
+	default:
+		return
+	}
+	l.reduction.Store(int64(maxLogReadCount - limit))
+}
