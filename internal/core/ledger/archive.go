@@ -100,6 +100,11 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 			break
 		}
 		if gap.EndIndex == gap.FirstIndex {
+			if err := a.extendGapOverVoidEntries(gap); err != nil {
+				return false, err
+			}
+		}
+		if gap.EndIndex == gap.FirstIndex {
 			a.manifest.Gaps = slices.Delete(a.manifest.Gaps, gapIndex, gapIndex+1)
 			break
 		}
@@ -108,4 +113,28 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		return false, nil
 	}
 	return true, a.commitWithManifest()
+}
+
+// voidEntryStep is the number of entries by which one extendGapOverVoidEntries extends a gap.
+const voidEntryStep = 256
+
+// extendGapOverVoidEntries lowers the first index of a filled gap if the stored entry before it does not continue
+// the hash chain. The node has then executed commits that an accepted loss has voided.
+func (a *archive) extendGapOverVoidEntries(gap *wire.ArchiveGap) error {
+	isStoredBefore := func(index uint64) bool { return index > a.manifest.FirstRetainedIndex && a.findGap(index-1) == nil }
+	if !isStoredBefore(gap.FirstIndex) {
+		return nil
+	}
+	previous, err := a.readArchiveEntry(gap.FirstIndex - 1)
+	if errors.Is(err, ErrNotArchived) || errors.Is(err, ErrDropped) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if digest := sha256.Sum256(wire.Encode(previous)); !bytes.Equal(digest[:], gap.Digest) {
+		for gap.EndIndex-gap.FirstIndex < voidEntryStep && isStoredBefore(gap.FirstIndex) {
+			gap.FirstIndex--
+		}
+	}
+	return nil
 }

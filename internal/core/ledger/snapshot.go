@@ -148,12 +148,15 @@ func (l *Ledger) InstallSnapshot(body []byte) error {
 	if root := l.GetLogRoot(); snapshot.LogSize != l.GetLogSize() || !bytes.Equal(snapshot.LogRoot, root[:]) {
 		return fmt.Errorf("the snapshot covers a log of %d records with root %x, not %d with root %x", snapshot.LogSize, snapshot.LogRoot, l.GetLogSize(), root)
 	}
-	archiveSize := l.state.ArchiveSize
+	archiveSize, archiveDigest := l.state.ArchiveSize, l.state.ArchiveDigest
 	if err := l.restoreSnapshot(snapshot); err != nil {
 		return err
 	}
-	if state.ArchiveSize > archiveSize {
-		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{FirstIndex: archiveSize, EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest})
+	// The stored archive is at least as long only if it ends with void entries.
+	if state.ArchiveSize > 0 && !bytes.Equal(state.ArchiveDigest, archiveDigest) {
+		l.manifest.Gaps = append(l.manifest.Gaps, &wire.ArchiveGap{
+			FirstIndex: min(archiveSize, state.ArchiveSize-1), EndIndex: state.ArchiveSize, Digest: state.ArchiveDigest,
+		})
 	}
 	return l.writeSnapshot(slices.Chunk(body, SnapshotChunkBytes))
 }

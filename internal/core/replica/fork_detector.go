@@ -122,7 +122,7 @@ func (d *forkDetector) isLogCurrent() bool {
 // further records, so that this replica only lags and must not report a loss.
 func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set, hasHonestHolder bool) {
 	if signed, err := d.guard.checkReplay(); d.store.checkError(err) && signed != nil {
-		d.failReplay(*signed)
+		d.handleContradictedSignature(*signed)
 	}
 	if isContradicted, err := d.guard.checkLargest(); d.store.checkError(err) && isContradicted {
 		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))

@@ -17,7 +17,10 @@ func (e *executor) advanceHistory() {
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
-		e.startTransfer()
+		// The replay must first reach any void record, which then halts the replica. An import would fail on it.
+		if isReplaying, err := e.ledger.HasUnreplayedRecords(); e.store.checkError(err) && !isReplaying {
+			e.startTransfer()
+		}
 	}
 }
 

@@ -31,6 +31,9 @@ func (d *forkDetector) startGeneration(next *epochchain.Chain) {
 
 func (d *forkDetector) buildVoidLogConflict(acceptance *checkpoint.LossAcceptance) *Conflict {
 	local := d.epochs.buildCheckpoint()
+	if signed := d.guard.unreplayed; signed != nil && signed.CommitIndex > local.CommitIndex {
+		local = *signed
+	}
 	return &Conflict{
 		Description: fmt.Sprintf("this node's commit %d with %d records is not part of log generation %d, which starts from commit %d with %d records; %s",
 			local.CommitIndex, local.Size, acceptance.Generation, acceptance.CommitIndex, acceptance.Size, conflictInstruction),
@@ -66,4 +69,13 @@ func (d *forkDetector) verifyOfferedNote(note []byte) (Certified, bool) {
 		return d.epochs.verifySnapshotNote(note)
 	}
 	return d.epochs.verifyNote(note)
+}
+
+// handleContradictedSignature fails the replay, unless a state transfer has replaced the void log that signed describes.
+func (d *forkDetector) handleContradictedSignature(signed checkpoint.Checkpoint) {
+	if signed.Generation < d.epochs.getChain().GetGeneration() && d.guard.conflict == nil && (d.ledger.IsImporting() || !d.epochs.isBeforeGeneration()) {
+		d.guard.unreplayed = nil
+	} else {
+		d.failReplay(signed)
+	}
 }

@@ -1,11 +1,17 @@
 package clustersim
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 )
 
@@ -62,4 +68,44 @@ func TestBackupsThatPassTheAcceptedCommitKeepTheirRecords(t *testing.T) {
 			require.Len(t, r.records, 2+voidRecordCount+2)
 		})
 	}
+}
+
+// Only the last acceptance is kept, and its commit index does not show that the backup has void commits.
+func TestBackupThatAnEarlierLossHasVoidedRejoinsWithTheCertifiedArchive(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 4, func(r *restore) {
+		r.decideClaims(1)
+		old, withVoidCheckpoint := r.backUpDisks(), memstore.New()
+		h := &history{originalID: "void"}
+		submitted := r.addSubmission(h, h.originalID, 1)
+		for index := range submitted.replies {
+			submitted.replies[index][0] = modelReply{claim.Approve, 4 * time.Second}
+		}
+		require.NoError(t, r.machines[0].process.Submit(r.signBatch(submitted, nil).item))
+		r.runFor(3 * time.Second)
+		withVoidClaim := r.backUpDisks()[3]
+		r.runFor(5 * time.Second)
+		require.NoError(t, replica.CopySafetyRows(r.machines[3].store, withVoidCheckpoint))
+		r.isGatewayRunning = true
+		for range 2 {
+			r.restoreDisks(old, nil)
+			r.requireHalt()
+			r.acceptLoss()
+			old = r.backUpDisks()
+			r.decideClaims(1)
+		}
+
+		readArchive := func(m *machine) [][]byte {
+			end := requireValue(ledger.ReadArchivePage(r.machines[0].store, 0)).EndIndex
+			return requireValue(m.process.GetLedger().ServeArchive(&wire.ArchiveRequest{EndIndex: end})).Entries
+		}
+		for _, backup := range []*memstore.Store{withVoidClaim, withVoidCheckpoint} {
+			r.restartMachine(r.machines[3], 0)
+			r.machines[3].store = backup
+			r.decideClaims(1)
+			r.runFor(10 * time.Second)
+			require.NotEmpty(t, readArchive(r.machines[0]))
+			require.True(t, slices.EqualFunc(readArchive(r.machines[0]), readArchive(r.machines[3]), bytes.Equal), "the archives differ")
+		}
+	})
 }
