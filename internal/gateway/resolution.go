@@ -2,16 +2,20 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
+	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
 )
 
 // maxResolutionBytes leaves room for a claim and for a note in which every character is escaped.
 const maxResolutionBytes = 2 * claim.MaxBytes
+
+var errResolutionTooLarge = fmt.Errorf("resolution exceeds %d bytes: either its note exceeds %d bytes, or its %w", maxResolutionBytes, record.MaxNoteBytes, claim.ErrTooLarge)
 
 func (h *handler) resolveClaim(r *request) (any, error) {
 	event, err := h.submitResolution(r)
@@ -28,7 +32,7 @@ func (h *handler) resolveClaim(r *request) (any, error) {
 }
 
 func (h *handler) submitResolution(r *request) (*verify.Event, error) {
-	body, err := r.readBody(maxResolutionBytes, claim.ErrTooLarge)
+	body, err := r.readBody(maxResolutionBytes, errResolutionTooLarge)
 	if err != nil {
 		return nil, err
 	}

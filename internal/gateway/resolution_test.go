@@ -47,6 +47,8 @@ func TestResolutionsEmptyTheQueue(t *testing.T) {
 	postResolution := func(claimID, body string) reply {
 		return f.sendRequest(http.MethodPost, "/v1/claims/"+claimID+"/resolution", body)
 	}
+	oversized := postResolution("aborted", strings.Replace(validResolution, "text", strings.Repeat("x", 140_000), 1))
+	require.Contains(t, f.requireProblem(oversized, http.StatusRequestEntityTooLarge, api.CodeClaimTooLarge).Detail, "note exceeds 4096")
 
 	for _, test := range []struct{ substring, replacement, expectedField string }{
 		{`"expected_sequence":1,`, ``, "expected_sequence"},
