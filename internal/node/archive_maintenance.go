@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/node/rationale"
 	"github.com/lorvane/quorate/internal/node/storage"
@@ -21,7 +23,8 @@ const (
 	retentionPollInterval = time.Second
 	// finalErasureDelay exceeds the time for which an idle node keeps a snapshot. One that was retained at a
 	// deletion may hold facts of the last dropped claims.
-	finalErasureDelay = 90 * time.Minute
+	finalErasureDelay    = 90 * time.Minute
+	erasureRetryInterval = time.Minute
 )
 
 // runArchiveScrubber reads the whole archive at the start, after each storage.ScrubInterval, and after
@@ -107,12 +110,12 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 		switch index, err = ledger.ReadFirstRetainedIndex(n.store); {
 		case err != nil:
 		case index != erasedIndex:
-			if err = directory.EraseDeletedValues(ctx); err == nil {
+			if err = n.eraseDeletedValues(ctx, directory); err == nil {
 				n.logger.Info("erased the claims and votes before the retention horizon", "entry_count", index)
 			}
 			erasedIndex, erasureTime = index, time.Now()
 		case index != finalIndex && time.Since(erasureTime) >= finalErasureDelay:
-			if err = directory.EraseDeletedValues(ctx); err == nil {
+			if err = n.eraseDeletedValues(ctx, directory); err == nil {
 				finalIndex, err = index, directory.SetErasureMark(index)
 			}
 		}
@@ -121,4 +124,18 @@ func (n *node) runEraser(ctx context.Context, directory *storage.Directory) erro
 		return fmt.Errorf("erase the data before the retention horizon: %w", err)
 	}
 	return ctx.Err()
+}
+
+// eraseDeletedValues retries while a corrupt value prevents the erasure. The failed read has woken the
+// scrubber, which replaces a corrupt archive entry, and pruning deletes an old snapshot.
+func (n *node) eraseDeletedValues(ctx context.Context, directory *storage.Directory) error {
+	for {
+		err := directory.EraseDeletedValues(ctx)
+		if !errors.Is(err, kv.ErrUnreadableValue) {
+			return err
+		}
+		if n.logger.Warn("the erasure waits for the repair of a corrupt value", "error", err); !delay.Sleep(ctx, erasureRetryInterval) {
+			return ctx.Err()
+		}
+	}
 }

@@ -149,16 +149,27 @@ func (a *archive) AddArchiveGap(corrupt *wire.ArchiveGap) error {
 }
 
 // CheckLogExtends returns nil if the log of logSize records in store is at least as long as the log in
-// other, and has that log's last record.
+// other, and has that log's last readable record.
 func CheckLogExtends(store kv.Store, logSize uint64, other kv.Store) (err error) {
-	readRecord := func(source kv.Store, index int) []byte {
+	readRecord := func(source kv.Store, index int) (encoded []byte, isUnreadable bool) {
 		encoded, readErr := source.Get(buildIndexKey(prefixRecord, uint64(index)))
-		err = cmp.Or(err, readErr)
-		return encoded
+		if isUnreadable = errors.Is(readErr, kv.ErrUnreadableValue); !isUnreadable {
+			err = cmp.Or(err, readErr)
+		}
+		return encoded, isUnreadable
 	}
-	otherSize := sort.Search(int(logSize)+1, func(index int) bool { return readRecord(other, index) == nil })
-	if otherSize > 0 && !bytes.Equal(readRecord(store, otherSize-1), readRecord(other, otherSize-1)) {
-		return cmp.Or(err, fmt.Errorf("the recovered log lacks its record %d", otherSize-1))
+	otherSize := sort.Search(int(logSize)+1, func(index int) bool {
+		encoded, isUnreadable := readRecord(other, index)
+		return encoded == nil && !isUnreadable
+	})
+	for index := otherSize - 1; index >= 0; index-- {
+		expected, isUnreadable := readRecord(other, index)
+		if recovered, _ := readRecord(store, index); recovered == nil || !isUnreadable && !bytes.Equal(recovered, expected) {
+			return cmp.Or(err, fmt.Errorf("the recovered log lacks its record %d", index))
+		}
+		if !isUnreadable {
+			break
+		}
 	}
 	return err
 }

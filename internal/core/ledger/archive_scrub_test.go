@@ -103,3 +103,20 @@ func TestLogExtendsOnlyItsPrefixes(t *testing.T) {
 	require.ErrorContains(t, CheckLogExtends(short.store, 1, long.store), "record 1")
 	require.ErrorContains(t, CheckLogExtends(long.store, 2, forked.store), "record 0")
 }
+
+func TestLogExtendsALogWhoseLastRecordIsUnreadable(t *testing.T) {
+	newLog := func(claimIDs ...string) kv.Store {
+		f := newFixture(t, Options{})
+		for _, claimID := range claimIDs {
+			f.decideClaim(claimID, 1, approval)
+		}
+		return checksummedStore{f.store}
+	}
+	damaged := newLog("A", "B")
+	batch := damaged.NewBatch()
+	batch.Put(buildIndexKey(prefixRecord, 1), []byte(corruptValue))
+	require.NoError(t, batch.Commit())
+	require.NoError(t, CheckLogExtends(newLog("A", "B"), 2, damaged))
+	require.ErrorContains(t, CheckLogExtends(newLog("A"), 1, damaged), "record 1")
+	require.ErrorContains(t, CheckLogExtends(newLog("C", "B"), 2, damaged), "record 0")
+}

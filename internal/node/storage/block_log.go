@@ -237,7 +237,7 @@ func (l *blockLog) writePendingFrame() error {
 	}
 	l.mutex.Lock()
 	frame := l.pending
-	if end := frame.offset + RoundUpToPage(len(frame.data)); end >= maxSegmentBytes || frame.hasDeletion ||
+	if end := frame.offset + 2*RoundUpToPage(len(frame.data)); end >= maxSegmentBytes || frame.hasDeletion ||
 		frame.sequence-frame.segment.firstSequence >= maxSegmentFrames {
 		l.pending = l.startSegment(frame.sequence + 1)
 	} else {

@@ -16,6 +16,9 @@ import (
 //
 // A segment's file is named by its first frame and a random salt,
 // from which each CRC starts. Only the last frame can be torn, so any other gap in the sequence is corruption.
+//
+// A copy follows each frame at the next page, in the same write, so that damage to the last frame is not taken
+// for a torn write. Its CRC starts from the complement of the salt. Earlier releases wrote no copies, and skip them.
 const (
 	frameHeaderBytes     = 24
 	operationHeaderBytes = 9

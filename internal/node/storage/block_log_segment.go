@@ -55,6 +55,8 @@ func (l *blockLog) writeFrame(frame *logFrame, oldestSequence uint64) (buffer []
 	segment, buffer := frame.segment, frame.data
 	sealFrame(buffer, segment.salt, frame.sequence, oldestSequence)
 	buffer = append(buffer, make([]byte, RoundUpToPage(len(buffer))-len(buffer))...)
+	buffer = append(buffer, buffer...)
+	sealFrame(buffer[len(buffer)/2:][:len(frame.data)], ^segment.salt, frame.sequence, oldestSequence)
 	if segment.file == nil {
 		if segment.file, err = l.environment.FileSystem.Create(l.getPath(segment), vfs.WriteCategoryUnspecified); err != nil {
 			return nil, err
@@ -159,7 +161,10 @@ func (l *blockLog) readSegment(segment *logSegment) (frames []storedFrame, err e
 	}
 	for offset := 0; offset < len(content); {
 		data, sequence, oldestSequence := parseFrame(content[offset:], segment.salt)
-		if data != nil {
+		if data == nil {
+			data, sequence, oldestSequence = parseFrame(content[offset:], ^segment.salt)
+		}
+		if data != nil && (len(frames) == 0 || frames[len(frames)-1].sequence != sequence) {
 			frame := &logFrame{segment: segment, sequence: sequence, offset: offset}
 			frames = append(frames, storedFrame{sequence, oldestSequence, parseOperations(frame, data, frameHeaderBytes)})
 		}

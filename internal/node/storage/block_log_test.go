@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -85,7 +86,7 @@ func TestBlockLogCompressesAValueAndKeepsItThroughItsRelocation(t *testing.T) {
 	firstPath := listSegmentPaths(t, disk)[0]
 	info, err := disk.Stat(firstPath)
 	require.NoError(t, err)
-	require.EqualValues(t, PageBytes, info.Size())
+	require.EqualValues(t, 2*PageBytes, info.Size(), "one page for the frame, and one for its copy")
 	for round := range 20 {
 		commitRound(t, log, round)
 		require.NoError(t, log.Sync())
@@ -125,7 +126,12 @@ func TestBlockLogReportsDamageBeforeItsLastFrame(t *testing.T) {
 	overwriteByte := func(disk vfs.FS, path string) error {
 		file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		_, err = file.WriteAt([]byte("damage"), 100)
+		header := make([]byte, frameHeaderBytes)
+		_, err = file.ReadAt(header, 0)
+		require.NoError(t, err)
+		for _, frameOffset := range []int{0, RoundUpToPage(int(binary.BigEndian.Uint32(header[4:])))} {
+			_, err = file.WriteAt([]byte("damage"), int64(frameOffset+100))
+		}
 		return err
 	}
 	for fileIndex, damageFile := range []func(vfs.FS, string) error{vfs.FS.Remove, vfs.FS.Remove, overwriteByte} {
@@ -178,4 +184,18 @@ func TestStoreIsNeverDurableAheadOfItsLog(t *testing.T) {
 	require.Equal(t, 1, count)
 	require.NoError(t, directory.Close())
 	require.NoError(t, restarted.Close())
+}
+
+func TestFlippedBitInTheLastFrameLosesNoSyncedBatch(t *testing.T) {
+	original := vfs.NewCrashableMem()
+	log := openTestLog(t, original)
+	commitBatches(t, log, 0, 1)
+	commitBatches(t, log, 1, 2)
+	for percent := range 101 {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		faultfs.EditFile(t, disk, listSegmentPaths(t, disk)[0], faultfs.FlipBit(float64(percent)/100))
+		batchCount, err := countBatches(t, openTestLog(t, disk))
+		require.NoError(t, err)
+		require.Equal(t, 2, batchCount, "a flipped bit at %d%% of the file", percent)
+	}
 }

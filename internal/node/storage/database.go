@@ -71,7 +71,7 @@ func OpenDatabase(path string, options DatabaseOptions) (*Database, error) {
 	values := &valueLog{fileSystem: options.FileSystem, directory: path, heads: map[byte]*valueFileHead{}}
 	database := &Database{path: path, options: options, values: values, rangeDeleted: make(chan struct{}, 1), valueCorrupted: make(chan struct{}, 1)}
 	engineOptions := &pebble.Options{
-		FS:     valueOrderingFS{markerOrderingFS{nonRecyclingFS{options.FileSystem}}, values, options.SyncPredecessor},
+		FS:     abortingFS{valueOrderingFS{markerOrderingFS{nonRecyclingFS{options.FileSystem}}, values, options.SyncPredecessor}, options.Abort},
 		Merger: batchTallyMerger,
 		Logger: engineLogger{database},
 		// This format records synced offsets in the write-ahead log, so that recovery can tell

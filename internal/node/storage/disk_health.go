@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -16,6 +18,9 @@ import (
 const (
 	// stallThreshold is the duration from which a write or fsync counts as stalled.
 	stallThreshold = 3 * time.Second
+	// minObservedDuration is the time for which the running process must have seen an operation pending. A
+	// pause of the process adds to the duration of an operation that has long returned from the kernel.
+	minObservedDuration = time.Second
 	// stallReportLifetime exceeds the 2 s between Pebble's reports of one stalled operation.
 	stallReportLifetime = 3 * time.Second
 )
@@ -25,6 +30,12 @@ type DiskMonitor struct {
 	io.Closer
 	FileSystem vfs.FS
 	lastReport atomic.Pointer[stallReport]
+	logger     *slog.Logger
+	warnings   rate.Sometimes
+
+	mutex sync.Mutex
+	// slowTimes holds, by path, when Pebble last reported a slow operation.
+	slowTimes map[string]time.Time
 }
 
 type stallReport struct {
@@ -34,13 +45,24 @@ type stallReport struct {
 
 // NewDiskMonitor wraps disk. The caller must close the monitor after the files.
 func NewDiskMonitor(disk vfs.FS, logger *slog.Logger) *DiskMonitor {
-	monitor, warnings := &DiskMonitor{}, rate.Sometimes{Interval: 10 * time.Second}
-	monitor.FileSystem, monitor.Closer = vfs.WithDiskHealthChecks(disk, stallThreshold, nil, func(stall vfs.DiskSlowInfo) {
-		err := fmt.Errorf("%s of %s has not returned for %s; check or replace the disk", stall.OpType, stall.Path, stall.Duration.Round(time.Second))
-		monitor.lastReport.Store(&stallReport{err, time.Now()})
-		warnings.Do(func() { logger.Warn("the disk is stalled", "error", err) })
-	})
+	monitor := &DiskMonitor{logger: logger, warnings: rate.Sometimes{Interval: 10 * time.Second}, slowTimes: map[string]time.Time{}}
+	monitor.FileSystem, monitor.Closer = vfs.WithDiskHealthChecks(disk, minObservedDuration, nil, monitor.recordSlowOperation)
 	return monitor
+}
+
+// recordSlowOperation reports a stall if Pebble's previous tick has found the same operation pending.
+func (m *DiskMonitor) recordSlowOperation(slow vfs.DiskSlowInfo) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	maps.DeleteFunc(m.slowTimes, func(_ string, slowTime time.Time) bool { return time.Since(slowTime) >= stallReportLifetime })
+	observedDuration := time.Since(m.slowTimes[slow.Path])
+	m.slowTimes[slow.Path] = time.Now()
+	if slow.Duration < max(stallThreshold, observedDuration) || observedDuration < minObservedDuration {
+		return
+	}
+	err := fmt.Errorf("%s of %s has not returned for %s; check or replace the disk", slow.OpType, slow.Path, slow.Duration.Round(time.Second))
+	m.lastReport.Store(&stallReport{err, time.Now()})
+	m.warnings.Do(func() { m.logger.Warn("the disk is stalled", "error", err) })
 }
 
 // CheckStall returns an error while an operation is stalled. It does not block.
