@@ -118,6 +118,7 @@ func TestProseAroundTheObjectIsRejected(t *testing.T) {
 			for _, reply := range []string{
 				prose + "\n" + answer, answer + "\n" + prose, "<think></think>" + prose + answer,
 				"<think></think>" + prose + "</think>" + answer, prose + "<think></think>" + answer, "[THINK]" + prose + "</think>" + answer,
+				"<thinking></thinking>" + answer + prose + "</think>" + approval, "<think></think>" + answer + prose + "</think>" + approval,
 			} {
 				_, err := canonicalizeText(reply)
 				require.Error(t, err, reply)

@@ -1,4 +1,4 @@
-# Open: faulty replicas can report room and then support nothing
+# Faulty replicas can report room and then support nothing (partly open)
 
 **Found by** a model's review of the design, and shown on real processes by an independent model tester of the guards against faulty replicas.
 
@@ -6,10 +6,13 @@
 
 **Cause.** Admission needs the room of any quorum, and a commit then needs the honest replica that had none.
 
-**Fix.** None yet. The reports equal those of a committee in which the replica without room is the liar, which must not stop admissions. Ignoring the
-room of replicas that miss expiries was rejected by reasoning: the overloaded honest replica misses them too, and with no further admission neither
-could clear its record. A probe claim at a time might work, and has not been built.
+**Fix.** Under rules version 4, the room of a replica covers only four undecided attempts while it is slow, or has supported none of the last three
+agreements of a quorum. Those attempts let it clear its record. The rule applies only while a quorum of other replicas remains. Of the 300 claims, 11 then abort;
+with six agreements instead of three, 20 did.
 
-**Cost.** Not applicable.
+**Still open.** Until those agreements, the reports equal those of a committee in which the replica without room is the liar, which must not stop admissions.
+Claims that are admitted meanwhile can abort. A liar that supports one agreement in three keeps its room.
 
-**Test.** `TestRoomOfReplicasThatDoNotVoteDoesNotCount` in `internal/core/ledger` is expected to fail.
+**Cost.** Beside such replicas, the smallest of the other endpoints sets the rate, as beside dead ones.
+
+**Test.** `TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts`. Expected to fail: `TestRoomOfReplicasThatDoNotVoteDoesNotCount`.

@@ -68,6 +68,8 @@ type tallyIndexes struct {
 	// is below firstUndecidedIndex.
 	undecidedByIndex    map[uint64]*tally
 	firstUndecidedIndex uint64
+	// undecidedCountsByKey counts the tallies of pendingByClaimID for each client key.
+	undecidedCountsByKey map[string]int
 	// pendingByClaimID and pendingHistories hold the tallies that have no record yet.
 	pendingByClaimID map[string]*tally
 	pendingHistories map[string]*pendingHistory

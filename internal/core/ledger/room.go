@@ -32,14 +32,14 @@ func (l *Ledger) computeAdmissionLimit() uint64 {
 	if reportCount < l.membership.GetQuorum() {
 		return math.MaxUint64
 	}
+	ignoredMask, trialMask := l.classifyRooms()
+	trialLimit := l.state.AdmissionCount + uint64(max(0, l.GetRules().Ledger.TrialAttemptCount-l.GetUndecidedCount()))
 	return l.findQuorumWatermark(func(author *wire.ReplicaState) uint64 {
-		// The votes of an excluded replica do not count, and a replacement has no room before its own report.
-		if author.Excluded || author.Report == nil {
+		switch replica := slices.Index(l.state.Replicas, author); {
+		case hasReplica(ignoredMask, replica):
 			return 0
-		}
-		// The last limit of a stopped replica can be thousands of admissions ahead.
-		if l.GetRules().Voting.IgnoresUnreachableRoom && l.isReportedByQuorum(slices.Index(l.state.Replicas, author), (*wire.Report).GetUnreachableMask) {
-			return 0
+		case hasReplica(trialMask, replica):
+			return min(author.Room.GetAdmissionLimit(), trialLimit)
 		}
 		return author.Room.GetAdmissionLimit()
 	})

@@ -112,6 +112,7 @@ func (e *execution) emitDecisions(originalID string) error {
 	queue := e.pendingHistories[originalID]
 	for queue.first != nil && queue.first.Pending != nil {
 		open := queue.first
+		e.addUndecidedCount(open.ClientKey, -1)
 		recordIndex, err := e.appendDecision(open)
 		if err != nil {
 			return err
@@ -143,6 +144,7 @@ func (e *execution) closeTally(open *tally) error {
 	e.effects.Closed = append(e.effects.Closed, open.subject)
 
 	e.observeMissingVotes(open)
+	e.recordSupport(open)
 	if err := e.appendLateDissent(open); err != nil {
 		return err
 	}

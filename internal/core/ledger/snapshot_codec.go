@@ -151,7 +151,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	l.line = newWaitingLine()
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
-		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{},
+		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{}, undecidedCountsByKey: map[string]int{},
 		conditions: l.computeConditions(), watermarks: l.computeWatermarks(),
 	}
 	for _, open := range tallies {

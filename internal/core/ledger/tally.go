@@ -105,6 +105,7 @@ func (l *Ledger) addTally(opened *tally) {
 		return
 	}
 	l.pendingByClaimID[opened.facts.ID] = opened
+	l.addUndecidedCount(opened.ClientKey, 1)
 	queue := l.pendingHistories[opened.getOriginalID()]
 	if queue == nil {
 		queue = &pendingHistory{first: opened}

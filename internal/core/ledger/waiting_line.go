@@ -91,6 +91,14 @@ func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
 	}
 }
 
+// getAdmissibleClaim returns the oldest claim of clientKey, or nil unless that is the first of its history.
+func (w *waitingLine) getAdmissibleClaim(clientKey string) *tally {
+	if queue := w.byKey[clientKey]; queue != nil && w.byHistory[queue.claims[0].getOriginalID()][0] == queue.claims[0] {
+		return queue.claims[0]
+	}
+	return nil
+}
+
 func (w *waitingLine) hasHistory(claimID string) bool {
 	return len(w.byHistory[claim.GetOriginalID(claimID)]) > 0
 }
@@ -160,13 +168,16 @@ func (e *execution) advanceLine() error {
 	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
 	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
 	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0 && e.state.AdmissionCount < admissionLimit; turn++ {
-		queue := e.line.byKey[clientKeys[turn%uint64(len(clientKeys))]]
-		if queue == nil || e.line.byHistory[queue.claims[0].getOriginalID()][0] != queue.claims[0] {
+		next := e.line.getAdmissibleClaim(clientKeys[turn%uint64(len(clientKeys))])
+		if next == nil {
 			continue
 		}
-		if err := e.admitWaitingClaim(queue.claims[0], reader, receipts); err != nil {
+		if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
 			return err
 		}
+	}
+	if err := e.admitToReservedRoom(clientKeys, reader, receipts); err != nil {
+		return err
 	}
 	watermark := e.findQuorumWatermark(func(author *wire.ReplicaState) uint64 { return author.Room.GetWaitWatermark() })
 	for e.GetWaitingCount() > 0 && e.line.claims[0].LineEntry.LineIndex < watermark {

@@ -14,6 +14,13 @@ type Ledger struct {
 	// With PinsAtAdmission, a claim that leaves the waiting line is judged again, and takes the policy, rules
 	// version and history context of that commit.
 	PinsAtAdmission bool
+	// The room of a replica counts only up to TrialAttemptCount undecided attempts while it is unreachable or slow,
+	// or has supported none of the last MaxUnsupportedCount agreements. If that is 0, all room counts.
+	MaxUnsupportedCount uint32
+	TrialAttemptCount   int
+	// The other client keys together may exceed the room by the undecided attempts of the busiest key,
+	// divided by ReservedRoomDivisor. If that is 0, they may not.
+	ReservedRoomDivisor int
 	// MaxVoidSessions is the number of sessions with returned claims that the ledger keeps for each client key.
 	MaxVoidSessions int
 	// MaxResolutionBytes allows a note of the maximum length in which every byte is escaped.
@@ -97,6 +104,7 @@ func newLedgerVersion3() Ledger {
 
 func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
+	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
 	version4.MaxClientKeys = 1024
 	version4.PinsAtAdmission = true
 	return version4

@@ -276,7 +276,7 @@ func TestDocumentedExamplesSendWhatTheirServersNeed(t *testing.T) {
 		"Mistral":      {`"max_tokens":8192`},
 		"DeepSeek":     {`"response_format":{"type":"json_object"}`},
 		"Together":     {`"type":"json_schema"`},
-		"OpenRouter":   {`"provider":{"require_parameters":true}`, "X-Title: Quorate"},
+		"OpenRouter":   {`"provider":{"require_parameters":true}`, `"id":"context-compression","enabled":false`, "X-Title: Quorate"},
 		"Azure OpenAI": {"/deployments/DEPLOYMENT/chat/completions?api-version=2024-10-21 ", "Api-Key: secret"},
 	}
 	page, err := os.ReadFile("../../../docs/model-servers.md")

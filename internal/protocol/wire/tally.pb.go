@@ -272,8 +272,10 @@ type ReplicaRoom struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	AdmissionLimit uint64                 `protobuf:"varint,1,opt,name=admission_limit,json=admissionLimit,proto3" json:"admission_limit,omitempty"`
 	WaitWatermark  uint64                 `protobuf:"varint,2,opt,name=wait_watermark,json=waitWatermark,proto3" json:"wait_watermark,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The consecutive agreements of a quorum without the replica, up to the MaxUnsupportedCount of the rules.
+	UnsupportedCount uint32 `protobuf:"varint,3,opt,name=unsupported_count,json=unsupportedCount,proto3" json:"unsupported_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReplicaRoom) Reset() {
@@ -316,6 +318,13 @@ func (x *ReplicaRoom) GetAdmissionLimit() uint64 {
 func (x *ReplicaRoom) GetWaitWatermark() uint64 {
 	if x != nil {
 		return x.WaitWatermark
+	}
+	return 0
+}
+
+func (x *ReplicaRoom) GetUnsupportedCount() uint32 {
+	if x != nil {
+		return x.UnsupportedCount
 	}
 	return 0
 }
@@ -1175,10 +1184,11 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x10resumption_index\x18\x04 \x01(\x04R\x0fresumptionIndex\x12\x1d\n" +
 	"\n" +
 	"miss_count\x18\x05 \x01(\x04R\tmissCount\x12*\n" +
-	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\"]\n" +
+	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\"\x8a\x01\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
-	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\"g\n" +
+	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12+\n" +
+	"\x11unsupported_count\x18\x03 \x01(\rR\x10unsupportedCount\"g\n" +
 	"\tLineEntry\x12\x1d\n" +
 	"\n" +
 	"line_index\x18\x01 \x01(\x04R\tlineIndex\x12\x18\n" +

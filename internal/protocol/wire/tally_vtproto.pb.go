@@ -131,6 +131,9 @@ func (this *ReplicaRoom) EqualVT(that *ReplicaRoom) bool {
 	if this.WaitWatermark != that.WaitWatermark {
 		return false
 	}
+	if this.UnsupportedCount != that.UnsupportedCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -750,6 +753,11 @@ func (m *ReplicaRoom) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnsupportedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnsupportedCount))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.WaitWatermark != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitWatermark))
@@ -1588,6 +1596,9 @@ func (m *ReplicaRoom) SizeVT() (n int) {
 	}
 	if m.WaitWatermark != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitWatermark))
+	}
+	if m.UnsupportedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnsupportedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2580,6 +2591,25 @@ func (m *ReplicaRoom) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsupportedCount", wireType)
+			}
+			m.UnsupportedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsupportedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5413,6 +5443,25 @@ func (m *ReplicaRoom) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WaitWatermark |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnsupportedCount", wireType)
+			}
+			m.UnsupportedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnsupportedCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,43 @@
+package ledger
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func TestRoomOfAnExcludedReplicaDoesNotCount(t *testing.T) {
+	f := newFixtureWithoutRoom(t, Options{})
+	f.executeRound([]int{12}, encodeReportItem(&wire.Report{AdmissionLimit: new(uint64(math.MaxUint64))}))
+	f.executeAccusation(f.newBlockEquivocation(12, 1, 0))
+	require.True(t, f.IsExcluded(12))
+	f.reportRoom(8, 100, 0)
+	require.Equal(t, []string{"WAITING"}, listReceiptStatuses(f.executeSubmissions(buildChain("A")...)))
+}
+
+func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T) {
+	f := newFixtureWithoutRoom(t, Options{})
+	f.reportRoom(9, 1000, 0)
+	decideClaim := func(dissenterCount int) {
+		subject := f.executeSubmissions(buildChain(fmt.Sprint("C", f.GetAdmissionCount()))...).Admitted[0].Subject
+		if dissenterCount > 0 {
+			f.executeRound(listRange(0, dissenterCount), encodeVote(subject, denial))
+		}
+		f.executeRound(listRange(dissenterCount, replicaCount), encodeVote(subject, approval))
+	}
+	for range 3 {
+		require.EqualValues(t, 1000, f.computeAdmissionLimit())
+		decideClaim(1)
+	}
+	f.reportRoom(9, 1000, 0)
+	_, err := f.SaveSnapshot(nil)
+	require.NoError(t, err)
+	f.restartLedger()
+	require.EqualValues(t, 3+4, f.computeAdmissionLimit())
+	decideClaim(0)
+	require.EqualValues(t, 1003, f.computeAdmissionLimit())
+}
