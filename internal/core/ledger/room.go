@@ -11,8 +11,9 @@ import (
 func (e *execution) executeRoomReport(author *wire.ReplicaState, report *wire.Report) {
 	if e.GetRules().Ledger.HasWaitingLine && report.AdmissionLimit != nil {
 		author.Room = &wire.ReplicaRoom{
-			AdmissionLimit: *report.AdmissionLimit,
-			WaitWatermark:  max(author.Room.GetWaitWatermark(), min(report.WaitWatermark, e.state.LineCount)),
+			AdmissionLimit:   *report.AdmissionLimit,
+			WaitWatermark:    max(author.Room.GetWaitWatermark(), min(report.WaitWatermark, e.state.LineCount)),
+			UnsupportedCount: author.Room.GetUnsupportedCount(),
 		}
 	}
 }
