@@ -15,9 +15,13 @@ func (o *operation) isAffectedBy(faults []interval) bool {
 	return slices.ContainsFunc(faults, func(fault interval) bool { return fault.start <= o.End && o.Start <= fault.end+recoveryTimeout })
 }
 
-// checkRefusals checks that a submission which got 429 never takes effect, and that only a declared fault causes a 429.
+// checkRefusals checks that a refused submission never takes effect, that no admitted claim gets 429,
+// and that only a declared fault causes a 429.
 func (c *checker) checkRefusals() {
 	for _, sent := range c.contents {
+		if !sent.mayTakeEffect {
+			c.assertTrue(promiseRefused, sent.decision == nil, "%s attempt %d was decided although each of its submissions was refused", sent.claim.ID, sent.claim.Attempt)
+		}
 		if sent.firstStart == sent.acceptedStart {
 			continue
 		}
@@ -27,6 +31,11 @@ func (c *checker) checkRefusals() {
 		}
 		c.assertTrue(promiseRefused, sent.decision == nil || sent.acceptedStart < c.observationTimes[sent.decision.index],
 			"%s attempt %d was decided although each of its submissions had got 429", sent.claim.ID, sent.claim.Attempt)
+	}
+	for _, o := range c.operations {
+		if o.Kind == kindSubmit && o.Status == http.StatusTooManyRequests {
+			c.assertTrue(promiseRefused, c.contents[o.Claim.computeDigest()].admissionTime > o.Start, "%v refused a claim that was already admitted", o)
+		}
 	}
 	faults := slices.Concat(c.outages, c.overloads)
 	for _, o := range c.submissions {

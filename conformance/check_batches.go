@@ -2,6 +2,9 @@ package main
 
 import "net/http"
 
+// purposeRepeatingBatch marks a batch that repeats admitted claims.
+const purposeRepeatingBatch = "repeating_batch"
+
 // batchResult is the body of a 200 response to POST /v1/amendments.
 type batchResult struct {
 	AdmittedCount int `json:"admitted_count"`
@@ -51,13 +54,18 @@ func (c *checker) checkBatches() {
 		for index := range o.Batch {
 			sent := c.contents[o.Batch[index].computeDigest()]
 			switch {
-			case sent == nil:
 			case index < admittedCount && sent.decision != nil:
 				c.assertTrue(promiseOrdered, sent.decision.index > previousIndex, "%v: claim %d is decided before its predecessor", o, index)
 				previousIndex = sent.decision.index
 			case index > admittedCount && o.getFailureStatus() == http.StatusConflict:
-				c.assertTrue(promiseOrdered, sent.decision == nil, "%v: claim %d is decided after the conflict of claim %d", o, index, admittedCount)
-				sent.isRefused = true
+				if sent != nil && sent.admissionTime <= o.Start && o.Purpose == purposeRepeatingBatch {
+					continue
+				}
+				c.assertTrue(promiseOrdered, c.decisions[attemptKey{o.Batch[index].ID, o.Batch[index].Attempt}] == nil,
+					"%v: claim %d is decided after the conflict of claim %d", o, index, admittedCount)
+				if sent != nil {
+					sent.isRefused = true
+				}
 			}
 		}
 	}

@@ -81,3 +81,21 @@ func (c *checker) checkOrder() {
 		}
 	}
 }
+
+// maxArrivalDelay is the time that a written request may take to reach its gateway.
+const maxArrivalDelay = 400 * time.Millisecond
+
+// checkGatewayOrder checks that the attempts which only one gateway has received are decided in the order of
+// their arrival, also if their submissions overlap in time.
+func (c *checker) checkGatewayOrder() {
+	for _, history := range c.histories {
+		latestStarts := map[int]time.Duration{}
+		for _, e := range history {
+			if sent := c.contents[e.ClaimDigest]; sent != nil && e.Kind == recordDecision && !sent.hasSeveralGateways {
+				c.assertTrue(promiseOrdered, latestStarts[sent.gateway]-maxArrivalDelay <= sent.lastUploadEnd,
+					"%s attempt %d is decided after an attempt that reached gateway %d later", e.ClaimID, e.Attempt, sent.gateway)
+				latestStarts[sent.gateway] = max(latestStarts[sent.gateway], sent.firstStart)
+			}
+		}
+	}
+}

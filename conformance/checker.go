@@ -47,6 +47,13 @@ type content struct {
 	admissionTime time.Duration
 	// lastEnd is the end of the last submission, or never if one got no response.
 	lastEnd time.Duration
+	// lastUploadEnd is the time by which every submission was written.
+	lastUploadEnd time.Duration
+	// gateway has received every submission, unless hasSeveralGateways is true.
+	gateway            int
+	hasSeveralGateways bool
+	// mayTakeEffect is false if every submission got a status from 400 to 499.
+	mayTakeEffect bool
 	// isRefused is true after a 409, and isAbandoned after a 429 or 503 that was not retried.
 	isRefused, isAbandoned bool
 	decision               *entry
@@ -165,6 +172,7 @@ func (c *checker) checkOperations(operations []*operation) *report {
 	c.checkTimes()
 	c.checkSubmissions()
 	c.checkOrder()
+	c.checkGatewayOrder()
 	c.checkBatches()
 	c.checkReads()
 	c.checkExclusions()
@@ -193,11 +201,14 @@ func (c *checker) indexOperations() {
 		claimDigest := o.Claim.computeDigest()
 		sent := c.contents[claimDigest]
 		if sent == nil {
-			sent = &content{claim: o.Claim, firstStart: never, acceptedStart: never, admissionTime: never}
+			sent = &content{claim: o.Claim, gateway: o.Gateway, firstStart: never, acceptedStart: never, admissionTime: never}
 			c.contents[claimDigest] = sent
 			c.contentsByID[o.ClaimID] = append(c.contentsByID[o.ClaimID], sent)
 		}
 		sent.firstStart, sent.lastEnd = min(sent.firstStart, o.Start), max(sent.lastEnd, o.End)
+		sent.lastUploadEnd = max(sent.lastUploadEnd, cmp.Or(o.UploadEnd, never))
+		sent.hasSeveralGateways = sent.hasSeveralGateways || o.Gateway != sent.gateway
+		sent.mayTakeEffect = sent.mayTakeEffect || o.Status < http.StatusBadRequest || o.Status >= http.StatusInternalServerError
 		if o.Status != http.StatusTooManyRequests {
 			sent.acceptedStart = min(sent.acceptedStart, o.Start)
 		}

@@ -143,6 +143,20 @@ func TestResponseViolationsAreDetected(t *testing.T) {
 			f.appendOperation("duplicate", kindSubmit, f.claims[0], http.StatusConflict, []byte(`{"code":"content_conflict"}`))
 		}},
 		{"reordered history", promiseOrdered, func(f *fixture) { f.operations["amendment"].Start, f.operations["amendment"].End = 1, 2 }},
+		{"reordered submissions that overlap at one gateway", promiseOrdered, func(f *fixture) {
+			f.operations["amendment"].Start, f.operations["amendment"].UploadEnd = 1, 2
+		}},
+		{"429 for an admitted claim", promiseRefused, func(f *fixture) {
+			f.appendOperation("repeat", kindSubmit, f.claims[0], http.StatusTooManyRequests, []byte(`{"code":"overloaded"}`))
+		}},
+		{"decided claim that got only 403", promiseRefused, func(f *fixture) {
+			f.operations["amendment"].Status, f.operations["amendment"].Body = http.StatusForbidden, []byte(`{"code":"client_key_revoked"}`)
+		}},
+		{"decided claim that was sent only after a conflict", promiseOrdered, func(f *fixture) {
+			f.appendBatch(`{"admitted_count":1,"problem":{"status":409,"code":"content_conflict"}}`, *f.claims[0], claim{ID: "A", Attempt: 1}, *f.claims[1])
+			f.operations["batch"].Purpose = purposeRepeatingBatch
+			delete(f.operations, "amendment")
+		}},
 		{"stale latest", promiseFresh, func(f *fixture) { f.operations["latest"].Body = f.encodeResult(0) }},
 		{"stale history", promiseFresh, func(f *fixture) { f.operations["history"].Body = f.encodeList(0) }},
 		{"missing superseded_by", promiseFresh, func(f *fixture) {

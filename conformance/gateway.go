@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +59,9 @@ func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) erro
 	if len(requestBody) > 0 {
 		method = http.MethodPost
 	}
+	var uploadEnd atomic.Int64
+	defer func() { o.UploadEnd = time.Duration(uploadEnd.Load()) }()
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { uploadEnd.Store(int64(g.readClock())) }})
 	request, err := http.NewRequestWithContext(ctx, method, g.urls[o.Gateway]+o.Path, bytes.NewReader(requestBody))
 	if err != nil {
 		return err

@@ -38,7 +38,7 @@ const (
 )
 
 // operation is one HTTP request and its response. Times are Unix times that advance with the
-// recorder's monotonic clock. Status is 0 if no response arrived.
+// recorder's monotonic clock. Status is 0 if no response arrived, and UploadEnd if the request was not written.
 type operation struct {
 	Version        int                `json:"version"`
 	Kind           string             `json:"kind"`
@@ -56,6 +56,7 @@ type operation struct {
 	IsFinal        bool               `json:"is_final,omitempty"`
 	IsAbandoned    bool               `json:"is_abandoned,omitempty"`
 	Start          time.Duration      `json:"start"`
+	UploadEnd      time.Duration      `json:"upload_end,omitempty"`
 	End            time.Duration      `json:"end"`
 	Status         int                `json:"status"`
 	RetryAfter     string             `json:"retry_after,omitempty"`

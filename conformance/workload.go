@@ -132,7 +132,8 @@ func (w *workload) startPipeline(ctx context.Context) {
 }
 
 // startBatch submits one amendment and, concurrently, a batch of three more whose IDs no other request
-// uses. Every second batch has a content conflict before its last amendment.
+// uses. Every second batch has a content conflict before its last amendment. A further batch then has
+// a conflict and a duplicate between two new amendments.
 func (w *workload) startBatch(ctx context.Context) {
 	template := w.createClaim(getOriginalID(w.pickClaim().ID))
 	w.startSubmission(ctx, template, "amendment")
@@ -147,14 +148,41 @@ func (w *workload) startBatch(ctx context.Context) {
 		conflicting.ClaimedCents++
 		request.Batch = slices.Insert(request.Batch, 2, conflicting)
 	}
+	repeating := request
+	repeating.Purpose, repeating.Batch = purposeRepeatingBatch, []claim{template, request.Batch[0], request.Batch[1], template}
+	repeating.Batch[0].ID += "-3"
+	repeating.Batch[1].ClaimedCents++
+	repeating.Batch[3].ID += "-4"
 	w.requests.Go(func() {
-		for ; ctx.Err() == nil; time.Sleep(time.Second) {
-			var result batchResult
-			if json.Unmarshal(w.client.sendUntilAnswered(ctx, request).Body, &result) != nil || result.Problem.Status < http.StatusTooManyRequests {
-				return
-			}
+		if w.postBatch(ctx, request).AdmittedCount >= 2 {
+			w.postBatch(ctx, repeating)
 		}
 	})
+}
+
+// postBatch repeats a batch until none of its claims has an unknown outcome.
+func (w *workload) postBatch(ctx context.Context, request operation) batchResult {
+	for ; ctx.Err() == nil; time.Sleep(time.Second) {
+		var result batchResult
+		if json.Unmarshal(w.client.sendUntilAnswered(ctx, request).Body, &result) != nil || result.Problem.Status < http.StatusTooManyRequests {
+			return result
+		}
+	}
+	return batchResult{}
+}
+
+// startOverlappingAmendments sends an original and three amendments to one gateway, without waiting for any response.
+func (w *workload) startOverlappingAmendments(ctx context.Context) {
+	original := w.planSubmission(w.createClaim(""), "overlapping")
+	w.requests.Go(func() { w.decideClaim(ctx, original) })
+	for index := range time.Duration(3) {
+		s := w.planSubmission(w.createClaim(original.claim.ID), "overlapping")
+		s.gateway = original.gateway
+		w.requests.Go(func() {
+			time.Sleep((index + 1) * maxArrivalDelay * 3 / 2)
+			w.decideClaim(ctx, s)
+		})
+	}
 }
 
 func (w *workload) startArrival(ctx context.Context) {
@@ -187,6 +215,8 @@ func (w *workload) startArrival(ctx context.Context) {
 		w.startSubmission(ctx, original, "concurrent_conflict")
 		original.ClaimedCents++
 		w.startSubmission(ctx, original, "concurrent_conflict")
+	case percentile < 98:
+		w.startOverlappingAmendments(ctx)
 	default:
 		w.startPipeline(ctx)
 	}
