@@ -61,6 +61,8 @@ type batch struct {
 	links           []*link
 	byteCount       int
 	unresolvedCount int
+	// abandonedBytes is what the submissions that ended before they were ordered still take of the send window.
+	abandonedBytes int
 	// executors holds the nodes that have sent a receipt since the last send.
 	executors replicaset.Set
 	// item is the signed batch. Only the goroutine of the delivery uses it.
@@ -129,7 +131,10 @@ func (b *submitter) deliverBatch(d *delivery) {
 		isOrdered := b.sendAndWait(d, unresolved, entry)
 		entry.entryBytes.Add(-int64(d.byteCount))
 		if isOrdered {
-			b.recordAdmission(d, start, sendTime)
+			// A delivery that has ended only because its callers have left says nothing about the speed of ordering.
+			if !b.hasAbandonedBatch(d) {
+				b.recordAdmission(d, start, sendTime)
+			}
 			b.waitInLine(d)
 			start, tried = time.Now(), 0
 		}

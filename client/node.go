@@ -46,7 +46,7 @@ type node struct {
 	unconfirmed     atomic.Pointer[witnessedCheckpoint]
 	isHalted        atomic.Bool
 
-	isFetchingEpochs atomic.Bool
+	isFetchingEpochs, isProvingSize atomic.Bool
 	// entryBytes is the size of the unresolved deliveries that were last sent to this node.
 	entryBytes       atomic.Int64
 	outstandingCalls atomic.Int32
@@ -118,6 +118,7 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 		if n.certifiedSize.Swap(notification.CertifiedLogSize) != notification.CertifiedLogSize {
 			c.follower.updateTarget()
 		}
+		n.proveReportedSize(notification.CertifiedLogSize)
 		if notification.Epoch > c.getEpoch() {
 			n.fetchEpochs()
 		}

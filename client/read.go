@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
@@ -139,14 +140,18 @@ func (c *Client) GetHistory(ctx context.Context, claimID string) ([]verify.Resul
 // GetFullHistory is GetHistory with the history's other records and the amount that is owed.
 func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History, err error) {
 	defer c.guardGeneration()(&err)
+	start := time.Now()
 	newest, err := c.readNewest(ctx, claimID, selectHistory(claimID))
 	if err != nil {
 		return nil, err
 	}
 	_, recordCount := newest[0].getHistoryPosition()
+	remainingTime := c.getReadTimeout(ctx) - time.Since(start) + time.Duration(recordCount)*historyTimePerRecord
 	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, remainingTime)
+	defer cancel()
 	var (
 		full        History
 		superseding *provenRecord

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// historyTimePerRecord extends the timeout of a whole history, so that none is too long to read.
+const historyTimePerRecord = 2 * time.Millisecond
+
 type elapsedTimeKey struct{}
 
 // WithElapsedTime returns a context whose reads have already used elapsed of Options.ReadTimeout.
@@ -14,6 +17,10 @@ func WithElapsedTime(ctx context.Context, elapsed time.Duration) context.Context
 
 // limitRead returns a context that ends with the remaining read timeout.
 func (c *Client) limitRead(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, c.getReadTimeout(ctx))
+}
+
+func (c *Client) getReadTimeout(ctx context.Context) time.Duration {
 	elapsed, _ := ctx.Value(elapsedTimeKey{}).(time.Duration)
-	return context.WithTimeout(ctx, c.options.ReadTimeout-elapsed)
+	return c.options.ReadTimeout - elapsed
 }

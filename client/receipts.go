@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -45,7 +46,7 @@ type receiptTally struct {
 func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	sent := b.batches[receipt.BatchNumber]
+	sent := cmp.Or(b.batches[receipt.BatchNumber], b.abandoned[receipt.BatchNumber])
 	if sent == nil || receipt.Session != b.committee.session {
 		return
 	}
@@ -53,7 +54,9 @@ func (b *submitter) countReceipt(n *node, receipt *wire.BatchReceipt) {
 	if len(receipt.Receipts) != len(links) {
 		return
 	}
-	sent.executors.Add(n.index)
+	if sent.executors.Add(n.index); sent.executors.Count() >= b.committee.weakQuorumSize {
+		b.releaseAbandonedLocked(sent)
+	}
 	for position, l := range links {
 		switch current := receipt.Receipts[position]; {
 		case l.isResolved:

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -19,6 +20,8 @@ const (
 	windowDecayTime = 2 * time.Second
 	// sendQueueTimeout limits the wait for the window. It is what the wait timeout and the expiry leave of the promised 30 s.
 	sendQueueTimeout = 2 * time.Second
+	// abandonedTimeout is the time after which a batch that is no longer resent counts as lost.
+	abandonedTimeout = 10 * time.Second
 )
 
 // sendWindow limits the bytes that are signed and not yet ordered. No node's room covers them, each is copied to
@@ -55,4 +58,31 @@ func (w *sendWindow) recordDelivery(now time.Time, byteCount int, latency time.D
 		return w.getExtraBytes(now) + float64(byteCount)*min(speed*speed, maxGain)
 	}
 	w.extraBytes, w.updateTime = max(computeGrownSize(1), min(computeGrownSize(maxWindowGain), burstWindowBytes)), now
+}
+
+// abandonLinkLocked keeps the bytes of l in the window after the end of its submission, because a node still queues them.
+func (b *submitter) abandonLinkLocked(l *link) {
+	sent, size := l.batch, l.submission.getBatchByteCount()
+	if sent.abandonedBytes == 0 {
+		b.abandoned[sent.number] = sent
+		time.AfterFunc(abandonedTimeout, func() {
+			b.mutex.Lock()
+			defer b.mutex.Unlock()
+			b.releaseAbandonedLocked(sent)
+		})
+	}
+	sent.abandonedBytes += size
+	b.window.unorderedBytes += size
+}
+
+func (b *submitter) releaseAbandonedLocked(sent *batch) {
+	b.window.unorderedBytes -= sent.abandonedBytes
+	sent.abandonedBytes = 0
+	delete(b.abandoned, sent.number)
+}
+
+func (b *submitter) hasAbandonedBatch(d *delivery) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return slices.ContainsFunc(d.batches, func(sent *batch) bool { return sent.abandonedBytes > 0 })
 }

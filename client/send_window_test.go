@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"sync"
@@ -131,4 +132,32 @@ func TestStandingSendQueueRefusesQuickly(t *testing.T) {
 		require.NoError(t, pendings[0].WaitAdmitted())
 		time.Sleep(time.Second)
 	})
+}
+
+func TestCallersThatLeaveDoNotFreeTheSendWindow(t *testing.T) {
+	for name, orderingLatency := range map[string]time.Duration{"ordered late": 4 * time.Second, "lost": time.Hour} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				const narrativeBytes = 60_000
+				f := newFixture(t)
+				signedCount := f.limitOrdering(rate.Inf, orderingLatency)
+				c := f.newClient(clientKey, Options{})
+				abandonClaims := func() {
+					for index := range 30 {
+						subject := newClaim(fmt.Sprint("A", index))
+						subject.Narrative = strings.Repeat("a", narrativeBytes)
+						ctx, cancel := context.WithTimeout(f.ctx, 100*time.Millisecond)
+						_, err := c.Submit(ctx, subject)
+						cancel()
+						require.ErrorIs(t, err, ErrUnavailable)
+					}
+				}
+				abandonClaims()
+				require.EqualValues(t, minWindowBytes/narrativeBytes+1, signedCount.Swap(0))
+				time.Sleep(min(orderingLatency, 10*time.Second))
+				abandonClaims()
+				require.Positive(t, signedCount.Load(), "the window must open again")
+			})
+		})
+	}
 }

@@ -22,6 +22,8 @@ type submitter struct {
 	batches                          map[uint64]*batch
 	lastBatchNumber                  uint64
 	unadmittedCount, unadmittedBytes int
+	// abandoned holds the batches that have abandonedBytes.
+	abandoned map[uint64]*batch
 	// admissionLatency is a moving average of the time in which a delivery is ordered.
 	admissionLatency time.Duration
 	window           sendWindow
@@ -36,6 +38,7 @@ func newSubmitter(committee *committee) *submitter {
 		wake:      make(chan struct{}, 1),
 		histories: map[string]*history{},
 		batches:   map[uint64]*batch{},
+		abandoned: map[uint64]*batch{},
 	}
 }
 
@@ -170,6 +173,9 @@ func (b *submitter) failLocked(s *submission, err error) {
 func (b *submitter) interruptLocked(s *submission, cause error) {
 	if s.wasSigned {
 		cause = newUnknownOutcomeError(cause)
+	}
+	if s.link != nil && !s.link.isOrdered {
+		b.abandonLinkLocked(s.link)
 	}
 	b.failLocked(s, cause)
 }

@@ -65,9 +65,11 @@ func (h *handler) pollLog(r *request, period client.Period, readPage pageReader)
 	}
 	cursor := r.query.Get("after")
 	if cursor == api.CursorNow {
+		start := time.Now()
 		if cursor, err = h.client.GetTailCursor(r.Context(), 0); err != nil {
 			return err
 		}
+		r.addElapsedTime(start)
 	}
 	start := time.Now()
 	waitContext, cancel := h.limitWait(r.Context(), start.Add(wait))

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/concurrency/reservation"
@@ -25,8 +26,10 @@ func (h *handler) readQueue(r *request) (any, error) {
 	if err := reservation.Resize(r.Context(), limit); err != nil {
 		return nil, err
 	}
+	start := time.Now()
 	page, err := h.client.ReadQueue(r.Context(), r.query.Get("after"), limit, causes...)
 	if err == nil && includesProgress {
+		r.addElapsedTime(start)
 		err = h.client.AddProgress(r.Context(), page.Items)
 	}
 	return page, err

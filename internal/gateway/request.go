@@ -34,6 +34,8 @@ type request struct {
 	ticket *arrivalTicket
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
+	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
+	elapsedTime time.Duration
 	// wait is the value that getWait has returned.
 	wait time.Duration
 	// needsConfirmation is set once the response can depend on the cluster's data.
@@ -59,6 +61,12 @@ func (r *request) parseQuery(knownNames []string) (err error) {
 		}
 	}
 	return nil
+}
+
+// addElapsedTime subtracts the time since start from the timeout of the request's later reads.
+func (r *request) addElapsedTime(start time.Time) {
+	r.elapsedTime += time.Since(start)
+	r.Request = r.WithContext(client.WithElapsedTime(r.Context(), r.elapsedTime))
 }
 
 func (r *request) getWait(defaultWait time.Duration) (time.Duration, error) {
@@ -179,8 +187,8 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	return body, nil
 }
 
-// beginAdmission waits until all earlier submissions have reached the client, which their own timeouts bound.
-// It returns the context for the admission of this one.
+// beginAdmission must follow setHistory. It waits until the earlier submissions of that history have reached
+// the client, which their own timeouts bound, and returns the context for the admission of this one.
 func (r *request) beginAdmission() (context.Context, context.CancelFunc) {
 	<-r.ticket.reachedFront
 	return context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
