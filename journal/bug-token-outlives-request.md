@@ -6,7 +6,7 @@
 
 **Cause.** The check after a read covered only the cached certified revocations. A submission was checked only before it was queued.
 
-**Fix.** Before a response with data, the gateway repeats the whole check: a recent quorum read, the tombstone and the expiry. The client signs and resends a submission only while such a check is current. A request that has or may have taken effect gets `202` or `503` without data, and never `401`.
+**Fix.** Before a response with data, the gateway repeats the whole check: a recent quorum read, the tombstone and the expiry. The client signs and resends a submission only until the quorum read of such a check is 3 s old. A request that has or may have taken effect gets `202` or `503` without data, and never `401`.
 
 **Cost.** Each request reads its token files once more. A gateway signs nothing while its quorum reads take over 3 s. If a signed batch must be resent after one of its tokens has ended, the other requests in that batch get `503`. Bytes that were sent before a revocation can still be admitted.
 

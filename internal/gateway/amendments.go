@@ -14,6 +14,10 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.ticket.setHistory(subjects[0].ID)
+	if err := h.pauses.checkOrder(subjects[0]); err != nil {
+		return nil, err
+	}
 	ctx, cancel := r.beginAdmission()
 	defer cancel()
 	admittedCount, err := h.client.SubmitAmendments(ctx, subjects)

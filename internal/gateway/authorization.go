@@ -17,9 +17,6 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-// tokenFileMaxAge is how long after a read of a token's files the client may sign and send for that token.
-const tokenFileMaxAge = 500 * time.Millisecond
-
 // authenticateCaller returns the token that the value of an Authorization header holds.
 func (h *handler) authenticateCaller(authorization string) (deployment.Token, error) {
 	scheme, secret, _ := strings.Cut(authorization, " ")
@@ -82,13 +79,12 @@ func (h *handler) newSigningCheck(r *request) func(context.Context) (time.Time, 
 		if err := h.revocations.waitForRead(ctx, RevocationDelay); err != nil {
 			return time.Time{}, err
 		}
-		expiries := []time.Time{h.revocations.getReadTime().Add(RevocationDelay)}
+		expiry := h.revocations.getReadTime().Add(RevocationDelay)
 		token, err := h.authenticateCaller(authorization)
-		expiries = append(expiries, time.Now().Add(tokenFileMaxAge))
-		if !token.Expires.IsZero() {
-			expiries = append(expiries, token.Expires)
+		if !token.Expires.IsZero() && token.Expires.Before(expiry) {
+			expiry = token.Expires
 		}
-		return slices.MinFunc(expiries, time.Time.Compare), err
+		return expiry, err
 	}
 }
 

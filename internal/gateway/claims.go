@@ -26,6 +26,10 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.ticket.setHistory(subject.ID)
+	if err := h.pauses.checkOrder(subject); err != nil {
+		return nil, err
+	}
 	start := r.receiveTime
 	h.metrics.waitingSubmissions.Inc()
 	defer h.metrics.waitingSubmissions.Dec()

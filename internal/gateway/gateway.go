@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
@@ -76,6 +77,7 @@ func Run(ctx context.Context, config *deployment.GatewayConfig, options Options)
 
 	requestContext, cancelRequests := context.WithCancelCause(context.Background())
 	defer cancelRequests(nil)
+	go delay.Repeat(requestContext, pauseCheckInterval, func(context.Context) { routes.pauses.detectPause() })
 	server := &http.Server{
 		Handler:           routes.newMux(),
 		ReadHeaderTimeout: 10 * time.Second,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -37,9 +38,10 @@ func (h *handler) submitResolution(r *request) (*verify.Event, error) {
 		return nil, err
 	}
 	resolution, subject, err := api.ParseResolution(r.PathValue("id"), body)
-	if err != nil {
+	if err := cmp.Or(err, claim.ValidateID(resolution.ClaimID)); err != nil {
 		return nil, err
 	}
+	r.ticket.setHistory(resolution.ClaimID)
 	ctx, cancel := r.beginAdmission()
 	defer cancel()
 	return h.client.Resolve(ctx, resolution, subject)

@@ -36,6 +36,7 @@ type handler struct {
 	metrics        *metrics
 	revocations    *revocationTracker
 	arrivals       arrivalQueue
+	pauses         pauseGuard
 	readPool       *reservation.Pool
 	bodyPool       *reservation.Pool
 	// readTimeout is that of the client.
@@ -165,8 +166,8 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		if err := h.confirmToken(r, current); err != nil {
 			return nil, err
 		}
-		r.needsConfirmation = true
-		ctx = client.WithElapsedTime(ctx, time.Since(r.receiveTime))
+		r.needsConfirmation, r.elapsedTime = true, time.Since(r.receiveTime)
+		ctx = client.WithElapsedTime(ctx, r.elapsedTime)
 	}
 	r.bodyReservation = h.bodyPool.NewContext(ctx, r.token.Name)
 	r.Request = r.WithContext(h.readPool.NewContext(ctx, r.token.Name))

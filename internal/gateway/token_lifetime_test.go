@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -46,7 +47,7 @@ func TestTokenThatIsRevokedDuringAnOutageSubmitsNothing(t *testing.T) {
 	connection := f.startClaimRequest(secret, "A", 1)
 	time.Sleep(500 * time.Millisecond)
 	f.revokeToken("intake")
-	time.Sleep(time.Second)
+	time.Sleep(gateway.RevocationDelay)
 	f.StartNode(0)
 	f.StartNode(1)
 	f.requireStatus(connection, http.StatusUnauthorized)
