@@ -54,6 +54,9 @@ func (load hedgingLoad) measureHedging(t *testing.T) (result hedgingResult) {
 	}
 	synctest.Test(t, func(t *testing.T) {
 		s := startSimulation(t, load.simulationOptions)
+		if load.deadCount > 0 {
+			time.Sleep(simulatedExpiry) // Decisions wait for the dead replicas until they are absent.
+		}
 		var group claimGroup
 		s.submitLoad(&group, peakRate, load.duration)
 		s.submitBurst(&group, load.burstCount)

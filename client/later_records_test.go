@@ -7,6 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -27,9 +29,10 @@ func (c *fakeCommittee) castLateDissent() {
 	c.unvoted, c.areVotesHeld = nil, false
 }
 
+// Only rules version 3 has late dissent.
 func TestEveryReadShowsLateDissent(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		f := newFixture(t)
+		f := newConfiguredFixture(t, 1, quorum+faultLimit, ledger.Options{}, func(config *cluster.Config) { config.RulesVersion = 3 })
 		c := f.newClient(clientKey, Options{})
 		f.holdVotes()
 		mustGet(c.Submit(f.ctx, newClaim("A")))

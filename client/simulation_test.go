@@ -54,6 +54,8 @@ type simulationOptions struct {
 	rulesVersion uint32
 	// The models of the last deadCount replicas never run, and their nodes report no room.
 	deadCount int
+	// With areDeadReplicasHeard, those replicas are never absent, so they withhold their votes and reports.
+	areDeadReplicasHeard bool
 	// replicaCount replaces the flag -overload-replicas.
 	replicaCount int
 	// hasModelErrors keeps the errors of the scenario. Without them, every outcome but a semantic commit is the result of overload.
@@ -173,7 +175,7 @@ func (s *simulation) startReplica(t *testing.T, index int, source model.Model, o
 			return voting.Rounds{Own: s.ledger.GetCommitIndex(), Acknowledged: s.ledger.GetCommitIndex()}
 		},
 		GetSilenceDuration: func(peer int) time.Duration {
-			if peer < len(s.replicas) {
+			if peer < len(s.replicas) || options.areDeadReplicasHeard {
 				return 0
 			}
 			return s.getTime()

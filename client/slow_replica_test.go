@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func delayBeyondWindow(ask askFunction) askFunction {
@@ -20,8 +21,11 @@ func delayBeyondWindow(ask askFunction) askFunction {
 	}
 }
 
-// A claim on which a replica is awaited in vain takes the whole answer window and its margin.
-func TestOverloadedMinorityIsNotAwaited(t *testing.T) {
+// A claim waits at most 24 s for its admission and for late ballots. It is then certified within three rounds,
+// and needs as many to be ordered and to be admitted. Before that, it can wait in its client.
+const lateBallotWaitLimit = simulatedExpiry*6/5 + 9*200*time.Millisecond + sendQueueTimeout
+
+func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
 	for name, impairModel := range map[string]func(askFunction) askFunction{
 		"2 calls a second":  limitCallRate(2),
 		"12 s on 100 slots": delayBeyondWindow,
@@ -43,7 +47,27 @@ func TestOverloadedMinorityIsNotAwaited(t *testing.T) {
 				s.submitLoad(&later, peakRate, 20*time.Second)
 				s.waitForClaims(&onset, &later)
 				require.Zero(t, onset.refusedCount+later.refusedCount)
-				require.Less(t, later.getWait(90), 8*time.Second)
+				require.Less(t, later.weakCount, later.claimCount/5)
+				require.Less(t, max(onset.getWait(100), later.getWait(100)), lateBallotWaitLimit)
+				require.Less(t, later.getWait(90), simulatedExpiry+1500*time.Millisecond)
+			})
+		})
+	}
+}
+
+func TestBurstIsDecidedInTimeWhileFourReplicasWithholdTheirVotes(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	for name, options := range map[string]simulationOptions{"default": {}, "100 votes a second": {voteRate: 100}, "64 slots": {scenario: "models: {defaults: {slots: 64}}"}} {
+		t.Run(name, func(t *testing.T) {
+			runInVirtualTime(t, func(t *testing.T) {
+				options.replicaCount, options.deadCount, options.areDeadReplicasHeard = 13, 4, true
+				s, burst := startSimulation(t, options), claimGroup{isRetried: true}
+				s.submitBurst(&burst, burstCount)
+				s.waitForClaims(&burst)
+				require.Len(t, burst.waits, burstCount)
+				// Every commit needs the slowest of the other nine replicas.
+				require.LessOrEqual(t, burst.weakCount, burstCount/100)
+				require.Less(t, burst.getWait(100), lateBallotWaitLimit)
 			})
 		})
 	}

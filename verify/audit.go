@@ -113,9 +113,7 @@ func rebuildInput(bundle *AuditBundle, memberships []*cluster.Membership) (decis
 		return decision.Input{}, fmt.Errorf("inputs.standings and inputs.awaited must each have %d elements", replicaCount)
 	}
 	input := decision.Input{Ballots: make([]decision.Ballot, replicaCount), Expired: inputs.Expired, SupportMargin: decision.SupportMargin(inputs.Caution)}
-	if decided.RulesVersion == 0 {
-		input.Variant = decision.WithoutRevotes
-	}
+	input.Variant = decision.SelectVariant(decided.RulesVersion)
 	for replica := range input.Ballots {
 		input.Ballots[replica] = decision.Ballot{Standing: inputs.Standings[replica], Awaited: inputs.Awaited[replica]}
 	}

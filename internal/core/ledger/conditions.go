@@ -15,15 +15,18 @@ type conditions struct {
 	excludedMask, abstainingMask uint64
 	// reachableMask omits the replicas that are excluded or slow, or that a quorum reports as unreachable.
 	reachableMask uint64
-	// recentMask omits only those that are excluded or slow, or have been unreachable for a whole answer window.
+	// recentMask omits only those that are excluded or slow, or that a quorum reports as absent.
 	recentMask uint64
-	// No decision waits for the replicas of slowMask, but a decided tally stays open for their ballots.
+	// A revote does not wait for the replicas of slowMask, nor does a decision under rules version 3.
 	slowMask        uint64
 	supportMargin   decision.SupportMargin
 	correlatedPairs *wire.CorrelatedPairs
 	// While isStandingChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
 	isStandingChanging bool
 }
+
+// getPresentMask returns the replicas that are neither excluded nor absent.
+func (c *conditions) getPresentMask() uint64 { return c.recentMask | c.slowMask }
 
 // watermarks holds, for each timer, the number of admissions for which it has run out at a quorum.
 // More than f members of a quorum are honest, so Byzantine replicas cannot shorten a timer.
@@ -51,7 +54,7 @@ func (l *Ledger) computeConditions() conditions {
 	}
 	// A commit shows that a quorum is connected. Reports against more than f replicas are therefore
 	// outdated or describe a partial partition, and would abort attempts on the ballots of a minority.
-	includedMask := (uint64(1)<<len(l.state.Replicas) - 1) &^ current.excludedMask
+	includedMask := l.getIncludedMask(current.excludedMask)
 	if bits.OnesCount64(includedMask&^current.reachableMask) > l.membership.GetFaultLimit() {
 		current.reachableMask, current.recentMask = includedMask, includedMask
 	}
@@ -60,6 +63,10 @@ func (l *Ledger) computeConditions() conditions {
 	current.recentMask &^= current.slowMask
 	current.isStandingChanging = l.GetRules().Ledger.DecidesEarly && l.calibration.IsStandingChanging(replicaset.Set(current.reachableMask))
 	return current
+}
+
+func (l *Ledger) getIncludedMask(excludedMask uint64) uint64 {
+	return (uint64(1)<<len(l.state.Replicas) - 1) &^ excludedMask
 }
 
 func (l *Ledger) isReportedByQuorum(replica int, getMask func(*wire.Report) uint64) bool {

@@ -28,7 +28,7 @@ func (l *Ledger) buildDecision(open *tally, prior priorHistory, ballots *ballotB
 			digests[vote.replica].First = vote.itemDigest
 		}
 	}
-	pending, input := open.Pending, l.buildRuleInput(open.Input, open.votes, ballots)
+	pending, input := open.Pending, l.buildRuleInput(open.Input, open, ballots)
 	decided := &claim.Decision{
 		Kind: record.KindDecision, ClaimID: open.facts.ID, Attempt: open.facts.Attempt, Sequence: prior.recordCount + 1,
 		Outcome: claim.Outcome(pending.Outcome), Verdict: claim.Verdict(pending.Verdict),

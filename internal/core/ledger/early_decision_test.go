@@ -26,15 +26,15 @@ func TestWeakerOutcomeIsDecidedByTheFirstBallotThatDeterminesIt(t *testing.T) {
 		"aaAAaaAAAA":   {claim.VerdictCommit, "", claim.RivalAnswer},
 		"DDAADDAAAAA-": {claim.Abort, claim.SplitVerdict, claim.BelowThreshold},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 3)
 		subject := f.admitClaim("A", 1)
 		for replica, symbol := range ballots {
 			require.Zero(t, f.GetLogSize(), ballots)
-			f.executeRound([]int{replica}, encodeVote(subject, forms[symbol]))
+			f.executeRound([]int{replica}, f.encodePinnedVote(subject, forms[symbol]))
 		}
 		require.EqualValues(t, 1, f.GetLogSize(), ballots)
 		f.restartFromSnapshot()
-		f.executeRound(listRange(len(ballots), replicaCount), encodeVote(subject, approval))
+		f.executeRound(listRange(len(ballots), replicaCount), f.encodePinnedVote(subject, approval))
 		decided := f.verifyAudit(0).Result.Decision
 		require.Equal(t, []any{expected.outcome, expected.reason, expected.obstacle, replicaCount - len(ballots)},
 			[]any{decided.Outcome, decided.AbortReason, decided.Explanation.Obstacle, decided.Explanation.Missing}, ballots)
@@ -42,14 +42,14 @@ func TestWeakerOutcomeIsDecidedByTheFirstBallotThatDeterminesIt(t *testing.T) {
 }
 
 func TestCommitOnFirstBallotsAwaitsNoSecondBallot(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	subject := f.admitClaim("A", 1)
-	f.executeRound(nineReplicas[:8], encodeVote(subject, approval))
-	f.executeRound(fourReplicas[:3], encodeVote(subject, abstention))
+	f.executeRound(nineReplicas[:8], f.encodePinnedVote(subject, approval))
+	f.executeRound(fourReplicas[:3], f.encodePinnedVote(subject, abstention))
 	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 1})
 	require.EqualValues(t, decision.SecondOrdinal, f.GetNeededOrdinal(subject, fourReplicas[0]))
-	require.Empty(t, f.executeRound(nineReplicas[8:], encodeVote(subject, approval)).Decided)
-	require.Equal(t, []claim.Digest{subject}, f.executeRound(fourReplicas[3:], encodeVote(subject, approval)).Decided)
+	require.Empty(t, f.executeRound(nineReplicas[8:], f.encodePinnedVote(subject, approval)).Decided)
+	require.Equal(t, []claim.Digest{subject}, f.executeRound(fourReplicas[3:], f.encodePinnedVote(subject, approval)).Decided)
 	require.Len(t, f.verifyAudit(0).Result.Decision.Supporters, 10)
 }
 

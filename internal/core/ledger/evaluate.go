@@ -34,7 +34,7 @@ func (e *evaluation) evaluateTallies(candidates []*tally) {
 }
 
 // evaluateTally decides an undecided tally if it can, and otherwise asks for the second ballots that
-// could complete a semantic commit. It determines which outstanding ballots a decision waits for:
+// could complete a semantic commit. Rules versions 2 and 3 wait for these outstanding ballots:
 //
 //   - None after the expiry, or after the answer window unless needsLateAnswers holds.
 //   - A semantic commit waits for the reachable replicas that could contest it.
@@ -42,14 +42,17 @@ func (e *evaluation) evaluateTallies(candidates []*tally) {
 //     all of them. Until the answer window has passed, that includes those that became unreachable less
 //     than a window ago.
 func (e *evaluation) evaluateTally(open *tally) {
+	if open.awaitsAllBallots() {
+		e.evaluateAllBallots(open)
+		return
+	}
 	hasWindowPassed := open.AdmissionIndex < e.watermarks.window
 	if e.isExpired(open) || hasWindowPassed && !e.needsLateAnswers(open) {
 		e.decideOnCastBallots(open)
 		return
 	}
 
-	// This upper bound on the supporters of any form ends most evaluations without reading the votes.
-	maxSupporterCount := max(bits.OnesCount64(open.approvingMask&^open.DiscardedMask), bits.OnesCount64(open.denyingMask&^open.DiscardedMask))
+	maxSupporterCount := open.countMaxSupporters()
 	if maxSupporterCount >= e.rule.GetThreshold() && e.decideIfCertain(open, e.conditions.reachableMask, true) {
 		return
 	}
@@ -64,6 +67,11 @@ func (e *evaluation) evaluateTally(open *tally) {
 	} else if open.decidesEarly() && e.mayHaveWeakerOutcome(open, awaitedMask) {
 		e.decideIfCertain(open, awaitedMask, false)
 	}
+}
+
+// countMaxSupporters returns an upper bound on the supporters of any form, which ends most evaluations without reading the votes.
+func (t *tally) countMaxSupporters() int {
+	return max(bits.OnesCount64(t.approvingMask&^t.DiscardedMask), bits.OnesCount64(t.denyingMask&^t.DiscardedMask))
 }
 
 func (t *tally) decidesEarly() bool { return getNearestRules(t.RulesVersion).Ledger.DecidesEarly }
@@ -88,7 +96,7 @@ func (e *evaluation) decideIfCertain(open *tally, replicaMask uint64, requiresSe
 			awaitedMask != outstandingMask && !e.rule.IsCommitWithoutRevote(input, result, open.policy) {
 			return false
 		}
-		e.recordResult(open, awaitedMask, result)
+		e.recordResult(open, e.buildStoredInput(open, awaitedMask), result)
 		return true
 	}
 	return tryDecision(outstandingMask) || missingMask != outstandingMask && open.decidesEarly() && tryDecision(missingMask)
@@ -105,12 +113,15 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 	if !e.rule.MayNeedRevote(maxSupporterCount, expectedCount, open.policy) {
 		return
 	}
-	input := e.buildCurrentInput(open, 0)
-	if !open.decidesEarly() {
-		input.Variant = decision.WithContestedRevotes
+	input := e.buildStoredInput(open, 0)
+	if open.awaitsAllBallots() {
+		input.SecondCastMask = 0
 	}
-	revoters := e.rule.SelectRevoters(input, expectedCount, open.policy)
-	if addedMask := uint64(revoters) &^ open.RevoteMask; addedMask != 0 {
+	e.addRevoters(open, uint64(e.rule.SelectRevoters(e.buildRuleInput(input, open, &e.ballots), expectedCount, open.policy)))
+}
+
+func (e *evaluation) addRevoters(open *tally, revoterMask uint64) {
+	if addedMask := revoterMask &^ open.RevoteMask; addedMask != 0 {
 		open.RevoteMask |= addedMask
 		open.PendingRevoteMask |= addedMask
 		e.revotes = append(e.revotes, open.subject)
@@ -118,15 +129,19 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 }
 
 func (e *evaluation) decideOnCastBallots(open *tally) {
-	result, isCertain := e.rule.Evaluate(e.buildCurrentInput(open, 0), open.policy, &open.facts)
+	e.decideOnInput(open, e.buildStoredInput(open, 0))
+}
+
+func (e *evaluation) decideOnInput(open *tally, input *wire.DecisionInput) {
+	result, isCertain := e.rule.Evaluate(e.buildRuleInput(input, open, &e.ballots), open.policy, &open.facts)
 	if !isCertain {
 		panic("the decision rule left a tally without awaited ballots undecided")
 	}
-	e.recordResult(open, 0, result)
+	e.recordResult(open, input, result)
 }
 
-func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decision.Result) {
-	open.Input, open.claim = e.buildStoredInput(open, awaitedMask), nil
+func (e *evaluation) recordResult(open *tally, input *wire.DecisionInput, result decision.Result) {
+	open.Input, open.claim = input, nil
 	open.Pending = &wire.PendingDecision{
 		Outcome: string(result.Outcome), AbortReason: string(result.AbortReason),
 		Verdict: uint32(result.Form.Verdict), PayoutCents: result.Form.PayoutCents, ReasonCodes: result.Form.ReasonCodes,
@@ -157,18 +172,20 @@ func (c *conditions) buildInput(castMask, secondCastMask, awaitedMask uint64) *w
 }
 
 func (e *evaluation) buildCurrentInput(open *tally, awaitedMask uint64) decision.Input {
-	return e.buildRuleInput(e.buildStoredInput(open, awaitedMask), open.votes, &e.ballots)
+	return e.buildRuleInput(e.buildStoredInput(open, awaitedMask), open, &e.ballots)
 }
 
 // ballotBuffer is memory that buildRuleInput reuses. Its zero value is ready.
 type ballotBuffer []decision.Ballot
 
 // buildRuleInput returns the argument of the decision rule, whose ballots are stored in buffer.
-func (l *Ledger) buildRuleInput(input *wire.DecisionInput, votes []countedVote, buffer *ballotBuffer) decision.Input {
+func (l *Ledger) buildRuleInput(input *wire.DecisionInput, open *tally, buffer *ballotBuffer) decision.Input {
 	if *buffer == nil {
 		*buffer = make(ballotBuffer, l.membership.GetSize())
 	}
-	return fillRuleInput(input, votes, *buffer)
+	filled := fillRuleInput(input, open.votes, *buffer)
+	filled.Variant = decision.SelectVariant(open.RulesVersion)
+	return filled
 }
 
 // fillRuleInput is buildRuleInput with a buffer that has an element for each replica.

@@ -31,10 +31,10 @@ func (f *fixture) restartFromSnapshot() {
 }
 
 func TestDecisionWaitsForAQuorumOfWindowReports(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	f.executeReports(listRange(0, replicaCount), &wire.Report{WindowWatermark: 1 << 60})
 	subject := f.admitClaim("A", 1)
-	f.executeRound(nineReplicas, encodeVote(subject, approval))
+	f.executeRound(nineReplicas, f.encodePinnedVote(subject, approval))
 	f.round += 100_000
 	f.executeReports(nineReplicas[:8], &wire.Report{WindowWatermark: 1, UnreachableMask: fourReplicasMask})
 	require.Zero(t, f.GetLogSize(), "neither rounds, nor eight reports, nor a report before the admission end the wait")
@@ -48,16 +48,16 @@ func TestDecisionWaitsForAQuorumOfWindowReports(t *testing.T) {
 
 // Nine finished ballots leave four replicas, which may all be Byzantine. Five include an honest one.
 func TestWaitAfterTheWindowNeedsMoreThanFaultLimitOutstandingBallots(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	slow, uncommittable, withheld := f.admitClaim("A", 1), f.admitClaim("B", 1), f.admitClaim("C", 1)
-	f.executeRound(nineReplicas[:4], encodeVote(slow, abstention), encodeVote(uncommittable, denial), encodeVote(withheld, approval))
-	f.executeRound(nineReplicas[4:8], encodeVote(slow, approval), encodeVote(withheld, approval))
-	f.executeRound(nineReplicas[4:], encodeVote(uncommittable, abstention))
-	f.executeRound(nineReplicas[8:], encodeVote(withheld, abstention))
+	f.executeRound(nineReplicas[:4], f.encodePinnedVote(slow, abstention), f.encodePinnedVote(uncommittable, denial), f.encodePinnedVote(withheld, approval))
+	f.executeRound(nineReplicas[4:8], f.encodePinnedVote(slow, approval), f.encodePinnedVote(withheld, approval))
+	f.executeRound(nineReplicas[4:], f.encodePinnedVote(uncommittable, abstention))
+	f.executeRound(nineReplicas[8:], f.encodePinnedVote(withheld, abstention))
 	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 3})
 	require.Equal(t, []claim.Digest{uncommittable}, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 3}).Decided)
 	require.Equal(t, []claim.Digest{withheld}, f.executeRound(nineReplicas[8:], f.encodeSecondBallot(withheld, nineReplicas[8], abstention)).Decided)
-	f.executeRound(append([]int{nineReplicas[8]}, fourReplicas...), encodeVote(slow, approval))
+	f.executeRound(append([]int{nineReplicas[8]}, fourReplicas...), f.encodePinnedVote(slow, approval))
 	require.Equal(t, claim.SemanticCommit, f.verifyAudit(2).Result.Decision.Outcome)
 }
 
@@ -84,10 +84,10 @@ func TestUnreachableReplicasDelayOnlyWeakerOutcomes(t *testing.T) {
 		"window": {UnreachableMask: fourReplicasMask, WindowWatermark: 2},
 		"absent": {UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask},
 	} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 3)
 		unanimous, split := f.admitClaim("A", 1), f.admitClaim("B", 1)
-		f.executeRound(nineReplicas[:4], encodeVote(unanimous, approval), encodeVote(split, denial))
-		f.executeRound(nineReplicas[4:], encodeVote(unanimous, approval), encodeVote(split, approval))
+		f.executeRound(nineReplicas[:4], f.encodePinnedVote(unanimous, approval), f.encodePinnedVote(split, denial))
+		f.executeRound(nineReplicas[4:], f.encodePinnedVote(unanimous, approval), f.encodePinnedVote(split, approval))
 		require.Equal(t, []claim.Digest{unanimous}, f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask}).Decided, name)
 		require.Equal(t, record.FaultBudget{Limit: 4, Unresponsive: 4}, f.GetStatus().FaultBudget, name)
 		require.True(t, f.IsOpen(unanimous), name)
@@ -97,7 +97,7 @@ func TestUnreachableReplicasDelayOnlyWeakerOutcomes(t *testing.T) {
 
 		f.executeReports(nineReplicas[:1], &wire.Report{})
 		require.Empty(t, f.listUnresponsive(), name)
-		require.Empty(t, f.executeRound(nineReplicas, encodeVote(f.admitClaim("C", 1), approval)).Decided, name)
+		require.Empty(t, f.executeRound(nineReplicas, f.encodePinnedVote(f.admitClaim("C", 1), approval)).Decided, name)
 	}
 }
 
@@ -149,7 +149,7 @@ func TestWeakerOutcomesExplainThemselves(t *testing.T) {
 			}
 		}
 		f.restartFromSnapshot()
-		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
 		expected.Threshold = 9
 		require.Equal(t, &expected, f.verifyAudit(f.GetLogSize()-1).Result.Decision.Explanation, ballots)
 	}

@@ -180,9 +180,17 @@ func encodeVote(subject claim.Digest, form claim.Form) []byte {
 	return encodeVoteItem(newVote(subject, form))
 }
 
+// encodePinnedVote is encodeVote with the rules version that the open attempt of subject pins.
+func (f *fixture) encodePinnedVote(subject claim.Digest, form claim.Form) []byte {
+	vote := newVote(subject, form)
+	vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
+	return encodeVoteItem(vote)
+}
+
 // encodeSecondBallot returns a second ballot that names the counted first ballot of replica.
 func (f *fixture) encodeSecondBallot(subject claim.Digest, replica int, form claim.Form) []byte {
 	vote := newVote(subject, form)
+	vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
 	vote.Ordinal, vote.FirstBallotDigest = decision.SecondOrdinal, f.talliesBySubject[subject].findVote(replica, false).itemDigest[:]
 	return encodeVoteItem(vote)
 }

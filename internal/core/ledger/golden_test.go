@@ -145,12 +145,15 @@ func (f *fixture) executeEveryEndOfAWait() {
 	}
 }
 
-// executeHoldsAndWaits produces a hold, late dissent, a revocation, slow replicas, and claims that leave the
+// executeHoldsAndWaits produces a hold, dissent after the window, a revocation, slow replicas, and claims that leave the
 // waiting line in both ways.
 func (f *fixture) executeHoldsAndWaits() {
 	all := listRange(0, replicaCount)
 	f.decideClaim("split", 2, approval)
-	f.castBallots(f.decideWithoutSlowReplicas("late", nineApprove), fourDeny)
+	late := f.admitClaim("late", 1)
+	f.castBallots(late, nineApprove)
+	f.executeReports(all, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+	f.castBallots(late, fourDeny)
 	f.executeWatermarks(all, f.GetAdmissionCount())
 	f.executeRevocationItem(f.signRevocation(clientKey, 1))
 
@@ -213,7 +216,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 		kinds[entry.Kind] = true
 	}
 	for _, kind := range []string{
-		record.KindLateDissent, record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch,
+		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch,
 	} {
 		require.Contains(t, kinds, kind)
 	}

@@ -29,8 +29,10 @@ const (
 
 var (
 	lowerApproval = claim.Form{Verdict: claim.Approve, PayoutCents: 30_000, ReasonCodes: approval.ReasonCodes}
-	formsByLetter = map[rune]claim.Form{
-		'A': approval, 'L': lowerApproval, 'D': denial, 'E': {Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}, '-': abstention,
+	// higherApproval is within the tolerance of approval.
+	higherApproval = claim.Form{Verdict: claim.Approve, PayoutCents: 404_000, ReasonCodes: approval.ReasonCodes}
+	formsByLetter  = map[rune]claim.Form{
+		'A': approval, 'H': higherApproval, 'L': lowerApproval, 'D': denial, 'E': {Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}, '-': abstention,
 	}
 )
 
@@ -39,15 +41,13 @@ func (f *fixture) castBallots(subject claim.Digest, pattern string) {
 	var blocks []*block.Block
 	for replica, letter := range pattern {
 		if form, isCast := formsByLetter[letter]; isCast {
-			vote := newVote(subject, form)
-			vote.RulesVersion = f.talliesBySubject[subject].RulesVersion
-			blocks = append(blocks, f.signBlock(replica, encodeVoteItem(vote)))
+			blocks = append(blocks, f.signBlock(replica, f.encodePinnedVote(subject, form)))
 		}
 	}
 	f.executeCommit(blocks...)
 }
 
-// decideSubmission admits submission, casts the ballots of pattern and ends the answer window.
+// decideSubmission admits submission, casts the ballots of pattern and ends the wait for the others.
 func (f *fixture) decideSubmission(submission *wire.Submission, pattern string) (*claim.Decision, claim.Digest) {
 	f.t.Helper()
 	effects := f.executeSubmissions(submission)
@@ -55,6 +55,9 @@ func (f *fixture) decideSubmission(submission *wire.Submission, pattern string) 
 	attempt := effects.Admitted[0]
 	f.castBallots(attempt.Subject, pattern)
 	f.executeReports(listRange(0, replicaCount), &wire.Report{WindowWatermark: f.GetAdmissionCount()})
+	if f.GetRules().Voting.AwaitsAllBallots {
+		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
+	}
 	state := f.getState(attempt.Claim.ID)
 	require.NotNil(f.t, state.Attempts[attempt.Claim.Attempt-1].RecordIndex, pattern)
 	decided, err := f.readDecision(*state.LatestRecordIndex)
@@ -167,12 +170,14 @@ func TestHoldsOfAHistory(t *testing.T) {
 }
 
 func TestRetryWaitsForTheReplicasThatCanCloseTheDissent(t *testing.T) {
-	f := newFixture(t, Options{})
-	f.decidePattern("A", "---DDAADAAAAA")
-	subject := f.admitClaim("A", 2)
-	f.castBallots(subject, "...AAAAAAAAAA")
-	f.castBallots(subject, "AAA")
-	f.requireHistory("A", 400_000, "")
+	for version := uint32(3); version <= rules.LatestVersion; version++ {
+		f := newFixtureWithRules(t, version)
+		f.decidePattern("A", "---DDAADAAAAA")
+		subject := f.admitClaim("A", 2)
+		f.castBallots(subject, "...AAAAAAAAAA")
+		f.castBallots(subject, "AAA")
+		f.requireHistory("A", 400_000, "")
+	}
 }
 
 func TestRetryWithOtherContentDoesNotCloseTheDissent(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 // appendLateDissent appends a record if the late ballots of a closing tally would have contested its commit
 // and no resolution has followed. It waits for the close, because further ballots can outweigh a contest.
 func (l *Ledger) appendLateDissent(closing *tally) error {
-	// The decision was certain whatever the awaited replicas would answer.
+	// The decision was certain whatever the awaited replicas would answer. From rules version 4, no other replica can vote late.
 	lateMask := closing.getCastMask() &^ closing.Input.CastMask
 	if lateMask&^closing.Input.AwaitedMask == 0 || !closing.hasHolds() {
 		return nil
@@ -22,7 +22,7 @@ func (l *Ledger) appendLateDissent(closing *tally) error {
 			lateBallots[int(vote.replica)] = decision.Ballot{Form: vote.getForm(), Abstention: vote.labels.abstention}
 		}
 	}
-	explanation := l.rule.ExplainLateDissent(l.buildRuleInput(closing.Input, closing.votes, &l.ballots), lateBallots, closing.policy, &closing.facts)
+	explanation := l.rule.ExplainLateDissent(l.buildRuleInput(closing.Input, closing, &l.ballots), lateBallots, closing.policy, &closing.facts)
 	if explanation == nil {
 		return nil
 	}

@@ -10,6 +10,8 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
+// Only rules version 3 accepts a contesting ballot after a commit.
+
 const nineApprove, fourDeny = ".AAA.AA.AA.AA", "D...D..D..D.."
 
 func (f *fixture) decideWithoutSlowReplicas(claimID, pattern string) (subject claim.Digest) {
@@ -34,7 +36,7 @@ func TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit(t *testing.T) {
 		{".ADA.DA.DA.DA", fourDeny, 0, "split_verdict"},
 	} {
 		t.Run(test.timely+" "+test.late, func(t *testing.T) {
-			f := newFixture(t, Options{})
+			f := newFixtureWithRules(t, 3)
 			f.castBallots(f.decideWithoutSlowReplicas("A", test.timely), test.late)
 			f.restartFromSnapshot()
 			f.executeWatermarks(listRange(0, replicaCount), 1)
@@ -44,7 +46,7 @@ func TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit(t *testing.T) {
 }
 
 func TestAuditProvesLateDissent(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	f.castBallots(f.decideWithoutSlowReplicas("A", nineApprove), fourDeny)
 	require.Equal(t, fourReplicas, f.getLastEntry().LateDissent.LateVoters)
 	bundle := f.verifyAudit(0)
@@ -61,7 +63,7 @@ func TestAuditProvesLateDissent(t *testing.T) {
 }
 
 func TestLateDissentDoesNotFollowAResolution(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	subject := f.decideWithoutSlowReplicas("A", nineApprove)
 	f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))
 	f.castBallots(subject, fourDeny)
@@ -69,7 +71,7 @@ func TestLateDissentDoesNotFollowAResolution(t *testing.T) {
 }
 
 func TestLateDissentBetweenTheAttemptsOfAnAmendment(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	first, second := f.decideWithoutSlowReplicas("A", nineApprove), f.decideWithoutSlowReplicas("A~1", nineApprove)
 	amendment := newClaim("A~2", 1)
 	amendment.ClaimedCents++

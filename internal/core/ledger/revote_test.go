@@ -101,10 +101,12 @@ func TestSecondBallotThatDoesNotCountEndsTheWait(t *testing.T) {
 
 func TestRevoteNeverErasesDissent(t *testing.T) {
 	f, subject := newRevoteFixture(t)
-	f.executeRound([]int{0}, encodeVote(subject, denial))
+	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: 1<<7 | 1<<10, AbsentMask: 1<<7 | 1<<10})
+	f.executeRound([]int{0, 4}, encodeVote(subject, abstention))
 	f.executeCommit(
-		f.signDraft(block.Draft{Round: f.round, Author: 4, Items: [][]byte{encodeVote(subject, approval)}}),
-		f.signDraft(block.Draft{Round: f.round, Author: revoter, Items: [][]byte{f.encodeSecondBallot(subject, revoter, approval)}}),
+		f.signBlock(0, f.encodeSecondBallot(subject, 0, denial)),
+		f.signBlock(4, f.encodeSecondBallot(subject, 4, approval)),
+		f.signBlock(revoter, f.encodeSecondBallot(subject, revoter, approval)),
 	)
 	decided := f.verifyAudit(0).Result.Decision
 	require.Equal(t, claim.Contested, decided.AbortReason)

@@ -104,7 +104,7 @@ func (e *execution) settleCandidates(candidates []*tally) error {
 // for an unreachable replica as long as a weaker outcome does. The tallies with dissent would otherwise
 // close together after all others, which calibration would take for a drift.
 func (l *Ledger) isComplete(open *tally) bool {
-	return l.isExpired(open) || open.getMissingMask()&(l.conditions.recentMask|l.conditions.slowMask) == 0
+	return l.isExpired(open) || open.getAcceptedMask()&l.conditions.getPresentMask() == 0
 }
 
 // emitDecisions appends the decisions at the front of a history's queue to the log.

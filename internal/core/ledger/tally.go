@@ -63,6 +63,15 @@ func (t *tally) getCastMask() uint64 { return t.votedMask &^ t.DiscardedMask }
 // getMissingMask returns the replicas that could still vote. Bits beyond the committee are set.
 func (t *tally) getMissingMask() uint64 { return ^(t.votedMask | t.DiscardedMask) }
 
+// getAcceptedMask returns the replicas whose first ballots the tally still takes. From rules version 4, a
+// replica that the decision did not allow for counts as crashed.
+func (t *tally) getAcceptedMask() uint64 {
+	if t.Input != nil && t.awaitsAllBallots() {
+		return t.getMissingMask() & t.Input.AwaitedMask
+	}
+	return t.getMissingMask()
+}
+
 // getOutstandingMask returns the replicas that owe a first or a second ballot.
 func (t *tally) getOutstandingMask() uint64 {
 	return t.getMissingMask() | t.PendingRevoteMask&^t.DiscardedMask
@@ -72,7 +81,7 @@ func (t *tally) getOutstandingMask() uint64 {
 // the decision it takes only first ballots, which calibration needs.
 func (t *tally) getNeededOrdinal(replica int) uint32 {
 	switch {
-	case hasReplica(t.getMissingMask(), replica):
+	case hasReplica(t.getAcceptedMask(), replica):
 		return decision.FirstOrdinal
 	case hasReplica(t.getOutstandingMask(), replica) && t.Input == nil:
 		return decision.SecondOrdinal

@@ -8,7 +8,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
-// A replica is slow while its own votes show that waiting for it is futile. No replica's opinion enters.
+// A replica is slow while its own votes show that it misses the answer window. No replica's opinion enters.
 // Byzantine replicas cannot make a timely replica slow, because they cannot make it miss one window.
 
 // recordTimelyVote notes that the first ballot of replica on open precedes the end of the window, if it does.
@@ -74,7 +74,7 @@ func (l *Ledger) updateTimeliness(previous watermarks) {
 	current := l.computeConditions()
 	var missing replicaset.Set
 	for index, replica := range l.state.Replicas {
-		switch state, isAbsent := replica.Timeliness, !hasReplica(current.recentMask|current.slowMask, index); {
+		switch state, isAbsent := replica.Timeliness, !hasReplica(current.getPresentMask(), index); {
 		case state == nil || isAbsent:
 			// An absent replica returns as a slow one, because it must first catch up and ask its model.
 			l.clearMisses(replica, isAbsent && !replica.Excluded)

@@ -15,7 +15,7 @@ import (
 // admitApprovedClaim admits a new claim, on which voters approve, and reports whether that decides it.
 func (f *fixture) admitApprovedClaim(voters []int) (subject claim.Digest, isDecided bool) {
 	subject = f.admitClaim(fmt.Sprint("claim-", f.GetAdmissionCount()), 1)
-	return subject, len(f.executeRound(voters, encodeVote(subject, approval)).Decided) > 0
+	return subject, len(f.executeRound(voters, f.encodePinnedVote(subject, approval)).Decided) > 0
 }
 
 // endWindows ends windowCount windows in which only voters have voted. In a burst, all of them are half
@@ -40,7 +40,7 @@ func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
 		isBurst       bool
 		expectedCount int
 	}{{nineReplicas, 8, false, 4}, {nineReplicas, 7, false, 0}, {nineReplicas, 30, true, 0}, {nineReplicas[:8], 8, false, 0}} {
-		f := newFixture(t, Options{})
+		f := newFixtureWithRules(t, 3)
 		f.executeReports(nineReplicas, &wire.Report{})
 		f.endWindows(test.voters, test.windowCount, test.isBurst)
 		f.restartFromSnapshot()
@@ -52,18 +52,18 @@ func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
 }
 
 func newFixtureWithSlowReplicas(t *testing.T) (f *fixture, missedSubject claim.Digest) {
-	f = newFixture(t, Options{})
+	f = newFixtureWithRules(t, 3)
 	return f, f.endWindows(nineReplicas, 10, false)
 }
 
 func TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote(t *testing.T) {
 	f, missed := newFixtureWithSlowReplicas(t)
-	f.executeRound(fourReplicas, encodeVote(missed, approval))
+	f.executeRound(fourReplicas, f.encodePinnedVote(missed, approval))
 	subject, isDecided := f.admitApprovedClaim(nineReplicas)
 	require.True(t, isDecided, "a vote after its window changes nothing")
 	require.True(t, f.NeedsVote(subject, fourReplicas[0]))
 
-	f.executeRound(fourReplicas, encodeVote(subject, approval))
+	f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
 	_, isDecided = f.admitApprovedClaim(nineReplicas)
 	require.False(t, isDecided)
@@ -81,19 +81,19 @@ func TestSlowReplicasAreAwaitedOnceTheOthersAreNoQuorum(t *testing.T) {
 		subject, isDecided := f.admitApprovedClaim(nineReplicas[:8])
 		require.False(t, isDecided, name)
 		require.Equal(t, -1, f.GetStatus().FaultBudget.Remaining, name)
-		f.executeRound(fourReplicas, encodeVote(subject, approval))
+		f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
 		require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome, name)
 	}
 }
 
 func TestReturningReplicaDelaysNoClaimUntilItVotesOrTheCommitteeIsIdle(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	inFlight := f.admitClaim("A", 1)
 	f.executeReports(nineReplicas, &wire.Report{})
 	_, isDecided := f.admitApprovedClaim(nineReplicas)
 	require.True(t, isDecided)
-	require.Equal(t, []claim.Digest{inFlight}, f.executeRound(nineReplicas, encodeVote(inFlight, approval)).Decided)
+	require.Equal(t, []claim.Digest{inFlight}, f.executeRound(nineReplicas, f.encodePinnedVote(inFlight, approval)).Decided)
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
 	f.executeReports(nineReplicas, &wire.Report{})
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
@@ -110,11 +110,11 @@ func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	first, second := f.admitClaim("A", 1), f.admitClaim("B", 1)
 	f.executeReports(nineReplicas, &wire.Report{})
-	f.executeRound(fourReplicas, encodeVote(second, approval))
+	f.executeRound(fourReplicas, f.encodePinnedVote(second, approval))
 	later := f.admitClaim("C", 1)
-	f.executeRound(fourReplicas, encodeVote(first, approval))
+	f.executeRound(fourReplicas, f.encodePinnedVote(first, approval))
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
-	f.executeRound(fourReplicas, encodeVote(later, approval))
+	f.executeRound(fourReplicas, f.encodePinnedVote(later, approval))
 	require.Zero(t, f.GetStatus().FaultBudget.Slow)
 }
 
@@ -148,7 +148,7 @@ func TestIdleCommitteeAwaitsOnlyTheSlowReplicasThatHadATimelyBallot(t *testing.T
 	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
 	f.executeReports(nineReplicas, &wire.Report{WindowWatermark: f.GetAdmissionCount()})
 	for _, open := range slices.Collect(f.iterateTallies) {
-		f.executeRound(fourReplicas, encodeVote(open.subject, approval))
+		f.executeRound(fourReplicas, f.encodePinnedVote(open.subject, approval))
 	}
 	f.executeReports(nineReplicas, &wire.Report{})
 	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
@@ -159,7 +159,7 @@ func TestUnderLoadOneTimelyBallotEndsNoSlowness(t *testing.T) {
 	f.endWindows(nineReplicas, 20, false)
 	subjects := []claim.Digest{f.admitClaim("A", 1), f.admitClaim("B", 1), f.admitClaim("C", 1)}
 	for index, expectedCount := range []int{4, 0} {
-		f.executeRound(fourReplicas, encodeVote(subjects[index], approval))
+		f.executeRound(fourReplicas, f.encodePinnedVote(subjects[index], approval))
 		require.Equal(t, expectedCount, f.GetStatus().FaultBudget.Slow)
 	}
 }

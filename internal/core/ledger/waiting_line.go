@@ -163,6 +163,7 @@ func (e *execution) advanceLine() error {
 	if e.GetWaitingCount() == 0 {
 		return nil
 	}
+	e.effects.OldestLineIndex = new(e.line.claims[0].LineEntry.LineIndex)
 	admissionLimit := e.computeAdmissionLimit()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
 	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
@@ -195,7 +196,8 @@ func (e *execution) admitWaitingClaim(waiting *tally, reader *claimReader, recei
 		if err != nil {
 			return err
 		}
-		if !e.GetClients().ContainsKey(waiting.ClientKey) || e.hasReachedAttemptLimit(state) || e.policy.ValidateFacts(waiting.facts.DeclaredFacts) != nil {
+		hasValidFacts := e.policy.ValidateFacts(waiting.facts.DeclaredFacts) == nil
+		if !hasValidFacts || !e.GetClients().ContainsKey(waiting.ClientKey) || e.hasReachedAttemptLimit(state) {
 			e.returnHistory(waiting.getOriginalID(), receipts)
 			return nil
 		}

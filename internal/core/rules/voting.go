@@ -26,6 +26,9 @@ type Voting struct {
 	// A replica is slow once it has missed SlowWindowCount more answer windows than it has voted in, over
 	// at least half a window. No replica is slow if SlowWindowCount is 0.
 	SlowWindowCount uint64
+	// With AwaitsAllBallots, which overrides Ledger.DecidesEarly, an attempt waits until its expiry for every
+	// replica that is not absent. Only a semantic commit that no ballot can prevent is decided sooner.
+	AwaitsAllBallots bool
 	// ChecksItemBounds makes the ledger ignore JSON that is too deep or decodes to much more than its size, and an
 	// item without a limit above that is outside the bounds of its schema. JSON is then charged at DocumentBytesPerMicrosecond.
 	ChecksItemBounds            bool
@@ -59,6 +62,7 @@ func newVotingVersion3() Voting {
 
 func newVotingVersion4() Voting {
 	version4 := newVotingVersion3()
+	version4.AwaitsAllBallots = true
 	version4.ChecksPolicyAsInit, version4.IgnoresUnreachableRoom = true, true
 	return version4
 }

@@ -142,7 +142,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 		window = max(window, attempt.Policy.GetAnswerWindow())
 		p.requestBallot(attempt, &requests)
 	}
-	p.addAdmissions(p.ledger.GetAdmissionCount(), window)
+	p.addAdmissions(p.ledger.GetAdmissionCount(), window, p.measureLineWait(effects.OldestLineIndex))
 	for _, subject := range effects.Revotes {
 		attempt, err := p.ledger.FindRevote(subject, p.config.Self)
 		if err != nil {
@@ -187,7 +187,7 @@ func (p *Participant) Resume() (Requests, error) {
 	if err != nil {
 		return Requests{}, err
 	}
-	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.GetPolicy().GetAnswerWindow())
+	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.GetPolicy().GetAnswerWindow(), 0)
 	var requests Requests
 	for _, attempt := range attempts {
 		p.requestBallot(attempt, &requests)

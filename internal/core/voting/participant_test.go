@@ -1,6 +1,7 @@
 package voting_test
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/protocol/block"
@@ -46,7 +48,9 @@ type fixture struct {
 	items              [][]byte
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithRules(t, rules.InitialVersion) }
+
+func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 	var committee cluster.Committee
 	for index, family := range "abcd" {
 		key := simkeys.FormatVerifierKey(index, simkeys.DeriveKey(fmt.Sprint("replica ", index)))
@@ -54,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 	}
 	publicKey := signing.GetPublicKey(clientKey)
 	state, err := ledger.Open(&cluster.Config{
-		Version: cluster.FormatVersion, ID: "test", AdminKey: publicKey, Policy: checker.GetDefaultPolicy().GetDocument(),
+		Version: cluster.FormatVersion, RulesVersion: rulesVersion, ID: "test", AdminKey: publicKey, Policy: checker.GetDefaultPolicy().GetDocument(),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
 	}, 0, memstore.New())
 	require.NoError(t, err)
@@ -110,11 +114,15 @@ func (f *fixture) executeItem(author int, item []byte) voting.Requests {
 func (f *fixture) admitClaim() *ledger.Attempt { return f.admitNarrative("Hail.") }
 
 func (f *fixture) admitNarrative(narrative string) *ledger.Attempt {
+	return f.submitNarrative(narrative).Attempts[0]
+}
+
+func (f *fixture) submitNarrative(narrative string) voting.Requests {
 	submitted := simmodel.GenerateClaim(1, f.ledger.GetAdmissionCount(), 16)
 	submitted.Narrative = narrative
 	batch := &wire.SubmissionBatch{ClientKey: signing.GetPublicKey(clientKey), Submissions: []*wire.Submission{{Claim: submitted.Encode()}}}
 	batch.Signature = signing.Sign(clientKey, signing.DomainSubmission, f.ledger.GetMembership().Origin, signing.HashSubmissionBatch(batch))
-	return f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}})).Attempts[0]
+	return f.executeItem(1, wire.Encode(&wire.Item{Kind: &wire.Item_Submissions{Submissions: batch}}))
 }
 
 func newDenial(attempt *ledger.Attempt, code string) *wire.Vote {
@@ -162,6 +170,41 @@ func TestTimersRunOutInOrder(t *testing.T) {
 	}
 }
 
+func TestLongWaitInTheLineShortensTheExpiry(t *testing.T) {
+	for lineWait, expectedExpiry := range map[time.Duration]time.Duration{4 * time.Second: expiry, 7 * time.Second: 17 * time.Second, 9 * time.Second: 16 * time.Second} {
+		f := newFixtureWithRules(t, rules.LatestVersion)
+		reportRoom := func(admissionLimit uint64) (requests voting.Requests) {
+			for author := range 3 {
+				requests = f.executeItem(author, wire.Encode(&wire.Item{Kind: &wire.Item_Report{Report: &wire.Report{AdmissionLimit: &admissionLimit}}}))
+			}
+			return requests
+		}
+		reportRoom(0)
+		require.Len(t, f.submitNarrative("Hail.").Waiting, 1)
+		f.AdvanceTimers(f.now, f.state)
+		f.advanceTime(lineWait)
+		require.Len(t, reportRoom(1).Attempts, 1)
+		for expected, duration := range []time.Duration{expectedExpiry - tick, tick} {
+			f.advanceTime(duration)
+			_, watermark := f.BuildReport(true)
+			require.EqualValues(t, expected, watermark, lineWait)
+		}
+	}
+}
+
+func TestRevoteStartsByHalfOfTheExpiry(t *testing.T) {
+	f := newFixture(t)
+	longWindow, err := checker.ParsePolicy(bytes.Replace(checker.GetDefaultPolicy().GetDocument(), []byte(`"tiers":`), []byte(`"answer_window_ms":120000,"tiers":`), 1))
+	require.NoError(t, err)
+	attempt := f.admitClaim()
+	f.startIncarnation()
+	attempt.Policy = longWindow
+	_, err = f.ApplyEffects(ledger.Effects{Admitted: []*ledger.Attempt{attempt}}, true)
+	require.NoError(t, err)
+	f.admitClaim()
+	require.EqualValues(t, 2, f.advanceTime(expiry/2).RevoteWatermark)
+}
+
 func TestInterruptionStopsTheTimersAndRestartsTheWindow(t *testing.T) {
 	for name, interrupt := range map[string]func(*fixture){
 		"ordering":  func(f *fixture) { f.state.CanOrder = false; f.advanceTime(time.Minute) },
@@ -186,7 +229,7 @@ func TestSilentPeerBecomesUnreachableAndThenAbsent(t *testing.T) {
 	f := newFixture(t)
 	require.Zero(t, f.advanceTime(voting.UnreachableTimeout-tick).UnreachableMask)
 	require.EqualValues(t, 1<<3, f.advanceTime(tick).UnreachableMask)
-	require.Zero(t, f.advanceTime(window-tick).AbsentMask)
+	require.Zero(t, f.advanceTime(expiry-voting.UnreachableTimeout-tick).AbsentMask)
 	require.EqualValues(t, 1<<3, f.advanceTime(tick).AbsentMask)
 	f.lastHeardTime = f.now
 	f.AdvanceTimers(f.now, f.state)
@@ -329,7 +372,7 @@ func TestTimersOfVoidAdmissionsDoNotEndLaterWindows(t *testing.T) {
 // A slow disk at a needed holder stalls the dispersal again and again.
 func TestInterruptionsDoNotHideADeadPeerWhileAQuorumIsHeard(t *testing.T) {
 	f := newFixture(t)
-	for range 11 {
+	for range 21 {
 		f.state.IsDispersalStalled = !f.state.IsDispersalStalled
 		f.advanceTime(time.Second)
 	}

@@ -43,12 +43,14 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.observed.health.isCertificationStalled = state.IsCertificationStalled
 }
 
-func (p *Participant) addAdmissions(admissionCount uint64, window time.Duration) {
+// addAdmissions starts the timers of the admissions up to admissionCount. The part of lineWait above a fifth
+// of the expiry counts toward the expiry, so that by default the line and the ballots take at most 24 s together.
+func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time.Duration) {
 	if admissionCount <= p.expiryTimer.markedCount {
 		return
 	}
 	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
-	p.expiryTimer.addMark(mark)
+	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - max(0, lineWait-p.config.Expiry/5)})
 	p.revoteTimer.addMark(mark)
 	p.enterPhase(phaseAnnouncing, p.config.GetRounds().AtCommit, mark)
 	p.advanceWatermarks()
@@ -61,7 +63,7 @@ func (p *Participant) advanceWatermarks() {
 	}
 	p.answers.updateHeldIndex(p.state.IsModelQueuing)
 	p.passMarks(&p.revoteTimer, func(mark admissionMark) time.Duration {
-		return mark.startTime + p.answers.lengthenWindow(mark.window)/2
+		return mark.startTime + p.computeWindow(mark)/2
 	})
 	p.passMarks(&p.expiryTimer, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry })
 	p.advanceWindows()
@@ -82,7 +84,7 @@ func (p *Participant) advanceSilences(step time.Duration, wasPaused bool) {
 	for peer := range p.silences {
 		silence := min(p.silences[peer]+step, p.config.GetSilenceDuration(peer))
 		switch {
-		case silence >= UnreachableTimeout+window:
+		case silence >= max(UnreachableTimeout+window, p.config.Expiry):
 			current.absent.Add(peer)
 			current.unreachable.Add(peer)
 		case !p.clock.isRunning && heardCount < p.ledger.GetMembership().GetQuorum():

@@ -22,24 +22,48 @@ type roomReporter struct {
 	// The marks of waitTimer hold line counts.
 	waitTimer             watermarkTimer
 	reportedWaitWatermark uint64
+	// passedStartTime is the start of the newest mark of waitTimer that has run out.
+	passedStartTime time.Duration
 }
 
 // getWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
-// expiry it is at most 8 s, which leaves 2 s of the promised 30 s for ordering.
+// expiry it is at most 8 s.
 func (p *Participant) getWaitTimeout() time.Duration {
 	if p.state.Room != nil && p.state.Room.IsLineTooLong {
 		return p.config.Expiry / 10
 	}
-	return p.config.Expiry * 2 / 5
+	return p.getMaxWaitTimeout()
+}
+
+func (p *Participant) getMaxWaitTimeout() time.Duration { return p.config.Expiry * 2 / 5 }
+
+// measureLineWait returns the time for which the claim with lineIndex has waited, or 0 if lineIndex is nil. Expiries
+// pass in admission order, so a claim that overtakes the oldest one of the line must take the wait of that one.
+func (p *Participant) measureLineWait(lineIndex *uint64) time.Duration {
+	switch {
+	case lineIndex == nil:
+		return 0
+	case *lineIndex < p.room.waitTimer.watermark:
+		return min(p.clock.GetLastReading()-p.room.passedStartTime, p.getMaxWaitTimeout())
+	}
+	for _, mark := range p.room.waitTimer.marks {
+		if *lineIndex < mark.admissionCount {
+			return p.clock.GetLastReading() - mark.startTime
+		}
+	}
+	return 0
 }
 
 // advanceWaitTimer uses the host's clock, because an overload can stop the voting clock, and only returns relieve it.
 func (p *Participant) advanceWaitTimer() {
 	now := p.clock.GetLastReading()
 	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
-	p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
+	passed := p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
 		return p.clock.elapsed + mark.startTime + p.getWaitTimeout() - now
 	})
+	if len(passed) > 0 {
+		p.room.passedStartTime = passed[len(passed)-1].startTime
+	}
 }
 
 // countRoom deducts the attempts that were admitted after the host's estimate.

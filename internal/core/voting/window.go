@@ -40,6 +40,12 @@ func (p *Participant) enterPhase(phase int, round uint64, marks ...admissionMark
 	}
 }
 
+// computeWindow returns the duration of the window of mark. Marks pass in order, so a window beyond the expiry
+// would delay the revotes of later attempts past their own expiry.
+func (p *Participant) computeWindow(mark admissionMark) time.Duration {
+	return min(p.answers.lengthenWindow(mark.window), p.config.Expiry)
+}
+
 // restartWindows returns every open window to its first phase.
 func (p *Participant) restartWindows(ownRound uint64) {
 	previous := p.windowTimer
@@ -60,7 +66,7 @@ func (p *Participant) advanceWindows() {
 			case phase == phaseAnnouncing && rounds.Own > m.startRound, phase == phaseAcknowledging && rounds.Acknowledged >= m.startRound+timing.OrderingRounds:
 				return m.startTime
 			case phase == phaseAnswering && m.admissionCount <= p.answers.heldIndex:
-				return m.startTime + p.answers.lengthenWindow(m.window) + timing.VoteMargin
+				return m.startTime + p.computeWindow(m) + timing.VoteMargin
 			case phase == phaseAccepting:
 				return m.startTime + timing.OrderingMargin
 			}

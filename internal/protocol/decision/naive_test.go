@@ -134,7 +134,7 @@ func (r naiveRule) decideOutcome() decision.Result {
 		}
 	}
 	result := decision.Result{Outcome: claim.Abort, AbortReason: claim.InsufficientVotes}
-	if len(r.listAnswers(matchAny))+overdueCount >= r.computeThreshold() {
+	if len(r.listAnswers(matchAny)) >= r.computeThreshold() {
 		result.AbortReason = claim.SplitVerdict
 	}
 	if leadingCount+overdueCount >= r.computeThreshold() {

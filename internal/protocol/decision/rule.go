@@ -17,13 +17,29 @@ type SupportMargin uint64
 type Variant uint8
 
 const (
-	// CurrentVariant is the rule since rules version 3.
+	// CurrentVariant is the rule since rules version 4.
 	CurrentVariant Variant = iota
 	// WithoutRevotes is rules version 1. It decided a weaker outcome once its type was certain on first ballots.
 	WithoutRevotes
 	// WithContestedRevotes is rules version 2. It also starts a revote for a contested form that lacks one supporter.
 	WithContestedRevotes
+	// WithOverdueAnswers is rules version 3. Like the earlier ones, it counts the ballots that were missing
+	// at the expiry as answers when it chooses the abort reason.
+	WithOverdueAnswers
 )
+
+// SelectVariant returns the variant of rulesVersion, which is 0 in a record of version 1.
+func SelectVariant(rulesVersion uint32) Variant {
+	switch rulesVersion {
+	case 0:
+		return WithoutRevotes
+	case 2:
+		return WithContestedRevotes
+	case 3:
+		return WithOverdueAnswers
+	}
+	return CurrentVariant
+}
 
 // Input is the state of one tally.
 type Input struct {
@@ -119,7 +135,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 			return Result{}, false
 		}
 	}
-	return r.buildAbort(votes, verdictSupporters), true
+	return r.buildAbort(votes, verdictSupporters, input.Variant), true
 }
 
 // findCommittedForm returns the form of the semantic commit with its supporters, which are empty if there is none.
@@ -155,14 +171,18 @@ func (r *Rule) isContested(candidate *Candidate, votes tally) bool {
 	return candidate.FindRivals(r.families, votes.active)&votes.active != 0
 }
 
-func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set) Result {
+func (r *Rule) buildAbort(votes tally, verdictSupporters replicaset.Set, variant Variant) Result {
+	answering := votes.getAnswered() | votes.awaited
+	if variant != CurrentVariant {
+		answering |= votes.overdue
+	}
 	reason := claim.SplitVerdict
 	switch {
 	case verdictSupporters.Count() >= r.threshold:
 		reason = claim.Contested
 	case (verdictSupporters | votes.overdue).Count() >= r.threshold:
 		reason = claim.Expired
-	case (votes.getAnswered() | votes.awaited | votes.overdue).Count() < r.threshold:
+	case answering.Count() < r.threshold:
 		reason = claim.InsufficientVotes
 	}
 	return Result{Outcome: claim.Abort, AbortReason: reason}

@@ -52,30 +52,32 @@ func TestSplitLeaderSlotsKeepWaitBound(t *testing.T) {
 	requireOutcome(t, plan, claim.SemanticCommit)
 }
 
-// Seven honest replicas answer, four against three. No ballot of the Byzantine replicas could commit.
-func TestWithheldVotesDoNotDelayCertainAbort(t *testing.T) {
+// Seven honest replicas answer, four against three. No further ballot could commit, but it could add to the dissent.
+func TestWithheldVotesDelayACertainAbortOnlyUntilTheExpiry(t *testing.T) {
 	t.Parallel()
 	profile := buildProfile(dissenters, claim.Approve, infiniteLatency)
 	profile.Abstaining = 1<<5 | 1<<6
-	require.LessOrEqual(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxUnansweredWait, waitLimit)
+	result := requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort)
+	require.Equal(t, 1, result.ExpiryCount)
+	require.LessOrEqual(t, result.MaxUnansweredWait, waitLimit)
 }
 
 // Eight honest replicas approve and the ninth abstains twice, so one withheld vote could commit.
-func TestWithheldVotesDoNotDelayAbortAfterLastingAbstention(t *testing.T) {
+func TestWithheldVotesDelayAnAbortAfterALastingAbstentionOnlyUntilTheExpiry(t *testing.T) {
 	t.Parallel()
 	profile := buildProfile(0, claim.Approve, infiniteLatency)
 	profile.Abstaining, profile.Repeating = 1<<5, 1<<5
 	require.Zero(t, requireOutcome(t, buildPlan(peakClaimInterval, profile), claim.Abort).MaxUnansweredWait)
 }
 
-// One call of one honest model takes 15 s, while the Byzantine replicas neither vote nor report.
+// One call of one honest model outlasts the expiry, while the Byzantine replicas neither vote nor report.
 func TestSlowCallDelaysOnlyItsOwnClaim(t *testing.T) {
 	t.Parallel()
 	var claims []*timedClaim
 	_, err := runTimed(buildTestOptions(t), 2*time.Millisecond, firstFour, func(r *timedRun) {
 		startAttack(newCoalition(r), completeRules(sendOnlyStatuses))
 		r.submitClaim(approveQuickly)
-		r.claims[0].replies[12][0].Latency = 15 * time.Second
+		r.claims[0].replies[12][0].Latency = 25 * time.Second
 		r.runLoad(lightClaimInterval, 5*time.Second, approveQuickly)
 		claims = r.claims
 	})

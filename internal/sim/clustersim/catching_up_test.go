@@ -10,7 +10,7 @@ import (
 // The restarted replicas have never been absent, and are heard long before their slow links let them catch up.
 func TestReplicasThatCatchUpCostNoMoreThanStoppedOnes(t *testing.T) {
 	t.Parallel()
-	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		setDelays := func(delay time.Duration) {
 			for index := range firstFour.All() {
 				r.machines[index].siteDelay = delay
@@ -23,11 +23,13 @@ func TestReplicasThatCatchUpCostNoMoreThanStoppedOnes(t *testing.T) {
 		}
 		setDelays(1500 * time.Millisecond)
 		r.runFor(2 * time.Second)
-		r.requireUndelayedClaims(t, 3*time.Second, approveQuickly)
+		r.runLoad(lightClaimInterval, 3*time.Second, approveQuickly)
+		r.runFor(time.Second)
 		require.Len(t, r.listMachines(isReady), 9)
 
 		setDelays(0)
 		r.runFor(6 * time.Second)
 		require.Equal(t, 4, r.machines[12].process.GetStatus().FaultBudget.Remaining)
 	})
+	require.Less(t, result.MaxWait, 4*time.Second+catchUpLimit, "the links are slow for 4 s after the first claim")
 }

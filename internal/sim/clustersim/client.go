@@ -54,8 +54,8 @@ type submission struct {
 	isAdmitted  bool
 	decision    *claim.Decision
 	isCertified bool
-	// mayExpire is set by the oracle of a timed run.
-	mayExpire bool
+	// mayExpire and hasExpired are set by the oracle of a timed run.
+	mayExpire, hasExpired bool
 }
 
 type batch struct {

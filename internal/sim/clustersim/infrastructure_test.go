@@ -21,6 +21,8 @@ const (
 	thirdSite  = allReplicas &^ firstSite &^ secondSite
 	// lightClaimInterval keeps claims in every stage at little cost.
 	lightClaimInterval = 500 * time.Millisecond
+	// absenceDelay is the silence after which a replica counts as crashed.
+	absenceDelay = 20 * time.Second
 )
 
 func requireOnlyCommits(t *testing.T, maxNetworkDelay time.Duration, script func(*timedRun)) measurement {
@@ -74,6 +76,7 @@ func TestReturningSiteAbortsNothing(t *testing.T) {
 	t.Parallel()
 	requireOnlyCommits(t, 40*time.Millisecond, func(r *timedRun) {
 		r.cutLinks(thirdSite, firstSite|secondSite)
+		r.runFor(absenceDelay - 10500*time.Millisecond)
 		r.scheduleAfter(13*time.Second, func() { r.cutLinks(secondSite, firstSite|thirdSite) })
 		r.scheduleAfter(22*time.Second, r.healPartition)
 		r.runLoad(lightClaimInterval, 24*time.Second, r.drawApproval)
@@ -110,7 +113,7 @@ func TestPauseOfFiveReplicasAbortsNothing(t *testing.T) {
 	})
 }
 
-func TestKillingFourReplicasAddsLittleDelay(t *testing.T) {
+func TestKilledReplicasAreAwaitedOnlyUntilTheyAreAbsent(t *testing.T) {
 	t.Parallel()
 	for name, loadDuration := range map[string]time.Duration{"idle": 0, "peak": 2 * time.Second} {
 		t.Run(name, func(t *testing.T) {
@@ -125,7 +128,7 @@ func TestKillingFourReplicasAddsLittleDelay(t *testing.T) {
 				}
 				r.runLoad(peakClaimInterval, loadDuration+peakClaimInterval, approveQuickly)
 			})
-			require.Less(t, result.MaxWait, approveQuickly(0)[0].Latency+3*time.Second)
+			require.Less(t, result.MaxWait, approveQuickly(0)[0].Latency+absenceDelay+250*time.Millisecond)
 		})
 	}
 }

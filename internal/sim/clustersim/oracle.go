@@ -27,7 +27,7 @@ func (p ballotPair) String() string { return fmt.Sprintf("%c%c", "-AD"[p[0]], "-
 // compareWithOracle describes each decision that would differ if it had counted every honest ballot
 // that a model gave, or would have given, within the answer window. Byzantine ballots count as the
 // audit bundle shows them, since their authors choose whether they are in time. It also sets
-// submission.mayExpire.
+// submission.mayExpire and submission.hasExpired.
 func (r *timedRun) compareWithOracle() (mismatches []string) {
 	sources := r.listMachines(func(m *machine) bool {
 		return isHonestMember(m) && isRunning(m) && m.process.GetLedger().NextArchiveRequest() == nil
@@ -50,8 +50,15 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		}
 		decided := r.client.submissions[entry.Decision.ClaimDigest]
 		complete := r.addTimelyBallots(slices.Clone(counted), decided)
+		decided.hasExpired = bundle.Inputs.Expired
 		decided.mayExpire = r.lacksTimelyQuorum(complete, decided) && r.hasLateHonestBallot(decided)
-		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
+		// Second ballots count only if the first ones commit nothing.
+		firstBallots := slices.Clone(complete)
+		for replica := range firstBallots {
+			firstBallots[replica][1] = claim.NoVerdict
+		}
+		expected := cmp.Or(r.computeCommittedVerdict(firstBallots, bundle.Inputs), r.computeCommittedVerdict(complete, bundle.Inputs))
+		if expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s %s on the ballots %v, although the ballots were %v",
 				entry.Decision.ClaimID, entry.Decision.Outcome, entry.Decision.AbortReason, counted, complete))
 		}

@@ -216,6 +216,6 @@ func TestSlowEmptyResponsesDoNotKeepDissentersBehind(t *testing.T) {
 	require.NoError(t, err)
 	t.Logf("the dissenters catch up after %v, and the claim waits for %v", catchUpTime, result.MaxWait)
 	require.Equal(t, map[claim.Outcome]int{claim.Abort: 1}, result.Outcomes)
-	require.LessOrEqual(t, result.MaxWait, waitLimit)
+	require.LessOrEqual(t, result.MaxWait, timelyWaitLimit)
 	require.Less(t, catchUpTime, answerWindow/2)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // Each test in this file is an attack that succeeded against the uncertified DAG, or against the
@@ -81,6 +82,9 @@ func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measu
 		require.NoError(t, errors.Join(os.MkdirAll(*corpusDirectory, 0o755), os.WriteFile(path, requireValue(json.Marshal(result)), 0o644)))
 	}
 	require.Empty(t, result.listFailures())
+	if result.ExpiryCount == 0 {
+		require.LessOrEqual(t, result.MaxWait, timelyWaitLimit+result.NetworkAllowance)
+	}
 	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, map[claim.Outcome]int{expected: plan.BurstCount + int(plan.LoadDuration/peakClaimInterval)}, result.Outcomes)
 	return result.measurement
@@ -107,12 +111,14 @@ func TestDecoysDoNotStallOrdering(t *testing.T) {
 }
 
 func TestDecoysDoNotForceAborts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	plan := buildPlan(10*time.Second, buildProfile(0, claim.NoVerdict, 0), hideBlocks(0, 12, 1)...)
 	require.Positive(t, requireOutcome(t, plan, claim.SemanticCommit).RelayedForgeryCount)
 }
 
 func TestDecoysDoNotHideDissent(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	plan := buildPlan(3*time.Second, buildProfile(dissenters, claim.Approve, 0), hideBlocks(-40, 11, 1)...)
 	require.Positive(t, requireOutcome(t, plan, claim.Abort).RelayedForgeryCount)
@@ -222,6 +228,7 @@ func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
 	require.Empty(t, result.listFailures())
 	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, 1, result.ExclusionCount)
+	require.LessOrEqual(t, result.MaxWait, timelyWaitLimit)
 	require.Less(t, result.MaxPause, time.Second)
 }
 

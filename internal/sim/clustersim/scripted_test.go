@@ -148,12 +148,17 @@ func TestFetchOfPrunedRoundsBecomesStateTransfer(t *testing.T) {
 func TestCrashDuringStateTransfer(t *testing.T) {
 	t.Parallel()
 	counts := map[CoveragePoint]int{}
-	for writeIndex := range 30 {
+	for writeIndex := 0; writeIndex < 30 || writeIndex < 80 && counts[CoverageCrashInTransfer] == 0; writeIndex++ {
 		report := runScripted(t, uint64(writeIndex), 4, func(s *simulation) {
 			s.runFor(time.Second)
 			m := s.machines[1]
 			s.wipeMachine(m, 0)
-			s.failWrite(m, writeIndex/2, func() bool { return true })
+			if writeIndex < 30 {
+				s.failWrite(m, writeIndex/2, func() bool { return true })
+			} else {
+				// The import is not always among the first writes.
+				s.failWrite(m, writeIndex%2, func() bool { return m.process.GetLedger().IsImporting() })
+			}
 			waitUntil(t, s, 10*time.Second, func() bool { return s.report.Counts[CoverageStorageFailure] > 0 })
 		})
 		for point, count := range report.Counts {

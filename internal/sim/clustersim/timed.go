@@ -19,7 +19,10 @@ const (
 
 // The bounds that hold on a timely network, whatever f Byzantine replicas do.
 const (
-	waitLimit           = 11 * time.Second
+	// waitLimit is the expiry, until which a claim waits for withheld ballots, and the time of ordering.
+	waitLimit = 21500 * time.Millisecond
+	// timelyWaitLimit applies if all replicas vote within the answer window.
+	timelyWaitLimit     = 11 * time.Second
 	unansweredWaitLimit = 30 * time.Second
 	pauseLimit          = 2 * time.Second
 	// catchUpLimit is how long a replica may lag after a pause of a few seconds.
@@ -84,6 +87,8 @@ type measurement struct {
 	// MaxStepTime is the longest Advance of an honest replica.
 	MaxStepTime    time.Duration
 	ExclusionCount int
+	// ExpiryCount is the number of claims that were decided at their expiry.
+	ExpiryCount int
 	// RelayedForgeryCount is the number of times that an honest replica has served a Byzantine block.
 	RelayedForgeryCount int
 	Duration            time.Duration
@@ -238,6 +243,9 @@ func (r *timedRun) measureRun() measurement {
 			result.MaxUnansweredWait = max(result.MaxUnansweredWait, c.wait)
 		} else {
 			result.MaxWait = max(result.MaxWait, c.wait)
+		}
+		if c.hasExpired {
+			result.ExpiryCount++
 		}
 		if c.isCertified {
 			result.Outcomes[c.decision.Outcome]++

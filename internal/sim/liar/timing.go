@@ -16,8 +16,7 @@ const (
 	Immediately
 	// AfterHonestAnswers waits for the last honest first ballot.
 	AfterHonestAnswers
-	// AfterWindow waits until the decision has stopped waiting. The vote still precedes the default
-	// expiry, so the liar appears responsive.
+	// AfterWindow votes just before the default expiry, so the liar appears responsive.
 	AfterWindow
 )
 
@@ -35,8 +34,7 @@ func (t Timing) ComputeDelay(ownLatency, honestLatency, answerWindow time.Durati
 	}
 }
 
-// voteLate is on time for 1.5 s in every 5 s, because no decision would wait for a replica that misses most
-// windows for longer.
+// voteLate is on time for 1.5 s in every 5 s, so that the status does not show the liars as slow.
 func voteLate(s *Observation) {
 	if s.Elapsed%(5*time.Second) < 3500*time.Millisecond {
 		s.Timing = AfterWindow

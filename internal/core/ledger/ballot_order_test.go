@@ -1,0 +1,204 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/record"
+)
+
+// scriptedAttempt holds the first and the second answer of each replica. A nil answer is never cast.
+type scriptedAttempt [replicaCount][2]*claim.Form
+
+// historyScript is a claim that is retried after each abort and amended after each commit.
+type historyScript struct {
+	attempts  [3]scriptedAttempt
+	authority claim.Authority
+}
+
+// attemptEffect is what a decision means for the payer and for the queue.
+type attemptEffect struct {
+	Outcome     claim.Outcome
+	Verdict     claim.Verdict
+	AbortReason claim.AbortReason
+	Hold        claim.Hold
+	Ballots     *claim.Ballots
+}
+
+// drawHistoryScript draws amounts within one tolerance, on both sides of the tier and of the payout limit.
+func drawHistoryScript(random *rand.Rand) (script historyScript) {
+	if random.IntN(4) == 0 {
+		script.authority.MaxPayoutCents = new(approval.PayoutCents)
+	}
+	others := []*claim.Form{&denial, &denial, &lowerApproval, &abstention, &abstention, nil}
+	for index := range script.attempts {
+		otherPercent, higherPercent := 10+10*random.IntN(5), 50*random.IntN(3)
+		for replica := range replicaCount {
+			for ordinal := range 2 {
+				form := &approval
+				if random.IntN(100) < otherPercent {
+					form = others[random.IntN(len(others))]
+				} else if random.IntN(100) < higherPercent {
+					form = &higherApproval
+				}
+				script.attempts[index][replica][ordinal] = form
+			}
+		}
+	}
+	return script
+}
+
+// executeInRandomOrder casts the ballots of script one at a time, between reports that end the revote timer and the
+// answer window and that make replicas unreachable. The attempt expires once the ledger needs no scripted ballot.
+func (f *fixture) executeInRandomOrder(subject claim.Digest, script scriptedAttempt, random *rand.Rand) {
+	for {
+		voters := slices.DeleteFunc(listRange(0, replicaCount), func(replica int) bool {
+			ordinal := f.GetNeededOrdinal(subject, replica)
+			return ordinal == 0 || script[replica][ordinal-1] == nil
+		})
+		if len(voters) == 0 && f.watermarks.revote == f.GetAdmissionCount() {
+			break
+		}
+		if len(voters) == 0 || random.IntN(12) == 0 {
+			f.executeReports(nineReplicas, &wire.Report{
+				RevoteWatermark: f.GetAdmissionCount(), WindowWatermark: f.GetAdmissionCount() * random.Uint64N(2), UnreachableMask: fourReplicasMask & random.Uint64(),
+			})
+			continue
+		}
+		if voter := voters[random.IntN(len(voters))]; f.NeedsVote(subject, voter) {
+			f.executeRound([]int{voter}, f.encodePinnedVote(subject, *script[voter][0]))
+		} else {
+			f.executeRound([]int{voter}, f.encodeSecondBallot(subject, voter, *script[voter][1]))
+		}
+	}
+	if f.IsOpen(subject) {
+		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
+	}
+}
+
+// executeHistoryScript also returns the payout of each decision, which may differ within the tolerance.
+func (f *fixture) executeHistoryScript(originalID string, script historyScript, random *rand.Rand) (effects []attemptEffect, payouts []int64) {
+	next := newClaim(originalID, 1)
+	for index, attempt := range script.attempts {
+		submission := f.newSubmission(next)
+		submission.TokenName = claim.FormatToken("intake", script.authority)
+		f.executeInRandomOrder(f.executeSubmissions(submission).Admitted[0].Subject, attempt, random)
+		state := f.getState(next.ID)
+		require.Nil(f.t, state.LatestLateDissentRecordIndex, "the ledger has accepted a contesting ballot after the commit")
+		decided := f.verifyAudit(*state.LatestRecordIndex).Result.Decision
+		cents, _ := decided.GetProposedCents()
+		effects, payouts = append(effects, attemptEffect{decided.Outcome, decided.Verdict, decided.AbortReason, decided.Hold, decided.Ballots}), append(payouts, cents)
+		if next = newClaim(next.ID, next.Attempt+1); decided.IsCommit() {
+			next = newClaim(fmt.Sprint(originalID, "~", index), 1)
+		}
+	}
+	return effects, payouts
+}
+
+func checkBallotOrders(t *testing.T, firstSeed, endSeed uint64) {
+	for seed := firstSeed; seed < endSeed; seed++ {
+		random := rand.New(rand.NewPCG(seed, 0))
+		script, tierSupporters := drawHistoryScript(random), 9+random.IntN(5)
+		var effects [2][]attemptEffect
+		var payouts [2][]int64
+		for order := range effects {
+			f := newFixture(t, Options{})
+			f.setTier(approval.PayoutCents, tierSupporters)
+			effects[order], payouts[order] = f.executeHistoryScript("A", script, random)
+		}
+		for index := range script.attempts {
+			require.Equal(t, effects[0][index], effects[1][index], "seed %d, attempt %d", seed, index)
+			if payouts[0][index] != payouts[1][index] {
+				require.Zero(t, index, "seed %d: only a history's first attempt may commit before all ballots", seed)
+				break // The amendments follow different totals.
+			}
+		}
+	}
+}
+
+func (f *fixture) setTier(aboveCents int64, supporterCount int) {
+	tiers := fmt.Sprintf(`"tiers":[{"above_cents":%d,"supporters":%d}]`, aboveCents, supporterCount)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":[]`, tiers)})
+	require.Len(f.t, f.GetPolicy().GetTiers(), 1)
+}
+
+func TestBallotOrderDoesNotChangeTheEffectOfADecision(t *testing.T) {
+	checkBallotOrders(t, 0, 15)
+}
+
+func TestBallotOrderDoesNotChangeTheEffectOfADecisionOnManySeeds(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	const partSize = 250
+	for part := range uint64(4) {
+		t.Run(fmt.Sprint(part), func(t *testing.T) {
+			t.Parallel()
+			checkBallotOrders(t, part*partSize, (part+1)*partSize)
+		})
+	}
+}
+
+// Each test casts the ballots of early, ends the answer window with four replicas unreachable, and casts those of late.
+func TestLastBallotsCount(t *testing.T) {
+	for name, test := range map[string]struct{ early, late, expectedCause string }{
+		"contest":                     {nineApprove, fourDeny, "contested"},
+		"split verdict":               {"DD-AD-A.AA.AA", ".......D..D", "split_verdict"},
+		"denials after failed checks": {".---.--.--.--", fourDeny, "insufficient_votes"},
+		"median above a tier":         {"AAAAAHHHH.H..", ".........D.HD", "verdict_commit"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, Options{})
+			f.setTier(approval.PayoutCents, 12)
+			subject := f.admitClaim("A", 1)
+			f.castBallots(subject, test.early)
+			f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 1, UnreachableMask: fourReplicasMask})
+			require.Equal(t, 1, f.GetUndecidedCount())
+			f.restartFromSnapshot()
+			f.castBallots(subject, test.late)
+			f.executeWatermarks(nineReplicas, 1)
+			f.requireHistory("A", 0, test.expectedCause)
+			if !f.getState("A").Attempts[0].Committed {
+				f.decidePattern("A", allApprove)
+				f.requireHistory("A", 0, "earlier_dissent")
+			}
+		})
+	}
+}
+
+func TestRetryAwaitsTheBallotsThatKeepTheDissentOpen(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decidePattern("A", "DAAA-AA-AA-A-")
+	subject := f.admitClaim("A", 2)
+	f.castBallots(subject, "AAAA.AA.AA.AA")
+	f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 2})
+	f.castBallots(subject, "....D..D..D")
+	f.requireHistory("A", 0, "earlier_dissent")
+}
+
+func TestDecidedAttemptTakesNoBallotOfAReplicaThatWasAbsent(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
+	original, amendment := f.admitClaim("A", 1), f.admitClaim("A~1", 1)
+	f.castBallots(amendment, nineApprove)
+	f.executeReports(nineReplicas, &wire.Report{})
+	require.False(t, f.NeedsVote(amendment, fourReplicas[0]))
+	f.castBallots(amendment, fourDeny)
+	f.castBallots(original, allApprove)
+	require.Len(t, f.verifyAudit(1).Votes, len(nineReplicas))
+	require.Zero(t, f.GetOpenCount())
+}
+
+func TestExpiryWithTwoAnswersIsNoDisagreement(t *testing.T) {
+	for version, expected := range map[uint32]claim.AbortReason{2: claim.SplitVerdict, 3: claim.SplitVerdict, 4: claim.InsufficientVotes} {
+		f := newFixtureWithRules(t, version)
+		f.castBallots(f.admitClaim("A", 1), "AD----")
+		f.executeWatermarks(nineReplicas, 1)
+		require.Equal(t, expected, f.verifyAudit(0).Result.Decision.AbortReason, version)
+	}
+}

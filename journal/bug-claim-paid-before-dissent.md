@@ -1,0 +1,30 @@
+# A claim was paid while ballots that contested it were still accepted
+
+**Found by** the project's own fault runs, which left it as a documented limit. Independent model testers then showed it on real processes with ordinary pauses.
+
+**Symptom.** Nine models approved, and four denied as fraud. $4,325 stayed owed if the denials took 12 s, or if three of those nodes paused for 5 s. With
+`stop_at_decision`, after a pause of 12 s, or on a retry, not even a `late_dissent` record followed.
+
+**Cause.** The ledger had two definitions of an awaited ballot. A commit waited only for reachable replicas that were not slow, and only during the answer window. The tally
+took ballots until the expiry.
+
+**Fix** (rules version 4). There is one definition: an attempt waits for every replica that is not absent, until its expiry. Only a semantic commit that no missing ballot can prevent
+is decided sooner, and a decided attempt takes no ballot for which the decision did not allow. Late dissent can no longer occur. A node now reports a peer as absent after a
+whole expiry of silence and not after 10.5 s, so that a pause is tolerated for about as long as a slow model.
+
+The 8 s of the waiting line and the 20 s of the expiry left no slack within 30 s. Line time beyond 4 s therefore counts toward the expiry.
+
+| Burst of 2,000 beside four replicas that withhold all votes, on the virtual clock | Longest wait | Aborts |
+|---|---|---|
+| Default capacity | 24.2 s | 0 |
+| Nodes that disperse 100 votes a second | 25.6 s | 0 |
+| 64 slots on each endpoint | 25.6 s | 7 |
+| The same, if a node whose own model is behind keeps the whole expiry (rejected) | 29.0 s | 0 |
+
+A second deadline that applies only once nine replicas have answered was rejected without a run. The ninth ballot would end the wait, so the order would matter again.
+
+**Cost.** Beside four replicas that withhold votes, the simulated attacks wait 20.1 to 20.5 s instead of at most 11 s. After four nodes die, claims wait until 20 s after
+that moment, instead of 2 s. Amendments and retries wait for every ballot.
+
+**Tests.** `TestLastBallotsCount`, `TestRetryAwaitsTheBallotsThatKeepTheDissentOpen` and `TestDecidedAttemptTakesNoBallotOfAReplicaThatWasAbsent` in the ledger,
+`TestDissentOfSlowModelsPreventsTheCommit` in the cluster simulation, and `TestBurstIsDecidedInTimeWhileFourReplicasWithholdTheirVotes` in the client.

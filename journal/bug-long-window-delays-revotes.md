@@ -1,0 +1,13 @@
+# A long answer window prevented the revotes of later claims
+
+**Found by** an independent model tester of the ledger.
+
+**Symptom.** After `answer_window_ms` was lowered from 120 s, a claim with eight supporters got no revote and lost its semantic commit.
+
+**Cause.** Timers pass in admission order, so the last claim with the long window delayed all later ones beyond their expiry.
+
+**Fix.** A node limits each window to its expiry. A revote therefore starts by half of the expiry.
+
+**Cost.** None.
+
+**Test.** `TestRevoteStartsByHalfOfTheExpiry`.
