@@ -122,6 +122,10 @@ func decodeBundle(encoded []byte) (*verify.AuditBundle, error) {
 	return &decoded.AuditBundle, err
 }
 
+// rationaleBroadcastDelay leaves a quorum of nodes the 3 s for which each waits for silent holders, within
+// DefaultReadTimeout. Hedging alone would first wait for each silent node. The nodes limit their own downloads.
+const rationaleBroadcastDelay = 3500 * time.Millisecond
+
 // fetchRationale stores the vote's rationale in it, if a node supplies text with the signed digest.
 func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) error {
 	request := evidence.NewRationaleRequest(vote)
@@ -133,7 +137,7 @@ func (c *committee) fetchRationale(ctx context.Context, vote *verify.AuditVote) 
 	var absentMask atomic.Uint64
 	text, err := hedgedCall[[]byte]{
 		// Honest nodes fail on a withheld rationale, which must not affect their other ranks.
-		ranking: c.rationaleRanking, isSpread: true, finalCode: codes.NotFound, finalCount: c.quorum,
+		ranking: c.rationaleRanking, isSpread: true, finalCode: codes.NotFound, finalCount: c.quorum, broadcastDelay: rationaleBroadcastDelay,
 		call: func(ctx context.Context, n *node) ([]byte, error) {
 			start := time.Now()
 			response, err := n.getService().GetRationale(ctx, request)

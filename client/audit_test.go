@@ -95,3 +95,25 @@ func TestDroppedAuditNeedsAnHonestWitness(t *testing.T) {
 		}
 	})
 }
+
+// The faulty nodes answer neither the client nor their peers, so each honest node needs its whole retrieval timeout.
+func TestSilentNodesAndAPartlyDispersedRationaleCannotTimeOutAnAudit(t *testing.T) {
+	const retrievalTimeout = 3 * time.Second
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{ReadTimeout: DefaultReadTimeout})
+		f.decideClaim(c, newClaim("A"))
+		f.setScript(0, faultLimit, interceptMethod("GetRationale", scriptedCall.stallCall))
+		f.setScript(faultLimit, replicaCount, interceptMethod("GetRationale", func(scriptedCall) (any, error) {
+			time.Sleep(retrievalTimeout)
+			return nil, status.Error(codes.Aborted, "too few shards")
+		}))
+		defer time.Sleep(retrievalTimeout)
+		for range 3 {
+			start := time.Now()
+			_, err := c.GetAudit(f.ctx, "A")
+			require.NoError(t, err)
+			require.Less(t, time.Since(start), 2*retrievalTimeout+congestedHedgeDelay)
+		}
+	})
+}

@@ -32,6 +32,8 @@ type hedgedCall[Reply any] struct {
 	// call then returns the last of those errors.
 	finalCode  codes.Code
 	finalCount int
+	// broadcastDelay, unless it is 0, is the time after which all remaining nodes are asked at once.
+	broadcastDelay time.Duration
 }
 
 // callNodes asks the best node, and adds the next one whenever the last has failed or is overdue. It
@@ -73,8 +75,16 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 	}
 	ticker := time.NewTicker(2 * pollInterval)
 	defer ticker.Stop()
+	var broadcast <-chan time.Time
+	if h.broadcastDelay > 0 {
+		broadcast = time.After(h.broadcastDelay)
+	}
 	for askNextNode(); ; {
 		select {
+		case <-broadcast:
+			for newest != nil {
+				askNextNode()
+			}
 		case finished := <-outcomes:
 			if finished.err == nil {
 				for replica := range final.All() {
