@@ -18,6 +18,7 @@ The endorsement is not in the store, because an operator who repeats a restore w
 
 An acceptance that nodes of an earlier release have endorsed bound none of them, and stays valid until the next key change.
 Refusing that form would lock new disks and gateways out of a cluster whose generation it started.
+A cluster that was created with rules version 4 has no such generation, and refuses it.
 
 ## Cost and tests
 

@@ -232,7 +232,7 @@ func TestNodeThatHasVotedStartsAnotherIncarnationInTheNextGeneration(t *testing.
 	require.NoError(t, err)
 	config, err := deployment.LoadAdmin(deployment.GetAdminDirectory(c.Directory))
 	require.NoError(t, err)
-	acceptance := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1, CommitIndex: 1_000_000}
+	acceptance := checkpoint.LossAcceptance{Origin: c.Config.GetOrigin(0), Generation: 1, CommitIndex: 1_000_000, StateDigest: make([]byte, 32)}
 	acceptance.AddSignature(config.Key)
 	for _, endorser := range c.Nodes {
 		acceptance.Endorsements = append(acceptance.Endorsements, acceptance.SignEndorsement(endorser.Key))

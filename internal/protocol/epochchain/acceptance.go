@@ -11,6 +11,9 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// firstRulesVersionWithStateDigest is the version with which the release that added LossAcceptance.StateDigest creates clusters.
+const firstRulesVersionWithStateDigest = 4
+
 // ErrRetiredSigners means that a certified key change had ended the epoch whose keys have signed a loss acceptance.
 var ErrRetiredSigners = errors.New("the loss acceptance is signed with the keys of an epoch that had already ended")
 
@@ -48,6 +51,9 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err != nil || acceptance.Generation <= c.GetGeneration() {
 		return c, nil, err
 	}
+	if c.requiresStateDigest && len(acceptance.StateDigest) == 0 {
+		return c, nil, errors.New("the loss acceptance has no state_digest")
+	}
 	if proven, err = c.ProveSigners(acceptance); err != nil {
 		return c, nil, err
 	}
@@ -57,7 +63,7 @@ func (c *Chain) deriveGeneration(encoded []byte, minEpoch uint32) (next, proven 
 	if err := acceptance.VerifyEndorsements(proven.GetMembership()); err != nil {
 		return c, nil, err
 	}
-	next = &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode()}
+	next = &Chain{Acceptance: acceptance, EncodedAcceptance: acceptance.Encode(), requiresStateDigest: c.requiresStateDigest}
 	epoch := min(int(minEpoch), len(c.Certificates))
 	for epoch < len(c.Certificates) && !next.isVoid(epoch, &c.Certificates[epoch]) {
 		epoch++

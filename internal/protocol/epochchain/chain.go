@@ -33,6 +33,8 @@ type Chain struct {
 
 	// memberships is indexed by epoch.
 	memberships []*cluster.Membership
+	// requiresStateDigest is set if no release whose loss acceptances lack one can have run the cluster.
+	requiresStateDigest bool
 }
 
 // New returns the chain of committee in epoch 0 and generation 0.
@@ -41,7 +43,7 @@ func New(config *cluster.Config, committee int) (*Chain, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Chain{memberships: []*cluster.Membership{genesis}}, nil
+	return &Chain{memberships: []*cluster.Membership{genesis}, requiresStateDigest: config.RulesVersion >= firstRulesVersionWithStateDigest}, nil
 }
 
 // GetMembership returns the membership of the newest epoch.

@@ -150,3 +150,15 @@ func TestKeysOfAnEndedEpochAcceptNoLoss(t *testing.T) {
 		require.EqualValues(t, 1, next.GetGeneration())
 	}
 }
+
+func TestNewClusterRefusesTheAcceptanceOfAnEarlierRelease(t *testing.T) {
+	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1}
+	signAcceptance(&acceptance)
+	config := cluster.Config{ID: "test", AdminKey: signing.GetPublicKey(adminKey), Committees: []cluster.Committee{{Replicas: committee.Membership.Replicas}}}
+	for _, config.RulesVersion = range []uint32{3, 4} {
+		chain, err := New(&config, 0)
+		require.NoError(t, err)
+		_, err = chain.AcceptLoss(acceptance.Encode(), 0)
+		require.Equal(t, config.RulesVersion == 3, err == nil, "rules version %d: %v", config.RulesVersion, err)
+	}
+}
