@@ -20,6 +20,8 @@ const (
 	checkpointCacheSize = 256
 	// pollInterval is how often a blocked operation re-reads what the nodes have reported.
 	pollInterval = 25 * time.Millisecond
+	// maxReportAge exceeds the interval of an idle node's notifications.
+	maxReportAge = 250 * time.Millisecond
 )
 
 // committee is the client's state for one replica group.
@@ -131,8 +133,14 @@ func (c *committee) isOverloaded(unadmittedCount int) bool {
 	return c.countNodes(func(n *node) bool { return n.isOverloaded(unadmittedCount) }) >= c.weakQuorumSize
 }
 
+// waitForQuorum returns once a quorum has reported at most maxReportAge before the call, so that getCertifiedSize is current.
 func (c *committee) waitForQuorum(ctx context.Context) error {
-	for !c.hasResponsiveQuorum() {
+	start := time.Now()
+	hasRecentReport := func(n *node) bool {
+		report := n.getReport()
+		return report != nil && start.Sub(report.receiveTime) <= maxReportAge
+	}
+	for c.countNodes(hasRecentReport) < c.quorum {
 		if err := c.checkAccess(); err != nil {
 			return err
 		}

@@ -21,3 +21,14 @@ func TestFeedShowsARecordThatOnlyOneNodeReportsAsCertified(t *testing.T) {
 		require.Len(t, mustGet(reader.ReadFeed(f.ctx, "", 10)).Results, 1)
 	})
 }
+
+func TestListsAreNotServedFromOutdatedReports(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.setScript(0, replicaCount, script{isWatchSilent: true})
+		time.Sleep(400 * time.Millisecond)
+		_, err := c.ReadPayments(f.ctx, "", 10)
+		require.ErrorIs(t, err, ErrUnavailable)
+	})
+}

@@ -52,7 +52,8 @@ func newTokenAddCommand() *cobra.Command {
 		Short: "Create a token and print its secret",
 		Long: `Print the secret of a new token. The gateway stores only its digest, so it cannot be shown again.
 To rotate a token, add it again with --rotate, move its users to the new secret, and then run
-"quorate token revoke NAME --keep-newest". A rotation without --max-payout keeps the limit.`,
+"quorate token revoke NAME --keep-newest". A rotation without --max-payout keeps the limit, and one
+without --expires the lifetime.`,
 		Args: cobra.ExactArgs(1),
 	}
 	scopeNames := command.Flags().StringSlice("scope", nil, "comma-separated `scopes`: read, submit, resolve, audit")
@@ -125,17 +126,24 @@ The name "default" also gets a new secret in the token file.`,
 	}
 	keepsNewest := command.Flags().Bool("keep-newest", false, "finish a rotation: revoke all but the newest token of that name")
 	command.RunE = runWithTokenStore(func(command *cobra.Command, store deployment.TokenStore, arguments []string) error {
-		revoked, err := store.RevokeTokens(arguments[0], *keepsNewest)
+		revoked, revokeErr := store.RevokeTokens(arguments[0], *keepsNewest)
 		// An earlier command may have left tombstones whose revocation is not certified.
 		tombstones, listErr := store.ListTombstonesByName(arguments[0])
-		if err != nil && (len(tombstones) == 0 || !errors.Is(err, deployment.ErrUnknownToken)) {
-			return errors.Join(err, listErr)
+		if errors.Is(revokeErr, deployment.ErrUnknownToken) && len(tombstones) > 0 {
+			revokeErr = nil
+		} else if revokeErr != nil && len(revoked) == 0 {
+			return errors.Join(revokeErr, listErr)
 		}
-		if _, err = fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], len(revoked)); err != nil || len(tombstones) == 0 {
-			return errors.Join(err, listErr)
+		_, printErr := fmt.Fprintf(command.OutOrStdout(), "revoked tokens named %s: %d\n", arguments[0], len(revoked))
+		localErr := errors.Join(revokeErr, listErr, printErr)
+		if len(tombstones) == 0 {
+			return localErr
 		}
-		if err := errors.Join(listErr, certifyRevocations(command.Context(), command.Flag("directory").Value.String(), tombstones)); err != nil {
-			return fmt.Errorf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %w", err)
+		if err := certifyRevocations(command.Context(), command.Flag("directory").Value.String(), tombstones); err != nil {
+			return errors.Join(localErr, fmt.Errorf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %w", err))
+		}
+		if localErr != nil {
+			return localErr
 		}
 		command.PrintErrln("certified, and in effect on every gateway")
 		return nil

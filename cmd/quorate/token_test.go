@@ -36,7 +36,7 @@ func TestTokenCommands(t *testing.T) {
 	requireOutput("add ada --scope resolve --max-payout $5,000.25 --expires 2999-06-30")
 	requireOutput("add ada --scope resolve --rotate")
 	requireOutput("add denier --scope resolve --max-payout 0")
-	require.Regexp(t, `ada .* \$5,000.25 +2999-06-30T00:00:00Z\nada .* \$5,000.25 +-\ndenier .* \$0.00`, requireOutput("list"))
+	require.Regexp(t, `ada .* \$5,000.25 +2999-06-30T00:00:00Z\nada .* \$5,000.25 +2\d+-\S+Z\ndenier .* \$0.00`, requireOutput("list"))
 
 	synctest.Test(t, func(t *testing.T) {
 		store, err := deployment.OpenTokenStore(running.Gateway.Directory)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -176,6 +177,9 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	r.ticket = r.ticket.holdDuringUpload(func() { body, err = io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes)) })
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, errTooLarge
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, api.NewProblem(http.StatusServiceUnavailable, api.CodeUnavailable, fmt.Sprintf("the request body did not arrive within %v; send it again", transferTimeout))
 	}
 	if err != nil {
 		return nil, api.NewProblem(http.StatusBadRequest, api.CodeInvalidClaim, "the request body is incomplete: "+err.Error())

@@ -16,17 +16,18 @@ import (
 )
 
 // RevokeTokens revokes the tokens that have name, except the newest one if keepsNewest is set, and
-// returns them. A gateway always has a default token, so that one gets a new secret.
+// returns them. A gateway always has a default token, so that one gets a new secret. A damaged file
+// causes an error, but only after the readable tokens are revoked.
 func (s TokenStore) RevokeTokens(name string, keepsNewest bool) ([]Token, error) {
 	if err := s.checkOwner(); err != nil {
 		return nil, err
 	}
-	tokens, err := s.listTokensByName(name)
-	if err != nil {
-		return nil, err
+	tokens, listErr := s.listTokensByName(name)
+	if listErr != nil {
+		listErr = fmt.Errorf("an unreadable token may also be named %q; restore or delete its file: %w", name, listErr)
 	}
 	if len(tokens) == 0 {
-		return nil, fmt.Errorf("revoke token %q: %w", name, ErrUnknownToken)
+		return nil, fmt.Errorf("revoke token %q: %w", name, cmp.Or(listErr, ErrUnknownToken))
 	}
 	if keepsNewest {
 		tokens = tokens[:len(tokens)-1]
@@ -37,10 +38,10 @@ func (s TokenStore) RevokeTokens(name string, keepsNewest bool) ([]Token, error)
 		}
 	}
 	if name != DefaultTokenName || keepsNewest {
-		return tokens, nil
+		return tokens, listErr
 	}
-	err = renameio.WriteFile(filepath.Join(s.directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
-	return tokens, cmp.Or(err, syncDirectory(s.directory))
+	err := renameio.WriteFile(filepath.Join(s.directory, TokenFileName), []byte(rand.Text()+"\n"), secretFileMode)
+	return tokens, cmp.Or(err, syncDirectory(s.directory), listErr)
 }
 
 // MarkRevoked replaces the file of token by a tombstone. The tombstone outranks a token file that is

@@ -214,15 +214,16 @@ func (s TokenStore) writeToken(token Token, extension string) error {
 }
 
 // ListTokens returns the default token, and then the others that are not revoked, by name and creation time.
+// If some files are damaged, it returns the readable tokens with the error.
 func (s TokenStore) ListTokens() ([]Token, error) {
 	defaultToken, defaultErr := s.readDefaultToken()
 	named, err := s.readTokens(tokenExtension, func(digest claim.Digest) bool { return errors.Is(s.checkTombstone(digest), ErrRevokedToken) })
-	if err := cmp.Or(defaultErr, err); err != nil {
-		return nil, err
+	if defaultErr != nil {
+		return nil, defaultErr
 	}
 	tokens := append([]Token{defaultToken}, named...)
 	slices.SortFunc(tokens[1:], func(a, b Token) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Created.Compare(b.Created)) })
-	return tokens, nil
+	return tokens, err
 }
 
 func (s TokenStore) listTokensByName(name string) ([]Token, error) {
@@ -244,8 +245,12 @@ func (s TokenStore) AddToken(token Token, isRotation bool) (secret string, err e
 	case len(existing) == 0 && isRotation:
 		return "", fmt.Errorf("rotate token %q: %w", token.Name, ErrUnknownToken)
 	case isRotation:
-		// A rotation that omits the limit must not lift it.
-		token.MaxPayoutCents = cmp.Or(token.MaxPayoutCents, existing[len(existing)-1].MaxPayoutCents)
+		// A rotation that omits the limit or the expiry must not lift it.
+		previous := existing[len(existing)-1]
+		token.MaxPayoutCents = cmp.Or(token.MaxPayoutCents, previous.MaxPayoutCents)
+		if token.Expires.IsZero() && !previous.Expires.IsZero() {
+			token.Expires = time.Now().Add(previous.Expires.Sub(previous.Created)).UTC().Round(time.Second)
+		}
 	}
 	secret = rand.Text()
 	token.Created, token.Digest = time.Now().UTC(), sha256.Sum256([]byte(secret))
