@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"strings"
 
 	"github.com/lorvane/quorate/claim"
 )
@@ -41,4 +42,15 @@ func (s *submission) setToken(ctx context.Context) error {
 	s.tokenName = claim.FormatToken(tokenName, authority)
 	_, _, err := claim.ParseToken(s.tokenName)
 	return err
+}
+
+// emptyAuthority is a suffix of a token that rules version 2 refuses, and that has no effect under later versions.
+const emptyAuthority = " {}"
+
+// getSignedToken keeps a new retry or amendment from a committee without holds, where it could undo a denial or lower a total.
+func (s *submission) getSignedToken() string {
+	if s.resolution != nil || s.key.isFirstOfHistory() || s.isAttemptTaken || strings.Contains(s.tokenName, " ") {
+		return s.tokenName
+	}
+	return s.tokenName + emptyAuthority
 }

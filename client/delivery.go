@@ -97,7 +97,7 @@ func (b *submitter) signBatch(unsigned *batch) {
 	}
 	for position, l := range unsigned.links {
 		s := l.submission
-		message.Submissions[position] = &wire.Submission{Claim: s.encoded, Predecessor: l.predecessor, TokenName: s.tokenName, Resolution: s.resolution}
+		message.Submissions[position] = &wire.Submission{Claim: s.encoded, Predecessor: l.predecessor, TokenName: l.token, Resolution: s.resolution}
 	}
 	message.Signature = signing.Sign(key, signing.DomainSubmission, b.committee.origin, signing.HashSubmissionBatch(message))
 	unsigned.item = &wire.Item{Kind: &wire.Item_Submissions{Submissions: message}}

@@ -61,7 +61,9 @@ type submission struct {
 	link *link
 }
 
-func (s *submission) getByteCount() int { return len(s.encoded) + len(s.resolution) + len(s.tokenName) }
+func (s *submission) getByteCount() int {
+	return len(s.encoded) + len(s.resolution) + len(s.tokenName) + len(emptyAuthority)
+}
 
 func (s *submission) getBatchByteCount() int { return s.getByteCount() + submissionOverheadBytes }
 
@@ -91,6 +93,7 @@ type history struct {
 type link struct {
 	submission  *submission
 	predecessor []byte
+	token       string
 	// successor is the head after an admission. It is nil if no admission is expected.
 	successor []byte
 	batch     *batch
@@ -140,7 +143,7 @@ func (h *history) startRun() {
 		}
 		isChainComplete = isChainComplete && expectsAdmission
 		byteCount += s.getByteCount()
-		s.link = &link{submission: s, predecessor: head}
+		s.link = &link{submission: s, predecessor: head, token: s.getSignedToken()}
 		s.wasSigned, s.wasChained = true, s.wasChained || len(head) > 0
 		if expectsAdmission {
 			successor := signing.AdvanceHistoryHead(head, s.digest)

@@ -103,7 +103,7 @@ func (n *node) receiveNotifications(ctx context.Context, service rpc.ClientServi
 	if err := n.confirmLog(ctx); err != nil {
 		return err
 	}
-	stream, err := service.Watch(ctx, &wire.WatchRequest{Session: c.session})
+	stream, err := service.Watch(ctx, &wire.WatchRequest{Session: c.session, UnixMilliseconds: time.Now().UnixMilli()})
 	if err != nil {
 		return err
 	}

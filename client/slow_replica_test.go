@@ -21,9 +21,9 @@ func delayBeyondWindow(ask askFunction) askFunction {
 	}
 }
 
-// A claim waits at most 24 s for its admission and for late ballots. It is then certified within three rounds,
+// A claim waits at most 25 s for its admission and for late ballots. It is then certified within three rounds,
 // and needs as many to be ordered and to be admitted. Before that, it can wait in its client.
-const lateBallotWaitLimit = simulatedExpiry*6/5 + 9*200*time.Millisecond + sendQueueTimeout
+const lateBallotWaitLimit = simulatedExpiry*5/4 + 9*200*time.Millisecond + sendQueueTimeout
 
 func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
 	for name, impairModel := range map[string]func(askFunction) askFunction{

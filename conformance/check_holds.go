@@ -10,9 +10,12 @@ func (c *checker) checkHolds() {
 	for _, history := range c.histories {
 		// dissentLength is the number of records since the history last had no open dissent.
 		dissentLength := 0
+		// hasOldDissent follows an abort of rules version 2 with two answers, which counts from version 4.
+		hasOldDissent := false
 		for position, e := range history {
 			switch prefix := history[:position]; {
 			case e.Kind == recordLateDissent:
+				c.assertTrue(promiseHolds, e.RulesVersion < 4, "index %d is late dissent, which rules version %d prevents", e.index, e.RulesVersion)
 				index := e.ContestedSequence - 1
 				c.assertTrue(promiseHolds, index >= 0 && index < position && prefix[index].isCommit() && prefix[index].ClaimID == e.ContestedClaimID &&
 					!slices.ContainsFunc(prefix[index:], isResolution), "late dissent at index %d contests no commit, or follows a resolution", e.index)
@@ -20,7 +23,7 @@ func (c *checker) checkHolds() {
 				c.assertTrue(promiseHolds, e.Hold == "", "index %d cannot be held", e.index)
 			default:
 				expected := findAmountHold(prefix, e)
-				if dissentLength > 0 && (e.Hold == earlierDissent || !mayCloseDissent(prefix[position-dissentLength:], e)) {
+				if hasOldDissent && e.RulesVersion >= 4 || dissentLength > 0 && (e.Hold == earlierDissent || !mayCloseDissent(prefix[position-dissentLength:], e)) {
 					expected = earlierDissent
 				}
 				c.assertTrue(promiseHolds, e.Hold == expected, "index %d has the hold %q, expected %q", e.index, e.Hold, expected)
@@ -28,6 +31,7 @@ func (c *checker) checkHolds() {
 			if e.Hold != "" {
 				c.counts["hold "+e.Hold]++
 			}
+			hasOldDissent = hasOldDissent && e.needsPerson() || e.Outcome == abort && e.RulesVersion == 2 && !e.isDisagreement() && e.Explanation.Approvals+e.Explanation.Denials > 1
 			if !e.needsPerson() {
 				dissentLength = 0
 			} else if dissentLength > 0 || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {

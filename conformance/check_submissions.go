@@ -45,6 +45,14 @@ func (c *checker) isRefusalJustified(o *operation, claimDigest string) bool {
 	case "superseded":
 		history := c.histories[originalID]
 		return o.Claim.Attempt > 1 && len(history) > 0 && history[len(history)-1].ClaimID != o.ClaimID
+	case "rules_inactive":
+		// No decision of a version with holds may have been observed before the request.
+		for _, decision := range c.decisions {
+			if decision.RulesVersion >= 3 && c.observationTimes[decision.index] < o.Start {
+				return false
+			}
+		}
+		return originalID != o.ClaimID || o.Claim.Attempt > 1
 	case "unknown_original":
 		return originalID != o.ClaimID && c.getAdmissionTime(originalID) > o.Start
 	}

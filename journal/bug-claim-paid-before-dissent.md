@@ -12,15 +12,18 @@ took ballots until the expiry.
 is decided sooner, and a decided attempt takes no ballot for which the decision did not allow. Late dissent can no longer occur. A node now reports a peer as absent after a
 whole expiry of silence and not after 10.5 s, so that a pause is tolerated for about as long as a slow model.
 
-The 8 s of the waiting line and the 20 s of the expiry left no slack within 30 s. Line time beyond 4 s therefore counts toward the expiry.
+The 8 s of the waiting line and the 20 s of the expiry left no slack within 30 s. Line time beyond 5 s therefore counts toward the expiry.
 
-| Burst of 2,000 beside four replicas that withhold all votes, on the virtual clock | Longest wait | Aborts |
+These are two runs each of a burst of 2,000 on the virtual clock, beside four replicas that withhold all votes, with endpoints of only 64 slots.
+
+| Line time that does not count | Longest wait | Claims without a semantic commit |
 |---|---|---|
-| Default capacity | 24.2 s | 0 |
-| Nodes that disperse 100 votes a second | 25.6 s | 0 |
-| 64 slots on each endpoint | 25.6 s | 7 |
-| The same, if a node whose own model is behind keeps the whole expiry (rejected) | 29.0 s | 0 |
+| All | 29.8 s | 3, 4 |
+| 6 s | 27.8 s | 2, 6 |
+| 5 s (chosen) | 26.8 s | 2, 5 |
+| 4 s | 25.8 s | 62, 34 |
 
+Keeping the whole expiry on a node whose own model is behind gave 29.0 s, and was dropped.
 A second deadline that applies only once nine replicas have answered was rejected without a run. The ninth ballot would end the wait, so the order would matter again.
 
 **Cost.** Beside four replicas that withhold votes, the simulated attacks wait 20.1 to 20.5 s instead of at most 11 s. After four nodes die, claims wait until 20 s after

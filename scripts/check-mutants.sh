@@ -140,7 +140,7 @@ replace_text internal/core/ledger/conditions.go 'reportCount >= l.membership.Get
 expect_failure unreachable-to-f-replicas "$simulation_package" TestFalseReportsChangeNoOutcome
 
 replace_text internal/protocol/decision/candidate.go 'candidate.dissenters[ballotIndex].SetMember' 'candidate.dissenters[0].SetMember'
-expect_failure revote-erases-dissent "$simulation_package" TestRevoteDoesNotEraseDissent
+expect_failure revote-erases-dissent ./internal/core/ledger TestRevoteNeverErasesDissent
 
 replace_text internal/core/ledger/evaluate.go 'open.AdmissionIndex >= e.watermarks.revote' 'true'
 expect_failure revote-awaits-withheld-votes "$simulation_package" TestWithheldVotesDoNotPreventRevote

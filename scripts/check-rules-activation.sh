@@ -74,7 +74,12 @@ check_activation() {
     wait_until is_awaiting_activation
   fi
   run_quorate sim claims --count 1 --seed 999999 | run_quorate submit - 2>/dev/null | grep "\"rules_version\":$version" >/dev/null
-  wait_until run_quorate admin activate-rules "$cluster/admin" "$next_version"
+  local flags=()
+  if [[ $mode == override ]]; then
+    { run_quorate admin activate-rules "$cluster/admin" "$next_version" 2>&1 || true; } | grep "would stop" >/dev/null
+    flags=(--stop-old-nodes)
+  fi
+  wait_until run_quorate admin activate-rules "$cluster/admin" "$next_version" "${flags[@]}"
   wait_until has_decided_under "$next_version"
   if [[ $mode == override ]]; then
     wait_until grep "has activated rules version $next_version" "$cluster/node-3.log"

@@ -178,14 +178,17 @@ func newSetRetentionCommand() *cobra.Command {
 }
 
 func newActivateRulesCommand() *cobra.Command {
-	return newProposingSubcommand("activate-rules DIR/admin VERSION", "Activate a rules version, which stops the nodes that do not support it", 2,
+	var stopsOldNodes bool
+	command := newProposingSubcommand("activate-rules DIR/admin VERSION", "Activate a rules version that all running nodes support", 2,
 		func(ctx context.Context, session *admin.Session, arguments []string) ([]admin.Outcome, error) {
 			version, err := strconv.ParseUint(arguments[0], 10, 32)
 			if err != nil {
 				return nil, fmt.Errorf("VERSION %q is not a positive integer", arguments[0])
 			}
-			return session.ActivateRules(ctx, uint32(version))
+			return session.ActivateRules(ctx, uint32(version), stopsOldNodes)
 		})
+	command.Flags().BoolVar(&stopsOldNodes, "stop-old-nodes", false, "activate it although running nodes lack it, which then stop")
+	return command
 }
 
 func newSetAdminsCommand() *cobra.Command {

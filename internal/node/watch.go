@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -106,6 +107,8 @@ func (s *clientService) Watch(request *wire.WatchRequest, stream grpc.ServerStre
 		s.outdatedClientLog.Do(func() { s.node.logger.Warn("refusing a client", "error", errOutdatedClient) })
 		return errOutdatedClient
 	}
+	// A client of an earlier release cannot contradict the node.
+	s.node.clock.addClientReading(time.UnixMilli(cmp.Or(request.UnixMilliseconds, time.Now().UnixMilli())), s.node.getTime())
 	clientKey := string(transport.GetCallerKey(ctx))
 	queue, unregister, err := s.node.sessions.registerSession(clientKey, request.Session)
 	if err != nil {

@@ -75,9 +75,33 @@ func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueu
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon.UTC()})
 }
 
-// ActivateRules activates a rules version. The replicas that do not support it stop.
-func (s *Session) ActivateRules(ctx context.Context, version uint32) ([]Outcome, error) {
+// ActivateRules activates a rules version. The replicas that do not support it stop, so it refuses while one of
+// them is running, unless stopsOldNodes is set. The committee's own check counts f supporters that may lie.
+func (s *Session) ActivateRules(ctx context.Context, version uint32, stopsOldNodes bool) ([]Outcome, error) {
+	for committee := 0; committee < len(s.config.Cluster.Committees) && !stopsOldNodes; committee++ {
+		status, err := s.readReplica(ctx, committee, 0)
+		if err != nil {
+			return nil, err
+		}
+		if err := checkRulesSupport(status, version); err != nil {
+			return nil, err
+		}
+	}
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: version})
+}
+
+func checkRulesSupport(status record.Status, version uint32) error {
+	var indexes []int
+	for _, replica := range status.Replicas {
+		if replica.Responsive && replica.MaxRulesVersion < version && version > status.RulesVersion {
+			indexes = append(indexes, replica.Index)
+		}
+	}
+	if len(indexes) > 0 {
+		return fmt.Errorf("replicas %v of committee %d do not report support for rules version %d and would stop; upgrade them, or pass --stop-old-nodes",
+			indexes, status.Committee, version)
+	}
+	return nil
 }
 
 // SetAdmins replaces the admin keys and their threshold on every committee.

@@ -97,3 +97,18 @@ func TestMigratedLogRecordsItsRulesVersionOnce(t *testing.T) {
 	f.executeRound([]int{0})
 	require.Equal(t, []record.Entry{{Kind: record.KindRules, Rules: &record.RulesActivation{Version: 2}}}, f.listEntries())
 }
+
+func TestAttemptThatIsPendingAtAnActivationKeepsItsRules(t *testing.T) {
+	f := newFixtureWithRules(t, 3)
+	earlier := f.admitClaim("A", 1)
+	f.activateLatestRules()
+	later := f.admitClaim("B", 1)
+	f.restartFromSnapshot()
+	f.castBallots(earlier, nineApprove)
+	f.castBallots(later, nineApprove)
+	f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 2})
+	f.castBallots(earlier, fourDeny)
+	f.castBallots(later, fourDeny)
+	f.requireHistory("A", 400_000, "late_dissent")
+	f.requireHistory("B", 0, "contested")
+}

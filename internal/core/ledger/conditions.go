@@ -70,14 +70,18 @@ func (l *Ledger) getIncludedMask(excludedMask uint64) uint64 {
 }
 
 func (l *Ledger) isReportedByQuorum(replica int, getMask func(*wire.Report) uint64) bool {
-	reportCount := 0
+	reportCount := l.countReports(replica, getMask)
+	return reportCount >= l.membership.GetQuorum()
+}
+
+func (l *Ledger) countReports(replica int, getMask func(*wire.Report) uint64) (reportCount int) {
 	for _, author := range l.state.Replicas {
 		// The report of an excluded author is no longer updated.
 		if !author.Excluded && hasReplica(getMask(author.Report), replica) {
 			reportCount++
 		}
 	}
-	return reportCount >= l.membership.GetQuorum()
+	return reportCount
 }
 
 func (l *Ledger) computeWatermarks() watermarks {

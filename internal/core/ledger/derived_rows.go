@@ -29,7 +29,7 @@ func (l *Ledger) indexRecord(entry record.Entry, recordIndex uint64) error {
 		if err != nil {
 			return fmt.Errorf("record %d: %w", recordIndex, err)
 		}
-		l.storePolicy(policy)
+		return l.storePolicy(policy, recordIndex)
 	}
 	return nil
 }

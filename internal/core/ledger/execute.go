@@ -218,7 +218,10 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 	case *wire.Item_Accusation:
 		e.executeAccusation(kind.Accusation)
 	case *wire.Item_Admin:
-		e.executeAdminCommand(kind.Admin)
+		previousPolicy := e.policy
+		if e.executeAdminCommand(kind.Admin); e.policy != previousPolicy {
+			err = e.storePolicy(e.policy, e.GetLogSize()-1)
+		}
 	case *wire.Item_Revocation:
 		e.executeRevocation(kind.Revocation)
 	}

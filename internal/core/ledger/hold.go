@@ -43,7 +43,25 @@ func (l *Ledger) readPriorHistory(open *tally) (prior priorHistory, err error) {
 	if prior.HasOpenDissent && claim.Outcome(open.Pending.Outcome) != claim.Abort {
 		prior.closableBallots, err = l.readClosableBallots(open, history.DecidedCount)
 	}
+	if err == nil && history.QueueCause != "" && open.RulesVersion >= record.UnrecordedDissentRulesVersion && (!prior.HasOpenDissent || prior.closableBallots != nil) {
+		prior.HasUnrecordedDissent, err = l.readUnrecordedDissent(open.getOriginalID(), history.DecidedCount)
+		prior.HasOpenDissent = prior.HasOpenDissent || prior.HasUnrecordedDissent
+	}
 	return prior, err
+}
+
+// readUnrecordedDissent searches the aborts that end at newestSequence, back to one whose own search found nothing.
+func (l *Ledger) readUnrecordedDissent(originalID string, newestSequence uint64) (bool, error) {
+	for sequence := newestSequence; sequence > 0; sequence-- {
+		entry, err := l.readHistoryEntry(originalID, sequence)
+		if err != nil || entry.HasUnrecordedDissent() {
+			return err == nil, err
+		}
+		if earlier := entry.Decision; earlier == nil || earlier.IsCommit() || earlier.RulesVersion >= record.UnrecordedDissentRulesVersion && !earlier.FollowsDissent {
+			break
+		}
+	}
+	return false, nil
 }
 
 // readClosableBallots returns nil unless all records from the opening of the dissent to newestSequence are

@@ -376,3 +376,44 @@ func TestRulesVersion2SkipsTheReportFieldsOfVersion3(t *testing.T) {
 		require.EqualValues(t, 7, f.state.Replicas[0].Report.GetUnixMilliseconds(), fieldNumber)
 	}
 }
+
+func TestPayoutLimitAlsoBoundsTheTotalThatAResolutionReplaces(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decidePattern("A", allApprove)
+	overturn := newAnswer("A~1", denial)
+	overturn.AllowDecrease = true
+	limited := claim.Authority{MaxPayoutCents: new(approval.PayoutCents - 1)}
+	f.requireAuthorizedResolution("FORBIDDEN", overturn, newClaim("A~1", 1), limited)
+	f.decidePattern("A~1", allDeny)
+	acceptance := record.ResolutionRequest{ClaimID: "A~1", Action: record.AcceptDecision}
+	f.requireAuthorizedResolution("FORBIDDEN", acceptance, nil, limited)
+	f.requireAuthorizedResolution("ADMITTED", acceptance, nil, claim.Authority{MaxPayoutCents: &approval.PayoutCents})
+	f.requireHistory("A", 0, "")
+}
+
+func TestAbortOfRulesVersion2WithTooFewAnswersOpensDissent(t *testing.T) {
+	// The abort of rules version 3 in between does not know of the dissent.
+	for _, patternOfVersion3 := range []string{"", allAbstain, "---------AAAA"} {
+		for pattern, expected := range map[string]claim.Hold{"---------DDDD": claim.EarlierDissent, "------------D": ""} {
+			f := newFixtureWithRules(t, 2)
+			f.decidePattern("A", pattern)
+			if patternOfVersion3 != "" {
+				f.reportClocks(nineReplicas, startTime)
+				f.executeCommand(record.AdminCommand{Action: record.ActionActivateRules, RulesVersion: 3})
+				f.decidePattern("A", patternOfVersion3)
+			}
+			f.activateLatestRules()
+			var state record.HistoryState
+			for _, entry := range f.listEntries() {
+				if entry.Decision != nil {
+					state.ApplyEntry(entry)
+				}
+			}
+			retried := f.decidePattern("A", allApprove)
+			require.Equal(t, expected, retried.Hold, "%s, then %q", pattern, patternOfVersion3)
+			if expected != "" {
+				require.Equal(t, expected, state.FindHold(retried))
+			}
+		}
+	}
+}

@@ -26,6 +26,9 @@ const (
 	prefixManifest = 'm'
 	// prefixTreeNode + record index holds the leaf hash, and then the hash of each perfect subtree that ends at the leaf.
 	prefixTreeNode = 'n'
+	// prefixAdoption + policy digest holds, as a varint, the index of the first record that adopted the policy.
+	// Releases before rules version 4 did not write it.
+	prefixAdoption = 'o'
 	// prefixPolicy + policy digest holds the canonical policy document.
 	prefixPolicy = 'p'
 	// prefixSequence + original ID + 0 + sequence holds the index of that record as a varint. It is written with

@@ -26,14 +26,29 @@ func (l *Ledger) setPolicy(document []byte) error {
 	}
 	// The record of this command is the next one.
 	l.policy, l.state.PolicyLogSize = policy, l.GetLogSize()+1
-	l.storePolicy(policy)
 	return nil
 }
 
-// storePolicy keeps the document for the audits of the decisions that pin it.
-func (l *Ledger) storePolicy(policy *checker.Policy) {
+// storePolicy keeps the document for the audits of the decisions that pin it. The record at recordIndex adopts it.
+func (l *Ledger) storePolicy(policy *checker.Policy, recordIndex uint64) error {
 	digest := policy.GetDigest()
-	l.getBatch().Put(buildNameKey(prefixPolicy, digest[:]), policy.GetDocument())
+	key := buildNameKey(prefixPolicy, digest[:])
+	if stored, err := l.store.Get(key); stored != nil || err != nil {
+		return err
+	}
+	l.getBatch().Put(key, policy.GetDocument())
+	l.getBatch().Put(buildNameKey(prefixAdoption, digest[:]), encodeIndex(recordIndex))
+	return nil
+}
+
+// isAdoptedLater reports whether the store has a policy only because it is ahead of a replay.
+func (l *Ledger) isAdoptedLater(digest claim.Digest) (bool, error) {
+	value, err := l.store.Get(buildNameKey(prefixAdoption, digest[:]))
+	if value == nil || err != nil || digest == l.genesisPolicy.GetDigest() {
+		return false, err
+	}
+	recordIndex, err := decodeIndex(value)
+	return recordIndex >= l.GetLogSize(), err
 }
 
 var errUnknownPolicy = errors.New("the store lacks policy")
@@ -46,6 +61,9 @@ func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 	}
 	if cached, found := l.earlierPolicies.Get(digest); found {
 		return cached, nil
+	}
+	if isLater, err := l.isAdoptedLater(digest); isLater || err != nil {
+		return l.policy, err
 	}
 	document, err := readPolicyDocument(l.store, l.genesisPolicy, digest)
 	if errors.Is(err, errUnknownPolicy) {

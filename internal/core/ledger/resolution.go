@@ -244,8 +244,17 @@ func (l *Ledger) checkResolvedForm(c *resolutionCandidate, facts *claim.Facts, f
 	if totalCents != previousCents && !authority.AllowsTotal(totalCents) {
 		return newAuthorityRefusal("a total of %d cents exceeds the token's payout limit of %d cents", totalCents, *authority.MaxPayoutCents)
 	}
+	if totalCents != previousCents && !authority.AllowsTotal(previousCents) && l.GetRules().Histories.LimitsReplacedTotal {
+		return newAuthorityRefusal("the current total of %d cents exceeds the token's payout limit of %d cents", previousCents, *authority.MaxPayoutCents)
+	}
 	if c.Action != "" {
 		return nil
+	}
+	if c.decided != nil && c.decided.PolicyDigest != c.policy.GetDigest() && l.GetRules().Histories.RequiresPinnedPolicy {
+		return &wire.Receipt{
+			Status: wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK,
+			Detail: fmt.Sprintf("no node has the policy %s that the attempt pinned; keep the total, and then overturn it under the current policy", c.decided.PolicyDigest),
+		}
 	}
 	refusal := c.checkForm(facts)
 	if refusal == nil && totalCents < previousCents && !c.AllowDecrease && l.GetRules().Histories.HasHolds {

@@ -185,7 +185,8 @@ func TestAmendmentSeesAnOverturnAsThePreviousClaim(t *testing.T) {
 // can hold decisions whose policy no node has.
 func TestDecisionWhosePolicyIsLostCanBeResolved(t *testing.T) {
 	f := newFixture(t, Options{SnapshotInterval: 1})
-	f.decideClaim("A", 1, abstention)
+	f.state.RulesVersion = 3
+	f.decidePattern("A", allAbstain)
 	edited := editDefaultPolicy(`"payout_cents == 0"`, `"0 == payout_cents"`)
 	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: edited})
 	f.config = new(*f.config)

@@ -4,10 +4,15 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 // maxTimeMilliseconds is the end of the year 9999, the last time that RFC 3339 can express.
 const maxTimeMilliseconds = 253_402_300_799_999
+
+// currentReportRounds is the number of rounds for which a report shows the current clock of its author.
+const currentReportRounds = 3
 
 // GetTime returns the time that the next record gets. It is zero until a quorum has reported its clocks.
 func (l *Ledger) GetTime() time.Time { return convertMilliseconds(l.state.TimeMs) }
@@ -34,12 +39,29 @@ func (l *Ledger) advanceTime() {
 	}
 	slices.Sort(clocks)
 	if maxStep := l.GetRules().Ledger.MaxClockStepMilliseconds; maxStep > 0 && l.state.TimeMs > 0 {
-		// Only a quorum of clocks can prove an outage. Fewer that are far ahead are wrong, and do not count.
+		// A quorum of clocks proves an outage. Fewer that are far ahead do not count if an honest replica contradicts them.
+		minClock := l.state.TimeMs - maxStep
 		l.state.TimeMs = max(l.state.TimeMs, clocks[len(clocks)-l.membership.GetQuorum()])
-		clocks = slices.DeleteFunc(clocks, func(clock int64) bool { return clock > l.state.TimeMs+maxStep })
+		if !l.GetRules().Ledger.NeedsOpposingClocks || l.countOpposingClocks(minClock, l.state.TimeMs+maxStep) > l.membership.GetFaultLimit() {
+			clocks = slices.DeleteFunc(clocks, func(clock int64) bool { return clock > l.state.TimeMs+maxStep })
+		}
 	}
 	if index := len(clocks) - 1 - l.membership.GetFaultLimit(); index >= 0 {
 		l.state.TimeMs = max(l.state.TimeMs, clocks[index])
 	}
 	l.state.FirstTimeMs = cmp.Or(l.state.FirstTimeMs, l.state.TimeMs)
+}
+
+// countOpposingClocks counts the replicas that have not reported a clock above maxClock. It omits those
+// that are excluded, that an honest replica does not hear, or whose current clock is below minClock.
+func (l *Ledger) countOpposingClocks(minClock, maxClock int64) (count int) {
+	for index, replica := range l.state.Replicas {
+		clock := replica.Report.GetUnixMilliseconds()
+		isBehind := clock < minClock && replica.ReportRound+currentReportRounds > l.state.HighestRound
+		if clock <= maxClock && !isBehind && !replica.Excluded &&
+			l.countReports(index, (*wire.Report).GetUnreachableMask) <= l.membership.GetFaultLimit() {
+			count++
+		}
+	}
+	return count
 }

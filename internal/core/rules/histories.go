@@ -5,6 +5,10 @@ type Histories struct {
 	// HasHolds enables held commits, open and late dissent, the actions and the decrease guard of a
 	// resolution, a token's authority, and the resolution in the history context.
 	HasHolds bool
+	// With LimitsReplacedTotal, a resolution cannot change a total that exceeds its token's payout limit.
+	LimitsReplacedTotal bool
+	// With RequiresPinnedPolicy, an own answer is refused if no node has the policy that its claim pinned.
+	RequiresPinnedPolicy bool
 	// MaxClaimIDLength is the length of the longest claim ID that is admitted.
 	MaxClaimIDLength int
 	// RepeatableRecordCount is the number of a history's newest records whose claims a token with
@@ -22,6 +26,7 @@ var (
 
 func newHistoriesVersion4() Histories {
 	version4 := historiesVersion3
+	version4.LimitsReplacedTotal, version4.RequiresPinnedPolicy = true, true
 	version4.DefersTermsRefusal = true
 	return version4
 }

@@ -39,6 +39,8 @@ type Ledger struct {
 	// MaxClockStepMilliseconds is how far a reported clock may be ahead of the record time and still count,
 	// unless a quorum of clocks are further ahead. 0 is no limit.
 	MaxClockStepMilliseconds int64
+	// With NeedsOpposingClocks, that limit applies only while more than f running replicas oppose a longer step.
+	NeedsOpposingClocks bool
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -106,6 +108,6 @@ func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
 	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
 	version4.MaxClientKeys = 1024
-	version4.PinsAtAdmission = true
+	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
 	return version4
 }

@@ -171,7 +171,7 @@ func TestTimersRunOutInOrder(t *testing.T) {
 }
 
 func TestLongWaitInTheLineShortensTheExpiry(t *testing.T) {
-	for lineWait, expectedExpiry := range map[time.Duration]time.Duration{4 * time.Second: expiry, 7 * time.Second: 17 * time.Second, 9 * time.Second: 16 * time.Second} {
+	for lineWait, expectedExpiry := range map[time.Duration]time.Duration{5 * time.Second: expiry, 7 * time.Second: 18 * time.Second, 9 * time.Second: 17 * time.Second} {
 		f := newFixtureWithRules(t, rules.LatestVersion)
 		reportRoom := func(admissionLimit uint64) (requests voting.Requests) {
 			for author := range 3 {

@@ -16,6 +16,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -32,9 +33,9 @@ func (approvingModel) Ask(context.Context, model.Call) (model.Reply, error) {
 }
 
 // requireStoredItems compares items with those that the release listed, apart from their checkpoints.
-func requireStoredItems[Item any](t *testing.T, fileName string, items []Item, getEvent func(*Item) *verify.Event) {
+func requireStoredItems[Item any](t *testing.T, fixture, fileName string, items []Item, getEvent func(*Item) *verify.Event) {
 	t.Helper()
-	lines := slices.Collect(bytes.Lines(readFile(t, filepath.Join(rules2Fixture, fileName))))
+	lines := slices.Collect(bytes.Lines(readFile(t, filepath.Join(fixture, fileName))))
 	require.Len(t, items, len(lines))
 	for index, line := range lines {
 		var expected Item
@@ -56,7 +57,7 @@ func TestUpgradeAndActivationKeepWhatEachHistoryIsOwed(t *testing.T) {
 	requireStoredPayments := func() {
 		page, err := service.ReadPayments(ctx, "", 1000)
 		require.NoError(t, err)
-		requireStoredItems(t, "payments.jsonl", page.Payments, func(payment *client.Payment) *verify.Event { return &payment.Event })
+		requireStoredItems(t, rules2Fixture, "payments.jsonl", page.Payments, func(payment *client.Payment) *verify.Event { return &payment.Event })
 		for claimID, expectedCents := range map[string]int64{
 			"paid": 400_000, "lowered": 30_000, "revoked": 0, "retried": 200_000, "disputed": 0, "unpriced": 0, "resolved": 150_000, "resent": 300_000, "replayed": 20_000,
 		} {
@@ -68,7 +69,7 @@ func TestUpgradeAndActivationKeepWhatEachHistoryIsOwed(t *testing.T) {
 	requireStoredQueue := func() {
 		page, err := service.ReadQueue(ctx, "", 1000)
 		require.NoError(t, err)
-		requireStoredItems(t, "queue.jsonl", page.Items, func(item *client.QueueItem) *verify.Event { return &item.Event })
+		requireStoredItems(t, rules2Fixture, "queue.jsonl", page.Items, func(item *client.QueueItem) *verify.Event { return &item.Event })
 	}
 	getClaim := func(claimID, newID string, attempt int) *claim.Claim {
 		bundle, err := service.GetAudit(ctx, claimID)
@@ -88,6 +89,10 @@ func TestUpgradeAndActivationKeepWhatEachHistoryIsOwed(t *testing.T) {
 	keeping := record.ResolutionRequest{ClaimID: "unpriced", ExpectedSequence: 1, Action: record.KeepTotal}
 	_, err = service.Resolve(ctx, keeping, nil)
 	require.ErrorContains(t, err, client.CodeRulesInactive)
+	for _, unheld := range []*claim.Claim{getClaim("disputed", "disputed", 3), getClaim("paid", "paid~2", 1)} {
+		_, err = service.Decide(ctx, unheld)
+		require.ErrorContains(t, err, client.CodeRulesInactive)
+	}
 	requireStoredPayments()
 	requireStoredQueue()
 
@@ -99,6 +104,52 @@ func TestUpgradeAndActivationKeepWhatEachHistoryIsOwed(t *testing.T) {
 	_, err = service.Resolve(ctx, keeping, nil)
 	require.NoError(t, err)
 	requireStoredPayments()
+}
+
+// rules3Fixture has holds, a resolution, an abort with its ballots, and an attempt that was pending when the nodes stopped.
+const rules3Fixture = "testdata/rules-3"
+
+func TestUpgradeFromRulesVersion3KeepsEveryRecordAndTotal(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := loadStoredClusterWithOptions(t, rules3Fixture, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+		options.Model = approvingModel{options.Model}
+	}})
+	startNodes(c, 0, 1, 2, 3)
+	service, ctx := c.NewClient(), t.Context()
+	activateRules(t, c, 4)
+	require.Eventually(t, func() bool {
+		_, err := service.Get(ctx, "pending")
+		return err == nil
+	}, time.Minute, 50*time.Millisecond)
+
+	verifier, err := verify.New(c.Config)
+	require.NoError(t, err)
+	for claimID, expectedCents := range map[string]int64{
+		"paid": 400_000, "lowered": 400_000, "retried": 0, "disputed": 0, "unpriced": 0, "resolved": 150_000, "outage": 0, "replayed": 20_000, "pending": 100_000,
+	} {
+		latest, err := service.GetLatestState(ctx, claimID)
+		require.NoError(t, err)
+		require.Equal(t, expectedCents, latest.OwedCents, claimID)
+		bundle, err := service.GetAudit(ctx, claimID)
+		require.NoError(t, err)
+		require.NoError(t, verifier.VerifyAudit(bundle))
+		require.EqualValues(t, 3, bundle.Result.Decision.RulesVersion)
+		require.Empty(t, bundle.ListMissingRationales())
+	}
+	payments, err := service.ReadPayments(ctx, "", 1000)
+	require.NoError(t, err)
+	stored := slices.DeleteFunc(payments.Payments, func(payment client.Payment) bool { return payment.ClaimID == "pending" })
+	requireStoredItems(t, rules3Fixture, "payments.jsonl", stored, func(payment *client.Payment) *verify.Event { return &payment.Event })
+	queue, err := service.ReadQueue(ctx, "", 1000)
+	require.NoError(t, err)
+	requireStoredItems(t, rules3Fixture, "queue.jsonl", queue.Items, func(item *client.QueueItem) *verify.Event { return &item.Event })
+
+	disputed, err := service.GetAudit(ctx, "disputed")
+	require.NoError(t, err)
+	disputed.Claim.Attempt++
+	retried, err := service.Decide(ctx, disputed.Claim)
+	require.NoError(t, err)
+	require.Equal(t, []any{uint32(4), claim.EarlierDissent}, []any{retried.Decision.RulesVersion, retried.Decision.Hold})
 }
 
 func activateRules(t *testing.T, c *testcluster.Cluster, version uint32) {

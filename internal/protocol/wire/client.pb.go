@@ -183,10 +183,12 @@ func (*SubmitResponse) Descriptor() ([]byte, []int) {
 }
 
 type WatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	// The client's wall clock, which confirms that of a node after an outage. It is 0 before rules version 4.
+	UnixMilliseconds int64 `protobuf:"varint,2,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -222,6 +224,13 @@ func (*WatchRequest) Descriptor() ([]byte, []int) {
 func (x *WatchRequest) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *WatchRequest) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
 	}
 	return 0
 }
@@ -1563,9 +1572,10 @@ const file_quorate_v1_client_proto_rawDesc = "" +
 	"\n" +
 	"\x17quorate/v1/client.proto\x12\n" +
 	"quorate.v1\x1a\x17quorate/v1/bounds.proto\x1a\x14quorate/v1/log.proto\"\x10\n" +
-	"\x0eSubmitResponse\"(\n" +
+	"\x0eSubmitResponse\"U\n" +
 	"\fWatchRequest\x12\x18\n" +
-	"\asession\x18\x01 \x01(\x06R\asession\"\x8c\x04\n" +
+	"\asession\x18\x01 \x01(\x06R\asession\x12+\n" +
+	"\x11unix_milliseconds\x18\x02 \x01(\x03R\x10unixMilliseconds\"\x8c\x04\n" +
 	"\fNotification\x12;\n" +
 	"\breceipts\x18\x01 \x03(\v2\x18.quorate.v1.BatchReceiptB\x05\x90\xb5\x18\x80@R\breceipts\x12,\n" +
 	"\x12certified_log_size\x18\x02 \x01(\x04R\x10certifiedLogSize\x12\x14\n" +

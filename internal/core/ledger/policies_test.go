@@ -1,0 +1,47 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/record"
+)
+
+// newFixtureWithLostPolicy returns a committee whose abort of claim A pins a policy that is neither in
+// cluster.json nor in the log, and the command that adopts that policy again.
+func newFixtureWithLostPolicy(t *testing.T, rulesVersion uint32) (*fixture, record.AdminCommand) {
+	f := newFixtureWithRules(t, rulesVersion)
+	adoption := record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy}
+	f.decidePattern("A", evenSplit)
+	f.config.Policy = editDefaultPolicy(`"max_attempts":3`, `"max_attempts":2`)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy})
+	f.restartFromSnapshot()
+	return f, adoption
+}
+
+func TestAnswerIsNotCheckedUnderAnotherPolicyThanThePinnedOne(t *testing.T) {
+	f, adoption := newFixtureWithLostPolicy(t, 4)
+	f.requireResolution("FAILED_CHECK", newAnswer("A", approval))
+	f.executeCommand(adoption)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: f.config.Policy})
+	f.requireResolution("ADMITTED", newAnswer("A", approval))
+
+	f, _ = newFixtureWithLostPolicy(t, 4)
+	f.requireResolution("ADMITTED", record.ResolutionRequest{ClaimID: "A", Action: record.KeepTotal})
+}
+
+func TestReplayDoesNotSeeAPolicyThatIsAdoptedLater(t *testing.T) {
+	for _, rulesVersion := range []uint32{3, 4} {
+		f, adoption := newFixtureWithLostPolicy(t, rulesVersion)
+		f.commits = nil
+		f.executeSubmissions(f.newResolution("A", 1, approval, nil))
+		f.executeCommand(adoption)
+		expectedRoot := f.GetLogRoot()
+		f.restartLedger()
+		for _, blocks := range f.commits {
+			f.executeCommit(blocks...)
+		}
+		require.Equal(t, expectedRoot, f.GetLogRoot(), rulesVersion)
+	}
+}
