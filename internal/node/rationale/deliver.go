@@ -155,6 +155,9 @@ func (s *Service) deliverUntilIdle(link *transport.Link) error {
 	if err != nil {
 		return err
 	}
+	// This call disables gRPC's transparent retry, which waits for a connection under the mutex that Send needs,
+	// and so stops a virtual clock. The caller retries the stream.
+	_ = stream.Context()
 	acknowledgements := make(chan *wire.ShardAcknowledgement)
 	go func() { cancel(receiveAcknowledgements(ctx, stream, acknowledgements)) }()
 	remote, idleTimer := s.newPipeline(link.Peer), time.NewTimer(idleTimeout)
