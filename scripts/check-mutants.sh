@@ -196,7 +196,7 @@ expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpe
 replace_text client/revocations.go 'len(replies) >= c.quorum' 'len(replies) >= c.quorum-1'
 expect_failure revocations-without-quorum ./client TestFaultyAndLaggingNodesCannotHideARevocation
 
-replace_text internal/gateway/routes.go 'h.confirmToken(r, current); err != nil' 'h.confirmToken(r, current); err != nil && false'
+replace_text internal/gateway/authorization.go 'waitForRead(ctx, maxAge); err != nil' 'waitForRead(ctx, maxAge); err != nil && false'
 expect_failure unconfirmed-token ./internal/gateway TestGatewayNeedsAQuorumAtItsStartAndRepeatsALostRevocation
 
 replace_text internal/core/replica/orderer_signing.go $'o.requestSync()\n\t\to.sendMessage(Broadcast, wrapSignature(' 'o.sendMessage(Broadcast, wrapSignature('
@@ -235,7 +235,7 @@ expect_failure unpinned-keys ./internal/transport TestBothKeysArePinned
 replace_text internal/transport/genesis.go 'presented[0] == o.digest' 'true'
 expect_failure any-genesis ./internal/transport TestCallerWithAnotherGenesisIsRefused
 
-replace_text internal/gateway/authorization.go '!slices.Contains(r.token.Scopes, scope)' 'false'
+replace_text internal/gateway/authorization.go '!slices.Contains(r.token.Scopes, scope)' '!slices.Contains(r.token.Scopes, scope) && false'
 expect_failure any-scope ./internal/gateway TestScopesAndRevocations
 
 replace_text internal/gateway/revocations.go 'return t.revoked[digest]' 'return false'
