@@ -8,7 +8,7 @@
 
 **Fix.** A row needs a cell for every heading.
 
-**Cost.** Files that omit trailing empty cells under a heading must be saved with them. An unquoted cell in the last column that is cut cannot be told
+**Cost.** Files that omit trailing empty cells under a heading must be saved with them. An unquoted cell in the last column that the end of the file cuts cannot be told
 from a whole one.
 
 **Test.** `TestRowThatEndsBeforeItsLastHeadingIsRefused` in `internal/cli/batch`.

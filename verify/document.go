@@ -31,8 +31,7 @@ func (v documentVerifier) verifyDocument(data []byte) (string, error) {
 	}
 	switch {
 	case members["status"] != nil && members["standing"] != nil:
-		description, err := verifyAs(members["standing"], "result", v.verifyResultDocument)
-		return description + "; the error that holds it is not certified", err
+		return v.verifyErrorResponse(members)
 	case members["lines"] != nil:
 		return v.verifyExportPage(data)
 	case members["result"] != nil:

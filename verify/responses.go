@@ -92,6 +92,16 @@ func (v documentVerifier) verifyQueueItem(item *queueItem) (string, error) {
 	return description, nil
 }
 
+func (v documentVerifier) verifyErrorResponse(members map[string]jsontext.Value) (string, error) {
+	for name := range members {
+		if !slices.Contains([]string{"title", "status", "code", "detail", "field", "standing"}, name) {
+			return "", fmt.Errorf("malformed error response: unknown member %.64q", name)
+		}
+	}
+	description, err := verifyAs(members["standing"], "result", v.verifyResultDocument)
+	return description + "; the error that holds it is not certified", err
+}
+
 // verifyExportPage checks a page that holds a whole export. The records of any other page have no proof of their own.
 func (v documentVerifier) verifyExportPage(data []byte) (string, error) {
 	var page struct {

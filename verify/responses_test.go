@@ -43,6 +43,7 @@ func TestConflictResponseAndExportPageVerify(t *testing.T) {
 	log := newFixture(t, 1).newExampleLog(3)
 	result := Result{Decision: *log.entries[0].Decision, Certificate: log.certifyRecord(0, 2).Certificate}
 	require.NoError(t, log.verifyTogether(map[string]any{"status": 409, "standing": result}))
+	require.ErrorContains(t, log.verifyTogether(map[string]any{"status": 409, "standing": result, "decision": result.Decision}), "malformed error response")
 	result.Decision.Attempt++
 	require.ErrorContains(t, log.verifyTogether(map[string]any{"status": 409, "standing": result}), "differs from the certified record")
 	require.NoError(t, log.verifyTogether(map[string]any{"lines": log.buildExport(0, 3), "cursor": ""}))

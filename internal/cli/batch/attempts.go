@@ -22,9 +22,9 @@ var missingVoteDelays = []time.Duration{time.Second, 2 * time.Second, 4 * time.S
 var finalAbortCodes = []string{client.CodeAttemptLimit, client.CodeSuperseded, client.CodeResolved}
 
 // FindLastAttempts returns the highest attempt in rows of each claim ID that has one above 1. A retry of an earlier
-// row would use up that attempt with the earlier content. An invalid row may be any attempt.
+// row would use up that attempt with the earlier content. A row that is invalid, or conflicts with another, may be any attempt.
 func FindLastAttempts(rows iter.Seq2[Row, error]) (map[string]int, error) {
-	lastAttempts := make(map[string]int)
+	lastAttempts, digests := make(map[string]int), make(map[attemptKey]claim.Digest)
 	for row, err := range rows {
 		switch {
 		case err != nil:
@@ -35,8 +35,14 @@ func FindLastAttempts(rows iter.Seq2[Row, error]) (map[string]int, error) {
 					lastAttempts[strings.Clone(id)] = claim.MaxAttempt
 				}
 			}
-		case row.Claim.Attempt > max(1, lastAttempts[row.ClaimID]):
-			lastAttempts[row.ClaimID] = row.Claim.Attempt
+		default:
+			key, facts := attemptKey{row.ClaimID, row.Claim.Attempt}, row.Claim.GetFacts()
+			earlier, isRepeated := digests[key]
+			if digests[key] = facts.ComputeDigest(); isRepeated && digests[key] != earlier {
+				lastAttempts[row.ClaimID] = claim.MaxAttempt
+			} else if key.attempt > max(1, lastAttempts[row.ClaimID]) {
+				lastAttempts[row.ClaimID] = key.attempt
+			}
 		}
 	}
 	return lastAttempts, nil

@@ -32,6 +32,12 @@ type csvReader struct {
 	// rowOffset converts a line number of records to a spreadsheet's row number.
 	// Each quoted line break decrements it.
 	rowOffset int
+	// isFragment means that the last record has too few cells and no date. cutError is its error in case a fragment
+	// follows, or nil unless its last cell is text that may have been unquoted.
+	isFragment bool
+	cutError   error
+	// lookahead returns the result that readWholeRow has read early. It is nil if there is none.
+	lookahead rowReader
 }
 
 func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
@@ -43,12 +49,41 @@ func newCSVReader(input *bufio.Reader, options ReadOptions) (rowReader, error) {
 		return nil, err
 	}
 	reader := &csvReader{header: parsed, records: newRecordReader(input, parsed.delimiter), options: options, rowOffset: parsed.rowNumber}
-	return reader.readRow, nil
+	return reader.readWholeRow, nil
+}
+
+// readWholeRow fails a row that is followed by a fragment, which an unquoted line break in its last cell would cause.
+func (r *csvReader) readWholeRow() (Row, error) {
+	readRow := r.readRow
+	if r.lookahead != nil {
+		readRow, r.lookahead = r.lookahead, nil
+	}
+	row, err := readRow()
+	if cutError := r.cutError; err == nil && row.Err == nil && cutError != nil {
+		next, nextErr := r.readRow()
+		r.lookahead = func() (Row, error) { return next, nextErr }
+		if r.isFragment {
+			row.Claim, row.Err = nil, cutError
+		}
+	}
+	return row, err
+}
+
+// describeRecord sets isFragment and cutError from the result of a read.
+func (r *csvReader) describeRecord(cells []string, readErr error) {
+	_, isMalformed := errors.AsType[*csv.ParseError](readErr)
+	lastIndex := len(r.columns) - 1
+	r.isFragment, r.cutError = (readErr == nil || isMalformed) && len(cells) <= lastIndex && !slices.ContainsFunc(cells, isDateCell), nil
+	if len(cells) == len(r.columns) && r.columns[lastIndex] != nil && !valueCellPattern.MatchString(cells[lastIndex]) &&
+		!strings.ContainsAny(cells[lastIndex], "\"\n"+string(r.delimiter)) {
+		r.cutError = fmt.Errorf("%s: may continue in the next line, which is not a claim; quote the cell or remove that line", r.describeColumn(lastIndex))
+	}
 }
 
 func (r *csvReader) readRow() (Row, error) {
 	for {
 		cells, err := r.records.Read()
+		r.describeRecord(cells, err)
 		if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
 			row := r.newRow(syntax.StartLine, cells)
 			row.Err = fmt.Errorf("%s: %w", r.describeColumn(len(cells)), syntax.Err)
@@ -86,7 +121,9 @@ func (r *csvReader) readRow() (Row, error) {
 			if countClaimLines(strings.Join(cells, string(r.delimiter)), r.delimiter) > 1 {
 				return Row{}, fmt.Errorf("%s has several lines with the cells of a claim; remove the stray quote that joins the rows", row.Location)
 			}
-			row.possibleIDs = cells
+			if r.findColumn("claim_id") > 0 {
+				row.possibleIDs = cells
+			}
 		}
 		if isHeader, err := r.adoptHeader(cells); err != nil || !isHeader {
 			return row, err

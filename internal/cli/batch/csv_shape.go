@@ -20,15 +20,19 @@ func hasClaimShape(line string, delimiter rune) bool {
 	}
 	cells, dateCount := strings.Split(line, string(delimiter)), 0
 	for _, cell := range cells {
-		if yearOrDatePattern.MatchString(cell) {
+		if isDateCell(cell) {
 			dateCount++
 		}
 	}
 	return dateCount >= 2 && countValueCells(cells) >= minValueCells
 }
 
-// yearOrDatePattern distinguishes a claim from a list of numbers in a narrative.
-var yearOrDatePattern = regexp.MustCompile(`\b(?:19|20)[0-9]{2}|[0-9][-/. ]\w+[-/. ][0-9]{2}|\pL{3} [0-9]+ [0-9]{2}`)
+// isDateCell distinguishes a claim from a narrative, whose commas seldom enclose a whole date and nothing else.
+func isDateCell(cell string) bool {
+	return valueCellPattern.MatchString(cell) && datePattern.MatchString(cell)
+}
+
+var datePattern = regexp.MustCompile(`\b(?:19|20)[0-9]{6}\b|[0-9][-/. ]\w+[-/. ][0-9]|\pL{3} [0-9]+,? [0-9]{2}|"\pL{3,9} [0-9]+$`)
 
 func countValueCells(cells []string) (count int) {
 	for _, cell := range cells {

@@ -162,3 +162,21 @@ func TestRowThatEndsBeforeItsLastHeadingIsRefused(t *testing.T) {
 		require.Contains(t, lines[0], "is missing; the row has 9 cells and the header has 10")
 	}
 }
+
+func TestProseWithDatesAndAmountsIsNoRow(t *testing.T) {
+	const first, second = "On January 3, 2027, a pipe burst. Three plumbers quoted $1,200, $1,450, and $1,900.", "The adjuster visited on January 5, 2027, and confirmed the damage."
+	for _, text := range []string{first + "\n" + second, "Report\n" + first + " " + second} {
+		for narrativeIndex := range requiredFieldCount {
+			headings, cells := strings.Split(strings.TrimSpace(csvHeader), ","), strings.Split(formatCSVLine("A", ""), ",")
+			input := strings.Join(slices.Insert(headings[:8], narrativeIndex, "narrative"), ",") + "\n" + strings.Join(slices.Insert(cells[:8], narrativeIndex, `"`+text+`"`), ",")
+			requirePrefixes(t, describeRows(input, ReadOptions{}), "row 2 A: <nil>")
+		}
+	}
+}
+
+func TestRowIsRefusedIfTheNextLineMayContinueItsLastCell(t *testing.T) {
+	for _, remainder := range []string{"during a street race.\n", "\nat 90 km/h, in a race.\n", "and a 55\" TV.\n"} {
+		lines := describeRows(csvHeader+formatCSVLine("A", "Hail")+formatCSVLine("B", "The car hit a wall")+remainder, ReadOptions{})
+		requirePrefixes(t, lines[:2], "row 2 A: <nil>", "row 3 B: column I (narrative): may continue in the next line")
+	}
+}

@@ -60,3 +60,18 @@ func TestRetryLeavesAnAttemptToTheRowThatDefinesIt(t *testing.T) {
 		})
 	}
 }
+
+func TestSkippedAmendmentIsNotSubmittedWithAnEarlierOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		gateway := newFakeGateway(injectNothing)
+		_, err := collectOutcomes(t.Context(), gateway, readLines(formatJSON("A"), formatJSON("A~1"), formatJSON("B")+formatJSON("A~2"), formatJSON("A~3")))
+		require.NoError(t, err)
+		require.Equal(t, []string{"A#1", "A~1#1"}, gateway.admissions)
+	})
+}
+
+func TestRowWithOtherContentPreventsARetry(t *testing.T) {
+	lastAttempts, err := FindLastAttempts(readLines(formatJSON("A"), formatJSON("B"), formatJSON("B"), strings.Replace(formatJSON("A"), "482500", "48250", 1)))
+	require.NoError(t, err)
+	require.Equal(t, map[string]int{"A": claim.MaxAttempt}, lastAttempts)
+}

@@ -59,6 +59,13 @@ type task struct {
 
 func (t *task) isAmendment() bool { return claim.GetOriginalID(t.ClaimID) != t.ClaimID }
 
+// skipAfterFailure fails the task unless failedLocation is empty.
+func (t *task) skipAfterFailure(failedLocation string) {
+	if t.failedLocation = cmp.Or(failedLocation, t.failedLocation); failedLocation != "" && t.Err == nil {
+		t.Err = fmt.Errorf("skipped to keep the order of its history, because %s failed", failedLocation)
+	}
+}
+
 type submitter struct {
 	poster         *poster
 	limiter        *semaphore.Weighted
@@ -135,7 +142,7 @@ func (s *submitter) startTasks(ctx context.Context, rows iter.Seq2[Row, error], 
 			break
 		}
 		next := &task{Outcome: Outcome{Row: row}, admitted: make(chan struct{}), done: make(chan struct{})}
-		next.failedLocation = invalidLocations[claim.GetOriginalID(row.ClaimID)]
+		next.skipAfterFailure(invalidLocations[claim.GetOriginalID(row.ClaimID)])
 		predecessor, previousAttempt := s.history.appendTask(next)
 		go s.runTask(ctx, next, predecessor, previousAttempt)
 		select {
@@ -151,10 +158,7 @@ func (s *submitter) runTask(ctx context.Context, current, predecessor, previousA
 	defer close(current.done)
 	if predecessor != nil {
 		<-predecessor.admitted
-		current.failedLocation = cmp.Or(predecessor.failedLocation, current.failedLocation)
-	}
-	if current.Err == nil && current.failedLocation != "" {
-		current.Err = fmt.Errorf("skipped to keep the order of its history, because %s failed", current.failedLocation)
+		current.skipAfterFailure(predecessor.failedLocation)
 	}
 	if current.Err == nil && !current.isAdmitted {
 		s.postAmendments(ctx, current)
