@@ -32,7 +32,7 @@ func (c *Client) Administer(ctx context.Context, committee int, command record.A
 // ProposeCommand gives command the committee's next sequence number, and signs it with the
 // client's key. Other admins then call AddSignature.
 func (c *Client) ProposeCommand(ctx context.Context, committee int, command record.AdminCommand) (ApprovedCommand, error) {
-	status, err := c.GetCommitteeStatus(ctx, committee)
+	status, err := c.GetAdminStatus(ctx, committee)
 	if err != nil {
 		return ApprovedCommand{}, err
 	}
@@ -50,6 +50,20 @@ func (c *Client) ProposeCommand(ctx context.Context, committee int, command reco
 // one takes its sequence number.
 func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) (_ *verify.Event, err error) {
 	defer c.guardGeneration()(&err)
+	item, err := c.buildAdminItem(ctx, approved)
+	if err != nil {
+		return nil, err
+	}
+	return c.committees[approved.Committee].executeCommand(ctx, approved.Command, item)
+}
+
+// CheckApproved returns nil if approved has the signatures that ExecuteApproved requires. It submits nothing.
+func (c *Client) CheckApproved(ctx context.Context, approved ApprovedCommand) error {
+	_, err := c.buildAdminItem(ctx, approved)
+	return err
+}
+
+func (c *Client) buildAdminItem(ctx context.Context, approved ApprovedCommand) (*wire.Item, error) {
 	if err := c.checkCommittee(approved.Committee); err != nil {
 		return nil, err
 	}
@@ -57,7 +71,7 @@ func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) 
 	if err != nil {
 		return nil, err
 	}
-	status, err := c.GetCommitteeStatus(ctx, approved.Committee)
+	status, err := c.GetAdminStatus(ctx, approved.Committee)
 	if err == nil {
 		err = c.checkSigners(approved, status.Admins)
 	}
@@ -68,7 +82,7 @@ func (c *Client) ExecuteApproved(ctx context.Context, approved ApprovedCommand) 
 	for _, approval := range status.Admins.SelectSignatures(approved.Signatures) {
 		signed.Approvals = append(signed.Approvals, &wire.AdminApproval{PublicKey: approval.PublicKey, Signature: approval.Signature})
 	}
-	return c.committees[approved.Committee].executeCommand(ctx, approved.Command, &wire.Item{Kind: &wire.Item_Admin{Admin: signed}})
+	return &wire.Item{Kind: &wire.Item_Admin{Admin: signed}}, nil
 }
 
 // checkSigners requires the threshold of the current admins. A change of the admins also needs that of the

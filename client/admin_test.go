@@ -3,9 +3,12 @@ package client
 import (
 	"fmt"
 	"testing"
+	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
@@ -50,4 +53,55 @@ func TestAdministerReportsRejections(t *testing.T) {
 	_, err = admin.Administer(f.ctx, 0, command)
 	require.ErrorIs(t, err, ErrCommandRejected)
 	require.ErrorContains(t, err, "replica 3 is not excluded")
+}
+
+func TestClientThatMissedEveryReplacementConnects(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		admin := f.newClient(adminKey, Options{})
+		for replica, n := range f.nodes {
+			_, err := admin.Administer(f.ctx, 0, record.AdminCommand{
+				Action: record.ActionReplaceReplica, Replica: replica, VerifierKey: simkeys.FormatVerifierKey(replica, deriveReplacementKey(replica)),
+			})
+			require.NoError(t, err)
+			n.stopServer()
+			n.startServer()
+		}
+		f.setScript(0, len(f.nodes), script{showsEpochs: true})
+		require.Len(t, f.decideClaim(f.newClient(clientKey, Options{}), newClaim("A")).Certificate.Epochs, len(f.nodes))
+	})
+}
+
+func TestAdminStatusIncludesEveryCertifiedCommand(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		admin, stale := f.newClient(adminKey, Options{}), mustGet(f.nodes[0].GetStatus(f.ctx, nil)).Status
+		command := record.AdminCommand{Action: record.ActionRevokeClientKey, Name: "gateway"}
+		_, err := admin.Administer(f.ctx, 0, command)
+		require.NoError(t, err)
+		// One liar and f lagging nodes are a majority of the first quorum of replies.
+		f.setScript(0, faultLimit+1, editReplies(func(reply *wire.StatusResponse) { reply.Status = stale }))
+		f.setScript(quorum, replicaCount, interceptMethod("GetStatus", func(call scriptedCall) (any, error) {
+			time.Sleep(time.Millisecond)
+			return call.serve()
+		}))
+		require.Len(t, mustGet(admin.GetCommitteeStatus(f.ctx, 0)).ClientKeys, 1)
+		require.Empty(t, mustGet(admin.GetAdminStatus(f.ctx, 0)).ClientKeys)
+		require.EqualValues(t, 2, mustGet(admin.ProposeCommand(f.ctx, 0, command)).Command.Sequence)
+		time.Sleep(time.Second)
+	})
+}
+
+func TestStatusIsReadableWhileAReplicaKeepsChangingItsVersions(t *testing.T) {
+	var reports []any
+	for commitIndex := range quorum {
+		version := fmt.Sprint("v", commitIndex)
+		reports = append(reports, mustGet(decodeStatusReport(mustGet(json.Marshal(record.Status{
+			Replicas: []record.ReplicaStatus{{Version: version, PromptVersion: version}, {Version: "stable"}},
+			Families: []record.FamilyStatus{{PromptVersions: []string{version}}},
+		})))))
+	}
+	status, err := mergeStatus(reports, faultLimit+1)
+	require.NoError(t, err)
+	require.Equal(t, []record.ReplicaStatus{{}, {Version: "stable"}}, status.Replicas)
 }

@@ -3,12 +3,17 @@ package client
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
 )
 
 func (c *committee) getMembership() *cluster.Membership { return c.epochs.Load().GetMembership() }
@@ -134,4 +139,28 @@ func (n *node) fetchEpochs() {
 			_ = c.client.sleepUnlessClosed(ctx, 250*time.Millisecond)
 		}
 	})
+}
+
+// fetchEpochsUnauthenticated asks the holder of an unknown key at addresses for the epoch certificates. A client
+// that has missed the replacement of every key has no other source. The certificates prove themselves, and
+// nothing else in the reply is used.
+func (c *committee) fetchEpochsUnauthenticated(ctx context.Context, addresses []string) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	options := append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.client.dialOptions...)
+	var group sync.WaitGroup
+	defer group.Wait()
+	for _, address := range addresses {
+		group.Go(func() {
+			channel, err := transport.DialUnauthenticated(address, c.client.key, options...)
+			if err != nil {
+				return
+			}
+			defer channel.Close()
+			// The report must show the checkpoint, because a restored node takes it for all that this key has seen.
+			if state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, c.buildHistoryReport(c.witnessed.Load())); err == nil {
+				_ = c.learnEpochs(0, state.EpochCertificates) // The caller repeats the request while the key is unknown.
+			}
+		})
+	}
 }

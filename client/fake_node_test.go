@@ -28,6 +28,8 @@ type script struct {
 	editNotification func(*wire.Notification)
 	isWatchSilent    bool
 	getHeadroom      func(clientKey ed25519.PublicKey) uint32
+	// showsEpochs adds the epoch certificates to the reply of ExchangeHistory.
+	showsEpochs bool
 	// notificationInterval has a default of 50 ms.
 	notificationInterval time.Duration
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc"
 
 	"github.com/lorvane/quorate/cluster"
@@ -17,6 +18,7 @@ import (
 
 const (
 	watchRetryInterval = 100 * time.Millisecond
+	epochFetchInterval = callTimeout
 	// callTimeout and maxOutstandingCalls bound what the batched calls to a stalled node hold.
 	callTimeout         = 3 * time.Second
 	maxOutstandingCalls = 128
@@ -68,12 +70,13 @@ func newNode(committee *committee, index int) *node {
 // previous connection.
 func (n *node) dialReplica(membership *cluster.Membership) error {
 	client := n.committee.client
-	address := membership.Replicas[n.index].Address
+	addresses := membership.ListAddresses(n.index)
+	address := addresses[0]
 	dialOptions := append([]grpc.DialOption{
 		transport.WithGenesis(membership.GenesisDigest), grpc.WithChainUnaryInterceptor(n.confirmLogBeforeCall),
 	}, client.dialOptions...)
-	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
-	bulk, bulkErr := transport.Dial(address, client.key, membership.Keys[n.index], dialOptions...)
+	channel, err := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
+	bulk, bulkErr := transport.Dial(address, client.key, membership.Keys[n.index], append(dialOptions, transport.WithAddresses(addresses))...)
 	if err := cmp.Or(err, bulkErr); err != nil {
 		return fmt.Errorf("replica %d at %s: %w", n.index, address, err)
 	}
@@ -86,10 +89,14 @@ func (n *node) dialReplica(membership *cluster.Membership) error {
 		defer channel.Close()
 		defer bulk.Close()
 		bulk.Connect()
+		epochFetches := rate.Sometimes{Interval: epochFetchInterval}
 		for ctx.Err() == nil {
 			err := n.receiveNotifications(ctx, service)
 			client.options.Logger.Debug("node connection failed", "committee", n.committee.index, "replica", n.index, "error", err)
 			n.storeFailure(err)
+			if transport.IsKeyMismatch(err) {
+				epochFetches.Do(func() { client.workers.Go(func() { n.committee.fetchEpochsUnauthenticated(ctx, addresses) }) })
+			}
 			_ = client.sleepUnlessClosed(ctx, watchRetryInterval)
 		}
 	})

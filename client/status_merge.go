@@ -119,13 +119,18 @@ func mergeObjects(objects []map[string]any, weakQuorumSize int) (any, error) {
 		for position, object := range objects {
 			members[position] = object[name]
 		}
-		var err error
-		if merged[name], err = mergeValues(members, weakQuorumSize); err != nil {
+		if value, err := mergeValues(members, weakQuorumSize); err == nil {
+			merged[name] = value
+		} else if !slices.Contains(freeTextMembers, name) {
 			return nil, err
 		}
 	}
 	return merged, nil
 }
+
+// freeTextMembers are omitted from a status if too few reports agree on them. A faulty replica can change its
+// versions in each commit, and each node has its own copy of the addresses.
+var freeTextMembers = []string{"version", "prompt_version", "prompt_versions", "address"}
 
 func mergeArrays(arrays [][]any, weakQuorumSize int) (any, error) {
 	lengths := make([]float64, len(arrays))

@@ -17,8 +17,14 @@ import (
 )
 
 // ExchangeHistory confirms any checkpoint, so the tests exercise the client's own checks.
-func (*fakeNode) ExchangeHistory(context.Context, *wire.HistoryReport) (*wire.HistoryState, error) {
-	return &wire.HistoryState{IncludesCheckpoints: true}, nil
+func (n *fakeNode) ExchangeHistory(_ context.Context, report *wire.HistoryReport) (*wire.HistoryState, error) {
+	state := &wire.HistoryState{IncludesCheckpoints: true}
+	if n.getScript().showsEpochs && len(report.EpochCertificates) == 0 {
+		n.committee.mutex.Lock()
+		defer n.committee.mutex.Unlock()
+		state.EpochCertificates = n.committee.epochCertificates
+	}
+	return state, nil
 }
 
 // newFixtureWithLog returns a committee that has decided claimIDs for a client on directory. All

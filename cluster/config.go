@@ -150,7 +150,7 @@ func (c *Config) NewMembership(committee int) (*Membership, error) {
 	if err != nil {
 		return nil, err
 	}
-	membership.Admins = c.GetAdmins()
+	membership.Admins, membership.configuredReplicas = c.GetAdmins(), membership.Replicas
 	if membership.GenesisDigest, err = c.ComputeGenesisDigest(); err != nil {
 		return nil, err
 	}

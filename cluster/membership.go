@@ -24,6 +24,8 @@ type Membership struct {
 	GenesisDigest string
 	// Admins holds the admin keys of the epoch, under the same condition.
 	Admins Admins
+	// configuredReplicas are those of cluster.json, under the same condition.
+	configuredReplicas []Replica
 }
 
 // NewMembership validates replicas and decodes their keys.
@@ -69,6 +71,16 @@ func (m *Membership) FindReplica(key ed25519.PublicKey) (int, bool) {
 	return index, index >= 0
 }
 
+// ListAddresses returns the address of replica index in this epoch, and then the one in cluster.json if that
+// differs. Either can be the newer one, because the file may have been edited after a replacement.
+func (m *Membership) ListAddresses(index int) []string {
+	addresses := []string{m.Replicas[index].Address}
+	if m.configuredReplicas != nil {
+		addresses = append(addresses, m.configuredReplicas[index].Address)
+	}
+	return slices.Compact(addresses)
+}
+
 // GetFamilyNames returns the distinct families in order of first appearance.
 func (m *Membership) GetFamilyNames() []string {
 	var names []string
@@ -108,7 +120,7 @@ func (m *Membership) WithReplacement(index int, verifierKey, address string) (*M
 	if next.Keys[index].Equal(m.Keys[index]) {
 		return nil, fmt.Errorf("the new key of replica %d equals its current key", index)
 	}
-	next.GenesisDigest, next.Admins = m.GenesisDigest, m.Admins
+	next.GenesisDigest, next.Admins, next.configuredReplicas = m.GenesisDigest, m.Admins, m.configuredReplicas
 	return next, nil
 }
 

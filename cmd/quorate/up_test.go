@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,7 +13,10 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
 const exampleClaimJSON = `{
@@ -128,4 +132,39 @@ func TestUpReportsAPortInUse(t *testing.T) {
 		require.NoError(t, listener.Close())
 		waitUntilPortsAreFree(t, local.ports)
 	}
+}
+
+func TestUpStartsAfterAReplacement(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	local := newLocalCluster(t)
+	up := local.startUp()
+	requireProcessSuccess(t, "admin", "replace-replica", local.getPath("admin"), "--replica", "1", "--output", local.getPath("node-1-new"))
+	decideAndStop := func(up *exec.Cmd) {
+		statusCode, body := local.sendRequest("/v1/claims", exampleClaimJSON)
+		require.Equal(t, http.StatusOK, statusCode, body)
+		require.NoError(t, up.Process.Signal(os.Interrupt))
+		require.NoError(t, up.Wait())
+	}
+	decideAndStop(up)
+	decideAndStop(local.startUp())
+}
+
+func TestEmptyNodeAcceptsACorrectedClusterFile(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	c.StopNode(3)
+	c.WipeNode(3)
+	edited := *c.Config
+	edited.ClientKeys = nil
+	content, err := edited.Encode()
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(deployment.GetClusterPath(c.Nodes[3].Directory), content, 0o600))
+	requireProcessFailure(t, "copy cluster.json from one of them", "node", c.Nodes[3].Directory)
+	// The test cluster holds the original configuration in memory.
+	c.StartNode(3)
+	c.WaitUntilNodeReady(3)
+	c.StopNode(3)
+	requireProcessFailure(t, "restore the original cluster.json", "node", c.Nodes[3].Directory)
 }

@@ -113,6 +113,15 @@ func (a *agreement) hasCommonCut() bool {
 	return count >= a.getMembership().GetQuorum()
 }
 
+// isMigratedLogServed reports whether an honest peer can supply the migrated log by a state transfer.
+func (a *agreement) isMigratedLogServed() bool {
+	var servers replicaset.Set
+	for replica, status := range a.statuses {
+		servers.SetMember(replica, status.ServesMigratedLog)
+	}
+	return servers.Count() > a.getMembership().GetFaultLimit()
+}
+
 // signCandidate signs the best candidate, if there is one and the node has not signed yet.
 func (a *agreement) signCandidate() {
 	if chosen := chooseCandidate(a.statuses, a.own.MinLogSize, a.getMembership()); chosen != "" && a.own.Signature == nil {
@@ -174,7 +183,8 @@ func (a *agreement) findCertificate() []byte {
 		if certified, err := a.verifyNote(status.Certificate); err == nil {
 			notes[certified] = status.Certificate
 			witnessCounts[certified]++
-		} else if signed, err := checkpoint.ParseText(text); err == nil && signing.VerifyMessage(membership.Keys[replica], text, status.Signature) {
+		} else if signed, err := checkpoint.ParseText(text); err == nil && signed.Epoch == membership.Epoch &&
+			signing.VerifyMessage(membership.Keys[replica], text, status.Signature) {
 			if witnessCounts[signed]++; signatures[signed] == nil {
 				signatures[signed] = map[int][]byte{}
 			}

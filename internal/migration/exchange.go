@@ -1,7 +1,6 @@
 package migration
 
 import (
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/core/kv"
+	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
 	"github.com/lorvane/quorate/internal/transport"
@@ -47,13 +47,14 @@ func (s *service) GetMigrationStatus(ctx context.Context, request *wire.Migratio
 
 // registerService lets a node of format 2 give the note of its migration to a peer that starts late.
 // observePeer receives the checkpoint that the peer shows.
-func registerService(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error) {
+func registerService(server *grpc.Server, store kv.Store, observePeer node.MigratingPeerObserver) {
 	rpc.RegisterMigrationServiceServer(server, &service{getStatus: func(ctx context.Context, request *wire.MigrationRequest) (*wire.MigrationStatus, error) {
-		if err := observePeer(ctx, request.History); err != nil {
+		readyCommitIndex, err := observePeer(ctx, request.History)
+		if err != nil {
 			return nil, err
 		}
 		certificate, err := store.Get([]byte{keyCertificate})
-		return &wire.MigrationStatus{Certificate: certificate}, err
+		return &wire.MigrationStatus{Certificate: certificate, ServesMigratedLog: readyCommitIndex >= firstCommitIndex}, err
 	}})
 }
 
@@ -81,12 +82,13 @@ func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNot
 	}
 	defer server.Stop()
 	membership := old.getMembership()
-	for index, replica := range membership.Replicas {
+	for index := range membership.Replicas {
 		if index == old.config.Replica {
 			continue
 		}
-		address := cmp.Or(old.config.PeerAddresses[index], replica.Address)
-		connection, err := transport.Dial(address, old.config.Key, membership.Keys[index], transport.WithGenesis(membership.GenesisDigest))
+		addresses := transport.ListPeerAddresses(membership, old.config.PeerAddresses, index)
+		connection, err := transport.Dial(addresses[0], old.config.Key, membership.Keys[index],
+			transport.WithAddresses(addresses), transport.WithGenesis(membership.GenesisDigest))
 		if err != nil {
 			return err
 		}
@@ -148,6 +150,9 @@ func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) 
 			}
 			return nil
 		}
+		if unchangedCount >= stablePollCount && e.isMigratedLogServed() {
+			return errNoteUnavailable
+		}
 		if hasWaited && len(e.statuses) >= e.getMembership().GetQuorum() && unchangedCount >= failurePollCount {
 			return errors.Join(e.describeFailure(), e.conversionError)
 		}
@@ -160,6 +165,9 @@ func (e *exchange) pollUntilCertified(ctx context.Context, logger *slog.Logger) 
 		}
 	}
 }
+
+// errNoteUnavailable means that the peers have lost the note with their disks, or that it is of an epoch which this node has missed.
+var errNoteUnavailable = errors.New("the peers serve the migrated log, but have no note of the migration that this node can verify")
 
 var errStore = errors.New("the store is not readable")
 

@@ -14,7 +14,8 @@
 // can, by staying silent: records that at most f nodes hold can be neither trusted nor dropped.
 //
 // The directory does not change until the node holds that quorum's note. One atomic batch then
-// replaces the state (rewrite.go), and every later step can be repeated after a crash.
+// replaces the state (rewrite.go), and every later step can be repeated after a crash. A late node that
+// cannot obtain the note sets its store aside, and recovers from its peers.
 package migration
 
 import (
@@ -40,7 +41,16 @@ func Run(ctx context.Context, config *deployment.NodeConfig, path string, logger
 	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
+	defer func() {
+		if !errors.Is(err, errNoteUnavailable) {
+			err = errors.Join(err, directory.Close())
+			return
+		}
+		logger.Warn("moving the store of format 1 to store.corrupt; recovering from the peers, which needs no action", "cause", err)
+		if remainingWait, err = config.ColdStartWait, directory.CloseAndQuarantine(markReplacement); err == nil {
+			err = storage.WriteIdentity(path, identity)
+		}
+	}()
 	finishMigration := func() error {
 		logger.Info("indexing the migrated log")
 		state, err := ledger.Open(config.Cluster, config.Committee, directory.Store)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -25,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // openSources opens a copy of each node of the fixture. Node 1 is behind the other three.
@@ -261,4 +263,21 @@ func TestByzantinePeerCannotSubstituteAnOlderSnapshot(t *testing.T) {
 		}
 	}
 	require.Positive(t, substitutedCount)
+}
+
+// Replica 3 is silent, and only node 0 holds the last records.
+func TestNodesAtDifferentCutsMigrateBesideASilentPeer(t *testing.T) {
+	sources := openSources(t)
+	sources[2].cut = sources[1].cut
+	note := runAgreement(t, sources[:3]...)
+	knownissue.ExpectFailure(t, "bug-migration-needs-one-cut.md", func(t testing.TB) { require.NotNil(t, note) })
+}
+
+func TestNodeThatMissedAnEpochAssemblesNoNote(t *testing.T) {
+	sources := openSources(t)
+	for index := range sources {
+		outdated := *sources[index]
+		outdated.memberships = outdated.memberships[:1]
+		require.Nil(t, runAgreement(t, slices.Concat([]*source{&outdated}, sources[:index], sources[index+1:])...), "node %d", index)
+	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// keyCertificate holds the note of the migration. It exists exactly if the store was rewritten.
+	// keyCertificate holds the note of the migration, or absentNote. It exists exactly if the store was rewritten or replaced.
 	keyCertificate = 'M'
 	// keyLargestNote is where a replica of format 2 keeps the largest certified checkpoint.
 	keyLargestNote = 'N'
@@ -117,4 +117,13 @@ func writeSnapshot(batch kv.Batch, manifest *wire.LedgerManifest, commitIndex ui
 	digest := sha256.Sum256(body)
 	manifest.SnapshotCommitIndex, manifest.SnapshotLength, manifest.SnapshotDigest = commitIndex, uint64(len(body)), digest[:]
 	batch.Put([]byte{keyManifest}, wire.Encode(manifest))
+}
+
+const absentNote = "-"
+
+// markReplacement marks the empty store that replaces one of format 1, so that a restart finishes the migration.
+func markReplacement(_, replacement kv.LoggedStore) error {
+	batch := replacement.NewBatch()
+	batch.Put([]byte{keyCertificate}, []byte(absentNote))
+	return batch.Commit()
 }

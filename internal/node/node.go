@@ -48,7 +48,7 @@ type Options struct {
 	OpenReplica ReplicaOpener
 	// RegisterMigrationService, unless it is nil, adds the service for peers whose data is of format 1. It
 	// must pass the checkpoint that such a peer shows to observePeer.
-	RegisterMigrationService func(server *grpc.Server, store kv.Store, observePeer func(context.Context, *wire.HistoryReport) error)
+	RegisterMigrationService func(server *grpc.Server, store kv.Store, observePeer MigratingPeerObserver)
 }
 
 // Hooks wrap the node's interfaces. Simulated adversaries use them; all are optional.
@@ -144,6 +144,12 @@ func runIncarnation(ctx context.Context, options Options) (err error) {
 	if err := n.openReplica(options.OpenReplica, directory); err != nil {
 		return err
 	}
+	defer func() {
+		// A node whose cluster.json is wrong hears no peer, and must accept the right file at its next start.
+		if n.view.Load().commitIndex == 0 {
+			err = errors.Join(err, directory.UnbindGenesisIfEmpty(identity))
+		}
+	}()
 	runContext, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	n.relay = transport.NewRelay(config.Replica, config.Key)

@@ -7,11 +7,14 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/resolver"
+	"google.golang.org/grpc/resolver/manual"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
@@ -42,12 +45,39 @@ const (
 // Dial returns a client of the server at address, which must hold serverKey. The client connects
 // on first use, and reconnects after an error or 3 s of silence.
 func Dial(address string, key ed25519.PrivateKey, serverKey ed25519.PublicKey, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	config, err := newTLSConfig(key, func(remoteKey ed25519.PublicKey) error {
+	return dialServer(address, key, func(remoteKey ed25519.PublicKey) error {
 		if !remoteKey.Equal(serverKey) {
-			return fmt.Errorf("the server at %s has key %x, not %x", address, []byte(remoteKey), []byte(serverKey))
+			return fmt.Errorf("the server at %s"+keyMismatchText+"%x, not %x", address, []byte(remoteKey), []byte(serverKey))
 		}
 		return nil
-	})
+	}, options)
+}
+
+const keyMismatchText = " has key "
+
+// IsKeyMismatch reports whether a call has failed because the server does not hold the serverKey of Dial.
+// gRPC passes the error of a handshake on only as text.
+func IsKeyMismatch(err error) bool { return strings.Contains(err.Error(), keyMismatchText) }
+
+// DialUnauthenticated is Dial for a server with any key. The caller must send only public data, and verify each reply.
+func DialUnauthenticated(address string, key ed25519.PrivateKey, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	return dialServer(address, key, func(ed25519.PublicKey) error { return nil }, options)
+}
+
+// WithAddresses is an option for one call of Dial, whose address must be addresses[0]. The client then uses the
+// first of addresses that completes a handshake.
+func WithAddresses(addresses []string) grpc.DialOption {
+	var state resolver.State
+	for _, address := range addresses {
+		state.Addresses = append(state.Addresses, resolver.Address{Addr: address})
+	}
+	builder := manual.NewBuilderWithScheme("passthrough")
+	builder.InitialState(state)
+	return grpc.WithResolvers(builder)
+}
+
+func dialServer(address string, key ed25519.PrivateKey, checkKey func(ed25519.PublicKey) error, options []grpc.DialOption) (*grpc.ClientConn, error) {
+	config, err := newTLSConfig(key, checkKey)
 	if err != nil {
 		return nil, err
 	}

@@ -56,15 +56,21 @@ func NewLinks(config LinksConfig) *Links {
 	return &Links{config: config, links: map[int]*Link{}, finished: map[int]chan struct{}{}}
 }
 
+// ListPeerAddresses returns the override of peer, or else its addresses in membership.
+func ListPeerAddresses(membership *cluster.Membership, overrides map[int]string, peer int) []string {
+	if override, isOverridden := overrides[peer]; isOverridden {
+		return []string{override}
+	}
+	return membership.ListAddresses(peer)
+}
+
 // SetMembership replaces the link of every peer whose key or address changed. It does not block.
 func (l *Links) SetMembership(membership *cluster.Membership) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for peer, replica := range membership.Replicas {
-		address, isOverridden := l.config.Addresses[peer]
-		if !isOverridden {
-			address = replica.Address
-		}
+	for peer := range membership.Replicas {
+		addresses := ListPeerAddresses(membership, l.config.Addresses, peer)
+		address := addresses[0]
 		key, previous := membership.Keys[peer], l.links[peer]
 		if l.isClosed || peer == l.config.Self || previous != nil && previous.key.Equal(key) && previous.address == address {
 			continue
@@ -72,7 +78,7 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 		if previous != nil {
 			previous.cancel()
 		}
-		connection, err := Dial(address, l.config.Key, key, l.listDialOptions(peer)...)
+		connection, err := Dial(address, l.config.Key, key, l.listDialOptions(peer, addresses)...)
 		if err != nil {
 			panic(err) // Dial performs no I/O, so only an invalid LinksConfig causes an error.
 		}
@@ -91,15 +97,15 @@ func (l *Links) SetMembership(membership *cluster.Membership) {
 	}
 }
 
-func (l *Links) listDialOptions(peer int) []grpc.DialOption {
+func (l *Links) listDialOptions(peer int, addresses []string) []grpc.DialOption {
 	dial := l.config.Dialer
 	if dial == nil {
 		dial = dialTCP
 	}
 	if l.config.Relay != nil {
-		dial = l.config.Relay.newDialer(peer, dial)
+		dial = l.config.Relay.newDialer(peer, addresses[0], dial)
 	}
-	return append(slices.Clip(l.config.DialOptions), WithDialer(dial))
+	return append(slices.Clip(l.config.DialOptions), WithDialer(dial), WithAddresses(addresses))
 }
 
 // Get returns the current link of peer, or nil if there is none.

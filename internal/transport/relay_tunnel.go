@@ -16,8 +16,9 @@ type tunnel struct {
 }
 
 // newDialer returns a Dialer that follows the route to peer. A change of the route closes the
-// connection, so that gRPC dials again at once and does not wait for silenceTimeout.
-func (r *Relay) newDialer(peer int, dialDirectly Dialer) Dialer {
+// connection, so that gRPC dials again at once and does not wait for silenceTimeout. Of the peer's addresses
+// only tunnelAddress opens a tunnel, because each tunnel replaces the previous one.
+func (r *Relay) newDialer(peer int, tunnelAddress string, dialDirectly Dialer) Dialer {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		current := r.GetRoute(peer)
 		ctx, cancel := context.WithCancel(ctx)
@@ -25,7 +26,7 @@ func (r *Relay) newDialer(peer int, dialDirectly Dialer) Dialer {
 		defer context.AfterFunc(current.Context, cancel)()
 		var connection net.Conn
 		var err error
-		if current.IsRelayed() {
+		if current.IsRelayed() && address == tunnelAddress {
 			connection = r.dialTunnel(current.session)
 		} else if connection, err = dialDirectly(ctx, address); err != nil {
 			return nil, err

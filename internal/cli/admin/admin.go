@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/lorvane/quorate/checker"
@@ -34,6 +35,8 @@ type Session struct {
 	// While isProposing is set, operations only sign their commands and add them to proposed.
 	isProposing bool
 	proposed    []client.ApprovedCommand
+	// dropsQueued is the argument of the last SetRetention.
+	dropsQueued bool
 }
 
 // Open connects to the cluster of the admin directory.
@@ -64,14 +67,7 @@ func (s *Session) SetPolicy(ctx context.Context, document []byte) ([]Outcome, er
 // SetRetention makes every committee drop the narratives and rationales from before horizon. Unless
 // dropsQueued is set, it refuses while a claim from before horizon still waits for a person.
 func (s *Session) SetRetention(ctx context.Context, horizon time.Time, dropsQueued bool) ([]Outcome, error) {
-	if !dropsQueued {
-		if claimID, err := s.client.FindQueuedBefore(ctx, horizon); err != nil {
-			return nil, err
-		} else if claimID != "" {
-			return nil, fmt.Errorf("claim %s is older than the horizon and still needs a person, who would lose its narrative and votes; "+
-				"resolve the old items of quorate queue, or pass --drop-queued", claimID)
-		}
-	}
+	s.dropsQueued = dropsQueued
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetRetention, Horizon: horizon.UTC()})
 }
 
@@ -112,13 +108,26 @@ func (s *Session) SetAdmins(ctx context.Context, admins cluster.Admins) ([]Outco
 	return s.applyToAll(ctx, record.AdminCommand{Action: record.ActionSetAdmins, Admins: &admins})
 }
 
-// applyToAll returns the outcomes up to the first committee that fails.
-func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) ([]Outcome, error) {
-	var outcomes []Outcome
-	for committee := range s.config.Cluster.Committees {
-		outcome, err := s.applyCommand(ctx, committee, command)
-		if err != nil {
-			return outcomes, err
+// applyToAll changes no committee unless command passes its checks on all of them. With an error it returns the
+// outcomes so far.
+func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (outcomes []Outcome, err error) {
+	isNeeded := make([]bool, len(s.config.Cluster.Committees))
+	for committee := range isNeeded {
+		if _, isNeeded[committee], err = s.checkCommand(ctx, committee, command); err != nil {
+			return nil, describeFailure(command, committee, err)
+		}
+	}
+	if command.Action == record.ActionSetRetention && !s.dropsQueued && slices.Contains(isNeeded, true) {
+		if err := s.checkQueue(ctx, command.Horizon); err != nil {
+			return nil, err
+		}
+	}
+	for committee := range isNeeded {
+		outcome := Outcome{Committee: committee}
+		if isNeeded[committee] {
+			if outcome, err = s.issueCommand(ctx, committee, command); err != nil {
+				return outcomes, describePartialEffect(err, outcomes)
+			}
 		}
 		outcomes = append(outcomes, outcome)
 	}
@@ -127,7 +136,7 @@ func (s *Session) applyToAll(ctx context.Context, command record.AdminCommand) (
 
 // applyCommand calls issueCommand unless command is unsafe or has already taken effect.
 func (s *Session) applyCommand(ctx context.Context, committee int, command record.AdminCommand) (Outcome, error) {
-	if isNeeded, err := s.checkCommand(ctx, committee, command); !isNeeded {
+	if _, isNeeded, err := s.checkCommand(ctx, committee, command); !isNeeded {
 		return Outcome{Committee: committee}, err
 	}
 	return s.issueCommand(ctx, committee, command)
@@ -144,22 +153,8 @@ func (s *Session) issueCommand(ctx context.Context, committee int, command recor
 	} else {
 		outcome.Event, err = s.client.Administer(ctx, committee, command)
 	}
-	if err != nil {
-		return outcome, fmt.Errorf("%s on committee %d: %w", command.Action, committee, err)
-	}
-	return outcome, nil
-}
-
-// checkCommand reports whether command is safe and has not yet taken effect on committee.
-func (s *Session) checkCommand(ctx context.Context, committee int, command record.AdminCommand) (isNeeded bool, err error) {
-	status, err := s.readReplica(ctx, committee, command.Replica)
-	if err != nil || isApplied(command, status) {
-		return false, err
-	}
-	if command.Action == record.ActionReplaceReplica {
-		err = s.checkQuorumSurvives(status, command.Replica)
-	}
-	return err == nil, err
+	err = s.reconcileFailure(ctx, &outcome, command, err)
+	return outcome, err
 }
 
 func isApplied(command record.AdminCommand, status record.Status) bool {
@@ -175,11 +170,12 @@ func isApplied(command record.AdminCommand, status record.Status) bool {
 	case record.ActionReinstateReplica:
 		return status.Replicas[command.Replica].Standing != record.Excluded
 	case record.ActionReplaceReplica:
-		return status.Replicas[command.Replica].VerifierKey == command.VerifierKey
+		replica := status.Replicas[command.Replica]
+		return replica.VerifierKey == command.VerifierKey && (command.Address == "" || replica.Address == command.Address)
 	case record.ActionSetAdmins:
 		return command.Admins != nil && status.Admins.Equal(*command.Admins)
 	case record.ActionSetRetention:
-		return status.RetentionHorizon.Equal(command.Horizon)
+		return status.RetentionHorizon.Equal(command.Horizon.Truncate(time.Millisecond))
 	case record.ActionActivateRules:
 		return status.RulesVersion == command.RulesVersion
 	}

@@ -23,7 +23,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if name == "" {
 		return nil, errors.New("the name of the client key is empty")
 	}
-	statuses, err := s.client.GetStatus(ctx)
+	statuses, err := s.readStatuses(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func checkKeyNotRevoked(publicKey ed25519.PublicKey, directory string, statuses 
 
 // RevokeClientKey removes the key that has name from every committee.
 func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, error) {
-	statuses, err := s.client.GetStatus(ctx)
+	statuses, err := s.readStatuses(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,20 +15,25 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/protocol/textdecoding"
+	"github.com/lorvane/quorate/record"
 )
 
 const proposalVersion = 1
+
+var errVoidProposal = errors.New("the proposal is void, because another command was executed first; make a new proposal")
 
 // proposal is the file that passes between the admins of a cluster whose threshold is above 1.
 type proposal struct {
 	Version   int                      `json:"version"`
 	ClusterID string                   `json:"cluster_id"`
 	Commands  []client.ApprovedCommand `json:"commands"`
+	// DropsQueued is the option of a set_retention command.
+	DropsQueued bool `json:"drop_queued,omitzero"`
 }
 
 // CheckSingleAdmin returns nil if one admin's signature is enough on every committee.
 func (s *Session) CheckSingleAdmin(ctx context.Context) error {
-	statuses, err := s.client.GetStatus(ctx)
+	statuses, err := s.readStatuses(ctx)
 	for _, status := range statuses {
 		if status.Admins.Threshold > 1 {
 			return newProposalRequiredError(status.Admins)
@@ -45,7 +52,7 @@ func (s *Session) StartProposal() { s.isProposing = true }
 
 // WriteProposal saves the commands that the session's operations have signed.
 func (s *Session) WriteProposal(path string) error {
-	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed}).writeFile(path)
+	return (&proposal{Version: proposalVersion, ClusterID: s.config.Cluster.ID, Commands: s.proposed, DropsQueued: s.dropsQueued}).writeFile(path)
 }
 
 // ApproveProposal adds the signature of the admin in directory to each command in the file at path,
@@ -67,24 +74,68 @@ func ApproveProposal(directory, path string) ([]client.ApprovedCommand, error) {
 	return proposed.Commands, proposed.writeFile(path)
 }
 
-// ApplyProposal executes the commands in the file at path that have not yet taken effect.
-func (s *Session) ApplyProposal(ctx context.Context, path string) (outcomes []Outcome, err error) {
+// ApplyProposal executes the commands in the file at path that have not yet taken effect. It executes none
+// unless all of them pass their checks.
+func (s *Session) ApplyProposal(ctx context.Context, path string) ([]Outcome, error) {
 	proposed, err := readProposal(path, s.config.Cluster)
 	if err != nil {
 		return nil, err
 	}
-	for _, approved := range proposed.Commands {
+	needed, outcomes, err := s.checkProposal(ctx, proposed)
+	if err != nil {
+		return nil, describePartialEffect(err, outcomes)
+	}
+	for _, approved := range needed {
 		outcome := Outcome{Committee: approved.Committee}
-		isNeeded, err := s.checkCommand(ctx, approved.Committee, approved.Command)
-		if isNeeded {
-			outcome.Event, err = s.client.ExecuteApproved(ctx, approved)
-		}
-		if err != nil {
-			return outcomes, fmt.Errorf("%s on committee %d: %w", approved.Command.Action, approved.Committee, err)
+		outcome.Event, err = s.client.ExecuteApproved(ctx, approved)
+		if err := s.reconcileFailure(ctx, &outcome, approved.Command, err); err != nil {
+			return outcomes, describePartialEffect(err, outcomes)
 		}
 		outcomes = append(outcomes, outcome)
 	}
 	return outcomes, nil
+}
+
+// checkProposal divides the commands into those that can execute and those that have already taken effect.
+func (s *Session) checkProposal(ctx context.Context, proposed *proposal) (needed []client.ApprovedCommand, applied []Outcome, err error) {
+	for _, approved := range proposed.Commands {
+		status, isNeeded, err := s.checkCommand(ctx, approved.Committee, approved.Command)
+		if isNeeded && approved.Command.Sequence != status.AdminSequence+1 {
+			err = errVoidProposal
+		} else if isNeeded {
+			err = s.client.CheckApproved(ctx, approved)
+		}
+		switch {
+		case err != nil:
+			return nil, applied, describeFailure(approved.Command, approved.Committee, err)
+		case isNeeded:
+			needed = append(needed, approved)
+		default:
+			applied = append(applied, Outcome{Committee: approved.Committee})
+		}
+	}
+	if err := s.checkOmittedCommittees(ctx, proposed.Commands); err != nil {
+		return nil, applied, err
+	}
+	if len(needed) > 0 && needed[0].Command.Action == record.ActionSetRetention && !proposed.DropsQueued {
+		err = s.checkQueue(ctx, needed[0].Command.Horizon)
+	}
+	return needed, applied, err
+}
+
+// checkOmittedCommittees requires that the committees which needed no change when commands were signed still need none.
+func (s *Session) checkOmittedCommittees(ctx context.Context, commands []client.ApprovedCommand) error {
+	if len(commands) == 0 || commands[0].Command.Action == record.ActionReplaceReplica || commands[0].Command.Action == record.ActionReinstateReplica {
+		return nil
+	}
+	statuses, err := s.readStatuses(ctx)
+	for committee, status := range statuses {
+		isOmitted := !slices.ContainsFunc(commands, func(approved client.ApprovedCommand) bool { return approved.Committee == committee })
+		if isOmitted && !isApplied(commands[0].Command, status) {
+			return describeFailure(commands[0].Command, committee, errVoidProposal)
+		}
+	}
+	return err
 }
 
 func readProposal(path string, config *cluster.Config) (*proposal, error) {

@@ -60,30 +60,40 @@ func (s *Session) ReplaceReplica(ctx context.Context, replacement Replacement) (
 	if err := s.checkQuorumSurvives(status, replacement.Replica); err != nil {
 		return nil, err
 	}
-	replacement.Address = cmp.Or(replacement.Address, status.Replicas[replacement.Replica].Address)
-	verifierKey, err := s.prepareNodeDirectory(replacement)
-	if err != nil {
+	// Without an address in the command, the replica keeps the one that it has.
+	command := record.AdminCommand{Action: record.ActionReplaceReplica, Replica: replacement.Replica, Address: replacement.Address}
+	if replacement.PublicKey != nil {
+		// A refusal leaves no directory behind.
+		if command.VerifierKey, err = cluster.FormatVerifierKey(replacement.Replica, replacement.PublicKey); err == nil && !isApplied(command, status) {
+			err = predictRejection(command, status)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	replacement.Address = cmp.Or(replacement.Address, status.Replicas[replacement.Replica].Address,
+		s.config.Cluster.Committees[replacement.Committee].Replicas[replacement.Replica].Address)
+	if command.VerifierKey, err = s.prepareNodeDirectory(replacement); err != nil {
 		return nil, err
 	}
-	command := record.AdminCommand{
-		Action: record.ActionReplaceReplica, Replica: replacement.Replica, VerifierKey: verifierKey, Address: replacement.Address,
-	}
-	outcome := Outcome{Committee: replacement.Committee}
+	outcome, epoch := Outcome{Committee: replacement.Committee}, status.Epoch
 	if !isApplied(command, status) {
+		if err := predictRejection(command, status); err != nil {
+			return nil, err
+		}
 		if outcome, err = s.issueCommand(ctx, replacement.Committee, command); err != nil {
 			return nil, fmt.Errorf("%w; keep %s and repeat the command", err, replacement.OutputDirectory)
 		}
-	}
-	epoch := status.Epoch
-	if outcome.Event != nil {
-		epoch++
+		if !outcome.IsProposed {
+			epoch++
+		}
 	}
 	return []Outcome{outcome}, s.client.ExportEpochs(ctx, replacement.Committee, epoch, replacement.OutputDirectory)
 }
 
 // readReplica returns the status of committee, after checking that it has replica.
 func (s *Session) readReplica(ctx context.Context, committee, replica int) (record.Status, error) {
-	status, err := s.client.GetCommitteeStatus(ctx, committee)
+	status, err := s.client.GetAdminStatus(ctx, committee)
 	if err == nil && (replica < 0 || replica >= len(status.Replicas)) {
 		err = fmt.Errorf("replica %d does not exist; committee %d has replicas 0 to %d", replica, committee, len(status.Replicas)-1)
 	}

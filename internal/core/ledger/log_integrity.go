@@ -88,12 +88,18 @@ func (e *RecordOverwriteError) Error() string {
 
 // ProtectRecords returns a store whose batches fail with a RecordOverwriteError, and write nothing,
 // if they would change a stored record.
-func ProtectRecords(store kv.Store) kv.Store { return &protectedStore{Store: store} }
+//
+// signedSize is the size of the last log that the replica has signed. The protection ends at an activation of rules
+// beyond it, because a release that lacks those rules stores the rest of that commit under its own before it stops.
+func ProtectRecords(store kv.Store, signedSize uint64) kv.Store {
+	return &protectedStore{Store: store, signedSize: signedSize}
+}
 
 type protectedStore struct {
 	kv.Store
-	// isPastStoredRecords is set at the first record that the store lacks. Records are written in
-	// order, so later ones need no read.
+	signedSize uint64
+	// isPastStoredRecords is set at the first record that the store lacks, or that ends the protection. Records are
+	// written in order, so later ones need no read.
 	isPastStoredRecords bool
 }
 
@@ -119,6 +125,9 @@ func (b *protectedBatch) Put(key, value []byte) {
 			b.store.isPastStoredRecords = true
 		case !bytes.Equal(stored, value):
 			b.err = &RecordOverwriteError{Index: binary.BigEndian.Uint64(key[1:]), Stored: stored, Replayed: bytes.Clone(value)}
+		case binary.BigEndian.Uint64(key[1:]) >= b.store.signedSize:
+			entry, err := record.Decode(stored)
+			b.store.isPastStoredRecords, b.err = entry.Kind == record.KindRules, err
 		}
 	}
 	b.Batch.Put(key, value)

@@ -5,7 +5,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/core/kv"
 	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
 	"github.com/lorvane/quorate/record"
 )
@@ -30,4 +32,23 @@ func TestKeyThatAVoidLogAddedAndRevokedCannotBeAddedAgain(t *testing.T) {
 		require.Len(t, f.GetStatus().RevokedClientKeys, 1)
 	}
 	require.ErrorContains(t, f.addClientKey("leaked", leakedKey), "a revocation is final")
+}
+
+func TestReplayReplacesOnlyTheRecordsAfterAnUnsignedActivation(t *testing.T) {
+	activation := record.Encode(record.Entry{Kind: record.KindRules, Rules: &record.RulesActivation{Version: 4}})
+	encodeCommand := func(sequence uint64) []byte {
+		return record.Encode(record.Entry{Kind: record.KindAdmin, Admin: &record.Admin{Command: record.AdminCommand{Sequence: sequence}}})
+	}
+	writeRecords := func(store kv.Store, records ...[]byte) error {
+		batch := store.NewBatch()
+		for index, encoded := range records {
+			batch.Put(buildIndexKey(prefixRecord, uint64(index)), encoded)
+		}
+		return batch.Commit()
+	}
+	store := memstore.New()
+	require.NoError(t, writeRecords(store, encodeCommand(1), activation, encodeCommand(2)))
+	require.ErrorContains(t, writeRecords(ProtectRecords(store, 0), encodeCommand(1), encodeCommand(3)), "overwrite record 1")
+	require.ErrorContains(t, writeRecords(ProtectRecords(store, 2), encodeCommand(1), activation, encodeCommand(3)), "overwrite record 2")
+	require.NoError(t, writeRecords(ProtectRecords(store, 0), encodeCommand(1), activation, encodeCommand(3)))
 }

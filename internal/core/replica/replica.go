@@ -100,7 +100,12 @@ func Open(config Config, store kv.LoggedStore, now time.Duration) (r *Replica, e
 		toOrderer:  &handoff[executionState, ordererWork]{wakeReceiver: func() { config.wakeStage(OrdererStage) }},
 	}
 	r = &Replica{}
-	base.store = &failStopStore{Store: ledger.ProtectRecords(store)}
+	signedText, err := store.GetLog().Get([]byte{keySignedCheckpoint})
+	if err != nil {
+		return nil, err
+	}
+	signed, _ := checkpoint.ParseText(signedText) // openExecutor refuses a corrupt one.
+	base.store = &failStopStore{Store: ledger.ProtectRecords(store, signed.Size)}
 	if r.executor, err = openExecutor(base, store.GetLog()); err != nil {
 		return nil, err
 	}

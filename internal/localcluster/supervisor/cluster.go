@@ -35,6 +35,7 @@ type Options struct {
 type Cluster struct {
 	options Options
 	configs []*deployment.NodeConfig
+	// nodes has nil for a node whose key was replaced.
 	nodes   []*process
 	gateway *process
 }
@@ -69,16 +70,20 @@ func (c *Cluster) launchNodes() (err error) {
 	if c.configs, err = deployment.LoadNodes(c.options.Directory); err != nil {
 		return err
 	}
+	members, err := listMembers(c.configs)
+	if err != nil {
+		return err
+	}
 	// Checking first also ensures that no other program answers the readiness probes.
-	for node, config := range c.configs {
-		for _, address := range []string{config.ListenAddress, config.MetricsAddress} {
+	for _, node := range members {
+		for _, address := range []string{c.configs[node].ListenAddress, c.configs[node].MetricsAddress} {
 			if err := portlease.CheckAddress(address); err != nil {
 				return fmt.Errorf("node %d cannot start: %w", node, err)
 			}
 		}
 	}
 	c.nodes = make([]*process, len(c.configs))
-	for node := range c.nodes {
+	for _, node := range members {
 		if err := c.StartNode(node); err != nil {
 			return err
 		}
@@ -89,6 +94,9 @@ func (c *Cluster) launchNodes() (err error) {
 // waitForNodes fails if one of required exits.
 func (c *Cluster) waitForNodes(ctx context.Context, required []*process) error {
 	for node, config := range c.configs {
+		if c.nodes[node] == nil {
+			continue
+		}
 		if err := waitUntilReady(ctx, config.MetricsAddress, c.nodes[node].name, required); err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func WaitUntilReady(ctx context.Context, address string) error {
 func waitUntilReady(ctx context.Context, address, name string, children []*process) error {
 	for !IsReady(ctx, address) {
 		for _, child := range children {
-			if !child.isRunning() {
+			if child != nil && !child.isRunning() {
 				return child.describeExit()
 			}
 		}

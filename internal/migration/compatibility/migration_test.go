@@ -11,14 +11,18 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
 	"github.com/lorvane/quorate/record"
 	"github.com/lorvane/quorate/verify"
@@ -143,4 +147,58 @@ func TestMigratingNodeDoesNotReportTheClientKeyAsRevoked(t *testing.T) {
 		}
 		return handshakeCount == 20
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestNodeOfFormat1JoinsPeersThatLackTheNoteOfTheMigration(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := loadStoredCluster(t, loadedFixture)
+	backup := filepath.Join(t.TempDir(), "backup")
+	require.NoError(t, os.CopyFS(backup, os.DirFS(c.GetDataDirectory(3))))
+	startNodes(c, 0, 1, 2, 3)
+	for _, index := range []int{0, 2, 3} {
+		c.StopNode(index)
+		c.WipeNode(index)
+		if index == 3 {
+			require.NoError(t, os.Rename(backup, c.GetDataDirectory(index)))
+		}
+		startNodes(c, index)
+	}
+	c.StopNode(0)
+	require.NotEmpty(t, waitForAdmittedClaims(t, c.NewClient()))
+}
+
+// startEmptyNodes starts, on empty disks, three nodes that have run before, with a cluster.json of version 1.
+func startEmptyNodes(t *testing.T) (c *testcluster.Cluster, reportFormat1 func(index int)) {
+	c = testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.Version, config.RulesVersion = 1, 0 }})
+	for index := range c.Nodes {
+		c.StopNode(index)
+		c.WipeNode(index)
+	}
+	for index := range 3 {
+		c.StartNode(index)
+	}
+	return c, func(index int) {
+		connection, err := transport.Dial(c.Nodes[index].ListenAddress, c.Nodes[3].Key, signing.GetPublicKey(c.Nodes[index].Key))
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = rpc.NewMigrationServiceClient(connection).GetMigrationStatus(t.Context(), &wire.MigrationRequest{Replica: 3}, grpc.WaitForReady(true))
+		require.NoError(t, err)
+	}
+}
+
+func TestReportOfFormat1DataDelaysAnEmptyLogOnlyWhileItsSenderIsAbsent(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c, reportFormat1 := startEmptyNodes(t)
+	for index := range 3 {
+		reportFormat1(index)
+	}
+	service, err := client.New(c.Config, c.Gateway.Key, client.Options{})
+	require.NoError(t, err)
+	defer service.Close()
+	require.Eventually(t, func() bool { return errors.Is(service.CheckReady(), client.ErrLogConflict) }, time.Minute, 50*time.Millisecond)
+	startNodes(c, 3)
+	_, err = c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
+	require.NoError(t, err)
 }

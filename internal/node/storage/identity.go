@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/kv"
 )
 
 const (
@@ -75,6 +76,8 @@ func checkIdentity(fileSystem vfs.FS, path string, expected Identity) (needsIden
 		err = fmt.Errorf("was written with another key of replica %d; a replacement replica must start with an empty data directory", stored.Replica)
 	case stored.Version == 1:
 		err = ErrFormat1
+	case stored.GenesisDigest == unboundGenesis:
+		return true, nil
 	case stored.GenesisDigest != expected.GenesisDigest:
 		err = fmt.Errorf("was written under a cluster.json with genesis digest %.16s, but this cluster.json has %.16s; "+
 			"restore the original cluster.json, and change the policy or the keys with `quorate admin`", stored.GenesisDigest, expected.GenesisDigest)
@@ -104,6 +107,25 @@ func readIdentity(fileSystem vfs.FS, path string) (stored identityFile, err erro
 // migration, and is atomic and durable.
 func WriteIdentity(path string, identity Identity) error {
 	return writeIdentity(Environment{}.WithDefaults().FileSystem, path, identity)
+}
+
+// unboundGenesis replaces the genesis digest of a directory that any cluster.json of its cluster may open.
+const unboundGenesis = "unbound"
+
+// UnbindGenesisIfEmpty lets the next OpenDirectory have another genesis digest than identity, if the store has no row.
+// The caller must write nothing afterwards.
+func (d *Directory) UnbindGenesisIfEmpty(identity Identity) error {
+	for _, store := range []kv.Store{d.Store, d.log} {
+		hasRows := false
+		if err := store.Scan(firstUserKey, []byte{0xff}, func(_, _ []byte) bool {
+			hasRows = true
+			return false
+		}); err != nil || hasRows {
+			return err
+		}
+	}
+	identity.GenesisDigest = unboundGenesis
+	return writeIdentity(d.database.options.FileSystem, filepath.Dir(d.database.path), identity)
 }
 
 // writeIdentity creates the identity file atomically and durably.

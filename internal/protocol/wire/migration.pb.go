@@ -138,7 +138,7 @@ func (x *MigrationCut) GetArchiveSize() uint64 {
 }
 
 // MigrationStatus is one node's part in the agreement on the first snapshot of format 2. A node
-// that already runs on format 2 sets at most the certificate.
+// that already runs on format 2 sets at most certificate and serves_migrated_log.
 type MigrationStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The furthest position that the node has executed.
@@ -155,8 +155,10 @@ type MigrationStatus struct {
 	Certificate []byte `protobuf:"bytes,6,opt,name=certificate,proto3" json:"certificate,omitempty"`
 	// The requester's highest format 1 block that the node holds.
 	RequesterHeader *BlockHeader `protobuf:"bytes,7,opt,name=requester_header,json=requesterHeader,proto3" json:"requester_header,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The node is ready, on a log that was migrated from format 1.
+	ServesMigratedLog bool `protobuf:"varint,9,opt,name=serves_migrated_log,json=servesMigratedLog,proto3" json:"serves_migrated_log,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MigrationStatus) Reset() {
@@ -245,6 +247,13 @@ func (x *MigrationStatus) GetRequesterHeader() *BlockHeader {
 	return nil
 }
 
+func (x *MigrationStatus) GetServesMigratedLog() bool {
+	if x != nil {
+		return x.ServesMigratedLog
+	}
+	return false
+}
+
 var File_quorate_v1_migration_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_migration_proto_rawDesc = "" +
@@ -257,7 +266,7 @@ const file_quorate_v1_migration_proto_rawDesc = "" +
 	"\fMigrationCut\x122\n" +
 	"\x15snapshot_commit_index\x18\x01 \x01(\x04R\x13snapshotCommitIndex\x12\x19\n" +
 	"\blog_size\x18\x02 \x01(\x04R\alogSize\x12!\n" +
-	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\x85\x03\n" +
+	"\farchive_size\x18\x03 \x01(\x04R\varchiveSize\"\xb5\x03\n" +
 	"\x0fMigrationStatus\x12*\n" +
 	"\x03cut\x18\x01 \x01(\v2\x18.quorate.v1.MigrationCutR\x03cut\x12 \n" +
 	"\fmin_log_size\x18\x02 \x01(\x04R\n" +
@@ -269,7 +278,8 @@ const file_quorate_v1_migration_proto_rawDesc = "" +
 	"\x10signed_candidate\x18\x04 \x01(\tB\x05\x88\xb5\x18\x80\bR\x0fsignedCandidate\x12\"\n" +
 	"\tsignature\x18\x05 \x01(\fB\x04\x88\xb5\x18@R\tsignature\x12(\n" +
 	"\vcertificate\x18\x06 \x01(\fB\x06\x88\xb5\x18\x80\x80\x02R\vcertificate\x12B\n" +
-	"\x10requester_header\x18\a \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeaderB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x10requester_header\x18\a \x01(\v2\x17.quorate.v1.BlockHeaderR\x0frequesterHeader\x12.\n" +
+	"\x13serves_migrated_log\x18\t \x01(\bR\x11servesMigratedLogB3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_migration_proto_rawDescOnce sync.Once

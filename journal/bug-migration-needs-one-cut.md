@@ -1,0 +1,13 @@
+# A faulty replica can fail the migration from format 1 (open)
+
+**Found by** a model's review of the design.
+
+**Symptom.** If the honest nodes stopped at different records, a replica that stays silent or splits its signatures leaves no quorum for one log. The nodes exit with their data unchanged.
+
+**Cause.** Format 1 stored no certificates between snapshots, and this release cannot replay its blocks. Records that at most f nodes hold may therefore be a liar's, or may have a certificate that only a client holds.
+
+**Why it is open.** Keeping those records trusts a liar, and dropping them can void a certificate. An option with which the operator names the cut was considered and not built: the operator has no more evidence than the nodes. Running the previous release without submissions brings all honest nodes to one cut, at which no f replicas can fail the migration.
+
+**The wait for absent nodes** decides no safety while at most f disks were restored, because a quorum of signatures then includes an honest holder of each certified record. Format 1 has no marker of a copied store. More restored disks are therefore detected only by `witness.json` from an earlier upgrade, by a peer that holds newer blocks, or by a client's checkpoint. Without those, they equal an upgrade with dead nodes.
+
+**Test.** `TestNodesAtDifferentCutsMigrateBesideASilentPeer` in `internal/migration` is expected to fail.
