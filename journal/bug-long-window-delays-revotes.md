@@ -7,7 +7,8 @@
 **Cause.** Timers pass in admission order, so the last claim with the long window delayed all later ones beyond their expiry.
 
 **Fix.** A node limits each window to its expiry. A revote therefore starts by half of the expiry.
+A restarted node had a related fault: it timed the open attempts by the current policy's window, and now uses the longest that they pin.
 
 **Cost.** None.
 
-**Test.** `TestRevoteStartsByHalfOfTheExpiry`.
+**Tests.** `TestRevoteStartsByHalfOfTheExpiry` and `TestOpenAttemptKeepsItsAnswerWindow`.

@@ -69,8 +69,8 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 	})
 	scores.isCodivergent = s.hasTrustedContest(&leading)
 	scores.formBlockers = s.findBlockers(&leading)
-	// A verdict is judged only when no form commits.
-	if leading.Supporters.Count() < s.threshold || scores.formBlockers != 0 {
+	// Before rules version 4, a verdict is judged only when no form commits.
+	if s.parameters.JudgesEveryVerdict || leading.Supporters.Count() < s.threshold || scores.formBlockers != 0 {
 		for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 			candidate := decision.NewVerdictCandidate(s.ballots, answered, verdict)
 			scores.verdictBlockers |= s.findBlockers(&candidate)

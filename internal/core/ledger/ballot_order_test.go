@@ -202,3 +202,11 @@ func TestExpiryWithTwoAnswersIsNoDisagreement(t *testing.T) {
 		require.Equal(t, expected, f.verifyAudit(0).Result.Decision.AbortReason, version)
 	}
 }
+
+func TestDenialsForDifferentReasonsContestAnApproval(t *testing.T) {
+	for version, expected := range map[uint32]claim.Outcome{3: claim.SemanticCommit, 4: claim.Abort} {
+		f := newFixtureWithRules(t, version)
+		f.decidePattern("A", "DAAAEAA-AA-AA")
+		require.Equal(t, expected, f.verifyAudit(0).Result.Decision.Outcome, version)
+	}
+}

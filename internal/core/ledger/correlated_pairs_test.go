@@ -13,7 +13,7 @@ import (
 	"github.com/lorvane/quorate/verify"
 )
 
-func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
+func newFixtureWithFrequentBlockers(t *testing.T) *fixture {
 	f := newFixture(t, Options{})
 	// The two replicas have already used the allowance for a run of similar claims.
 	var stored wire.CalibrationState
@@ -25,6 +25,11 @@ func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
 	require.NoError(t, err)
 	*f.calibration = *restored
 	f.calibration.SetParameters(&f.GetRules().Calibration)
+	return f
+}
+
+func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
+	f := newFixtureWithFrequentBlockers(t)
 	decideClaim := func(claimID string, dissenters ...int) {
 		subject := f.admitClaim(claimID, 1)
 		f.executeRound(dissenters, encodeVote(subject, denial))
@@ -61,4 +66,12 @@ func TestPairThatOftenBlocksFormsNoContest(t *testing.T) {
 		bundle.Inputs.CorrelatedPairs = pairs
 		require.ErrorContains(t, verifier.VerifyAudit(bundle), expected)
 	}
+}
+
+func TestPairThatBlocksWithDifferentReasonsBecomesCorrelated(t *testing.T) {
+	f := newFixtureWithFrequentBlockers(t)
+	for index := 0; f.decidePattern(fmt.Sprint("blocked", index), "DAAAEAA-AA-AA").Outcome == claim.Abort; index++ {
+		require.Less(t, index, 50)
+	}
+	require.Equal(t, []int{4}, f.GetStatus().Replicas[0].CorrelatedWith)
 }

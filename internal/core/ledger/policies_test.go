@@ -45,3 +45,13 @@ func TestReplayDoesNotSeeAPolicyThatIsAdoptedLater(t *testing.T) {
 		require.Equal(t, expectedRoot, f.GetLogRoot(), rulesVersion)
 	}
 }
+
+func TestOpenAttemptKeepsItsAnswerWindow(t *testing.T) {
+	f := newFixture(t, Options{})
+	expected := f.GetPolicy().GetAnswerWindow()
+	f.admitClaim("A", 1)
+	f.executeCommand(record.AdminCommand{Action: record.ActionSetPolicy, Policy: editDefaultPolicy(`"tiers":`, `"answer_window_ms":1000,"tiers":`)})
+	f.restartFromSnapshot()
+	require.Less(t, f.GetPolicy().GetAnswerWindow(), expected)
+	require.Equal(t, expected, f.FindLongestOpenWindow())
+}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/decision"
@@ -24,6 +25,14 @@ func (l *Ledger) ListUnvoted(replica int) ([]*Attempt, error) {
 		attempts = append(attempts, attempt)
 	}
 	return attempts, nil
+}
+
+// FindLongestOpenWindow returns the longest answer window that an open attempt pins.
+func (l *Ledger) FindLongestOpenWindow() (window time.Duration) {
+	for open := range l.iterateTallies {
+		window = max(window, open.policy.GetAnswerWindow())
+	}
+	return window
 }
 
 // FindRevote returns the attempt of subject if it needs a second ballot of replica, and otherwise

@@ -52,6 +52,8 @@ type Calibration struct {
 	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
 	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
 	BlockingShortfall int
+	// With JudgesEveryVerdict, rivals of a verdict count as blockers although they contest no form.
+	JudgesEveryVerdict bool
 	// With ToleratesReordering, MajorityDetector and OutlierDetector use AddReorderedSample. The order in which
 	// tallies close depends on their votes, and any replica can choose it by withholding its own.
 	ToleratesReordering bool
@@ -158,6 +160,7 @@ func newCalibrationVersion3() Calibration {
 
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
+	version4.JudgesEveryVerdict = true
 	version4.MinInvertedVotes, version4.ExemptsCorroborated = 3, true
 	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
 	const toleratedRunLength = 10_000

@@ -187,7 +187,7 @@ func (p *Participant) Resume() (Requests, error) {
 	if err != nil {
 		return Requests{}, err
 	}
-	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.GetPolicy().GetAnswerWindow(), 0)
+	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.FindLongestOpenWindow(), 0)
 	var requests Requests
 	for _, attempt := range attempts {
 		p.requestBallot(attempt, &requests)

@@ -105,7 +105,7 @@ func (r naiveRule) findSemanticCommit() (best decision.Result, found bool) {
 		isBelowTier := slices.ContainsFunc(r.policy.GetTiers(), func(tier checker.Tier) bool {
 			return median.PayoutCents > tier.AboveCents && len(supporters) < tier.Supporters
 		})
-		if isBelowTier || !r.isSupported(lowest, fitOneWindow) || r.policy.Check(&testFacts, median) != nil {
+		if isBelowTier || !r.isSupported(lowest, fitOneWindow) || !r.isSupported(lowest, haveSameVerdict) || r.policy.Check(&testFacts, median) != nil {
 			continue
 		}
 		if len(supporters) > len(best.Supporters) || len(supporters) == len(best.Supporters) && lowest.PayoutCents < bestLowestCents {

@@ -110,7 +110,7 @@ func (r *Rule) Evaluate(input Input, policy *checker.Policy, facts *claim.Facts)
 	if verdictSupporters.Count() >= r.threshold {
 		var grouping Grouping
 		grouping.Build(input.Ballots, votes.getAnswered(), policy)
-		if form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts); supporters != 0 {
+		if form, supporters := r.findCommittedForm(input.Ballots, votes, &grouping, policy, facts); supporters != 0 && !r.isVerdictContested(input, votes, verdict) {
 			return Result{Outcome: claim.SemanticCommit, Form: form, Supporters: listReplicas(supporters)}, true
 		}
 		maxSupporters = grouping.FindLargestWindow()
@@ -157,6 +157,13 @@ func (r *Rule) findCommittedForm(ballots []Ballot, votes tally, grouping *Groupi
 
 func (r *Rule) getRequiredSupport(policy *checker.Policy, payoutCents int64) int {
 	return max(r.threshold, findTier(policy, payoutCents).Supporters)
+}
+
+// isVerdictContested reports whether a contest of verdict prevents a semantic commit. Rivals with different reason
+// codes or amounts contest no form, so before rules version 4 it never does.
+func (r *Rule) isVerdictContested(input Input, votes tally, verdict claim.Verdict) bool {
+	candidate := NewVerdictCandidate(input.Ballots, votes.getAnswered(), verdict)
+	return input.Variant == CurrentVariant && r.isContested(&candidate, votes)
 }
 
 // isContested reports whether a contest prevents the commit of candidate, or would if every awaited

@@ -55,20 +55,36 @@ func TestSeeds(t *testing.T) {
 		group         errgroup.Group
 	)
 	group.SetLimit(runtime.GOMAXPROCS(0))
+	var runs []Options
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runs = append(runs, buildOptions(seed, *replicaCount))
+		// Upgraded clusters run rules version 3 until the activation. Only there does a run have enough claims to change a standing.
+		if seed%3 == 0 {
+			runs = append(runs, buildOptions(seed, *replicaCount))
+			runs[len(runs)-1].RulesVersion = 3
+		}
+	}
+	// Few runs change a standing, so further seeds follow until both kinds of replica have become abstaining.
+	requiredCount, checksCoverage := len(runs), *seedCount >= 300 && *onlyCheck == ""
+	for offset := *seedCount; checksCoverage && offset < 5**seedCount; offset++ {
+		runs = append(runs, Options{Seed: 3 * (*firstSeed + offset), ReplicaCount: *replicaCount, RulesVersion: 3})
+	}
+	for runIndex, options := range runs {
+		seed := options.Seed
 		group.Go(func() error {
 			mutex.Lock()
-			isStopped := failureCount >= *maxFailures
+			isStopped := failureCount >= *maxFailures ||
+				runIndex >= requiredCount && counts[CoverageAbstainingHonest] > 0 && counts[CoverageAbstainingByzantine] > 0
 			mutex.Unlock()
 			if isStopped {
 				return nil
 			}
-			report, err := Run(buildOptions(seed, *replicaCount))
+			report, err := Run(options)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if violation, isViolation := errors.AsType[*Violation](err); isViolation && (*onlyCheck == "" || violation.Check == Check(*onlyCheck)) {
 				failureCount++
-				t.Errorf("seed %d, %d replicas: %v", seed, report.ReplicaCount, err)
+				t.Errorf("seed %d, %d replicas: %v (rules version option %d)", seed, report.ReplicaCount, err, options.RulesVersion)
 			} else if report.RecoveryTime > livenessTimeout/2 {
 				t.Logf("seed %d, %d replicas: recovery took %v", seed, report.ReplicaCount, report.RecoveryTime)
 			}
@@ -89,7 +105,7 @@ func TestSeeds(t *testing.T) {
 	for _, point := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%s: %d", point, counts[point])
 	}
-	if runCount >= 300 && *onlyCheck == "" {
+	if checksCoverage {
 		requireReached(t, counts,
 			CoverageCommit, CoverageAbort, CoverageExpiry, CoverageAmendment, CoverageRetriedAttempt,
 			CoveragePredecessorMismatch, CoverageReplayedSubmission, CoverageQuorumRead, CoverageAudit,

@@ -1,6 +1,7 @@
 package clustersim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
@@ -26,6 +27,8 @@ type Options struct {
 	ReplicaCount int
 	// HasScarceRoom makes the hosts report little room, so that claims wait and are returned.
 	HasScarceRoom bool
+	// RulesVersion is that of the committee; 0 selects the latest.
+	RulesVersion uint32
 	// Trace, if not nil, receives a line for each fault and each change of a replica's stage.
 	Trace io.Writer
 }
@@ -102,7 +105,7 @@ func newSimulation(options Options, random *rand.Rand, parameters parameters) *s
 	s.report = Report{ReplicaCount: parameters.replicaCount, Counts: map[CoveragePoint]int{}}
 	s.clientKey, s.adminKey = s.generateKey(), s.generateKey()
 	s.config = &cluster.Config{
-		RulesVersion: rules.LatestVersion,
+		RulesVersion: cmp.Or(options.RulesVersion, rules.LatestVersion),
 		Version:      cluster.FormatVersion, ID: "simulation", Simulated: true,
 		AdminKey:   signing.GetPublicKey(s.adminKey),
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: signing.GetPublicKey(s.clientKey)}},
