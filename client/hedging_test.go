@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,7 @@ const (
 	// Rounds of testRoundInterval take less CPU time, and add serviceSeconds to a wait.
 	testRoundInterval = 100 * time.Millisecond
 	serviceSeconds    = 0.5
+	racingSettings    = "settings: {calls_per_ballot: 1.68}"
 )
 
 // hedgingLoad is the peak rate for a duration, and then a burst, on 13 replicas whose models disagree.
@@ -71,9 +73,16 @@ func (load hedgingLoad) measureHedging(t *testing.T) (result hedgingResult) {
 	return result
 }
 
-func TestDefaultHedgingCutsTheTailWithinItsCost(t *testing.T) {
+func TestDefaultHedgingAddsNoCallsWithinTheAnswerWindow(t *testing.T) {
 	t.Parallel()
-	options := simulationOptions{roundInterval: testRoundInterval}
+	result := hedgingLoad{simulationOptions{roundInterval: testRoundInterval}, 20 * time.Second, 0}.measureHedging(t)
+	require.Less(t, result.p99Seconds, 8.5+serviceSeconds)
+	require.Less(t, result.callCount, 13.5, "only second ballots add calls")
+}
+
+func TestRacingCutsTheTailWithinItsCost(t *testing.T) {
+	t.Parallel()
+	options := simulationOptions{scenario: "models: {" + racingSettings + "}", roundInterval: testRoundInterval}
 	for _, load := range []hedgingLoad{{options, 27 * time.Second, 1200}, {options, 135 * time.Second, 0}} {
 		result := load.measureHedging(t)
 		require.Less(t, result.p99Seconds, 4.9+serviceSeconds)
@@ -85,6 +94,7 @@ func TestDefaultHedgingCutsTheTailWithinItsCost(t *testing.T) {
 func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
 	t.Parallel()
 	options := simulationOptions{scenario: string(mustGet(os.ReadFile("../scenarios/hard-claims/healthy.yaml"))), roundInterval: testRoundInterval}
+	options.scenario = strings.Replace(options.scenario, "\nmodels:\n", "\nmodels:\n  "+racingSettings+"\n", 1)
 	for _, options.deadCount = range []int{0, 4} {
 		result := hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t)
 		require.Less(t, result.p99Seconds, 7+serviceSeconds)
@@ -102,12 +112,12 @@ func TestAdmissionLeavesALargeBudgetOfHedgesUsable(t *testing.T) {
 
 func TestSlowOrderingAddsNoHedges(t *testing.T) {
 	t.Parallel()
-	require.Less(t, hedgingLoad{simulationOptions{roundInterval: 325 * time.Millisecond}, 45 * time.Second, 0}.measureHedging(t).callCount, 19.0)
+	require.Less(t, hedgingLoad{simulationOptions{scenario: "models: {" + racingSettings + "}", roundInterval: 325 * time.Millisecond}, 45 * time.Second, 0}.measureHedging(t).callCount, 19.0)
 }
 
 func TestHedgingStopsWhenLatencyRepeats(t *testing.T) {
 	t.Parallel()
-	options := simulationOptions{scenario: "models: {defaults: {latency_persistence: 1}}", roundInterval: testRoundInterval}
+	options := simulationOptions{scenario: "models: {defaults: {latency_persistence: 1}, " + racingSettings + "}", roundInterval: testRoundInterval}
 	require.Less(t, hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t).callCount, 15.5)
 }
 

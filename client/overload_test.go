@@ -209,7 +209,7 @@ func finishCanceledCalls(calls *sync.WaitGroup) func(askFunction) askFunction {
 }
 
 func TestOverloadIsNotCausedByHedgesThatAServerFinishes(t *testing.T) {
-	for _, settings := range []string{"max_concurrency: 8", "hedging: balanced"} {
+	for _, settings := range []string{"max_concurrency: 8, calls_per_ballot: 1.68", "calls_per_ballot: 1.68", "hedging: balanced"} {
 		t.Run(settings, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
 				var calls sync.WaitGroup

@@ -72,6 +72,8 @@ type Limits struct {
 	IsLineTooLong bool
 	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
 	ExtraCallLimit int
+	// DispersalLimit is a number of concurrent dispersals that keeps the processors, disks and links busy.
+	DispersalLimit int
 }
 
 // Controller is not safe for concurrent use. All times are monotonic.
@@ -174,7 +176,7 @@ func (c *Controller) isAtCapacity(now time.Duration, stage *windowEstimator) boo
 // ComputeLimits takes the backlog at the time now, and returns what the measurements allow.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	voteLatency, isLineTooLong := c.detectQueues(now, backlog)
-	limits := Limits{IsOverloaded: now < c.overloadEndTime, IsLineTooLong: isLineTooLong}
+	limits := Limits{IsOverloaded: now < c.overloadEndTime, IsLineTooLong: isLineTooLong, DispersalLimit: c.votes.computeWindow(now, c.timeout/4)}
 	// queuingTime covers a vote, and then the report of its room. Waiting claims may raise the load of each stage to its factor.
 	queuingTime, voteFactor, callFactor := c.timeout/5, 2, earlyCallFactor
 	if c.isAtCapacity(now, &c.votes) {

@@ -85,11 +85,12 @@ type Hedging string
 
 // The values of CallSettings.Hedging.
 const (
-	HedgingOff      Hedging = "off"
+	HedgingOff Hedging = "off"
+	// HedgingBalanced repeats only a call that seems lost, and prefers its answer while it can still count.
 	HedgingBalanced Hedging = "balanced"
-	// HedgingFast cuts the p99 by a further quarter, and implies StopAtDecision. It is not the
-	// default because it doubles the calls. Select it when waiting costs more than model
-	// time does (journal/hard-claims.md).
+	// HedgingFast races several calls, which halves the p99, and implies StopAtDecision. It is not the
+	// default because the fastest reply hides dissent, which adds wrong commits. Select it only when
+	// waiting costs more than they do (journal/bug-hedging-hides-dissent.md).
 	HedgingFast Hedging = "fast"
 )
 
@@ -119,7 +120,7 @@ type CallSettings struct {
 	InitialAdmissionLimit int     `json:"initial_admission_limit,omitzero" yaml:"initial_admission_limit"`
 	MaxRetries            *int    `json:"max_retries,omitzero" yaml:"max_retries"`
 	Hedging               Hedging `json:"hedging,omitzero" yaml:"hedging"`
-	// CallsPerBallot, unless it is 0, replaces the budget that Hedging selects. A value of 7 cuts the p99 by a
+	// CallsPerBallot, unless it is 0, makes calls race within that budget. A value of 7 cuts the p99 by a
 	// further sixth, for twice the calls of HedgingFast (journal/hard-claims.md).
 	CallsPerBallot float64 `json:"calls_per_ballot,omitzero" yaml:"calls_per_ballot"`
 	// StopAtDecision cancels a first call when its attempt is decided, which saves about a tenth
@@ -155,6 +156,11 @@ func (s *CallSettings) Validate() error {
 		return fmt.Errorf("calls_per_ballot must be between 1 and %d, got %v", highestCallsPerBallot, s.CallsPerBallot)
 	}
 	return nil
+}
+
+// IsRacing reports whether a ballot may take the fastest answer of several calls.
+func (s *CallSettings) IsRacing() bool {
+	return s.Hedging == HedgingFast || s.Hedging == HedgingBalanced && s.CallsPerBallot != 0
 }
 
 // GetCallsPerBallot returns the bound on a claim's mean number of model calls, divided by the number of replicas.

@@ -230,8 +230,9 @@ func TestOverloadedEndpointStaysAvailableAndRecovers(t *testing.T) {
 func TestHedgingKeepsTheGoodputOfASaturatedEndpoint(t *testing.T) {
 	// 64 slots serve a call every 37 ms.
 	for _, interval := range []time.Duration{20 * time.Millisecond, 40 * time.Millisecond} {
+		const racing = "balanced, calls_per_ballot: 1.68"
 		answeredCounts := map[string]float64{}
-		for _, hedging := range []string{"off", "balanced", "fast"} {
+		for _, hedging := range []string{"off", "balanced", racing, "fast"} {
 			runWithLoadFixture(t, "models: {defaults: {slots: 64}, settings: {hedging: "+hedging+"}}", func(t *testing.T, f *loadFixture) {
 				f.offerLoad(interval, time.Minute)
 				warmUpCount := f.answeredCount.Load()
@@ -242,7 +243,7 @@ func TestHedgingKeepsTheGoodputOfASaturatedEndpoint(t *testing.T) {
 		}
 		t.Log(interval, answeredCounts)
 		require.Greater(t, answeredCounts["off"], 0.9*120*27)
-		require.Greater(t, min(answeredCounts["balanced"], answeredCounts["fast"]), 0.95*answeredCounts["off"])
+		require.Greater(t, min(answeredCounts["balanced"], answeredCounts[racing], answeredCounts["fast"]), 0.95*answeredCounts["off"])
 	}
 }
 

@@ -2,14 +2,12 @@ package voter
 
 import (
 	"time"
-
-	"github.com/lorvane/quorate/internal/node/model"
 )
 
 func (r *race) getSchedule() hedgeSchedule { return hedgeSchedule(r.settings.GetCallsPerBallot()) }
 
 func (r *race) isHedged() bool {
-	return r.settings.Hedging != model.HedgingOff && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load()
+	return r.settings.IsRacing() && !r.attempt.isSecondBallot() && !r.attempt.isDecided.Load()
 }
 
 func (r *race) getFirstDelay() time.Duration {
@@ -29,6 +27,9 @@ func (r *race) getNextDelay() time.Duration {
 	defer e.mutex.Unlock()
 	// The lower bound prevents a busy loop while timeoutTime stands still just before the deadline.
 	nextDelay := max(r.deadline-e.timeoutTime, updateInterval)
+	if !r.settings.IsRacing() {
+		return min(nextDelay, max(r.getTimeUntilBackupCall(), updateInterval))
+	}
 	if !r.isHedged() {
 		return nextDelay
 	}
@@ -38,7 +39,9 @@ func (r *race) getNextDelay() time.Duration {
 // startDueCalls starts extra calls as far as the schedule, the budget and the concurrency limit allow.
 func (r *race) startDueCalls() {
 	e, kind, countDueCalls := r.evaluator, hedgeCall, r.countDueHedges
-	if r.attempt.isSecondBallot() {
+	if !r.settings.IsRacing() {
+		countDueCalls = r.countDueBackupCalls
+	} else if r.attempt.isSecondBallot() {
 		kind, countDueCalls = revoteCall, r.countDueRevoteCalls
 	}
 	for dueCount := countDueCalls(); r.extraCallCount < dueCount && len(r.answers) == 0 && !r.hasPrimaryCallFailed() && e.takeSpareSlot(kind); {

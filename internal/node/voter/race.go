@@ -183,12 +183,15 @@ func (r *race) hasPrimaryCallFailed() bool { return r.abstention != nil || r.has
 // shouldAwaitPrimaryCall reports whether the answer of a hedge is deferred. The fastest of several replies tends to be
 // the shortest, so hedges hide some of the dissent that would contest a wrong answer.
 func (r *race) shouldAwaitPrimaryCall() bool {
-	if r.attempt.isSecondBallot() || r.hasPrimaryCallFailed() {
+	if r.attempt.isSecondBallot() && r.settings.IsRacing() || r.hasPrimaryCallFailed() {
 		return false
 	}
 	e, progress := r.evaluator, r.evaluator.config.GetProgress(r.attempt)
 	e.lockState()
 	defer e.mutex.Unlock()
+	if !r.settings.IsRacing() {
+		return r.deadline-e.timeoutTime > backupMargin+2*progress.VoteDelay
+	}
 	return progress.IsDisputed && e.now-r.startTime+progress.VoteDelay < r.getSchedule().computeDeferralAge(e.hedging.latency.median, r.attempt.Policy.GetAnswerWindow())
 }
 

@@ -7,13 +7,13 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
-// The ledger asks only dissenters for a second ballot, and often late. A dissenter therefore lets the other calls
+// The ledger asks only dissenters for a second ballot, and often late. A dissenter whose calls race therefore lets the other calls
 // of its first ballot continue, and the first of them to answer supplies the second ballot. That answer
 // comes from another call than the first ballot, and is selected by its latency alone.
 
 // mayNeedSecondBallot reports whether form differs from the leading form of an undecided tally.
 func (r *race) mayNeedSecondBallot(form claim.Form) bool {
-	if r.attempt.isSecondBallot() {
+	if r.attempt.isSecondBallot() || !r.settings.IsRacing() {
 		return false
 	}
 	leading := r.evaluator.config.GetProgress(r.attempt).LeadingForm

@@ -152,7 +152,7 @@ func TestDecisionEndsOnlyTheSecondBallot(t *testing.T) {
 		}
 		f.startBallot(newSecondAttempt())
 		require.EqualValues(t, secondOrdinal, (<-f.votes).Ordinal)
-		require.EqualValues(t, 6, f.callCount.Load())
+		require.EqualValues(t, 1, f.callCount.Load())
 		synctest.Wait()
 
 		f.startBallot(f.attempt)

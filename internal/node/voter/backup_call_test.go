@@ -1,0 +1,56 @@
+package voter
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/node/model"
+)
+
+// slowDissentModel suspects fraud in the primary call of each ballot, after primaryLatency. Any other call
+// gives another reason in 100 ms.
+type slowDissentModel struct{ primaryLatency time.Duration }
+
+func (m slowDissentModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	latency, code := 100*time.Millisecond, "EXCLUDED_PERIL"
+	if call.Index%firstRevoteCallIndex == 0 {
+		latency, code = m.primaryLatency, "SUSPECTED_FRAUD"
+	}
+	if !delay.Sleep(ctx, latency) {
+		return model.Reply{}, ctx.Err()
+	}
+	return model.Reply{Text: []byte(`{"verdict":"deny","reason_codes":["` + code + `"]}`)}, nil
+}
+
+func TestDefaultBallotTakesThePrimaryCallUnlessItIsLost(t *testing.T) {
+	for _, test := range []struct {
+		hedging            string
+		primaryLatency     time.Duration
+		expectedCode       string
+		expectedExtraCount int
+	}{
+		{"balanced", 8 * time.Second, "SUSPECTED_FRAUD", 0},
+		{"balanced", 18 * time.Second, "SUSPECTED_FRAUD", 1},
+		{"balanced", time.Hour, "EXCLUDED_PERIL", 1},
+		{"off", 18 * time.Second, "SUSPECTED_FRAUD", 0},
+	} {
+		for _, ordinal := range []int{firstOrdinal, secondOrdinal} {
+			runWithLoadFixture(t, "models: {settings: {hedging: "+test.hedging+"}}", func(t *testing.T, f *loadFixture) {
+				f.offerLoad(peakInterval, 10*time.Second)
+				f.ballots.Wait()
+				time.Sleep(time.Minute)
+				f.source = slowDissentModel{test.primaryLatency}
+				f.extraCount.Store(0)
+				startTime := time.Now()
+				require.Equal(t, claim.Form{Verdict: claim.Deny, ReasonCodes: []string{test.expectedCode}}, f.evaluateBallot(ordinal).Form, "%+v", test)
+				require.Less(t, time.Since(startTime), testTimeout-2*updateInterval)
+				require.EqualValues(t, test.expectedExtraCount+ordinal-firstOrdinal, f.extraCount.Load(), "%+v", test)
+			})
+		}
+	}
+}
