@@ -23,6 +23,8 @@ const (
 	assumedVoteRate = 20
 	// maxBurstCount covers a burst at peak load, and the claims that arrive until a slow machine has finished it.
 	maxBurstCount = 2400
+	// minDispersalLimit lets a node with a low estimate of its rate of votes fill its batches.
+	minDispersalLimit = 512
 	// The calls in flight may reach earlyCallFactor windows. At peak load that covers a whole burst.
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
@@ -72,7 +74,7 @@ type Limits struct {
 	IsLineTooLong bool
 	// ExtraCallLimit is the number of calls at the endpoint from which a hedge would delay other claims.
 	ExtraCallLimit int
-	// DispersalLimit is a number of concurrent dispersals that keeps the processors, disks and links busy.
+	// DispersalLimit is a number of concurrent dispersals that keeps the processors, disks and links busy. It applies only while votes queue.
 	DispersalLimit int
 }
 
@@ -176,7 +178,10 @@ func (c *Controller) isAtCapacity(now time.Duration, stage *windowEstimator) boo
 // ComputeLimits takes the backlog at the time now, and returns what the measurements allow.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	voteLatency, isLineTooLong := c.detectQueues(now, backlog)
-	limits := Limits{IsOverloaded: now < c.overloadEndTime, IsLineTooLong: isLineTooLong, DispersalLimit: c.votes.computeWindow(now, c.timeout/4)}
+	limits := Limits{IsOverloaded: now < c.overloadEndTime, IsLineTooLong: isLineTooLong, DispersalLimit: math.MaxInt}
+	if now < c.votes.queueEndTime {
+		limits.DispersalLimit = max(minDispersalLimit, c.votes.computeWindow(now, c.timeout/4))
+	}
 	// queuingTime covers a vote, and then the report of its room. Waiting claims may raise the load of each stage to its factor.
 	queuingTime, voteFactor, callFactor := c.timeout/5, 2, earlyCallFactor
 	if c.isAtCapacity(now, &c.votes) {

@@ -15,9 +15,9 @@ const (
 	maxReplyBytes = 160 << 20
 	// maxOverloadLineLength keeps an endpoint busy. A longer line would only add to the wait.
 	maxOverloadLineLength = 256
-	// bytesPerUndecidedAttempt is the part of the runtime's memory limit that each undecided attempt needs, also
-	// while it waits only for the votes of peers. It leaves room for decided attempts and for garbage.
-	bytesPerUndecidedAttempt = 56 << 10
+	// bytesPerOpenTally is the part of the runtime's memory limit that each open tally needs, also
+	// while it waits only for the votes of peers. It leaves room for garbage.
+	bytesPerOpenTally = 56 << 10
 	// initialWindowWithoutLine applies under rules without a waiting line, where the claims beyond the room
 	// are refused at once. It is what 64 slots serve in 14 s.
 	initialWindowWithoutLine = 384
@@ -76,12 +76,14 @@ func (v *Voter) UpdateAdmission(state *ledger.Ledger, self int) *Admission {
 		Limits: v.computeLimits(), MemoryLoad: float64(v.replyBytes.Load()) / maxReplyBytes, VoteDelay: max(v.controller.GetVoteLatency(now), v.backlog.OldestVoteAge),
 		WaitingCount: state.GetWaitingCount(), hasWaitingLine: v.hasWaitingLine, waitingCounts: state.CountWaitingClaims(),
 	}
-	current.Room = max(0, min(current.Room, v.maxUndecidedCount-state.GetUndecidedCount()))
+	current.Room = max(0, min(current.Room, v.maxOpenCount-state.GetOpenCount()))
 	// A node without a model finishes its ballots at once, but its abstentions help no decision.
 	if current.MemoryLoad >= 1 || v.hasWaitingLine && !v.modelState.IsAvailable {
 		current.Room = 0
 	}
 	current.Report = voting.Room{AttemptCount: current.Room, RequestCount: v.requestCount, IsLineTooLong: current.IsLineTooLong}
+	v.dispersals.ceiling = current.DispersalLimit
+	v.dispersals.grantRequests(0)
 	v.admission.Store(current)
 	return current
 }

@@ -40,15 +40,21 @@ func (r *race) callWithRetries() Evaluation {
 	if r.attempt.isSecondBallot() {
 		kind = revoteCall
 	}
-	for ; ; kind = retryCall {
+	for wasRateLimited := false; ; kind = retryCall {
 		if reason := r.waitForSlot(); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
 		reply, err := e.callInSlot(r.ctx, kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
+			if wasRateLimited && r.ctx.Err() == nil {
+				e.lockState()
+				e.limiter.confirmationEndTime = e.now + limitLifetime
+				e.mutex.Unlock()
+			}
 			return EvaluateReply(call, reply, err)
 		}
+		wasRateLimited = wasRateLimited || failure.IsRateLimited
 		call.RetryCount++
 		r.hasFailedCall.Store(true)
 		e.lockState()
@@ -119,8 +125,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	e.lockState()
 	sample := &latencySample{startTime: e.now}
 	e.limiter.startedCount++
-	startTime, callNumber, suspicion := e.now, e.limiter.startedCount, e.outage.suspicion
-	suspicion.addNewCalls(1)
+	startTime, callNumber, recordCallEnd := e.now, e.limiter.startedCount, e.outage.suspicion.recordCallStart()
 	if kind == firstCall {
 		e.hedging.latency.addSample(sample)
 	}
@@ -134,7 +139,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 	defer e.mutex.Unlock()
 	defer e.limiter.releaseSlot(e.now)
 	e.hedging.latency.finishSample(sample, e.now, isServed)
-	suspicion.addNewCalls(-1)
+	recordCallEnd()
 	switch {
 	case isServed:
 		e.limiter.dequeuedCount = max(e.limiter.dequeuedCount, callNumber)
@@ -142,8 +147,10 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 		e.recordEndpointSuccess(startTime)
 	case !isFailure:
 		e.limiter.canceledCount++
-	case failure.IsRateLimited && e.limiter.recordRejection(e.now, kind != firstCall):
-		err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
+	case failure.IsRateLimited:
+		if e.limiter.recordRejection(e.now, kind != firstCall); e.limiter.learnedLimit != 0 && e.now < e.limiter.confirmationEndTime {
+			err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
+		}
 	}
 	return reply, err
 }

@@ -16,6 +16,8 @@ const (
 	minQueueDelay     = 1500 * time.Millisecond
 	minQueuedCount    = 32
 	queueHoldDuration = 10 * time.Second
+	// A lasting delay is a queue if at least maxLateShare of the replies are late.
+	maxLateShare = 0.05
 	// Rate-limit responses show a limit once minRejectedBallotCount more ballots have had one than have been
 	// served. Fewer may be caused by the claims themselves.
 	minRejectedBallotCount = 4
@@ -45,6 +47,9 @@ type concurrencyLimiter struct {
 	limitAtLastReply    float64
 	lastRejectionTime   time.Duration
 	rejectedBallotCount int
+	// Until confirmationEndTime, rate limits are known to depend on the load and not on the claim, because
+	// the endpoint has served a ballot that it had rejected.
+	confirmationEndTime time.Duration
 
 	inFlightCount int
 	// canceledCount estimates the canceled calls on which a server that ignores cancellation still works.
@@ -66,6 +71,13 @@ type concurrencyLimiter struct {
 	// queuedCount calls that started after unqueuedStartTime have all had a delay.
 	queuedCount                     int
 	unqueuedStartTime, queueEndTime time.Duration
+	delayed                         delayedReplies
+}
+
+// delayedReplies describes the consecutive replies since startTime that exceeded the base latency.
+type delayedReplies struct {
+	startTime, minLatency time.Duration
+	replyCount, lateCount int
 }
 
 func (l *concurrencyLimiter) getLimit() int {
@@ -113,19 +125,20 @@ func (l *concurrencyLimiter) grantRequests(now time.Duration) {
 	}
 }
 
-// recordRejection takes a rate-limit response to a call that still holds its slot, and reports whether
-// the node's other calls are the likely cause. The limit then becomes the number of those calls. A further
-// call for the same claim never establishes a limit, and lowers it only if it took the last slot.
-func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bool) (isLimited bool) {
+// recordRejection takes a rate-limit response to a call that still holds its slot. If
+// the node's other calls are the likely cause, the limit becomes the number of those calls. A further
+// call for the same claim never establishes a limit, and lowers only a confirmed one, if it took the last slot.
+func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bool) {
 	if !isFurtherCall {
 		l.rejectedBallotCount = min(l.rejectedBallotCount+1, minRejectedBallotCount)
+	} else if now >= l.confirmationEndTime {
+		return
 	}
 	isAtLimit := l.learnedLimit != 0 && l.inFlightCount >= l.getLimit()
 	if l.inFlightCount == 1 || !isAtLimit && (isFurtherCall || l.rejectedBallotCount < minRejectedBallotCount) {
-		return l.learnedLimit != 0
+		return
 	}
 	l.learnedLimit, l.lastRejectionTime = min(float64(l.getLimit()), max(float64(l.inFlightCount-1), l.limitAtLastReply*3/4-minRejectedBallotCount)), now
-	return true
 }
 
 // recordReply takes a served call that still holds its slot.
@@ -149,13 +162,33 @@ func (l *concurrencyLimiter) detectQueue(now, startTime time.Duration) {
 	switch {
 	case startTime <= l.unqueuedStartTime:
 	case now-startTime < l.baseLatency+minQueueDelay:
-		l.unqueuedStartTime, l.queuedCount = startTime, 0
+		l.unqueuedStartTime, l.queuedCount, l.delayed = startTime, 0, delayedReplies{}
 	default:
 		l.queuedCount++
+		l.reviseBaseLatency(now, now-startTime)
 	}
 	if l.queuedCount >= minQueuedCount || len(l.requests) > 0 {
 		l.queueEndTime = now + queueHoldDuration
 	}
+}
+
+// reviseBaseLatency adopts a delay that has lasted for a whole timeout and has made hardly any reply late.
+// The base latency may come from one unusually fast reply, or from a model that has been replaced.
+func (l *concurrencyLimiter) reviseBaseLatency(now, latency time.Duration) {
+	d := &l.delayed
+	if d.replyCount++; d.replyCount == 1 {
+		d.startTime, d.minLatency = now, latency
+	}
+	if d.minLatency = min(d.minLatency, latency); l.wasLastReplyLate {
+		d.lateCount++
+	}
+	if now-d.startTime < l.timeout {
+		return
+	}
+	if l.queuedCount >= minQueuedCount && float64(d.lateCount) < maxLateShare*float64(d.replyCount) {
+		l.baseLatency = d.minLatency
+	}
+	*d = delayedReplies{}
 }
 
 func (l *concurrencyLimiter) isQueuing(now time.Duration) bool { return now < l.queueEndTime }

@@ -7,14 +7,10 @@ import (
 	"github.com/lorvane/quorate/internal/node/rationale"
 )
 
-// minDispersalLimit lets a node without a measured rate of votes fill its batches.
-const minDispersalLimit = 512
-
 // disperseInOrder stores text. Beyond backpressure.Limits.DispersalLimit, the ballot with the earliest dueTime
 // goes first. A slow reply would otherwise queue behind the votes on later claims until its own claim expires.
 func (v *Voter) disperseInOrder(ctx context.Context, dueTime time.Time, text []byte) (rationale.Locator, error) {
 	v.mutex.Lock()
-	v.dispersals.ceiling = max(minDispersalLimit, v.GetAdmission().DispersalLimit)
 	request := v.dispersals.requestSlot(0, dueTime.Sub(v.startTime))
 	v.mutex.Unlock()
 	defer func() {

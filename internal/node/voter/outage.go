@@ -38,23 +38,37 @@ type suspicion struct {
 	// medianLatency is the estimate at startTime, before calls that hang have raised it.
 	medianLatency time.Duration
 	// newCallCount is the number of calls in flight that started during the suspicion.
-	newCallCount int
+	// recentCallCount of them started after the latest of the rejectedProbeCount rate-limited probes.
+	newCallCount, recentCallCount, rejectedProbeCount int
 	// busyCallCount is the highest number of calls in flight at which a probe was rate-limited.
 	busyCallCount int
 }
 
-// addNewCalls accepts a nil receiver.
-func (s *suspicion) addNewCalls(count int) {
-	if s != nil {
-		s.newCallCount += count
+// recordCallStart accepts a nil receiver. It and its result require the evaluator's mutex.
+func (s *suspicion) recordCallStart() (recordCallEnd func()) {
+	if s == nil {
+		return func() {}
+	}
+	s.newCallCount++
+	s.recentCallCount++
+	rejectedProbeCount := s.rejectedProbeCount
+	return func() {
+		if s.newCallCount--; s.rejectedProbeCount == rejectedProbeCount {
+			s.recentCallCount--
+		}
 	}
 }
 
 // recordRejectedProbe reports whether the node's own calls can explain the rate limit. They cannot
-// once half of them have ended and the endpoint has accepted no call in their stead.
+// once half of them have ended and the endpoint has accepted no call in their stead. A call counts as
+// accepted if it has outlasted a probe, because a rejection takes time too.
 func (s *suspicion) recordRejectedProbe(inFlightCount int) (isBusy bool) {
-	s.busyCallCount = max(s.busyCallCount, inFlightCount)
-	return s.newCallCount > 0 || 2*inFlightCount > s.busyCallCount
+	acceptedCount := inFlightCount - s.recentCallCount
+	s.busyCallCount = max(s.busyCallCount, acceptedCount)
+	isBusy = s.newCallCount > s.recentCallCount || 2*acceptedCount > s.busyCallCount
+	s.recentCallCount = 0
+	s.rejectedProbeCount++
+	return isBusy
 }
 
 // outageDetector tracks whether the endpoint can answer. A failed first call or a silence only

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"runtime/debug"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+)
+
+func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {" + formatConstantLatency(18) + "}}"})
+		var onset, later claimGroup
+		s.submitLoad(&onset, peakRate, 40*time.Second)
+		s.submitLoad(&later, peakRate, 10*time.Second)
+		s.waitForClaims(&onset, &later)
+		require.Zero(t, later.refusedCount+later.weakCount+onset.weakCount)
+		knownissue.ExpectFailure(t, "bug-slow-cold-model-is-refused.md", func(t testing.TB) { require.Zero(t, onset.refusedCount) })
+	})
+}
+
+func TestOverloadByASuddenSlowdownReachesNoAdjuster(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(6) + "]"})
+		var claims claimGroup
+		s.submitLoad(&claims, 30, 25*time.Second)
+		s.waitForClaims(&claims)
+		knownissue.ExpectFailure(t, "bug-slowdown-aborts-admitted-claims.md", func(t testing.TB) { require.Zero(t, claims.weakCount) })
+	})
+}
+
+// The test is not parallel, because it changes the memory limit of the process while the voters start.
+func TestOverloadOfMemoryCountsDecidedTallies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxOpenCount, bytesPerAttempt = 100, 56 << 10
+		modelCount := 0
+		previousLimit := debug.SetMemoryLimit(maxOpenCount * bytesPerAttempt)
+		defer debug.SetMemoryLimit(previousLimit)
+		s := startSimulation(t, simulationOptions{replicaCount: 4, wrapModel: func(ask askFunction) askFunction {
+			if modelCount++; modelCount > 1 {
+				return ask
+			}
+			return func(ctx context.Context, _ model.Call) (model.Reply, error) {
+				<-ctx.Done()
+				return model.Reply{}, ctx.Err()
+			}
+		}})
+		debug.SetMemoryLimit(previousLimit)
+		var claims claimGroup
+		s.submitLoad(&claims, peakRate, 18*time.Second)
+		s.mutex.Lock()
+		openCount := s.ledger.GetOpenCount()
+		s.mutex.Unlock()
+		s.waitForClaims(&claims)
+		require.Equal(t, maxOpenCount, openCount)
+	})
+}
