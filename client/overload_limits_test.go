@@ -25,13 +25,23 @@ func TestOverloadIsNotAssumedForAColdModelOf18Seconds(t *testing.T) {
 	})
 }
 
-func TestOverloadByASuddenSlowdownReachesNoAdjuster(t *testing.T) {
+// countWeakAfterSlowdown saturates an endpoint whose latency then rises from 2 s to latencySeconds.
+func countWeakAfterSlowdown(t *testing.T, latencySeconds int) int {
+	s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(latencySeconds) + "]"})
+	var claims claimGroup
+	s.submitLoad(&claims, 30, 25*time.Second)
+	s.waitForClaims(&claims)
+	return claims.weakCount
+}
+
+func TestOverloadByAThreefoldSlowdownReachesNoAdjuster(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countWeakAfterSlowdown(t, 6)) })
+}
+
+func TestOverloadByAnEightfoldSlowdownReachesNoAdjuster(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
-		s := startSimulation(t, simulationOptions{scenario: "models: {defaults: {slots: 32, " + formatConstantLatency(2) + "}}\nevents: [" + formatSlowdown(6) + "]"})
-		var claims claimGroup
-		s.submitLoad(&claims, 30, 25*time.Second)
-		s.waitForClaims(&claims)
-		knownissue.ExpectFailure(t, "bug-slowdown-aborts-admitted-claims.md", func(t testing.TB) { require.Zero(t, claims.weakCount) })
+		weakCount := countWeakAfterSlowdown(t, 16)
+		knownissue.ExpectFailure(t, "bug-slowdown-aborts-admitted-claims.md", func(t testing.TB) { require.Zero(t, weakCount) })
 	})
 }
 

@@ -1,9 +1,14 @@
 package node
 
 import (
+	"time"
+
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/voter"
 )
+
+// voteStallTimeout exceeds the heartbeat of an idle committee, and ends before the first hold of a ballot does.
+const voteStallTimeout = 2500 * time.Millisecond
 
 // modelVoter connects the ledger's requests for ballots to the node's model.
 type modelVoter struct {
@@ -15,9 +20,10 @@ func newModelVoter(n *node, options Options) *modelVoter {
 	v := &modelVoter{}
 	v.evaluator = voter.NewModelEvaluator(voter.EvaluatorConfig{
 		Model: options.Model, Timeout: n.config.Expiry, Logger: n.logger, Registerer: n.metrics.registry,
-		GetPolicy:    func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
-		GetAdmission: func() *voter.Admission { return v.GetAdmission() },
-		GetProgress:  n.getTallyProgress, HasModelQuorum: func() bool { return n.view.Load().hasModelQuorum },
+		GetPolicy:         func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },
+		IsOrderingStalled: func() bool { return time.Since(n.view.Load().roundTime) >= voteStallTimeout },
+		GetAdmission:      func() *voter.Admission { return v.GetAdmission() },
+		GetProgress:       n.getTallyProgress, HasModelQuorum: func() bool { return n.view.Load().hasModelQuorum },
 	})
 	for _, reason := range voter.ListAbstentionReasons() {
 		n.metrics.votes.WithLabelValues(reason)

@@ -58,6 +58,8 @@ type ModelBounds struct {
 	MaxWindow int
 	// MedianLatency excludes the wait for a slot in the node.
 	MedianLatency time.Duration
+	// IsQueuing is true while calls wait for a slot, in the node or at the endpoint.
+	IsQueuing bool
 }
 
 // Limits is what a Controller allows for a Backlog.
@@ -85,6 +87,8 @@ type Controller struct {
 	base                             baseLatencyEstimator
 	meanReplyBytes                   int
 	overloadEndTime, lastVoteLatency time.Duration
+	// lastTimelyReplyTime is that of the latest reply within getReplyTarget.
+	lastTimelyReplyTime time.Duration
 	// baseVoteLatency is the mean latency of votes without a queue, which depends on the distance between the nodes.
 	baseVoteLatency time.Duration
 	// burstVoteLimit is the number of votes that may queue for most of the timeout.
@@ -99,6 +103,9 @@ func NewController(timeout time.Duration) *Controller {
 // RecordReply takes a first ballot that the model has answered, and the Backlog.CallCount at its start.
 func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyBytes int) {
 	c.replies.recordCompletion(now, latency, 0)
+	if latency <= c.getReplyTarget() {
+		c.lastTimelyReplyTime = now
+	}
 	c.base.recordReply(latency, c.getReplyTarget(), callCount)
 	c.meanReplyBytes += (replyBytes - c.meanReplyBytes) / min(c.replies.completedCount, meanSampleCount)
 }
@@ -143,8 +150,14 @@ func (c *Controller) getReplyTarget() time.Duration {
 
 // computeReplyWindow deducts half a standard deviation if the latencies vary, because the estimate is the
 // highest of many samples.
-func (c *Controller) computeReplyWindow(now time.Duration) int {
-	window := c.replies.computeWindow(now, c.getReplyTarget())
+func (c *Controller) computeReplyWindow(now time.Duration, isQueuing bool) int {
+	target := c.getReplyTarget()
+	// A queue must drain in time if the endpoint becomes three times slower. If every reply stays late although
+	// the window is that small, the cause is a slower model and no queue.
+	if isQueuing && now-c.lastTimelyReplyTime < c.timeout*3/4 {
+		target = c.base.latency + (c.timeout-c.base.latency)/6
+	}
+	window := c.replies.computeWindow(now, target)
 	if c.replies.meanLatency > c.base.latency*5/4 {
 		window -= int(math.Round(math.Sqrt(float64(window)) / 2))
 	}
@@ -190,7 +203,7 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	if c.isAtCapacity(now, &c.replies) {
 		callFactor = 1
 	}
-	replyWindow := max(1, min(c.computeReplyWindow(now), bounds.MaxWindow))
+	replyWindow := max(1, min(c.computeReplyWindow(now, bounds.IsQueuing), bounds.MaxWindow))
 	// A claim with an early reply becomes a vote at once, so the votes have their own limit within their window.
 	voteLimit := max(1, c.votes.computeWindow(now, c.timeout/5), int(c.burstVoteLimit), int(assumedVoteRate*(c.timeout-voteLatency).Seconds()))
 	if !limits.IsOverloaded {

@@ -94,7 +94,7 @@ func (v *Voter) GetAdmission() *Admission { return v.admission.Load() }
 // computeLimits requires v.mutex.
 func (v *Voter) computeLimits() backpressure.Limits {
 	state := &v.modelState
-	bounds := backpressure.ModelBounds{InitialWindow: state.InitialAdmissionLimit, MaxWindow: math.MaxInt, MedianLatency: state.MedianLatency}
+	bounds := backpressure.ModelBounds{InitialWindow: state.InitialAdmissionLimit, MaxWindow: math.MaxInt, MedianLatency: state.MedianLatency, IsQueuing: state.IsQueuing}
 	if state.MedianLatency > 0 {
 		// Each slot serves this many calls in a sixth of the timeout, so they all end in time if the model becomes three times slower.
 		callsPerSlot := max(1, v.config.Timeout.Seconds()/6/state.MedianLatency.Seconds())

@@ -36,6 +36,8 @@ type EvaluatorConfig struct {
 	// HasModelQuorum reports whether a quorum of the committee has an available model. It must not block.
 	// It is nil outside a committee, where no ballot waits for the end of an outage.
 	HasModelQuorum func() bool
+	// IsOrderingStalled is true while no vote can reach the ledger. It must not block, and may be nil.
+	IsOrderingStalled func() bool
 	// GetPolicy returns the policy in force, which probes use. If it is nil, they use that of the latest ballot.
 	GetPolicy func() *checker.Policy
 	// GetAdmission is Voter.GetAdmission, or nil outside a committee.
@@ -60,13 +62,14 @@ type ModelEvaluator struct {
 	mutex    sync.Mutex
 	settings *model.CallSettings
 	// now excludes the pauses of the process, and timeoutTime also those in which an outage
-	// held the ballots.
-	now, timeoutTime time.Duration
-	startTime        time.Time
-	pauses           timing.PauseDetector
-	limiter          concurrencyLimiter
-	hedging          hedgingState
-	outage           outageDetector
+	// held the ballots or ordering stalled.
+	now, timeoutTime  time.Duration
+	startTime         time.Time
+	pauses            timing.PauseDetector
+	limiter           concurrencyLimiter
+	hedging           hedgingState
+	outage            outageDetector
+	isOrderingStalled bool
 }
 
 // NewModelEvaluator returns an evaluator, which the caller must Close.
@@ -101,7 +104,9 @@ func (e *ModelEvaluator) lockState() {
 	step, _ := e.pauses.MeasureStep(time.Since(e.startTime))
 	e.now += step
 	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
-	if !e.outage.isHoldingBallots(e.now) {
+	if e.isOrderingStalled {
+		e.extendHold(step)
+	} else if !e.outage.isHoldingBallots(e.now) {
 		e.timeoutTime += step
 	}
 }
@@ -122,6 +127,7 @@ func (e *ModelEvaluator) updateState(ctx context.Context) {
 	e.lockState()
 	defer e.mutex.Unlock()
 	e.settings = &settings
+	e.isOrderingStalled = e.config.IsOrderingStalled != nil && e.config.IsOrderingStalled()
 	e.limiter.updateLimit(e.now, settings.MaxConcurrency)
 	e.hedging.latency.consumeSamples(e.now)
 	e.updateOutage()

@@ -110,6 +110,15 @@ func (e *ModelEvaluator) holdBallotsUntil(endTime time.Duration) {
 	}
 }
 
+// extendHold excludes step, in which ordering has stalled, from the duration of a hold. No attempt expires
+// meanwhile, and HasModelQuorum is outdated. It requires e.mutex.
+func (e *ModelEvaluator) extendHold(step time.Duration) {
+	if s := e.outage.suspicion; s != nil && e.now-step < s.holdEndTime {
+		s.confirmationTime += step
+		s.holdEndTime = max(s.holdEndTime, e.now+holdMargin)
+	}
+}
+
 // updateOutage does the work that depends on the passage of time. It requires e.mutex.
 func (e *ModelEvaluator) updateOutage() {
 	o, latency := &e.outage, &e.hedging.latency

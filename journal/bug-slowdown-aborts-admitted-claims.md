@@ -1,0 +1,15 @@
+# A sudden slowdown of a saturated endpoint aborted admitted claims (partly open)
+
+**Found by** the project's own fault runs, and reproduced by an independent model tester.
+
+**Symptom.** An endpoint with 32 slots became three times slower in an overload. In virtual time, 128 of 742 claims expired and went to adjusters instead of getting 429.
+
+**Cause.** The window let a queue grow to 9 s, which then took 27 s to drain.
+
+**Fix.** While the endpoint queues, the window covers the base latency and a sixth of the rest of the expiry. Shares of a quarter, a fifth and a sixth left 35, 6 and 0 such claims. The small window alone kept refusing claims after an unlimited endpoint slowed to 12 s, so it ends once every reply has been late for 15 s.
+
+**Still open.** A greater slowdown still aborts claims. Any window that keeps the slots busy fails for some factor, an admission cannot be undone, and an outcome is due within 30 s. The claim can be retried.
+
+**Cost.** A queuing endpoint has about half the room, so more of a burst gets 429.
+
+**Test.** `TestOverloadByAThreefoldSlowdownReachesNoAdjuster`. Expected to fail: `TestOverloadByAnEightfoldSlowdownReachesNoAdjuster`.
