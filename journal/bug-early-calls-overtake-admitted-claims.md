@@ -6,8 +6,8 @@
 
 **Cause.** The calls of one commit started on concurrent goroutines. The endpoint could spend 8 s on claims that were then returned, before it reached an admitted one.
 
-**Fix.** A call on a waiting claim starts 20 ms later.
+**Fix.** A call on a waiting claim starts 20 ms later, and these calls start in line order, 20 µs apart. Without that order, up to 4 of 300 claims expired on 16 slots.
 
-**Cost.** Those 20 ms.
+**Cost.** 20 ms, and 40 ms more for the last claim of a burst of 2,000.
 
 **Test.** `TestOverloadOfASmallEndpointReachesNoAdjuster`.

@@ -25,6 +25,8 @@ const (
 	maxBurstCount = 2400
 	// minDispersalLimit lets a node with a low estimate of its rate of votes fill its batches.
 	minDispersalLimit = 512
+	// minQueuingWindow holds the queue that arises by chance on a small endpoint below its capacity.
+	minQueuingWindow = 40
 	// The calls in flight may reach earlyCallFactor windows. At peak load that covers a whole burst.
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
@@ -151,13 +153,13 @@ func (c *Controller) getReplyTarget() time.Duration {
 // computeReplyWindow deducts half a standard deviation if the latencies vary, because the estimate is the
 // highest of many samples.
 func (c *Controller) computeReplyWindow(now time.Duration, isQueuing bool) int {
-	target := c.getReplyTarget()
+	window := c.replies.computeWindow(now, c.getReplyTarget())
 	// A queue must drain in time if the endpoint becomes three times slower. If every reply stays late although
 	// the window is that small, the cause is a slower model and no queue.
 	if isQueuing && now-c.lastTimelyReplyTime < c.timeout*3/4 {
-		target = c.base.latency + (c.timeout-c.base.latency)/6
+		target := max(c.timeout/6, c.base.latency+(c.timeout-c.base.latency)/14)
+		window = min(window, max(minQueuingWindow, c.replies.computeWindow(now, target)))
 	}
-	window := c.replies.computeWindow(now, target)
 	if c.replies.meanLatency > c.base.latency*5/4 {
 		window -= int(math.Round(math.Sqrt(float64(window)) / 2))
 	}
