@@ -6,8 +6,8 @@
 
 **Cause.** The check for an earlier execution compared only the key.
 
-**Fix.** It also compares the address. The command then fails and names both repairs: another key, or the address in every `cluster.json`.
+**Fix.** It also compares the address. The command then fails and names both repairs: another key, or the address in every `cluster.json`. It also refuses an existing output directory whose `listen_address` belongs to another address.
 
 **Cost.** None.
 
-**Test.** `TestRepeatedReplacementWithAnotherAddressFails` in `internal/cli/admin`.
+**Test.** `TestRepeatedReplacementWithAnotherAddressFails` and `TestRepeatedProposalRefusesADirectoryWithAnotherPort` in `internal/cli/admin`.

@@ -122,23 +122,33 @@ func (s *Session) prepareNodeDirectory(replacement Replacement) (string, error) 
 	if err != nil || host == "" || port == "" {
 		return "", fmt.Errorf("address %q is not HOST:PORT", replacement.Address)
 	}
+	if !net.ParseIP(host).IsLoopback() {
+		host = ""
+	}
+	listenAddress := cmp.Or(replacement.ListenAddress, net.JoinHostPort(host, port))
 	if _, err := os.Stat(replacement.OutputDirectory); !errors.Is(err, fs.ErrNotExist) {
-		return s.readPreparedKey(replacement)
+		verifierKey, err := s.readPreparedKey(replacement)
+		return verifierKey, cmp.Or(err, checkListenAddress(replacement.OutputDirectory, listenAddress))
 	}
 	if replacement.ModelSettings == nil && !s.config.Cluster.Simulated {
 		return "", errors.New("the cluster uses real models, so the new node needs model settings")
 	}
-	if !net.ParseIP(host).IsLoopback() {
-		host = ""
-	}
 	return deployment.CreateNode(replacement.OutputDirectory, s.config.Cluster, deployment.NodeOptions{
 		Committee:      replacement.Committee,
 		Replica:        replacement.Replica,
-		ListenAddress:  cmp.Or(replacement.ListenAddress, net.JoinHostPort(host, port)),
+		ListenAddress:  listenAddress,
 		MetricsAddress: cmp.Or(replacement.MetricsAddress, s.getInitialMetricsAddress(replacement)),
 		ModelSettings:  replacement.ModelSettings,
 		PublicKey:      replacement.PublicKey,
 	})
+}
+
+func checkListenAddress(directory, expected string) error {
+	actual, err := deployment.ReadListenAddress(directory)
+	if err == nil && actual != expected {
+		err = fmt.Errorf("output directory %s has listen_address %s, not %s; name a new directory, or pass --listen %[2]s", directory, actual, expected)
+	}
+	return err
 }
 
 func (s *Session) readPreparedKey(replacement Replacement) (string, error) {

@@ -128,3 +128,20 @@ func replaceNode(t *testing.T, c *testcluster.Cluster, replacement admin.Replace
 	c.StartNode(replacement.Replica)
 	c.WaitUntilNodeReady(replacement.Replica)
 }
+
+func TestRepeatedProposalRefusesADirectoryWithAnotherPort(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	runInSession(t, deployment.GetAdminDirectory(c.Directory), func(ctx context.Context, session *admin.Session) {
+		session.StartProposal()
+		replacement := admin.Replacement{Replica: 3, Address: c.Nodes[3].MetricsAddress, OutputDirectory: filepath.Join(t.TempDir(), "node")}
+		for range 2 {
+			_, err := session.ReplaceReplica(ctx, replacement)
+			require.NoError(t, err)
+		}
+		replacement.Address = c.Nodes[3].ListenAddress
+		_, err := session.ReplaceReplica(ctx, replacement)
+		require.ErrorContains(t, err, "has listen_address "+c.Nodes[3].MetricsAddress)
+	})
+}

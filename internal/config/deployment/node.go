@@ -107,16 +107,29 @@ func (w *treeWriter) createNodeDirectory(directory string, config *cluster.Confi
 	}
 }
 
-// LoadNode reads and validates a node directory.
-func LoadNode(directory string) (*NodeConfig, error) {
+func readNodeFile(directory string) (file nodeFile, err error) {
 	path := filepath.Join(directory, NodeFileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("%s is not a node directory: %w", directory, err)
+		return file, fmt.Errorf("%s is not a node directory: %w", directory, err)
 	}
-	var file nodeFile
 	if err := json.Unmarshal(textdecoding.DecodeBytes(content), &file, json.RejectUnknownMembers(true)); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
+}
+
+// ReadListenAddress returns the listen_address of a node directory, which need not hold its key.
+func ReadListenAddress(directory string) (string, error) {
+	file, err := readNodeFile(directory)
+	return file.ListenAddress, err
+}
+
+// LoadNode reads and validates a node directory.
+func LoadNode(directory string) (*NodeConfig, error) {
+	file, err := readNodeFile(directory)
+	if err != nil {
+		return nil, err
 	}
 	clusterConfig, err := cluster.Load(GetClusterPath(directory))
 	if err != nil {
@@ -124,7 +137,7 @@ func LoadNode(directory string) (*NodeConfig, error) {
 	}
 	config, err := file.toConfig(clusterConfig)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", filepath.Join(directory, NodeFileName), err)
 	}
 	config.Directory = directory
 	if config.Key, err = readKey(filepath.Join(directory, nodeKeyFileName)); err != nil {
