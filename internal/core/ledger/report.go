@@ -15,10 +15,13 @@ func (e *execution) executeReport(delivered *block.Block, report *wire.Report) {
 		return
 	}
 	e.executeRoomReport(author, report)
-	if delivered.Incarnation != author.ReportIncarnation {
+	if delivered.Incarnation != author.ReportIncarnation && !author.Timeliness.GetClearedByRestart() {
 		// A restarted replica must not wait for the next claim to appear responsive again.
 		author.MissedExpiryCount = 0
 		e.clearMisses(author, author.Timeliness.GetSlow())
+		if e.GetRules().Voting.ClearsMissesOnce && author.Report != nil {
+			author.Timeliness.ClearedByRestart = true
+		}
 	}
 	author.ReportRound, author.ReportIncarnation = delivered.Round, delivered.Incarnation
 	version := report.SoftwareVersion[:min(len(report.SoftwareVersion), e.GetRules().Voting.MaxSoftwareVersionBytes)]

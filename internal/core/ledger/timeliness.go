@@ -13,8 +13,11 @@ import (
 
 // recordTimelyVote notes that the first ballot of replica on open precedes the end of the window, if it does.
 func (l *Ledger) recordTimelyVote(open *tally, replica int) {
-	switch state, limit := l.state.Replicas[replica].Timeliness, l.GetRules().Voting.SlowWindowCount; {
-	case state == nil || open.AdmissionIndex < l.watermarks.window:
+	state, limit := l.state.Replicas[replica].Timeliness, l.GetRules().Voting.SlowWindowCount
+	if state == nil || open.AdmissionIndex < l.watermarks.window {
+		return
+	}
+	switch state.ClearedByRestart = false; {
 	case state.Slow && state.MissCount == 0:
 		// A returning replica starts its calls for all claims in flight together, and its first ballot is only the fastest.
 		state.ResumptionIndex = cmp.Or(state.ResumptionIndex, l.state.AdmissionCount)

@@ -39,6 +39,8 @@ type Voting struct {
 	ChecksPolicyAsInit bool
 	// RequiresOneGeneration makes two votes of different log generations no evidence.
 	RequiresOneGeneration bool
+	// With ClearsMissesOnce, only the first restart since a timely ballot or an absence clears the misses of a replica.
+	ClearsMissesOnce bool
 }
 
 var votingVersion2 = Voting{
@@ -64,5 +66,6 @@ func newVotingVersion4() Voting {
 	version4 := newVotingVersion3()
 	version4.AwaitsAllBallots = true
 	version4.ChecksPolicyAsInit, version4.IgnoresUnreachableRoom = true, true
+	version4.ClearsMissesOnce = true
 	return version4
 }

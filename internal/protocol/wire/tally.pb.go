@@ -191,8 +191,10 @@ type Timeliness struct {
 	MissCount uint64 `protobuf:"varint,5,opt,name=miss_count,json=missCount,proto3" json:"miss_count,omitempty"`
 	// A first ballot has preceded the end of its window since miss_count last rose from 0.
 	HasTimelyBallot bool `protobuf:"varint,6,opt,name=has_timely_ballot,json=hasTimelyBallot,proto3" json:"has_timely_ballot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A restart has cleared the misses, and no timely ballot has followed. Set from rules version 4.
+	ClearedByRestart bool `protobuf:"varint,7,opt,name=cleared_by_restart,json=clearedByRestart,proto3" json:"cleared_by_restart,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Timeliness) Reset() {
@@ -263,6 +265,13 @@ func (x *Timeliness) GetMissCount() uint64 {
 func (x *Timeliness) GetHasTimelyBallot() bool {
 	if x != nil {
 		return x.HasTimelyBallot
+	}
+	return false
+}
+
+func (x *Timeliness) GetClearedByRestart() bool {
+	if x != nil {
+		return x.ClearedByRestart
 	}
 	return false
 }
@@ -1174,7 +1183,7 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\n" +
 	"timeliness\x18\x11 \x01(\v2\x16.quorate.v1.TimelinessR\n" +
 	"timeliness\x12+\n" +
-	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\xe9\x01\n" +
+	"\x04room\x18\x14 \x01(\v2\x17.quorate.v1.ReplicaRoomR\x04roomJ\x04\b\x04\x10\aJ\x04\b\v\x10\f\"\x97\x02\n" +
 	"\n" +
 	"Timeliness\x120\n" +
 	"\x14first_missable_index\x18\x01 \x01(\x04R\x12firstMissableIndex\x12\x1f\n" +
@@ -1184,7 +1193,8 @@ const file_quorate_v1_tally_proto_rawDesc = "" +
 	"\x10resumption_index\x18\x04 \x01(\x04R\x0fresumptionIndex\x12\x1d\n" +
 	"\n" +
 	"miss_count\x18\x05 \x01(\x04R\tmissCount\x12*\n" +
-	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\"\x8a\x01\n" +
+	"\x11has_timely_ballot\x18\x06 \x01(\bR\x0fhasTimelyBallot\x12,\n" +
+	"\x12cleared_by_restart\x18\a \x01(\bR\x10clearedByRestart\"\x8a\x01\n" +
 	"\vReplicaRoom\x12'\n" +
 	"\x0fadmission_limit\x18\x01 \x01(\x04R\x0eadmissionLimit\x12%\n" +
 	"\x0ewait_watermark\x18\x02 \x01(\x04R\rwaitWatermark\x12+\n" +

@@ -109,6 +109,9 @@ func (this *Timeliness) EqualVT(that *Timeliness) bool {
 	if this.HasTimelyBallot != that.HasTimelyBallot {
 		return false
 	}
+	if this.ClearedByRestart != that.ClearedByRestart {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -680,6 +683,16 @@ func (m *Timeliness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClearedByRestart {
+		i--
+		if m.ClearedByRestart {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HasTimelyBallot {
 		i--
@@ -1579,6 +1592,9 @@ func (m *Timeliness) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MissCount))
 	}
 	if m.HasTimelyBallot {
+		n += 2
+	}
+	if m.ClearedByRestart {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2506,6 +2522,26 @@ func (m *Timeliness) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasTimelyBallot = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedByRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearedByRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5358,6 +5394,26 @@ func (m *Timeliness) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasTimelyBallot = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClearedByRestart", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClearedByRestart = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
