@@ -81,7 +81,7 @@ func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNot
 		return err
 	}
 	defer server.Stop()
-	membership := old.getMembership()
+	membership := old.peerMembership
 	for index := range membership.Replicas {
 		if index == old.config.Replica {
 			continue
@@ -103,7 +103,7 @@ func runExchange(ctx context.Context, old *source, logger *slog.Logger, applyNot
 
 func (e *exchange) startServer() (*grpc.Server, error) {
 	server, err := transport.NewServer(e.config.Key, func(key ed25519.PublicKey) bool {
-		_, isReplica := e.getMembership().FindReplica(key)
+		_, isReplica := e.peerMembership.FindReplica(key)
 		return isReplica
 	}, grpc.WaitForHandlers(true), transport.WithSilentRefusal(func() bool { return true }))
 	if err != nil {

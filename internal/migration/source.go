@@ -46,8 +46,10 @@ type source struct {
 	config   *deployment.NodeConfig
 	store    kv.Store
 	manifest *wire.LedgerManifest
-	// memberships holds the certified epochs, and epochCertificates proves them.
+	// memberships holds the epochs that format 1 has certified. peerMembership is the newest epoch, which is a
+	// later one if a backup is migrated again. epochCertificates proves all of them.
 	memberships       []*cluster.Membership
+	peerMembership    *cluster.Membership
 	epochCertificates [][]byte
 	// cut is the furthest position that the node has executed.
 	cut *wire.MigrationCut
@@ -110,16 +112,19 @@ func (s *source) loadMemberships() error {
 	}
 	s.memberships = []*cluster.Membership{membership}
 	s.epochCertificates = slices.Concat(certificates, saved[min(len(certificates), len(saved)):])
-	for _, encoded := range s.epochCertificates {
+	for index, encoded := range s.epochCertificates {
 		var certificate verify.Certificate
 		if err = json.Unmarshal(encoded, &certificate); err == nil {
 			membership, err = verify.AdvanceEpoch(membership, &certificate)
 		}
 		if err != nil {
-			return fmt.Errorf("certificate of epoch %d: %w", len(s.memberships), err)
+			return fmt.Errorf("certificate of epoch %d: %w", index+1, err)
 		}
-		s.memberships = append(s.memberships, membership)
+		if signed, _ := checkpoint.ParseUnverified([]byte(certificate.Checkpoint)); signed.CommitIndex < firstCommitIndex && signed.Generation == 0 {
+			s.memberships = append(s.memberships, membership)
+		}
 	}
+	s.peerMembership = membership
 	return nil
 }
 
