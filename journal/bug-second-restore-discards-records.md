@@ -21,6 +21,10 @@ A node now keeps and offers the certificate of a snapshot that is not beyond the
 only while a quorum is starting: in a running committee a Byzantine peer could otherwise offer a snapshot from the
 discarded side of a fork. The certificate never counts as one of the current generation.
 
+Another model tester found the same refusal with a snapshot of a running node's volume, taken soon after `accept-loss`.
+The certificate of the generation's first snapshot was not yet on disk. The earlier one now serves in its place, which
+`TestBackupSoonAfterAnAcceptedLossRestoresEmptyDisks` shows.
+
 The runbook also said that one backup is enough for the records. A certificate needs 9 of 13 signers, so any one
 disk can lack it, and the runbook now says so.
 

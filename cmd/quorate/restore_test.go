@@ -292,6 +292,8 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 	c.restoreNodes("old", "old", "old", "old")
 	c.removeNodeWitnesses()
 	c.startAll()
+	// The first three nodes must all hold the forked record.
+	c.killProcess(nodeNames[3])
 	forked := c.decideClaim(2)
 	c.backUpNodes("fork")
 

@@ -97,6 +97,8 @@ func (d *forkDetector) getProblem() error {
 		return errLossEndorsed
 	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.getChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
+	case d.logProgress.isStalled && d.hasUnconfirmedHolders:
+		return errLogDiverged
 	case d.logProgress.isStalled:
 		return errLogIncomplete
 	}

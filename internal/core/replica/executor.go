@@ -145,6 +145,8 @@ func (e *executor) handleArchiveResponse(peer int, response *wire.ArchiveRespons
 func (e *executor) SetConnected(peer int, connected bool) {
 	if connected {
 		e.sendHistoryReport(peer)
+	} else {
+		e.forkDetector.peerLogs.removePeer(peer)
 	}
 }
 

@@ -80,7 +80,7 @@ func (e *executor) buildState() executionState {
 			rules: e.ledger.GetRules(), ledgerEpoch: e.ledger.GetMembership().Epoch,
 			firstRetained: e.snapshots.firstRetained, urgentReportCount: e.urgentReportCount,
 			allowsRecovery: e.forkDetector.hasCompletedColdStart() && !e.ledger.IsImporting(), allowsSigning: e.allowsSigning(),
-			isLogCurrent: e.forkDetector.isLogCurrent(), isTransferring: e.transfer.isRunning(),
+			isLogCurrent: e.forkDetector.isLogCurrent(), isTransferring: e.transfer.isRunning(), unconfirmedPeers: e.forkDetector.listUnconfirmedPeers(),
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),

@@ -35,11 +35,14 @@ type forkDetector struct {
 	coldStart   coldStart
 	reporter    historyReporter
 	endorsement endorsement
+	peerLogs    peerLogs
 	// outdatedPeers holds the peers whose last report failed with epochchain.ErrRetiredSigners.
 	outdatedPeers replicaset.Set
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
+	// hasUnconfirmedHolders is set while more than f peers have further records, and too few of them confirm the log.
+	hasUnconfirmedHolders bool
 	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until takeSyncRequest.
 	needsSync bool
 }
@@ -56,6 +59,7 @@ type historyReporter struct {
 func newForkDetector(config Config, store *failStopStore, log kv.Store, state *ledger.Ledger, epochs *epochStore) *forkDetector {
 	return &forkDetector{
 		store: store, log: log, ledger: state, epochs: epochs, guard: logGuard{ledger: state},
+		peerLogs:  peerLogs{uncompared: map[int]*wire.HistoryReport{}},
 		coldStart: newColdStart(config), endorsement: endorsement{acceptance: config.EndorsedLoss},
 		reporter: historyReporter{nextReceiveTimes: map[int]time.Duration{}},
 	}
@@ -118,15 +122,19 @@ func (d *forkDetector) isLogCurrent() bool {
 }
 
 // checkLog checks the commits that have been executed since its last call. recoveryReporters holds
-// the peers that have reported their highest round. hasHonestHolder means that more than f peers have
-// further records, so that this replica only lags and must not report a loss.
-func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters replicaset.Set, hasHonestHolder bool) {
+// the peers that have reported their highest round. holders have further records. If more than f of them
+// confirm this replica's log, it only lags and must not report a loss.
+func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recoveryReporters, holders replicaset.Set) {
 	if signed, err := d.guard.checkReplay(); d.store.checkError(err) && signed != nil {
 		d.handleContradictedSignature(*signed)
 	}
 	if isContradicted, err := d.guard.checkLargest(); d.store.checkError(err) && isContradicted {
 		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))
 	}
+	d.comparePeerLogs()
+	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
+	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
+	d.hasUnconfirmedHolders = !hasHonestHolder && holders.Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
 	hasCaughtUp := d.isLogCurrent()
 	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
@@ -168,9 +176,10 @@ func wrapHistoryReport(report *wire.HistoryReport) *wire.PeerMessage {
 // buildReport includes both sides of a fork, so that the replicas on either side halt.
 // latestNote is the newest certified note of the executed log.
 func (d *forkDetector) buildReport(latestNote []byte, isReady bool) *wire.HistoryReport {
+	own := d.getOwnLog()
 	report := &wire.HistoryReport{
 		LossAcceptance: d.epochs.getChain().EncodedAcceptance, Epoch: d.epochs.getChain().GetMembership().Epoch, IsStarting: !d.hasCompletedColdStart(),
-		IsDiskRestored: d.coldStart.isDiskRestored(),
+		IsDiskRestored: d.coldStart.isDiskRestored(), LogSize: own.Size, LogRoot: own.Root[:], PrefixPeers: uint64(d.peerLogs.prefixPeers),
 	}
 	switch conflict := d.guard.conflict; {
 	case conflict != nil && conflict.CertifiedCheckpoint == string(d.guard.largest.Note):

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -12,8 +13,8 @@ func (e *executor) advanceHistory() {
 	if e.store.err != nil {
 		return
 	}
-	holderCount := e.peers.countStatuses(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
-	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holderCount > e.GetMembership().GetFaultLimit())
+	holders := e.peers.listPeers(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize > e.ledger.GetLogSize() })
+	e.forkDetector.checkLog(e.now, e.certifier.latest.Size, e.getProgress().reportedPeers, holders)
 	// Blocks may not lead to the generation's first commit: this replica's DAG may be from the other
 	// side of a fork, or end at an earlier generation, whose acceptance nobody keeps.
 	if e.epochs.isBeforeGeneration() && !e.transfer.isRunning() {
@@ -30,9 +31,12 @@ func (e *executor) sendHistoryReport(peer int) {
 
 func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
+	// A peer of an earlier release reports no log, and confirms none.
+	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, len(report.GetLogRoot()) == 0 || replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
 	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
 	}
+	e.forkDetector.addPeerLog(peer, report)
 	// A report that cannot be verified does not count, because it may describe the newest data.
 	if _, err := e.applyHistoryReport(report); err == nil && message.ProofError == nil {
 		e.forkDetector.coldStart.addReport(peer, report)

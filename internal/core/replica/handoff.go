@@ -138,6 +138,8 @@ type executionControl struct {
 	excluded      replicaset.Set
 	ledgerEpoch   uint32
 	firstRetained epochRound
+	// unconfirmedPeers may be on the other side of a fork.
+	unconfirmedPeers replicaset.Set
 	// urgentReportCount counts the reports that must not wait for the heartbeat of an idle committee.
 	urgentReportCount uint64
 

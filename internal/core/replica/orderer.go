@@ -84,6 +84,9 @@ func (o *orderer) receiveOrderingMessage(peer int, message Inbound) {
 		return
 	}
 	o.catchUp.countReceivedBytes(peer, message.Content.SizeVT())
+	if o.execution.unconfirmedPeers.Contains(peer) && (message.Content.GetAcknowledgement() != nil || message.Content.GetRoundCertificate() != nil) {
+		return
+	}
 	switch content := message.Content.GetKind().(type) {
 	case *wire.PeerMessage_Block:
 		// The DAG would grow without a bound while the executor is stalled. It fetches the blocks later.

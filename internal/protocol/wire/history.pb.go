@@ -40,7 +40,12 @@ type HistoryReport struct {
 	// The sender is starting, and its disk is empty, restored or quarantined.
 	IsDiskRestored bool `protobuf:"varint,7,opt,name=is_disk_restored,json=isDiskRestored,proto3" json:"is_disk_restored,omitempty"`
 	// The sender is a client that drafts a loss acceptance.
-	IsDrafting    bool `protobuf:"varint,8,opt,name=is_drafting,json=isDrafting,proto3" json:"is_drafting,omitempty"`
+	IsDrafting bool `protobuf:"varint,8,opt,name=is_drafting,json=isDrafting,proto3" json:"is_drafting,omitempty"`
+	// The log that a replica has executed or signed, certified or not. Earlier releases omit it.
+	LogSize uint64 `protobuf:"varint,9,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
+	LogRoot []byte `protobuf:"bytes,10,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
+	// A bit for each peer whose last reported log is a prefix of that log.
+	PrefixPeers   uint64 `protobuf:"varint,11,opt,name=prefix_peers,json=prefixPeers,proto3" json:"prefix_peers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +134,27 @@ func (x *HistoryReport) GetIsDrafting() bool {
 		return x.IsDrafting
 	}
 	return false
+}
+
+func (x *HistoryReport) GetLogSize() uint64 {
+	if x != nil {
+		return x.LogSize
+	}
+	return 0
+}
+
+func (x *HistoryReport) GetLogRoot() []byte {
+	if x != nil {
+		return x.LogRoot
+	}
+	return nil
+}
+
+func (x *HistoryReport) GetPrefixPeers() uint64 {
+	if x != nil {
+		return x.PrefixPeers
+	}
+	return 0
 }
 
 // HistoryState is a node's answer to a client's HistoryReport.
@@ -287,7 +313,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\x87\x03\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe6\x03\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -299,7 +325,11 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\x18proposed_loss_acceptance\x18\x06 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x16proposedLossAcceptance\x12(\n" +
 	"\x10is_disk_restored\x18\a \x01(\bR\x0eisDiskRestored\x12\x1f\n" +
 	"\vis_drafting\x18\b \x01(\bR\n" +
-	"isDrafting:\x06\xb0\xb5\x18\x80\x80@\"\xde\x04\n" +
+	"isDrafting\x12\x19\n" +
+	"\blog_size\x18\t \x01(\x04R\alogSize\x12\x1f\n" +
+	"\blog_root\x18\n" +
+	" \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12!\n" +
+	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers:\x06\xb0\xb5\x18\x80\x80@\"\xde\x04\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +

@@ -150,19 +150,22 @@ func TestQuarantinedReplicaKeepsItsCheckpointAndItsHalt(t *testing.T) {
 	})
 }
 
-// A block names its parents by author, so the shorter side of a fork can execute the later rounds of the longer one.
-func TestShorterSideOfAForkKeepsItsCertifiedRecords(t *testing.T) {
+// A block names its parents by author, so the shorter side of a fork could execute the later rounds of the longer one.
+func TestShorterSideOfAForkGainsNoRecords(t *testing.T) {
 	t.Parallel()
-	runRestore(t, 1, 4, 600, func(r *restore) {
-		r.decideClaims(1)
-		old := r.backUpDisks()
-		r.decideClaims(1)
-		kept, keptRecords := r.backUpDisks(), r.records
-		r.restoreDisks(old, nil)
-		r.runUnderLoad(30 * time.Second)
-		r.restoreDisks(append(kept[:3], r.backUpDisks()[3]), nil)
-		r.requireHalt()
-		r.acceptLoss()
-		require.Equal(t, keptRecords, r.records[:len(keptRecords)])
-	})
+	for _, keptDiskCount := range []int{1, 3} {
+		runRestore(t, 1, 4, 600, func(r *restore) {
+			r.decideClaims(1)
+			old := r.backUpDisks()
+			r.decideClaims(1)
+			kept, keptRecords := r.backUpDisks(), r.records
+			r.restoreDisks(old, nil)
+			r.runUnderLoad(30 * time.Second)
+			r.restoreDisks(append(kept[:keptDiskCount], r.backUpDisks()[keptDiskCount:]...), nil)
+			r.requireHalt()
+			require.EqualValues(t, len(keptRecords), r.machines[0].process.GetLedger().GetLogSize())
+			r.acceptLoss()
+			require.Equal(t, keptRecords, r.records[:len(r.records)-2])
+		})
+	}
 }

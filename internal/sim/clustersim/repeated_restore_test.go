@@ -109,3 +109,29 @@ func TestBackupThatAnEarlierLossHasVoidedRejoinsWithTheCertifiedArchive(t *testi
 		}
 	})
 }
+
+// A snapshot of a running node's volume holds only the synced writes.
+func TestBackupSoonAfterAnAcceptedLossRestoresEmptyDisks(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 40, func(r *restore) {
+		r.decideClaims(1)
+		r.runFor(4 * time.Minute)
+		waitUntil(t, r.simulation, time.Minute, func() bool { return r.machines[0].process.GetLedger().GetCommitIndex()%40 < 5 })
+		old := r.backUpDisks()
+		r.decideClaims(1)
+		r.isGatewayRunning = true
+		r.restoreDisks(old, nil)
+		r.requireHalt()
+		r.generation = 1
+		r.records = nil
+		r.exchangeHistory(&wire.HistoryReport{LossAcceptance: r.collectEndorsements(r.describeHaltedLog(), 1).Encode()})
+		r.decideClaims(2)
+		for index, backup := range r.backUpDisks() {
+			disks := make([]*memstore.Store, len(r.machines))
+			disks[index] = backup
+			backup.Crash(0)
+			r.restoreDisks(disks, nil)
+			r.waitForAll(isReady)
+		}
+	})
+}

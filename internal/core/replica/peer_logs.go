@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+var errLogDiverged = errors.New("a quorum has certified a longer log, which contradicts this node's according to its holders; " + conflictInstruction)
+
+// peerLogs tracks which peers are on this replica's side of any fork. A block names its parents by author, so the
+// later rounds of the other side would attach to this DAG, and add records that neither side has certified.
+type peerLogs struct {
+	// uncompared holds the last report of each peer whose log was longer than the executed one.
+	uncompared map[int]*wire.HistoryReport
+	// prefixPeers holds the peers whose log is a prefix of this replica's, and confirmingPeers those that
+	// report the reverse. The claim of a faulty peer is harmless unless the log has already forked.
+	prefixPeers, confirmingPeers replicaset.Set
+}
+
+func (p *peerLogs) removePeer(peer int) {
+	delete(p.uncompared, peer)
+	p.prefixPeers.Remove(peer)
+	p.confirmingPeers.Remove(peer)
+}
+
+// getOwnLog returns the executed log, or the one that the replay has yet to reach.
+func (d *forkDetector) getOwnLog() checkpoint.Checkpoint {
+	if signed := d.guard.unreplayed; signed != nil && signed.Size > d.ledger.GetLogSize() {
+		return *signed
+	}
+	return d.epochs.buildCheckpoint()
+}
+
+func (d *forkDetector) addPeerLog(peer int, report *wire.HistoryReport) {
+	d.peerLogs.prefixPeers.Remove(peer)
+	d.peerLogs.uncompared[peer] = &wire.HistoryReport{LogSize: report.GetLogSize(), LogRoot: report.GetLogRoot()}
+	d.comparePeerLogs()
+}
+
+func (d *forkDetector) comparePeerLogs() {
+	for peer := range d.epochs.getChain().GetMembership().GetSize() {
+		if report := d.peerLogs.uncompared[peer]; report != nil && report.LogSize <= d.ledger.GetLogSize() {
+			root, err := d.ledger.ComputeLogRoot(report.LogSize)
+			d.peerLogs.prefixPeers.SetMember(peer, d.store.checkError(err) && bytes.Equal(root[:], report.LogRoot))
+			delete(d.peerLogs.uncompared, peer)
+		}
+	}
+}
+
+// listUnconfirmedPeers returns the peers whose certificates the orderer must ignore. Two replicas that have both
+// completed their cold start need no confirmation, so that it never delays a running committee.
+func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
+	switch {
+	case !d.hasCompletedColdStart() && d.getOwnLog().Size > 0:
+		unconfirmed = ^replicaset.Set(0)
+	case d.hasCompletedColdStart() && !d.isLogCurrent():
+		unconfirmed = d.coldStart.reportedPeers &^ d.coldStart.runningPeers
+	}
+	return unconfirmed &^ (d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers)
+}

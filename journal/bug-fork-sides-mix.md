@@ -1,0 +1,30 @@
+# The kept side of a fork executed, and owed, the claims of the discarded side
+
+An independent model tester of the operator's tools followed the runbook's repair of a fork. The kept side had 13 records
+instead of 3, and owed 10 of the 12 discarded claims: a third log that neither side had certified.
+
+## Cause
+
+A node that sees a longer checkpoint cannot tell a fork from a lag until its log has that size. It fetched blocks meanwhile.
+A block names its parents by author, so the other side's later rounds attached to its own.
+
+## Fix
+
+A history report now has the size and root of the sender's log, and names the peers whose logs are prefixes of it. A starting
+node takes acknowledgements and certificates only from a peer whose log is a prefix of its own, or that confirms the reverse.
+A running node that lacks a checkpoint treats starting peers alike. A node that no holder confirms halts, and says so.
+
+A consistency proof would also bind a lying peer, but costs a request to each peer at every start. A fork already needs an
+undetected loss of more than f disks.
+
+## What remains
+
+A node that had executed no record of its own side can still follow the other one, and so can a node that a faulty peer
+confirms. Two nodes that both kept running are not compared. The runbook therefore also says to use the copies from before the sides met.
+
+## Cost and test
+
+A starting node catches up from a peer only after one exchange of reports. `TestShorterSideOfAForkGainsNoRecords` covers it.
+
+`TestForkHaltsBothSidesWithEvidence` failed in 2 of about 60 runs on busy cores, because it assumed that three particular nodes
+held a record that any three had signed. It now stops the fourth node first.
