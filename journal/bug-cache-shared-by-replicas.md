@@ -8,6 +8,6 @@
 
 **Fix.** Every request has the nonce.
 
-**Cost.** 24 bytes of whitespace in each first request.
+**Cost.** 24 bytes of whitespace in each first request. They pushed some brief prompts over the 1,000 tokens from which a context probe was needed, so that bound is now 1,024, half of the smallest supported context.
 
 **Test.** `TestRepeatedCallsMissAResponseCache`.

@@ -6,8 +6,8 @@
 
 **Cause.** Split probes started after the reply or after each other, and each was a whole generation. No evidence covered a text of over 6 bytes a token.
 
-**Fix.** Evidence records the verified bytes per token for each share of non-ASCII text. Split probes start beside the call, ask for 16 tokens, and use thirds where halves would need a second round.
+**Fix.** Evidence records the verified bytes per token for each share of non-ASCII text. Split probes start beside the call, ask for 16 tokens, and use thirds where halves would need a second round. Idle probes supply the first prediction of the token count.
 
 **Cost.** A prompt in the top sixth of the known context takes five probes. An unexpected token count, or a full concurrency limit, still puts brief probes after the reply, because a vote without them could come from a truncated prompt.
 
-**Test.** `TestContextProbesDoNotDelayAnAnswer`.
+**Test.** `TestContextProbesDoNotDelayAnAnswer`, `TestIdleProbeLetsTheFirstFillerProbeStartBesideItsCall`.

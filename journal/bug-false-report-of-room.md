@@ -7,7 +7,7 @@
 **Cause.** Admission needs the room of any quorum, and a commit then needs the honest replica that had none.
 
 **Fix.** Under rules version 4, the room of a replica covers only four undecided attempts while it is slow, or has supported none of the last three
-agreements of a quorum. Those attempts let it clear its record. The rule applies only while a quorum of other replicas remains. Of the 300 claims, 11 then abort;
+agreements of a quorum. Those attempts let it clear its record. The rule applies only while a quorum of other replicas remains. Of the 300 claims, 11 and 0 then aborted in two runs;
 with six agreements instead of three, 20 did.
 
 **Still open.** Until those agreements, the reports equal those of a committee in which the replica without room is the liar, which must not stop admissions.

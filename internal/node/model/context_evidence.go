@@ -12,7 +12,7 @@ const (
 	evidencePeriod = 5 * time.Minute
 	// Every server must hold the built-in instructions with a brief claim, so a prompt within these
 	// bounds needs no evidence. maxUncountedBytes applies if the server reports no usage.
-	maxBriefTokens    = 1000
+	maxBriefTokens    = 1024
 	maxBriefBytes     = 4 << 10
 	maxUncountedBytes = 6 << 10
 	// A low token count suggests that the context has shrunk. Earlier evidence therefore applies only up to

@@ -88,7 +88,10 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	check := e.prepareTruncationCheck(ctx, request)
+	var check *truncationCheck
+	if !call.IsReplyUnused {
+		check = e.prepareTruncationCheck(ctx, request)
+	}
 	response, err := e.postRequest(ctx, request)
 	releaseSlot()
 	if failure, ok := errors.AsType[*EndpointError](err); ok && request.isStreamed != e.config.Stream {
@@ -98,7 +101,8 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 		return reply, err
 	}
 	reply.PromptTokenCount, reply.CompletionTokenCount = response.Usage.countTokens()
-	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || response.SystemFingerprint == SimulatorFingerprint {
+	e.history.recordTokenDensity(request, reply.PromptTokenCount)
+	if reply.Text, err = response.extractText(e.allowSimulator, e.config.ResponseFormat != formatNone); err != nil || check == nil || response.SystemFingerprint == SimulatorFingerprint {
 		return reply, err // The simulator has no context limit.
 	}
 	return reply, check.checkTruncation(ctx, reply)

@@ -179,3 +179,21 @@ func TestContextThatShrinksByOnePercentIsDetectedAtOnce(t *testing.T) {
 		knownissue.ExpectFailure(t, "bug-truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, err, model.ErrPromptTruncated) })
 	})
 }
+
+func TestIdleProbeLetsTheFirstFillerProbeStartBesideItsCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency, schemaTokens = 5 * time.Second, 800
+		source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
+			time.Sleep(latency)
+			if strings.Contains(body, "max_completion_tokens") {
+				return buildCompletion("{", "length", len(splitTokens(body))+schemaTokens)
+			}
+			return buildCompletion(denial, "stop", len(splitTokens(body))+schemaTokens)
+		})
+		_, err := source.Ask(t.Context(), model.Call{Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy(), IsReplyUnused: true})
+		require.ErrorIs(t, err, model.ErrIncomplete)
+		startTime := time.Now()
+		require.NoError(t, askWithNarrative(source, "Dent.", 0))
+		require.Equal(t, latency, time.Since(startTime))
+	})
+}

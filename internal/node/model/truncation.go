@@ -81,7 +81,6 @@ func (c *truncationCheck) startFillerProbe(tokenCount int) *contextProbe {
 func (c *truncationCheck) checkTruncation(ctx context.Context, reply Reply) error {
 	e, request, tokenCount := c.endpoint, c.request, reply.PromptTokenCount
 	current, previous := e.history.getEvidence()
-	e.history.recordTokenDensity(request, tokenCount)
 	if contextTokens := e.config.ContextTokens; contextTokens > 0 {
 		usedCount := tokenCount + reply.CompletionTokenCount
 		if tokenCount == 0 {
