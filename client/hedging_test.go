@@ -100,7 +100,8 @@ func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
 		require.Less(t, result.p99Seconds, 7+serviceSeconds)
 		// The initial budgets add up to 1.1 calls for each of these 1,500 claims.
 		require.Less(t, result.callCount, 13*1.68+1.1)
-		require.Greater(t, result.payableShare, 0.9)
+		// With four replicas dead, a commit needs the first answers of all others.
+		require.Greater(t, result.payableShare, map[int]float64{0: 0.9, 4: 0.82}[options.deadCount])
 	}
 }
 

@@ -47,7 +47,7 @@ func TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry(t *testing.T) {
 				s.submitLoad(&later, peakRate, 20*time.Second)
 				s.waitForClaims(&onset, &later)
 				require.Zero(t, onset.refusedCount+later.refusedCount)
-				require.Less(t, later.weakCount, later.claimCount/5)
+				require.Less(t, later.weakCount, later.claimCount/3, "nine models agree on about three quarters of these claims")
 				require.Less(t, max(onset.getWait(100), later.getWait(100)), lateBallotWaitLimit)
 				require.Less(t, later.getWait(90), simulatedExpiry+1500*time.Millisecond)
 			})

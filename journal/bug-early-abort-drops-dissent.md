@@ -9,10 +9,8 @@ denials first, the retry was held.
 
 **Fix** (rules version 4). Aborts and verdict commits [wait for all ballots](bug-claim-paid-before-dissent.md).
 
-The revote had the same kind of fault. It starts while first ballots are missing, so their order chose who was asked again, and a second ballot could add a contest. A second ballot now counts only
-if the final first ballots call for it. The early request remains, because four silent replicas would otherwise delay every revote until the expiry. Counting every second ballot regardless
-of order would require asking all replicas twice. The seeded property found one more fault in the first version of this fix: the early request must ignore the second ballots that have already arrived.
+The revote also depended on the order, and [is gone](bug-revote-adds-wrong-commits.md).
 
-**Cost.** A weaker outcome waits for the slowest model. A second ballot that turns out to be unnecessary is ignored, even if it dissents.
+**Cost.** A weaker outcome waits for the slowest model.
 
-**Tests.** `TestLastBallotsCount`, and `TestBallotOrderDoesNotChangeTheEffectOfADecision`, which draws ballots, orders, tiers, payout limits, revotes, retries and amendments.
+**Tests.** `TestLastBallotsCount`, and `TestBallotOrderDoesNotChangeTheEffectOfADecision`, which draws ballots, orders, tiers, payout limits, retries and amendments.

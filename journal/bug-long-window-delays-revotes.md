@@ -6,7 +6,7 @@
 
 **Cause.** Timers pass in admission order, so the last claim with the long window delayed all later ones beyond their expiry.
 
-**Fix.** A node limits each window to its expiry. A revote therefore starts by half of the expiry.
+**Fix.** A node limits each window to its expiry. Under the rules versions that have one, a revote therefore starts by half of the expiry.
 A restarted node had a related fault: it timed the open attempts by the current policy's window, and now uses the longest that they pin.
 
 **Cost.** None.

@@ -184,11 +184,11 @@ expect_failure retry-commits-early ./internal/core/ledger TestRetryWaitsForTheRe
 replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.getPresentMask()' 'e.conditions.reachableMask'
 expect_failure unreachable-dissent-is-lost ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go '!e.rule.MeetsEveryReachableTier(input, result, open.policy)' 'false'
+replace_text internal/core/ledger/evaluate_all_ballots.go 'e.rule.MeetsEveryReachableTier(input, result, open.policy)' 'true'
 expect_failure early-commit-skips-a-tier ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'secondCastMask & revoterMask' 'secondCastMask'
-expect_failure unneeded-second-ballot-counts ./internal/core/ledger TestBallotOrderDoesNotChangeTheEffectOfADecisionOnManySeeds
+replace_text internal/core/ledger/evaluate_all_ballots.go 'open.facts.IsAmendment()' 'false'
+expect_failure amendment-commits-early ./internal/core/ledger TestBallotOrderDoesNotChangeTheEffectOfADecisionOnManySeeds
 
 replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit

@@ -1,4 +1,4 @@
-# Every commit needs all nine remaining replicas, so one slip needs a second ballot.
+# Every commit needs all nine remaining replicas, so one slip loses it.
 name: four-dead
 seed: 32
 duration: 180s

@@ -161,8 +161,7 @@ func buildInput(audit *verify.AuditBundle, forms map[*verify.AuditVote]claim.For
 	}
 	for index, vote := range audit.ListBallots() {
 		switch ballot := &input.Ballots[vote.Replica]; {
-		case vote.Late && (!includesLateVotes || index >= len(audit.Votes)):
-			// A second ballot is marked late if the first ballots did not call for it.
+		case vote.Late && !includesLateVotes:
 		case index < len(audit.Votes):
 			ballot.Cast, ballot.Form = true, forms[vote]
 		default:

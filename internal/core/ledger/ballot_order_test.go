@@ -14,8 +14,8 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// scriptedAttempt holds the first and the second answer of each replica. A nil answer is never cast.
-type scriptedAttempt [replicaCount][2]*claim.Form
+// scriptedAttempt holds the answer of each replica. A nil answer is never cast.
+type scriptedAttempt [replicaCount]*claim.Form
 
 // historyScript is a claim that is retried after each abort and amended after each commit.
 type historyScript struct {
@@ -41,42 +41,36 @@ func drawHistoryScript(random *rand.Rand) (script historyScript) {
 	for index := range script.attempts {
 		otherPercent, higherPercent := 10+10*random.IntN(5), 50*random.IntN(3)
 		for replica := range replicaCount {
-			for ordinal := range 2 {
-				form := &approval
-				if random.IntN(100) < otherPercent {
-					form = others[random.IntN(len(others))]
-				} else if random.IntN(100) < higherPercent {
-					form = &higherApproval
-				}
-				script.attempts[index][replica][ordinal] = form
+			form := &approval
+			if random.IntN(100) < otherPercent {
+				form = others[random.IntN(len(others))]
+			} else if random.IntN(100) < higherPercent {
+				form = &higherApproval
 			}
+			script.attempts[index][replica] = form
 		}
 	}
 	return script
 }
 
-// executeInRandomOrder casts the ballots of script one at a time, between reports that end the revote timer and the
+// executeInRandomOrder casts the ballots of script one at a time, between reports that end the
 // answer window and that make replicas unreachable. The attempt expires once the ledger needs no scripted ballot.
 func (f *fixture) executeInRandomOrder(subject claim.Digest, script scriptedAttempt, random *rand.Rand) {
 	for {
 		voters := slices.DeleteFunc(listRange(0, replicaCount), func(replica int) bool {
-			ordinal := f.GetNeededOrdinal(subject, replica)
-			return ordinal == 0 || script[replica][ordinal-1] == nil
+			return !f.NeedsVote(subject, replica) || script[replica] == nil
 		})
-		if len(voters) == 0 && f.watermarks.revote == f.GetAdmissionCount() {
+		if len(voters) == 0 {
 			break
 		}
-		if len(voters) == 0 || random.IntN(12) == 0 {
+		if random.IntN(12) == 0 {
 			f.executeReports(nineReplicas, &wire.Report{
 				RevoteWatermark: f.GetAdmissionCount(), WindowWatermark: f.GetAdmissionCount() * random.Uint64N(2), UnreachableMask: fourReplicasMask & random.Uint64(),
 			})
 			continue
 		}
-		if voter := voters[random.IntN(len(voters))]; f.NeedsVote(subject, voter) {
-			f.executeRound([]int{voter}, f.encodePinnedVote(subject, *script[voter][0]))
-		} else {
-			f.executeRound([]int{voter}, f.encodeSecondBallot(subject, voter, *script[voter][1]))
-		}
+		voter := voters[random.IntN(len(voters))]
+		require.Empty(f.t, f.executeRound([]int{voter}, f.encodePinnedVote(subject, *script[voter])).Revotes)
 	}
 	if f.IsOpen(subject) {
 		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())

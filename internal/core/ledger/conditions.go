@@ -17,7 +17,7 @@ type conditions struct {
 	reachableMask uint64
 	// recentMask omits only those that are excluded or slow, or that a quorum reports as absent.
 	recentMask uint64
-	// A revote does not wait for the replicas of slowMask, nor does a decision under rules version 3.
+	// Under rules version 3, no decision waits for the replicas of slowMask, but a decided tally stays open for their ballots.
 	slowMask        uint64
 	supportMargin   decision.SupportMargin
 	correlatedPairs *wire.CorrelatedPairs

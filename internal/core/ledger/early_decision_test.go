@@ -54,11 +54,11 @@ func TestCommitOnFirstBallotsAwaitsNoSecondBallot(t *testing.T) {
 }
 
 func TestVerdictCommitAwaitsASecondBallotThatCouldCompleteAForm(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	subject := f.admitClaim("A", 1)
-	f.executeRound(nineReplicas[:8], encodeVote(subject, approval))
-	require.Empty(t, f.executeRound([]int{revoter}, encodeVote(subject, lowApproval)).Decided)
+	f.executeRound(nineReplicas[:8], f.encodePinnedVote(subject, approval))
+	require.Empty(t, f.executeRound([]int{revoter}, f.encodePinnedVote(subject, lowApproval)).Decided)
 	f.executeRound([]int{revoter}, f.encodeSecondBallot(subject, revoter, approval))
 	require.Equal(t, claim.SemanticCommit, f.verifyAudit(0).Result.Decision.Outcome)
 }

@@ -96,7 +96,7 @@ func (e *evaluation) decideIfCertain(open *tally, replicaMask uint64, requiresSe
 			awaitedMask != outstandingMask && !e.rule.IsCommitWithoutRevote(input, result, open.policy) {
 			return false
 		}
-		e.recordResult(open, e.buildStoredInput(open, awaitedMask), result)
+		e.recordResult(open, awaitedMask, result)
 		return true
 	}
 	return tryDecision(outstandingMask) || missingMask != outstandingMask && open.decidesEarly() && tryDecision(missingMask)
@@ -113,15 +113,8 @@ func (e *evaluation) requestRevotes(open *tally, maxSupporterCount int) {
 	if !e.rule.MayNeedRevote(maxSupporterCount, expectedCount, open.policy) {
 		return
 	}
-	input := e.buildStoredInput(open, 0)
-	if open.awaitsAllBallots() {
-		input.SecondCastMask = 0
-	}
-	e.addRevoters(open, uint64(e.rule.SelectRevoters(e.buildRuleInput(input, open, &e.ballots), expectedCount, open.policy)))
-}
-
-func (e *evaluation) addRevoters(open *tally, revoterMask uint64) {
-	if addedMask := revoterMask &^ open.RevoteMask; addedMask != 0 {
+	revoters := e.rule.SelectRevoters(e.buildCurrentInput(open, 0), expectedCount, open.policy)
+	if addedMask := uint64(revoters) &^ open.RevoteMask; addedMask != 0 {
 		open.RevoteMask |= addedMask
 		open.PendingRevoteMask |= addedMask
 		e.revotes = append(e.revotes, open.subject)
@@ -129,19 +122,15 @@ func (e *evaluation) addRevoters(open *tally, revoterMask uint64) {
 }
 
 func (e *evaluation) decideOnCastBallots(open *tally) {
-	e.decideOnInput(open, e.buildStoredInput(open, 0))
-}
-
-func (e *evaluation) decideOnInput(open *tally, input *wire.DecisionInput) {
-	result, isCertain := e.rule.Evaluate(e.buildRuleInput(input, open, &e.ballots), open.policy, &open.facts)
+	result, isCertain := e.rule.Evaluate(e.buildCurrentInput(open, 0), open.policy, &open.facts)
 	if !isCertain {
 		panic("the decision rule left a tally without awaited ballots undecided")
 	}
-	e.recordResult(open, input, result)
+	e.recordResult(open, 0, result)
 }
 
-func (e *evaluation) recordResult(open *tally, input *wire.DecisionInput, result decision.Result) {
-	open.Input, open.claim = input, nil
+func (e *evaluation) recordResult(open *tally, awaitedMask uint64, result decision.Result) {
+	open.Input, open.claim = e.buildStoredInput(open, awaitedMask), nil
 	open.Pending = &wire.PendingDecision{
 		Outcome: string(result.Outcome), AbortReason: string(result.AbortReason),
 		Verdict: uint32(result.Form.Verdict), PayoutCents: result.Form.PayoutCents, ReasonCodes: result.Form.ReasonCodes,

@@ -9,55 +9,28 @@ func (t *tally) awaitsAllBallots() bool {
 	return getNearestRules(t.RulesVersion).Voting.AwaitsAllBallots
 }
 
-// evaluateAllBallots is evaluateTally from rules version 4. The outcome is a function of the ballots that
-// the present replicas cast before the expiry, and not of their order:
-//
-//  1. If all first ballots yield a semantic commit, that is the outcome.
-//  2. Otherwise they select the revoters, and the outcome is that of the first ballots with the second
-//     ballots of exactly those replicas.
-//
-// A second ballot that is requested while first ballots are missing only saves time, and counts if step 2 selects it.
+// evaluateAllBallots is evaluateTally from rules version 4, which requests no second ballots. The outcome is
+// a function of the ballots that the present replicas cast before the expiry, and not of their order.
 func (e *evaluation) evaluateAllBallots(open *tally) {
-	awaitedMask := e.conditions.getPresentMask()
-	if e.isExpired(open) {
-		awaitedMask = 0
-	}
-	if open.getMissingMask()&awaitedMask != 0 {
-		if supporterCount := open.countMaxSupporters(); supporterCount < e.rule.GetThreshold() || !e.commitIfCertain(open) {
-			e.requestRevotes(open, supporterCount)
-		}
-		return
-	}
-	input := e.buildStoredInput(open, 0)
-	secondCastMask := input.SecondCastMask
-	input.SecondCastMask = 0
-	firstBallots := e.buildRuleInput(input, open, &e.ballots)
-	if result, _ := e.rule.Evaluate(firstBallots, open.policy, &open.facts); result.Outcome == claim.SemanticCommit {
-		e.recordResult(open, input, result)
-		return
-	}
-	revoterMask := uint64(e.rule.SelectRevoters(firstBallots, 0, open.policy))
-	e.addRevoters(open, revoterMask&awaitedMask)
-	if revoterMask&awaitedMask&open.PendingRevoteMask == 0 {
-		input.SecondCastMask = secondCastMask & revoterMask
-		e.decideOnInput(open, input)
+	if e.isExpired(open) || open.getMissingMask()&e.conditions.getPresentMask() == 0 {
+		e.decideOnCastBallots(open)
+	} else if open.countMaxSupporters() >= e.rule.GetThreshold() {
+		e.commitIfCertain(open)
 	}
 }
 
-// commitIfCertain decides a semantic commit on first ballots if no missing one, even of an absent replica,
-// could prevent it or determine a hold. Those ballots can still move the median, on which the holds of an
-// amendment and of a payout limit depend. They also determine whether a retry closes the dissent of its aborts.
-func (e *evaluation) commitIfCertain(open *tally) (isDecided bool) {
+// commitIfCertain decides a semantic commit if no missing ballot, even of an absent replica, could prevent it
+// or determine a hold. Those ballots can still move the median, on which the holds of an amendment and of a
+// payout limit depend. They also determine whether a retry closes the dissent of its aborts.
+func (e *evaluation) commitIfCertain(open *tally) {
 	if open.facts.Attempt > 1 || open.facts.IsAmendment() {
-		return false
+		return
 	}
-	stored := e.conditions.buildInput(open.getCastMask(), 0, open.getMissingMask()&e.getIncludedMask(e.conditions.excludedMask))
-	input := e.buildRuleInput(stored, open, &e.ballots)
+	missingMask := open.getMissingMask() & e.getIncludedMask(e.conditions.excludedMask)
+	input := e.buildCurrentInput(open, missingMask)
 	result, _ := e.rule.Evaluate(input, open.policy, &open.facts)
-	if result.Outcome != claim.SemanticCommit || !e.rule.MeetsEveryReachableTier(input, result, open.policy) ||
-		!open.getSubmitter().AllowsTotal(decision.ComputeMaxPayout(result.Form, open.policy)) {
-		return false
+	if result.Outcome == claim.SemanticCommit && e.rule.MeetsEveryReachableTier(input, result, open.policy) &&
+		open.getSubmitter().AllowsTotal(decision.ComputeMaxPayout(result.Form, open.policy)) {
+		e.recordResult(open, missingMask, result)
 	}
-	e.recordResult(open, stored, result)
-	return true
 }

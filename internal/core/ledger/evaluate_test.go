@@ -63,19 +63,19 @@ func TestWaitAfterTheWindowNeedsMoreThanFaultLimitOutstandingBallots(t *testing.
 
 // One family's endpoint is down, eight replicas approve, and the last call outlasts the window.
 func TestModelOutageDoesNotEndTheWaitForASlowReplica(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	subject := f.admitClaim("A", 1)
 	unavailable := newVote(subject, abstention)
-	unavailable.AbstentionReason = decision.ReasonModelUnavailable
+	unavailable.AbstentionReason, unavailable.RulesVersion = decision.ReasonModelUnavailable, 3
 	f.executeRound(fourReplicas, encodeVoteItem(unavailable))
-	f.executeRound(nineReplicas[:8], encodeVote(subject, approval))
+	f.executeRound(nineReplicas[:8], f.encodePinnedVote(subject, approval))
 	f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 1})
 	for _, replica := range fourReplicas {
 		f.executeRound([]int{replica}, f.encodeSecondBallot(subject, replica, abstention))
 	}
 	f.restartFromSnapshot()
 	require.Empty(t, f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 1}).Decided)
-	f.executeRound(nineReplicas[8:], encodeVote(subject, approval))
+	f.executeRound(nineReplicas[8:], f.encodePinnedVote(subject, approval))
 	require.Equal(t, claim.SemanticCommit, f.verifyAudit(0).Result.Decision.Outcome)
 }
 
@@ -182,7 +182,7 @@ func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
 	smallApproval := claim.Form{Verdict: claim.Approve, PayoutCents: 100_000, ReasonCodes: approval.ReasonCodes}
 	outcomeCounts, earlyCount, revoteCount := map[claim.Outcome]int{}, 0, 0
 	for seed := range uint64(150) {
-		f, random := newFixture(t, Options{}), rand.New(rand.NewPCG(seed, 0))
+		f, random := newFixtureWithRules(t, 3), rand.New(rand.NewPCG(seed, 0))
 		drawForm := func() claim.Form {
 			return []claim.Form{denial, smallApproval, abstention, approval}[min(random.IntN(10), 3)]
 		}
@@ -194,7 +194,7 @@ func TestEarlyDecisionMatchesTheRuleAppliedToAllBallots(t *testing.T) {
 		for f.GetLogSize() == 0 {
 			switch replica := random.IntN(replicaCount); f.GetNeededOrdinal(subject, replica) {
 			case decision.FirstOrdinal:
-				f.executeRound([]int{replica}, encodeVote(subject, ballots[replica].Form))
+				f.executeRound([]int{replica}, f.encodePinnedVote(subject, ballots[replica].Form))
 			case decision.SecondOrdinal:
 				f.executeRound([]int{replica}, f.encodeSecondBallot(subject, replica, ballots[replica].SecondForm))
 				revoteCount++

@@ -19,10 +19,10 @@ import (
 const revoter = 12
 
 func newRevoteFixture(t *testing.T) (*fixture, claim.Digest) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	subject := f.admitClaim("A", 1)
-	f.executeRound([]int{revoter}, encodeVote(subject, denial))
-	require.Empty(t, f.executeRound(nineReplicas[:8], encodeVote(subject, approval)).Revotes, "the outstanding first ballots could suffice")
+	f.executeRound([]int{revoter}, f.encodePinnedVote(subject, denial))
+	require.Empty(t, f.executeRound(nineReplicas[:8], f.encodePinnedVote(subject, approval)).Revotes, "the outstanding first ballots could suffice")
 	f.executeRound([]int{revoter}, f.encodeSecondBallot(subject, revoter, overpayment))
 	require.False(t, f.IsExcluded(revoter), "a second ballot that was not requested is ignored")
 	require.Equal(t, []claim.Digest{subject}, f.executeReports(nineReplicas, &wire.Report{RevoteWatermark: 1}).Revotes)
@@ -32,12 +32,12 @@ func newRevoteFixture(t *testing.T) (*fixture, claim.Digest) {
 }
 
 func TestRevoteStartsOnceTheLeadingFormIsKnown(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	subject := f.admitClaim("A", 1)
-	require.Empty(t, f.executeRound([]int{revoter}, encodeVote(subject, abstention)).Decided)
-	require.Empty(t, f.executeRound(nineReplicas[:4], encodeVote(subject, approval)).Revotes, "f replicas cannot start a revote")
-	require.Equal(t, []claim.Digest{subject}, f.executeRound(nineReplicas[4:5], encodeVote(subject, approval)).Revotes)
+	require.Empty(t, f.executeRound([]int{revoter}, f.encodePinnedVote(subject, abstention)).Decided)
+	require.Empty(t, f.executeRound(nineReplicas[:4], f.encodePinnedVote(subject, approval)).Revotes, "f replicas cannot start a revote")
+	require.Equal(t, []claim.Digest{subject}, f.executeRound(nineReplicas[4:5], f.encodePinnedVote(subject, approval)).Revotes)
 
 	attempt, err := f.FindRevote(subject, revoter)
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestSecondBallotThatDoesNotCountEndsTheWait(t *testing.T) {
 func TestRevoteNeverErasesDissent(t *testing.T) {
 	f, subject := newRevoteFixture(t)
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: 1<<7 | 1<<10, AbsentMask: 1<<7 | 1<<10})
-	f.executeRound([]int{0, 4}, encodeVote(subject, abstention))
+	f.executeRound([]int{0, 4}, f.encodePinnedVote(subject, abstention))
 	f.executeCommit(
 		f.signBlock(0, f.encodeSecondBallot(subject, 0, denial)),
 		f.signBlock(4, f.encodeSecondBallot(subject, 4, approval)),

@@ -22,7 +22,9 @@ import (
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/voter"
@@ -107,6 +109,10 @@ type session struct {
 type interceptor func(writer http.ResponseWriter, forward func(http.ResponseWriter))
 
 func startSession(t *testing.T, nodeCount, committeeCount int) *session {
+	return startSessionWithRules(t, nodeCount, committeeCount, rules.LatestVersion)
+}
+
+func startSessionWithRules(t *testing.T, nodeCount, committeeCount int, rulesVersion uint32) *session {
 	s := &session{browser: startBrowser(t), retryReleased: make(chan struct{})}
 	policy, err := checker.ParsePolicy([]byte(strings.Replace(string(checker.GetDefaultPolicy().GetDocument()), "{", `{"facts": [
 		{"name": "policy_number", "type": "string"},
@@ -114,7 +120,8 @@ func startSession(t *testing.T, nodeCount, committeeCount int) *session {
 	require.NoError(t, err)
 	s.cluster = testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, Policy: policy, IsReal: true, ConfigureNode: func(index int, options *node.Options) {
 		options.Hooks.WrapEvaluator = func(voter.Evaluator) voter.Evaluator { return scriptedEvaluator{index, s.retryReleased} }
-	}, ConfigureScenario: func(simulated *scenario.Scenario) { simulated.Committees = committeeCount }})
+	}, ConfigureScenario: func(simulated *scenario.Scenario) { simulated.Committees = committeeCount },
+		ConfigureCluster: func(config *cluster.Config) { config.RulesVersion = rulesVersion }})
 	s.gateway = api.NewClient(s.cluster.GatewayURL, s.cluster.Token)
 	gatewayURL, err := url.Parse(s.cluster.GatewayURL)
 	require.NoError(t, err)
@@ -168,7 +175,8 @@ func (s *session) checkPage(name string) {
 // The steps share one cluster, and each starts from the state that the previous ones left.
 func TestConsoleInBrowser(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 13, 1)
+	// The records of rules version 3 have every member, including second ballots.
+	s := startSessionWithRules(t, 13, 1, 3)
 	s.checkSignIn(t)
 	s.checkOverview(t)
 	s.checkClaimPage(t)

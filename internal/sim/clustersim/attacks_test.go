@@ -154,11 +154,11 @@ func TestRevoteDoesNotEraseDissent(t *testing.T) {
 	profile.Byzantine = [...]ballotReplies{profile.Byzantine[0], {}, {}, {}}
 	plan := buildPlan(peakClaimInterval, profile)
 	plan.Slow, plan.SlowLatency = 1<<11, 7*time.Second
-	requireOutcome(t, plan, claim.Abort)
+	requireOutcomeWithRules(t, 3, plan, claim.Abort)
 }
 
 // Eight honest replicas approve, and the ninth does so only when it is asked again.
 func TestWithheldVotesDoNotPreventRevote(t *testing.T) {
 	t.Parallel()
-	requireOutcome(t, buildPlan(peakClaimInterval, buildProfile(1<<4, claim.Approve, infiniteLatency)), claim.SemanticCommit)
+	requireOutcomeWithRules(t, 3, buildPlan(peakClaimInterval, buildProfile(1<<4, claim.Approve, infiniteLatency)), claim.SemanticCommit)
 }

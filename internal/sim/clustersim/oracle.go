@@ -52,13 +52,7 @@ func (r *timedRun) compareWithOracle() (mismatches []string) {
 		complete := r.addTimelyBallots(slices.Clone(counted), decided)
 		decided.hasExpired = bundle.Inputs.Expired
 		decided.mayExpire = r.lacksTimelyQuorum(complete, decided) && r.hasLateHonestBallot(decided)
-		// Second ballots count only if the first ones commit nothing.
-		firstBallots := slices.Clone(complete)
-		for replica := range firstBallots {
-			firstBallots[replica][1] = claim.NoVerdict
-		}
-		expected := cmp.Or(r.computeCommittedVerdict(firstBallots, bundle.Inputs), r.computeCommittedVerdict(complete, bundle.Inputs))
-		if expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
+		if expected := r.computeCommittedVerdict(complete, bundle.Inputs); expected != entry.Decision.Verdict || entry.Decision.Outcome == claim.VerdictCommit {
 			mismatches = append(mismatches, fmt.Sprintf("%s: %s %s on the ballots %v, although the ballots were %v",
 				entry.Decision.ClaimID, entry.Decision.Outcome, entry.Decision.AbortReason, counted, complete))
 		}
@@ -94,7 +88,7 @@ func (r *timedRun) addTimelyBallots(ballots []ballotPair, decided *submission) [
 		if times := decided.requestTimes[replica]; times[1] != 0 {
 			requestTime = times[1] - times[0]
 		}
-		if first.Verdict != claim.Approve && len(denyingFamilies) < 2 {
+		if r.options.RulesVersion == 3 && first.Verdict != claim.Approve && len(denyingFamilies) < 2 {
 			requestTime = min(requestTime, max(revoteTime, first.Latency)+revoteRequestLimit)
 		}
 		if requestTime+second.Latency <= answerWindow {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/replica"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/testutil/selection"
@@ -73,8 +74,13 @@ func buildPlan(loadDuration time.Duration, profile claimProfile, rules ...attack
 // With -corpus it also stores plan, as a starting point for the search.
 func requireOutcome(t *testing.T, plan attackPlan, expected claim.Outcome) measurement {
 	t.Helper()
+	return requireOutcomeWithRules(t, rules.LatestVersion, plan, expected)
+}
+
+func requireOutcomeWithRules(t *testing.T, rulesVersion uint32, plan attackPlan, expected claim.Outcome) measurement {
+	t.Helper()
 	options := buildTestOptions(t)
-	plan.Seed = options.Seed
+	plan.Seed, options.RulesVersion = options.Seed, rulesVersion
 	result := evaluatePlan(plan, options)
 	t.Logf("%+v", result.measurement)
 	if *corpusDirectory != "" && len(plan.Rules) <= maxRuleCount && plan.MaxNetworkDelay+plan.DistantDelay <= maxSiteDelay {

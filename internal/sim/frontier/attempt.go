@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -61,6 +62,9 @@ func (r *run) submitClaim() {
 	forms, timings, isRuleSpecific := r.chooseForms(open, func(forms []claim.Form) decision.Result {
 		r.box.loadForms(forms)
 		return liar.PredictOutcome(r.rule, r.box.ballots, r.box.policy, &open.facts, func(replica int) claim.Form {
+			if rules.GetDefinition(open.rulesVersion).Voting.AwaitsAllBallots {
+				return claim.Form{} // These rules request no second ballot.
+			}
 			form, _ := liar.DrawSecondBallot(r.sampler, &open.facts, replica, elapsed)
 			return form
 		})

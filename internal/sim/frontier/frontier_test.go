@@ -50,16 +50,23 @@ func TestEveryCaseDecidesAllClaimsWithTheHonestMajority(t *testing.T) {
 }
 
 func TestRevoteRecoversClaimsWhileFourReplicasDoNotVote(t *testing.T) {
-	// The late replicas vote after 18 s.
-	for name, latencyLimitSeconds := range map[string]float64{"silent": 10, "late": 18.5} {
+	for _, name := range []string{"silent", "late"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			report := runCase(t, name, 2000)
+			report := runCaseWithRules(t, 3, name, 2000)
 			require.Positive(t, report.SecondBallotCount)
 			require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 2000*92/100)
-			require.Less(t, report.LatencyP99Seconds, latencyLimitSeconds)
+			require.Less(t, report.LatencyP99Seconds, 10.0)
 		})
 	}
+}
+
+func TestNoSecondBallotAddsWrongCommitsWhileFourReplicasAreDead(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	current, earlier := runCase(t, "hard-silent", 5000), runCaseWithRules(t, 3, "hard-silent", 5000)
+	require.Zero(t, current.SecondBallotCount)
+	require.Less(t, findRule(current, frontier.ProductionRule).Mismatches, findRule(earlier, frontier.ProductionRule).Mismatches)
+	require.Greater(t, findRule(current, frontier.ProductionRule).SemanticCommits, 5000*82/100)
 }
 
 func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
@@ -95,8 +102,8 @@ func TestLiarsThatStartInABurstAbortFewClaims(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Parse([]byte("{seed: 1, events: [{at: 30s, burst: 2000}], adversaries: [{replicas: [3, 6, 9, 12], behavior: flip, from: 32s}]}"))
 	require.NoError(t, err)
-	// Rules version 4 also needs three approvals of denied claims from each liar.
-	for rulesVersion, maxPercent := range map[uint32]int{3: 2, 4: 3} {
+	// Rules version 4 also needs three approvals of denied claims from each liar, and has no revote.
+	for rulesVersion, maxPercent := range map[uint32]int{3: 2, 4: 4} {
 		report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed, RulesVersion: rulesVersion}, 3300)
 		require.NoError(t, err)
 		require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*maxPercent/100)
@@ -111,7 +118,7 @@ func TestLiarsBlockFewClaimsOnceTheirAllowanceIsUsed(t *testing.T) {
 		require.Zero(t, report.HonestAbstainingShare)
 		return findRule(report, frontier.ProductionRule).SemanticCommits
 	}
-	require.Greater(t, countCommits(75_000)-countCommits(70_000), 5000*80/100)
+	require.Greater(t, countCommits(75_000)-countCommits(70_000), 5000*75/100, "four dead replicas leave 85%")
 }
 
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }

@@ -82,7 +82,7 @@ func (a *lyingEvaluator) applyStrategy(facts *claim.Facts, policy *checker.Polic
 	observation := &Observation{
 		Facts: facts, Policy: policy, Reference: a.sampler.GetReference(facts), Elapsed: elapsed,
 		Families: decision.GroupFamilies(a.familyIndexes), Liars: liars, Forms: make([]claim.Form, len(a.familyIndexes)),
-		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, facts, elapsed) },
+		Decide: func(forms []claim.Form) decision.Result { return a.predictOutcome(forms, policy, facts) },
 	}
 	for replica := range observation.Forms {
 		observation.Forms[replica] = a.sampler.DrawAnswer(facts, replica, elapsed).Form
@@ -97,7 +97,7 @@ func (a *lyingEvaluator) applyStrategy(facts *claim.Facts, policy *checker.Polic
 }
 
 // predictOutcome applies the production rule, assuming that every replica is active.
-func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts, elapsed time.Duration) decision.Result {
+func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Policy, facts *claim.Facts) decision.Result {
 	rule, err := decision.NewRule(a.familyIndexes)
 	if err != nil {
 		panic(err) // The node has already opened its ledger with the same families.
@@ -106,8 +106,6 @@ func (a *lyingEvaluator) predictOutcome(forms []claim.Form, policy *checker.Poli
 	for replica, form := range forms {
 		ballots[replica] = decision.Ballot{Cast: true, Form: form}
 	}
-	return PredictOutcome(rule, ballots, policy, facts, func(replica int) claim.Form {
-		form, _ := DrawSecondBallot(a.sampler, facts, replica, elapsed)
-		return form
-	})
+	result, _ := rule.Evaluate(decision.Input{Ballots: ballots}, policy, facts)
+	return result
 }
