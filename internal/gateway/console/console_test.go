@@ -108,8 +108,8 @@ type session struct {
 // interceptor answers a request in the proxy. forward passes the request to the gateway.
 type interceptor func(writer http.ResponseWriter, forward func(http.ResponseWriter))
 
-func startSession(t *testing.T, nodeCount, committeeCount int) *session {
-	return startSessionWithRules(t, nodeCount, committeeCount, rules.LatestVersion)
+func startSession(t *testing.T, committeeCount int) *session {
+	return startSessionWithRules(t, 4, committeeCount, rules.LatestVersion)
 }
 
 func startSessionWithRules(t *testing.T, nodeCount, committeeCount int, rulesVersion uint32) *session {

@@ -85,7 +85,7 @@ func (s *session) selectDenial() {
 
 func TestDoubleClickDoesNotReachTheNextClaim(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	s.decideClaim("BULK-1", claim.Abort)
 	s.decideClaim("BULK-2", claim.Abort)
 	s.openClaim(s.cluster.Token, "BULK-1")
@@ -113,7 +113,7 @@ func TestDoubleClickDoesNotReachTheNextClaim(t *testing.T) {
 
 func TestDraftFollowsItsHistoryAndItsToken(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	readNote := func() any { return s.evaluateScript(`document.querySelector("#actions textarea").value`) }
 	secret, revokeToken := s.addAdjusterToken("first")
 	s.decideClaim("BULK", claim.Abort)
@@ -137,7 +137,7 @@ func TestDraftFollowsItsHistoryAndItsToken(t *testing.T) {
 
 func TestOutcomeOfResolutionOutlivesItsPage(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	for index := range 4 {
 		s.decideClaim(fmt.Sprint("BULK-", index), claim.Abort)
 	}
@@ -186,7 +186,7 @@ func TestOutcomeOfResolutionOutlivesItsPage(t *testing.T) {
 
 func TestSizeLimitsAreNamedBeforeSending(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	subject := newClaim("BULK", 1)
 	subject.Narrative += strings.Repeat("x", claim.MaxBytes-len(subject.Encode()))
 	_, err := s.gateway.Decide(t.Context(), subject)
@@ -206,7 +206,7 @@ func TestSizeLimitsAreNamedBeforeSending(t *testing.T) {
 
 func TestDroppedClaimOffersOnlyChoicesThatWork(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	s.decideClaim("BULK-1", claim.Abort)
 	last, err := s.submitClaim("BULK-2", 1)
 	require.NoError(t, err)
@@ -234,7 +234,7 @@ func TestDroppedClaimOffersOnlyChoicesThatWork(t *testing.T) {
 
 func TestCodeOfEarlierPolicyIsUsableWithoutAuditScope(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	s.decideClaim("BULK", claim.Abort)
 	document := strings.ReplaceAll(string(checker.GetDefaultPolicy().GetDocument()), "SUSPECTED_FRAUD", "RENAMED_CODE")
 	_, err := s.openAdminSession().SetPolicy(t.Context(), []byte(document))

@@ -15,7 +15,7 @@ import (
 
 func TestControlCharactersCannotReorderOrHideText(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	subject := newClaim("CONTROLS", 1)
 	subject.Narrative = "Paid $\u202e1004\u202c and $\u200f1\u200f9 \U000e0041\u0085"
 	subject.Coverage.Type = "auto\u2069\u202e"
@@ -40,7 +40,7 @@ func TestControlCharactersCannotReorderOrHideText(t *testing.T) {
 
 func TestOpenPageOfSettledClaimReportsChanges(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 1)
+	s := startSession(t, 1)
 	s.decideClaim("PAID", claim.SemanticCommit)
 	s.openClaim(s.cluster.Token, "PAID")
 	const selector = "#progress, #decision, #history .panel-heading .muted"
@@ -66,7 +66,7 @@ func TestOpenPageOfSettledClaimReportsChanges(t *testing.T) {
 
 func TestPagesOfTwoCommitteesDuringOutages(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	s := startSession(t, 4, 2)
+	s := startSession(t, 2)
 	var claimIDs []string
 	for index := 0; len(claimIDs) < 12; index++ {
 		if claimID := fmt.Sprint("CLAIM-", index); s.cluster.Config.FindCommittee(claimID) == 1-len(claimIDs)/6 {
