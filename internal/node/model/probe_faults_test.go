@@ -183,6 +183,7 @@ func TestContextThatShrinksByOnePercentIsDetectedAtOnce(t *testing.T) {
 func TestIdleProbeLetsTheFirstFillerProbeStartBesideItsCall(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency, schemaTokens = 5 * time.Second, 800
+		defer time.Sleep(time.Minute) // Probes outlive their calls.
 		source := openModel(t, defaultSettings, func(_ *http.Request, body string) response {
 			time.Sleep(latency)
 			if strings.Contains(body, "max_completion_tokens") {
