@@ -98,7 +98,7 @@ func TestFlippingReplicasAbstainAndReturn(t *testing.T) {
 		t.Run(fmt.Sprint(liars), func(t *testing.T) {
 			list, err := json.Marshal(liars)
 			require.NoError(t, err)
-			c := newCommittee(t, fmt.Sprintf("adversaries: [{replicas: %s, behavior: flip, from: 9s, until: 900s}]", list))
+			c := newCommitteeWithRules(t, 3, fmt.Sprintf("adversaries: [{replicas: %s, behavior: flip, from: 9s, until: 900s}]", list))
 			c.observeUntil(9 * time.Second)
 			firstCount := c.GetReport().Replicas[liars[0]].ScoredCount
 			for c.GetReport().Replicas[liars[0]].ScoredCount < firstCount+20 {

@@ -19,8 +19,6 @@ type claimScores struct {
 	// firstScored and firstDivergent cover the first ballots alone. Baselines use them, because second
 	// ballots are a biased sample: only dissenters cast them.
 	firstScored, firstDivergent replicaset.Set
-	// inverted holds those of firstDivergent whose verdict differs too.
-	inverted replicaset.Set
 	// verdictBlockers and formBlockers hold the replicas whose dissent contested a verdict, or a
 	// full form, that would otherwise have committed.
 	verdictBlockers, formBlockers replicaset.Set
@@ -58,7 +56,6 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		scores.divergent &^= corroborated
 	}
 	scores.divergent |= scores.firstDivergent
-	scores.inverted &= scores.firstDivergent
 	if answered == 0 {
 		return scores
 	}
@@ -94,7 +91,6 @@ func (s *State) scoreDivergence(votes []Observation, grouping *decision.Grouping
 		scores.scored |= members & (answered | revoted)
 		for replica := range (members & answered).All() {
 			scores.firstDivergent.SetMember(replica, !decision.Agree(reference, &votes[replica].Form, policy))
-			scores.inverted.SetMember(replica, reference.Verdict != votes[replica].Form.Verdict)
 		}
 		for replica := range (members & revoted).All() {
 			scores.divergent.SetMember(replica, !decision.Agree(reference, &votes[replica].SecondForm, policy))

@@ -3,7 +3,6 @@ package calibration
 import (
 	"slices"
 
-	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -45,11 +44,7 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 
 	replica := s.stored.Replicas[index]
 	skipsDivergence := scores.isAmbiguous && s.parameters.SkipsAmbiguousClaims
-	isPersistent := !skipsDivergence && s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= s.parameters.NewestVoteCount-1
-	if !skipsDivergence && scores.inverted.Contains(index) {
-		s.addInvertedVote(replica, vote)
-	}
-	isPersistent = isPersistent && (s.IsAbstaining(index) || s.invertsBothVerdicts(replica))
+	isPersistent := !skipsDivergence && s.addNewestVote(replica, vote.Sequence, scores.divergent.Contains(index)) >= max(s.parameters.NewestVoteCount-1, 1)
 	if isPersistent && s.parameters.ToleratesReordering && !s.IsAbstaining(index) {
 		isPersistent = open.CountAgreeingVotes(index, replica.NewestVotes[0]>>1) < s.parameters.MinAgreeingOpenVotes
 	}
@@ -97,36 +92,13 @@ func (s *State) addNewestVote(replica *wire.ReplicaCalibration, sequence uint64,
 	if isDivergent {
 		entry |= 1
 	}
-	replica.NewestVotes = keepHighest(replica.NewestVotes, entry, s.parameters.NewestVoteCount)
+	position, _ := slices.BinarySearch(replica.NewestVotes, entry)
+	replica.NewestVotes = slices.Insert(replica.NewestVotes, position, entry)
+	replica.NewestVotes = slices.Delete(replica.NewestVotes, 0, max(len(replica.NewestVotes)-s.parameters.NewestVoteCount, 0))
 	for _, entry := range replica.NewestVotes {
 		divergentCount += int(entry & 1)
 	}
 	return divergentCount
-}
-
-// keepHighest adds value to the ascending values, and returns the highest maxCount of them.
-func keepHighest(values []uint64, value uint64, maxCount int) []uint64 {
-	position, _ := slices.BinarySearch(values, value)
-	values = slices.Insert(values, position, value)
-	return slices.Delete(values, 0, max(len(values)-maxCount, 0))
-}
-
-func (s *State) addInvertedVote(replica *wire.ReplicaCalibration, vote *Observation) {
-	sequences := &replica.InvertedDenials
-	if vote.Form.Verdict == claim.Approve {
-		sequences = &replica.InvertedApprovals
-	}
-	*sequences = keepHighest(*sequences, vote.Sequence, s.parameters.MinInvertedVotes)
-}
-
-// invertsBothVerdicts reports whether NewestVotes has MinInvertedVotes of each kind.
-func (s *State) invertsBothVerdicts(replica *wire.ReplicaCalibration) bool {
-	for _, sequences := range [][]uint64{replica.InvertedApprovals, replica.InvertedDenials} {
-		if olderCount, _ := slices.BinarySearch(sequences, replica.NewestVotes[0]>>1); len(sequences)-olderCount < s.parameters.MinInvertedVotes {
-			return false
-		}
-	}
-	return true
 }
 
 // IsStandingChanging reports whether the newest votes of an active replica among replicas all diverge.

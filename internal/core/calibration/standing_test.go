@@ -46,7 +46,7 @@ func TestSortedBatchMutesNoDissenter(t *testing.T) {
 		c := newCommittee(t, "{seed: 1}")
 		for claimIndex := range 10_000 {
 			majority, dissent := test.majority, test.dissent
-			if claimIndex%50 == 0 {
+			if claimIndex%4 == 0 {
 				majority, dissent = dissent, majority
 			}
 			require.Empty(t, c.observeDispute(majority, dissent), "%s, claim %d", name, claimIndex)
@@ -114,4 +114,24 @@ func TestLastingDivergenceMakesAbstainingUntilItEnds(t *testing.T) {
 		require.Empty(t, c.listAbstaining())
 		require.Nil(t, c.GetCorrelatedPairs())
 	}
+}
+
+// Two pairs take turns and report their own prompt version, so each liar stays below the limit of 55% for a standing.
+func TestOnlyCorrelatedPairsStopLiarsThatAlternate(t *testing.T) {
+	c, pairs := newCommittee(t, "{seed: 1}"), [][]int{{0, 4}, {7, 10}}
+	votes := make([]calibration.Observation, c.membership.GetSize())
+	for claimIndex := range 20_500 {
+		for replica := range votes {
+			votes[replica] = calibration.Observation{Cast: true, Form: newApproval(400_000), Sequence: uint64(claimIndex)}
+		}
+		for _, liar := range slices.Concat(pairs...) {
+			votes[liar].PromptVersion = "other"
+		}
+		for _, liar := range pairs[claimIndex%2] {
+			votes[liar].Form = fraudDenial
+		}
+		require.Empty(t, c.Observe(votes, checker.GetDefaultPolicy(), unvotedTallies(0)).Standings)
+	}
+	require.Equal(t, []int{4}, c.GetReport().Replicas[0].CorrelatedWith)
+	require.Equal(t, []int{10}, c.GetReport().Replicas[7].CorrelatedWith)
 }

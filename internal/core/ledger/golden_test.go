@@ -216,7 +216,7 @@ func recordGoldenInput(t *testing.T) goldenInput {
 		kinds[entry.Kind] = true
 	}
 	for _, kind := range []string{
-		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindStanding, record.KindExclusion, record.KindEpoch,
+		record.KindRevocation, record.KindResolution, record.KindRecalibration, record.KindExclusion, record.KindEpoch,
 	} {
 		require.Contains(t, kinds, kind)
 	}

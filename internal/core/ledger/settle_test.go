@@ -64,19 +64,18 @@ func TestMuteReplicaIsDetectedAtALowRate(t *testing.T) {
 }
 
 func TestChangeOfStandingEndsTheWaitForAContest(t *testing.T) {
-	f := newFixture(t, Options{})
+	f := newFixtureWithRules(t, 3)
 	supporters, liars := []int{1, 2, 3, 5, 6, 7, 8, 9, 10}, []int{0, 4}
 	contested := f.admitClaim("contested", 1)
-	f.executeRound(supporters, encodeVote(contested, approval))
-	f.executeRound([]int{11, 12}, encodeVote(contested, abstention))
-	f.executeRound(liars[:1], encodeVote(contested, denial))
+	f.executeRound(supporters, f.encodePinnedVote(contested, approval))
+	f.executeRound([]int{11, 12}, f.encodePinnedVote(contested, abstention))
+	f.executeRound(liars[:1], f.encodePinnedVote(contested, denial))
 	for index := 0; f.GetStatus().FaultBudget.Abstaining < len(liars); index++ {
 		require.Less(t, index, 30)
 		require.Nil(t, f.getState("contested").Attempts[0].RecordIndex)
 		subject := f.admitClaim(fmt.Sprint("A", index), 1)
-		forms := []claim.Form{approval, denial}
-		f.executeRound(append([]int{11, 12}, supporters...), encodeVote(subject, forms[index%2]))
-		f.executeRound(liars, encodeVote(subject, forms[1-index%2]))
+		f.executeRound(append([]int{11, 12}, supporters...), f.encodePinnedVote(subject, approval))
+		f.executeRound(liars, f.encodePinnedVote(subject, denial))
 	}
 	bundle := f.verifyAudit(f.getState("contested").Attempts[0].GetRecordIndex())
 	require.Equal(t, "contested", bundle.Claim.ID)

@@ -72,18 +72,24 @@ func (f *fixture) transferState(source *fixture, commitIndex uint64) {
 }
 
 func TestWorkloadHasVerifiableAudits(t *testing.T) {
-	f := newWorkloadFixture(t, 1)
 	kindCounts := map[string]int{}
-	for index, entry := range f.listEntries() {
-		kindCounts[entry.Kind]++
-		if entry.Decision != nil {
-			kindCounts[string(entry.Decision.Outcome)]++
-			f.verifyAudit(uint64(index))
+	// The workload is too short for a change of standing under later rules.
+	earlier := newFixtureWithRules(t, 3)
+	earlier.executeRandomCommits(1, workloadCommitCount)
+	for _, f := range []*fixture{earlier, newWorkloadFixture(t, 1)} {
+		for index, entry := range f.listEntries() {
+			kindCounts[entry.Kind]++
+			if entry.Decision != nil {
+				kindCounts[string(entry.Decision.Outcome)]++
+				f.verifyAudit(uint64(index))
+			}
+		}
+		for _, kind := range []string{record.KindAdmin, record.KindExclusion, "semantic_commit", "abort"} {
+			require.NotZero(t, kindCounts[kind], kind)
+			delete(kindCounts, kind)
 		}
 	}
-	for _, kind := range []string{record.KindAdmin, record.KindExclusion, record.KindStanding, "semantic_commit", "abort"} {
-		require.NotZero(t, kindCounts[kind], kind)
-	}
+	require.NotZero(t, kindCounts[record.KindStanding])
 }
 
 func TestCrashesDoNotChangeTheState(t *testing.T) {

@@ -41,17 +41,13 @@ func (f *fixture) executeRandomCommits(seed uint64, commitCount int) {
 				}
 				form := approval
 				form.PayoutCents += random.Int64N(1000)
-				dissent := denial
-				if open.subject[0]%4 == 0 {
-					form, dissent = dissent, form
-				}
 				if replica == liar || random.IntN(12) == 0 {
-					form = []claim.Form{dissent, dissent, abstention}[random.IntN(3)]
+					form = []claim.Form{denial, denial, abstention}[random.IntN(3)]
 				}
 				if replica == 7 && random.IntN(60) == 0 {
 					form = overpayment
 				}
-				item := encodeVote(open.subject, form)
+				item := f.encodePinnedVote(open.subject, form)
 				if ordinal == decision.SecondOrdinal {
 					item = f.encodeSecondBallot(open.subject, replica, form)
 				}

@@ -60,11 +60,8 @@ type Calibration struct {
 	// The newest votes then count only if the replica has since cast fewer than MinAgreeingOpenVotes agreeing
 	// votes on the OpenSampleRadius open tallies to either side.
 	MinAgreeingOpenVotes, OpenSampleRadius int
-	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge.
+	// MajorityDetector also reaches its limit if all but one of the last NewestVoteCount votes diverge, unless that is 0.
 	NewestVoteCount int
-	// Those votes must also include MinInvertedVotes approvals of claims that the others deny, and as many denials of
-	// claims that they approve. A run of similar claims has at most one of the two kinds.
-	MinInvertedVotes int
 	// With ExemptsCorroborated, a ballot that agrees with more than f others does not diverge. Liars can move the
 	// reference by up to one tolerance, but a ballot that agrees with a committed form agrees with half of its supporters.
 	ExemptsCorroborated bool
@@ -161,7 +158,7 @@ func newCalibrationVersion3() Calibration {
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
 	version4.JudgesEveryVerdict = true
-	version4.MinInvertedVotes, version4.ExemptsCorroborated = 3, true
+	version4.NewestVoteCount, version4.ExemptsCorroborated = 0, true
 	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
 	const toleratedRunLength = 10_000
 	for detector, minRate := range map[*Detector]int64{

@@ -102,12 +102,9 @@ func TestLiarsThatStartInABurstAbortFewClaims(t *testing.T) {
 	t.Parallel()
 	parsed, err := scenario.Parse([]byte("{seed: 1, events: [{at: 30s, burst: 2000}], adversaries: [{replicas: [3, 6, 9, 12], behavior: flip, from: 32s}]}"))
 	require.NoError(t, err)
-	// Rules version 4 also needs three approvals of denied claims from each liar, and has no revote.
-	for rulesVersion, maxPercent := range map[uint32]int{3: 2, 4: 4} {
-		report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed, RulesVersion: rulesVersion}, 3300)
-		require.NoError(t, err)
-		require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*maxPercent/100)
-	}
+	report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed, RulesVersion: 3}, 3300)
+	require.NoError(t, err)
+	require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 3300*2/100)
 }
 
 // Each of the four liars blocks about a fifth of the claims, and so uses its allowance of 10,000 within 70,000 claims.
