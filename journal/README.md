@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one design decision: the problem, the options that were tried, and their measurements. An entry describes
+Each entry records one bug, or one design decision: the problem, the options that were tried, and their measurements. An entry describes
 the build of its time, and `docs/` describes the current one. A bold note marks a design or figures that were later replaced.
 
 ## Ordering and recovery
@@ -122,3 +122,179 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [budget-and-loss-review](budget-and-loss-review.md): A review of budgets, windows and accepted losses.
 - [version-3-review](version-3-review.md): A review of rules version 3, and of the changed fault tests.
 - [intermittent-tests](intermittent-tests.md): The causes of intermittent failures, and the cost of the default test run.
+
+## Bugs
+
+### Open, wholly or in part
+
+- [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
+- [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
+- [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
+- [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
+- [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
+- [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
+- [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
+- [A truncated prompt could vote](bug-truncated-prompt-votes.md)
+
+### Fixed, unless the entry says otherwise
+
+- [Callers that disconnected freed the send window](bug-abandoned-bytes-free-send-window.md)
+- [Abandoned submissions kept their sockets during an outage](bug-abandoned-requests-keep-sockets.md)
+- [An accepted loss revived retired keys](bug-accepted-loss-revives-keys.md)
+- [Liars could let an activation stop four honest nodes](bug-activation-counts-false-supporters.md)
+- [A failed admin command changed some committees](bug-admin-command-applies-partly.md)
+- [An admin command could succeed on a stale status](bug-admin-reads-stale-status.md)
+- [The all-clear did not depend on the shards that votes require](bug-all-clear-without-voted-shards.md)
+- [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
+- [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
+- [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
+- [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
+- [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
+- [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
+- [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
+- [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
+- [An interrupted batch paged with `QuorateRequestsFailing`](bug-canceled-requests-page.md)
+- [A restarted node of a small committee stopped catching up](bug-catch-up-livelock.md)
+- [A replica could make the status unreadable](bug-changing-versions-block-status.md)
+- [Nothing pinned the Unicode tables and the cost estimates of the checker](bug-checker-depends-on-toolchain.md)
+- [A claim was paid while ballots that contested it were still accepted](bug-claim-paid-before-dissent.md)
+- [A client that missed every replacement never connected](bug-client-misses-key-rotation.md)
+- [`verify` and `submit --dry-run` ignored the first signal](bug-commands-ignore-signal.md)
+- [The conformance checker missed reordered and refused submissions](bug-conformance-misses-order-and-refusals.md)
+- ["Newest decisions" omitted a committee after a gateway restart](bug-console-activity-order.md)
+- [The console showed $1004 as $4001](bug-console-direction-overrides.md)
+- [A double click filled in the next claim's form](bug-console-double-click.md)
+- [An unsent note was lost, or shown to the next person](bug-console-drafts.md)
+- [The console offered actions that could only fail](bug-console-failing-choices.md)
+- [The console announced a held payout as approved](bug-console-held-payout.md)
+- [During an outage, the console blocked readable claims and called hidden data absent](bug-console-outage-pages.md)
+- [The page of a settled claim kept showing an overturned payout](bug-console-outdated-payout.md)
+- [The console did not say whether a resolution was saved](bug-console-unreported-outcome.md)
+- [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
+- [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
+- [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
+- [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
+- [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
+- [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
+- [A repeated submission could miss its decision](bug-duplicate-never-gets-decision.md)
+- [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
+- [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
+- [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
+- [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
+- [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
+- [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
+- [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
+- [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
+- [`export --claims` never finished on a slow link](bug-export-slow-link.md)
+- [An export with the time offset +24:00 got 500](bug-export-time-offset.md)
+- [A gateway accepted a TLS key that other users could read](bug-exposed-tls-key.md)
+- [A fact's column was dropped because of its punctuation](bug-fact-heading-dropped.md)
+- [A draft in a failed stream was paid](bug-failed-stream-counted-as-complete.md)
+- [A paused node reported a stalled disk](bug-false-disk-stall.md)
+- [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)
+- [Nodes counted segments as lost that no vote required](bug-false-lost-segments.md)
+- [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
+- [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
+- [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
+- [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
+- [Backups of format 1 could not be restored after a later key change](bug-format-1-backup-after-a-key-change.md)
+- [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
+- [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
+- [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
+- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
+- [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
+- [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
+- [An invalid row did not stop all of its histories](bug-invalid-row-reorders-history.md)
+- [A lagging clock and a stopped node froze the record time](bug-lagging-clock-freezes-record-time.md)
+- [Some reads got their 503 after more than 8 s](bug-late-read-timeouts.md)
+- [A node that an activation had stopped refused its upgrade](bug-late-upgrade-refuses-replay.md)
+- [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
+- [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
+- [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
+- [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
+- [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
+- [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
+- [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
+- [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bug-no-quorum-alert-silent.md)
+- [One faulty peer made a recovering node install every old snapshot](bug-old-snapshots-prolong-recovery.md)
+- [One hung or blank filler probe failed every long claim for minutes](bug-one-context-probe-fails-many-claims.md)
+- [One fast reply made an endpoint seem to queue for good](bug-one-fast-reply-stops-hedging.md)
+- [One faulty peer could start a state transfer on a ready node](bug-one-peer-starts-transfer.md)
+- [Decided tallies did not count against the memory limit](bug-open-tallies-unbounded.md)
+- [`/openapi.json` omitted members of audit bundles and exports](bug-openapi-missing-members.md)
+- [An outage counted as a disagreement](bug-outage-counted-as-disagreement.md)
+- [An outage outlasted the policy or the settings that caused it](bug-outage-outlasts-policy-rollback.md)
+- [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
+- [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
+- [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
+- [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
+- [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
+- [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
+- [A narrative with dates and amounts stopped a valid file](bug-prose-taken-for-a-row.md)
+- [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
+- [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
+- [A queue item of format 1 disabled the alert on overdue items](bug-queue-age-of-migrated-item.md)
+- [A denial that quoted an object was counted as that object](bug-quoted-object-counted-as-answer.md)
+- [Rationales could outlive the retention horizon](bug-rationales-outlive-retention.md)
+- [A gateway was ready while no claim could commit](bug-readiness-with-mixed-faults.md)
+- [A resolution was dated before its request](bug-record-dated-before-request.md)
+- [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
+- [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
+- [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
+- [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
+- [The repeat of a committed claim got 429](bug-repeat-gets-overloaded.md)
+- [A repeated replacement failed although it was in force](bug-repeated-replacement-fails.md)
+- [A second run with `--retry-aborted` made no new attempt](bug-repeated-retry-makes-no-attempt.md)
+- [A repeated token revocation reported success without effect](bug-repeated-token-revocation.md)
+- [A cluster could not move after replacements](bug-replaced-address-ignores-edit.md)
+- [A replacement with a corrected address succeeded without effect](bug-replacement-ignores-corrected-address.md)
+- [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
+- [The end of a reply reached the log](bug-reply-text-in-log.md)
+- [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
+- [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
+- [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
+- [A restored node signed a second block in an open round](bug-restored-node-splits-round.md)
+- [Restored nodes continued on a timer, and certified a second outcome](bug-restored-nodes-continue-on-a-timer.md)
+- [Retention dropped a queued claim without `--drop-queued`](bug-retention-drops-queued-claim.md)
+- [Applying a retention proposal dropped queued claims](bug-retention-proposal-drops-queued-claim.md)
+- [Over HTTPS, commands sent every retry on a dead connection](bug-retries-on-dead-connection.md)
+- [A retry paid a row that a later row corrected](bug-retry-ignores-conflicting-row.md)
+- [A retry used up the attempt of a corrected row](bug-retry-preempts-corrected-row.md)
+- [A revoked client key was authorized again](bug-revoked-client-key-added-again.md)
+- [Submissions that got 403 for a revoked client key were committed](bug-revoked-key-refusal-takes-effect.md)
+- [The revote added wrong commits](bug-revote-adds-wrong-commits.md)
+- [Rotating a token removed its expiry](bug-rotation-drops-expiry.md)
+- [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
+- [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
+- [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
+- [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
+- [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
+- [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
+- [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
+- [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
+- [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
+- [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
+- [Disk faults ended in a panic instead of an error](bug-storage-engine-panics.md)
+- [Stray quotes gave one claim the next row's amounts](bug-stray-quotes-join-rows.md)
+- [`submit` ignored `--retry-timeout` at the start of a run](bug-submit-stops-at-early-outage.md)
+- [An unquoted comma shifted a row's cells](bug-surplus-cell-shifts-row.md)
+- [Nodes and clients swallowed write errors](bug-swallowed-write-errors.md)
+- [Adding a token as root took the gateway down](bug-token-add-as-root.md)
+- [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
+- [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
+- [A narrative could spell a control token](bug-unescaped-control-token.md)
+- [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
+- [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)
+- [Valid streams and reasoning blocks were misparsed](bug-valid-replies-misparsed.md)
+- [`verify --complete` accepted a later `since`, and an emptied export](bug-verify-accepts-edited-export.md)
+- [`verify` accepted certified records that did not belong to their document](bug-verify-accepts-foreign-members.md)
+- [`verify` ignored an edited decision beside a `standing`](bug-verify-ignores-members-of-error.md)
+- [`verify` missed a fork that two proofs showed](bug-verify-misses-fork.md)
+- [`verify` refused three genuine documents](bug-verify-refuses-genuine-documents.md)
+- [An abort of rules version 2 with eight denials held no retry](bug-version-2-abort-opens-no-dissent.md)
+- [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
+- [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
+- [A waiting claim was paid under a replaced policy](bug-waiting-claim-keeps-old-policy.md)
+- [A withheld or old loss acceptance halted a serving cluster](bug-withheld-loss-acceptance.md)
+- [A withheld rationale could make an audit time out](bug-withheld-rationale.md)
+- [Nodes that started with wrong clocks moved the record time into the future](bug-wrong-clocks-at-start.md)
