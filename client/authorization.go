@@ -25,8 +25,8 @@ type authorization struct {
 // the expiry that check has last returned. check may block, because it is first called after they have taken
 // their positions in their history. It can also be called after ctx has ended.
 //
-// An error of check ends a submission. One that is already signed gets ErrUnavailable instead of that error,
-// and so do the others in its batch.
+// An error of check ends a submission. One that is already signed gets ErrUnavailable instead of that error.
+// The other submissions of its batch keep their positions and are signed again.
 func WithAuthorization(ctx context.Context, check func(context.Context) (expiry time.Time, err error)) context.Context {
 	return context.WithValue(ctx, authorizationKey{}, &authorization{check: check, checkLock: semaphore.NewWeighted(1)})
 }
@@ -87,7 +87,7 @@ func (b *submitter) authorizeBatches(batches []*batch) bool {
 		if isExpired(l) {
 			renewals.Go(func() {
 				if err := l.submission.authorization.renewExpiry(ctx); err != nil && ctx.Err() == nil && !errors.Is(err, ErrUnavailable) {
-					b.interruptBatch(l.batch)
+					b.withdrawDelivery(l)
 				}
 			})
 		}
@@ -96,12 +96,20 @@ func (b *submitter) authorizeBatches(batches []*batch) bool {
 	return !slices.ContainsFunc(links, isExpired)
 }
 
-func (b *submitter) interruptBatch(signed *batch) {
+// withdrawDelivery ends the submission of denied, and has the others of its delivery signed again. That covers
+// every batch, because a run can span several. The ledger admits at most one of the signed copies of a
+// submission, and the return of a later copy voids the earlier ones.
+func (b *submitter) withdrawDelivery(denied *link) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, l := range signed.links {
-		if !l.isResolved {
-			b.interruptLocked(l.submission, errors.New("a submission of the signed batch is no longer authorized"))
+	if !denied.submission.isFinished {
+		b.interruptLocked(denied.submission, errors.New("the signed submission is no longer authorized"))
+	}
+	for _, signed := range denied.batch.delivery.batches {
+		for _, l := range signed.links {
+			if !l.isResolved {
+				b.signAgainLocked(l)
+			}
 		}
 	}
 }

@@ -67,3 +67,38 @@ func TestSubmissionIsNeitherSignedNorResentAfterItsAuthorization(t *testing.T) {
 		})
 	}
 }
+
+func TestDeniedSubmissionDoesNotEndTheOthersOfItsBatch(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		var (
+			recorder  itemRecorder
+			isRevoked atomic.Bool
+		)
+		revocableContext := WithAuthorization(f.ctx, func(context.Context) (time.Time, error) {
+			if isRevoked.Load() {
+				return time.Time{}, errors.New("the token is revoked")
+			}
+			return time.Now().Add(10 * time.Second), nil
+		})
+		f.setScript(0, replicaCount, recorder.newScript())
+		f.setSilent(c, true)
+		denied := f.enqueueAll(revocableContext, c, newClaim("B"))[0]
+		pendings := f.enqueueAll(f.ctx, c, newClaim("A"))
+		time.Sleep(time.Second)
+		f.setSilent(c, false)
+		time.Sleep(time.Second)
+		require.Len(t, recorder.listItems()[0].GetSubmissions().Submissions, 2)
+		pendings = append(pendings, f.enqueueAll(f.ctx, c, newClaim("A~1"), newClaim("A~2"))...)
+		isRevoked.Store(true)
+		require.ErrorIs(t, denied.WaitAdmitted(), ErrUnavailable)
+		f.setScript(0, replicaCount, script{})
+
+		for _, pending := range pendings {
+			require.NoError(t, pending.WaitAdmitted())
+		}
+		time.Sleep(5 * time.Second)
+		require.Equal(t, []string{"A", "A~1", "A~2"}, f.listAdmittedIDs())
+	})
+}
