@@ -18,6 +18,9 @@ var reasoningTags = []tagPair{
 
 var openingFencePattern = regexp.MustCompile("(?i)^(`{3,}) *(?:json)?\\s*$")
 
+// closingBracketPattern matches the end of a tag in lower-case JSON. A model also decodes escapes and similar symbols.
+var closingBracketPattern = regexp.MustCompile(`^(?: |\\[nrt])*(?:[>\]]|&[#a-z]|%\d|\\+[ux\d>\]]|[^[:ascii:]\pL])`)
+
 func startsWithAnswer(text []byte) bool {
 	return bytes.HasPrefix(text, []byte("{")) || bytes.HasPrefix(text, []byte("```"))
 }
@@ -65,15 +68,18 @@ func removeReasoning(text []byte) ([]byte, error) {
 }
 
 // HasAmbiguousReasoning reports whether only a closing tag marks the start of reply as reasoning, and
-// subject contains that tag's name too. The reply may then be prose that ends in a quotation of subject.
+// subject contains that tag too. The reply may then be prose that ends in a quotation of subject.
 func HasAmbiguousReasoning(reply []byte, subject *Claim) bool {
 	text := bytes.TrimSpace(textdecoding.DecodeBytes(reply))
 	if startsWithAnswer(text) {
 		return false
 	}
 	closingTag, hasOpeningTag := findClosingTag(text)
-	// The brackets are omitted, because a model decodes their escaped forms.
-	return closingTag != "" && !hasOpeningTag && bytes.Contains(bytes.ToLower(subject.Encode()), bytes.ToLower([]byte(closingTag[1:len(closingTag)-1])))
+	if closingTag == "" || hasOpeningTag {
+		return false
+	}
+	textsAfterName := bytes.Split(bytes.ToLower(subject.Encode()), bytes.ToLower([]byte(closingTag[1:len(closingTag)-1])))[1:]
+	return slices.ContainsFunc(textsAfterName, closingBracketPattern.Match)
 }
 
 // parsePrefix returns the opening code fence, if any. Other text before the object is an error,

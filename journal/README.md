@@ -128,6 +128,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 ### Open, wholly or in part
 
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
+- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
@@ -149,6 +150,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
+- [A backup call's answer was held past a shortened expiry](bug-backup-answer-misses-expiry.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
@@ -201,7 +203,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
 - [Default hedging added wrong commits](bug-hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bug-high-rate-code-loses-rationales.md)
-- [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
+- [Idle probes used up a rate limit](bug-idle-probes-spend-rate-limit.md)
 - [A crash during a state transfer deadlocked a quorum with intact disks](bug-interrupted-transfer-deadlock.md)
 - [A typing error in a prompt aborted every claim](bug-invalid-prompt-is-loaded.md)
 - [An invalid row did not stop all of its histories](bug-invalid-row-reorders-history.md)
@@ -279,6 +281,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [`submit` ignored `--retry-timeout` at the start of a run](bug-submit-stops-at-early-outage.md)
 - [An unquoted comma shifted a row's cells](bug-surplus-cell-shifts-row.md)
 - [Nodes and clients swallowed write errors](bug-swallowed-write-errors.md)
+- ["/think" in a narrative made valid replies ambiguous](bug-tag-name-in-narrative.md)
 - [Adding a token as root took the gateway down](bug-token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)

@@ -1,4 +1,4 @@
-# An idle node reported ready during a model outage
+# An idle node reported ready during a model outage (partly open)
 
 **Found by** a model's review of the design.
 
@@ -8,6 +8,8 @@
 
 **Fix.** A node with a remote endpoint probes it after 5 s without a call. Claims that arrive between the start of an outage and its detection are still admitted and held for 15 s.
 
-**Cost.** About 600 brief prompts an hour for each idle node, each with a reply of 16 tokens. A server that refuses or ignores that limit generates whole replies.
+**Still open.** Unlimited probes [caused outages](bug-idle-probes-spend-rate-limit.md), so each ten claims earn one. A node that has used them all notices an outage only at the next claim. A request that needs no quota, such as the list of models, was not tried.
 
-**Test.** `TestIdleNodeNoticesAnOutage`.
+**Cost.** At most a tenth more calls, each with a reply of 16 tokens. A server that refuses or ignores that limit generates whole replies.
+
+**Test.** `TestIdleNodeNoticesAnOutage`. The last check of `TestIdleProbesAddAtMostATenthToTheCalls` is expected to fail.

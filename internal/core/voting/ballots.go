@@ -142,7 +142,7 @@ func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Reques
 		window = max(window, attempt.Policy.GetAnswerWindow())
 		p.requestBallot(attempt, &requests)
 	}
-	p.addAdmissions(p.ledger.GetAdmissionCount(), window, p.measureLineWait(effects.OldestLineIndex))
+	requests.ExpiryReduction = p.addAdmissions(p.ledger.GetAdmissionCount(), window, p.measureLineWait(effects.OldestLineIndex))
 	for _, subject := range effects.Revotes {
 		attempt, err := p.ledger.FindRevote(subject, p.config.Self)
 		if err != nil {

@@ -48,6 +48,8 @@ type State struct {
 type Requests struct {
 	// Attempts need one AddVote each.
 	Attempts []*ledger.Attempt
+	// ExpiryReduction is the most by which the wait in the line has shortened the expiry of any of Attempts.
+	ExpiryReduction time.Duration
 	// Decided lists the subjects that need no second ballot any more, and Closed those that need no ballot.
 	Decided, Closed []claim.Digest
 	// Waiting lists the claims that have joined the waiting line. The host may call its model for them, but

@@ -183,7 +183,9 @@ func TestLongWaitInTheLineShortensTheExpiry(t *testing.T) {
 		require.Len(t, f.submitNarrative("Hail.").Waiting, 1)
 		f.AdvanceTimers(f.now, f.state)
 		f.advanceTime(lineWait)
-		require.Len(t, reportRoom(1).Attempts, 1)
+		requests := reportRoom(1)
+		require.Len(t, requests.Attempts, 1)
+		require.Equal(t, expiry-expectedExpiry, requests.ExpiryReduction)
 		for expected, duration := range []time.Duration{expectedExpiry - tick, tick} {
 			f.advanceTime(duration)
 			_, watermark := f.BuildReport(true)

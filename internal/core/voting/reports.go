@@ -46,15 +46,17 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 // addAdmissions starts the timers of the admissions up to admissionCount. The part of lineWait above a quarter
 // of the expiry counts toward the expiry, so that by default the line and the ballots take at most 25 s together.
 // The remaining 17 s cover the queue that admission allows at a model endpoint, and the slowest call.
-func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time.Duration) {
+func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time.Duration) (expiryReduction time.Duration) {
 	if admissionCount <= p.expiryTimer.markedCount {
-		return
+		return 0
 	}
+	expiryReduction = max(0, lineWait-p.config.Expiry/4)
 	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
-	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - max(0, lineWait-p.config.Expiry/4)})
+	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - expiryReduction})
 	p.revoteTimer.addMark(mark)
 	p.enterPhase(phaseAnnouncing, p.config.GetRounds().AtCommit, mark)
 	p.advanceWatermarks()
+	return expiryReduction
 }
 
 func (p *Participant) advanceWatermarks() {

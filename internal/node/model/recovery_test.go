@@ -22,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/voter"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 const policyWithFact = `{"version": 1, "max_attempts": 3, "tolerance": {"minimum_cents": 100, "basis_points": 200}, "tiers": [],
@@ -83,6 +84,33 @@ func (n *idleNode) requireAvailability(delay time.Duration, expected bool) {
 	require.Equal(n.t, expected, n.GetState().IsAvailable)
 }
 
+func (n *idleNode) evaluateBallots(ballotCount int) {
+	for range ballotCount {
+		n.EvaluateAttempt(n.t.Context(), &voter.Attempt{Ordinal: 1, Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy()})
+	}
+}
+
+func TestIdleProbesAddAtMostATenthToTheCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var callCount atomic.Int64
+		var isDown atomic.Bool
+		n := startIdleNode(t, func(*http.Request, string) response {
+			if callCount.Add(1); isDown.Load() {
+				return response{status: http.StatusServiceUnavailable}
+			}
+			return buildReply(approval)
+		})
+		for range 50 {
+			n.evaluateBallots(1)
+			n.requireAvailability(20*time.Second, true)
+		}
+		require.EqualValues(t, 50+5+2, callCount.Load())
+		isDown.Store(true)
+		time.Sleep(time.Minute)
+		knownissue.ExpectFailure(t, "bug-idle-node-misses-outage.md", func(t testing.TB) { require.False(t, n.GetState().IsAvailable) })
+	})
+}
+
 func TestIdleNodeNoticesAnOutage(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isDown atomic.Bool
@@ -92,6 +120,7 @@ func TestIdleNodeNoticesAnOutage(t *testing.T) {
 			}
 			return buildReply(approval)
 		})
+		n.evaluateBallots(120)
 		for range 60 {
 			n.requireAvailability(time.Second, true)
 		}

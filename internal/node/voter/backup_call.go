@@ -9,7 +9,7 @@ import (
 // The latency of a reply correlates with its answer, so by default calls do not race. One backup call covers
 // a lost request. Its answer is used only if the primary call fails or can no longer reach the tally.
 
-// backupMargin is the time before the deadline, beyond the delay of a vote, at which a backup call's answer is used.
+// backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
 const backupMargin = time.Second
 
 // getTimeUntilBackupCall requires the evaluator's mutex.

@@ -7,9 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/core/voting"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 )
 
 // slowDissentModel suspects fraud in the primary call of each ballot, after primaryLatency. Any other call
@@ -53,4 +58,24 @@ func TestDefaultBallotTakesThePrimaryCallUnlessItIsLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
+	const expiryReduction, dispersalDuration = 3 * time.Second, time.Second
+	runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 10*time.Second)
+		f.ballots.Wait()
+		time.Sleep(time.Minute)
+		f.source = slowDissentModel{time.Hour}
+		votes := make(chan *wire.Vote, 1)
+		voter := New(Config{Evaluator: f, Disperser: &fixture{}, Timeout: testTimeout, Deliver: func(vote *wire.Vote) { votes <- vote }})
+		defer voter.Close()
+		startTime := time.Now()
+		voter.ApplyRequests(voting.Requests{
+			Attempts:        []*ledger.Attempt{{Ordinal: firstOrdinal, Claim: simmodel.GenerateClaim(1, 0, 0), Policy: checker.GetDefaultPolicy()}},
+			ExpiryReduction: expiryReduction,
+		})
+		require.Equal(t, []string{"EXCLUDED_PERIL"}, (<-votes).ReasonCodes)
+		require.Less(t, time.Since(startTime)-dispersalDuration, testTimeout-expiryReduction-2*updateInterval)
+	})
 }

@@ -80,6 +80,8 @@ type outageDetector struct {
 	cancelProbe context.CancelFunc
 	// isIdleProbe is true if the latest probe started without a suspicion.
 	isIdleProbe bool
+	// These count from the start of the process.
+	idleProbeCount, totalBallotCount int
 	// suspicion is nil while there is none.
 	suspicion                     *suspicion
 	isProbing                     bool

@@ -16,6 +16,9 @@ const (
 	maxProbeInterval = 10 * time.Second
 	// idleProbeInterval is the time without a call after which a probe checks a remote endpoint.
 	idleProbeInterval = 5 * time.Second
+	// Idle probes use the endpoint's quota, so beyond the initial ones, ballots must earn them.
+	initialIdleProbeCount = 2
+	ballotsPerIdleProbe   = 10
 )
 
 // probeTarget is what determines the request of a probe.
@@ -28,10 +31,12 @@ type probeTarget struct {
 }
 
 // setTarget replaces the running probe, or ends the delay of the next, if the policy or the settings have changed.
+// A change also allows one more idle probe.
 func (o *outageDetector) setTarget(target probeTarget) {
 	if target != o.probeTarget && o.cancelProbe != nil {
 		o.cancelProbe()
 		o.nextProbeTime = 0
+		o.idleProbeCount--
 	}
 	o.probeTarget = target
 }
@@ -40,11 +45,15 @@ func (o *outageDetector) setTarget(target probeTarget) {
 func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	o := &e.outage
 	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
-	if o.suspicion == nil && !isIdle || o.isProbing || e.now < o.nextProbeTime {
+	isIdleProbeDue := isIdle && o.idleProbeCount < initialIdleProbeCount+o.totalBallotCount/ballotsPerIdleProbe
+	if o.suspicion == nil && !isIdleProbeDue || o.isProbing || e.now < o.nextProbeTime {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)
 	o.isProbing, o.probeStartTime, o.cancelProbe, o.isIdleProbe = true, e.now, cancel, o.suspicion == nil
+	if o.isIdleProbe {
+		o.idleProbeCount++
+	}
 	call := model.Call{Claim: model.ProbeClaim, Policy: o.policy, IsReplyUnused: o.isIdleProbe}
 	e.workers.Go(func() {
 		defer cancel()

@@ -79,6 +79,7 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 
 	e.lockState()
 	e.limiter.ballotCount++
+	e.outage.totalBallotCount++
 	if e.outage.isIdleProbe {
 		e.outage.cancelProbe() // It may occupy the endpoint's only slot.
 	}
@@ -190,7 +191,7 @@ func (r *race) shouldAwaitPrimaryCall() bool {
 	e.lockState()
 	defer e.mutex.Unlock()
 	if !r.settings.IsRacing() {
-		return r.deadline-e.timeoutTime > backupMargin+2*progress.VoteDelay
+		return r.deadline-e.timeoutTime-time.Duration(r.attempt.expiryReduction.Load()) > backupMargin+2*progress.VoteDelay
 	}
 	return progress.IsDisputed && e.now-r.startTime+progress.VoteDelay < r.getSchedule().computeDeferralAge(e.hedging.latency.median, r.attempt.Policy.GetAnswerWindow())
 }
