@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -115,5 +116,34 @@ func TestSilentNodesAndAPartlyDispersedRationaleCannotTimeOutAnAudit(t *testing.
 			require.NoError(t, err)
 			require.Less(t, time.Since(start), 2*retrievalTimeout+congestedHedgeDelay)
 		}
+	})
+}
+
+func TestSlowRationalesAreNotRequestedFromAllNodes(t *testing.T) {
+	const transferTime = 5 * time.Second
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{ReadTimeout: DefaultReadTimeout})
+		f.decideClaim(c, newClaim("A"))
+		var callCount atomic.Int32
+		f.setScript(0, replicaCount, interceptMethod("GetRationale", func(call scriptedCall) (any, error) {
+			callCount.Add(1)
+			time.Sleep(transferTime)
+			return call.serve()
+		}))
+		defer time.Sleep(transferTime)
+		const auditCount = 8
+		for range 2 {
+			callCount.Store(0)
+			var audits errgroup.Group
+			for range auditCount {
+				audits.Go(func() error {
+					_, err := c.GetAudit(f.ctx, "A")
+					return err
+				})
+			}
+			require.NoError(t, audits.Wait())
+		}
+		require.Less(t, int(callCount.Load()), auditCount*replicaCount*(replicaCount-faultLimit))
 	})
 }

@@ -82,7 +82,8 @@ func (h hedgedCall[Reply]) callNodes(ctx context.Context, c *committee) (Reply, 
 	for askNextNode(); ; {
 		select {
 		case <-broadcast:
-			for newest != nil {
+			// Slow replies of f+1 nodes show congestion, which silent nodes alone do not cause.
+			for newest != nil && h.ranking.countSlowNodes() < c.weakQuorumSize {
 				askNextNode()
 			}
 		case finished := <-outcomes:

@@ -29,6 +29,8 @@ type ranking struct {
 	measured, used replicaset.Set
 	// overdueTimes holds the time at which each node was last overdue in a hedgedCall.
 	overdueTimes [cluster.MaxReplicaCount]time.Time
+	// slowReplyTimes holds the time of each node's last latency of at least congestedHedgeDelay.
+	slowReplyTimes [cluster.MaxReplicaCount]time.Time
 }
 
 // newRanking starts every node at the prior score, in a random rotation that spreads clients over
@@ -40,6 +42,9 @@ func newRanking(nodes []*node, prior time.Duration) *ranking {
 func (r *ranking) recordLatency(n *node, latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if latency >= congestedHedgeDelay {
+		r.slowReplyTimes[n.index] = time.Now()
+	}
 	if r.measured.Contains(n.index) {
 		latency = r.scores[n.index] + (latency-r.scores[n.index])/4
 	}
@@ -69,12 +74,16 @@ func (r *ranking) recordOverdue(n *node) {
 	r.overdueTimes[n.index] = time.Now()
 }
 
-// countOverdueNodes returns the number of nodes that were overdue within congestionMemory.
-func (r *ranking) countOverdueNodes() (nodeCount int) {
+func (r *ranking) countOverdueNodes() int { return r.countRecentTimes(r.overdueTimes[:]) }
+
+func (r *ranking) countSlowNodes() int { return r.countRecentTimes(r.slowReplyTimes[:]) }
+
+// countRecentTimes returns the number of nodes whose element of eventTimes is within congestionMemory.
+func (r *ranking) countRecentTimes(eventTimes []time.Time) (nodeCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for _, overdueTime := range r.overdueTimes[:len(r.nodes)] {
-		if time.Since(overdueTime) < congestionMemory {
+	for _, eventTime := range eventTimes[:len(r.nodes)] {
+		if time.Since(eventTime) < congestionMemory {
 			nodeCount++
 		}
 	}

@@ -149,6 +149,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment after a failed line was committed](bug-amendment-after-failed-line.md)
 - [A gateway reordered amendments after an outage](bug-amendment-order-after-outage.md)
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
+- [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
 - [A backup call's answer was held past a shortened expiry](bug-backup-answer-misses-expiry.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
@@ -187,6 +188,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
 - [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
+- [One token's expiry failed and reordered the submissions of other tokens](bug-expired-token-fails-other-tokens.md)
 - [`export --claims` never finished on a slow link](bug-export-slow-link.md)
 - [An export with the time offset +24:00 got 500](bug-export-time-offset.md)
 - [A gateway accepted a TLS key that other users could read](bug-exposed-tls-key.md)
@@ -243,6 +245,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
+- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
 - [The repeat of a committed claim got 429](bug-repeat-gets-overloaded.md)
 - [A repeated replacement failed although it was in force](bug-repeated-replacement-fails.md)

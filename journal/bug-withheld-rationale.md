@@ -7,9 +7,9 @@
 **Cause.** Each honest node waits 3 s for silent holders. The client took those delays for congestion and asked a further node only every 1.5 s, so each silent
 node that it chose cost 1.5 s of its 8 s.
 
-**Fix.** After 3.5 s without a result, the client asks all remaining nodes for that rationale.
+**Fix.** After 3.5 s without a result, the client asks all remaining nodes for that rationale, [unless its link is congested](bug-audit-broadcast-fills-link.md).
 
-**Cost.** A rationale that takes over 3.5 s on congested links is requested from all nodes. Each node's download limiter still bounds the shards that it fetches.
+**Cost.** A rationale that takes over 3.5 s before the client has noticed the congestion is requested from all nodes. Each node's download limiter still bounds the shards that it fetches.
 
 **Test.** `TestSilentNodesAndAPartlyDispersedRationaleCannotTimeOutAnAudit`.
 

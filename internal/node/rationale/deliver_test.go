@@ -19,7 +19,7 @@ func TestDueReplyWaitsForNoEarlierBatch(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		var syncDuration atomic.Int64
-		committee := startDistantCommittee(t)
+		committee := startDistantCommittee(t, 4)
 		committee.stopReplicas(2, 3)
 		holder := committee.replicas[2]
 		holder.settings.environment.FileSystem = errorfs.Wrap(holder.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {

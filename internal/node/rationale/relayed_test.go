@@ -14,15 +14,17 @@ import (
 
 const linkDelay = 40 * time.Millisecond
 
-// startDistantCommittee returns 4 connected replicas with relays, whose links have linkDelay.
-func startDistantCommittee(t *testing.T) *testCommittee {
-	committee := newTestCommittee(t, 4)
+// startDistantCommittee returns connected replicas with relays, whose links have linkDelay.
+func startDistantCommittee(t *testing.T, replicaCount int) *testCommittee {
+	committee := newTestCommittee(t, replicaCount)
 	committee.hasRelays = true
 	committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: linkDelay})
 	for _, replica := range committee.replicas {
 		replica.settings.pollInterval, replica.settings.sampleBytes = time.Second, 100_000
 	}
-	committee.startReplicas(0, 1, 2, 3)
+	for index := range replicaCount {
+		committee.startReplicas(index)
+	}
 	time.Sleep(3 * time.Second)
 	return committee
 }
@@ -31,7 +33,7 @@ func startDistantCommittee(t *testing.T) *testCommittee {
 func TestOnlyTheShardsOfAQuorumCrossAPartition(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee := startDistantCommittee(t)
+		committee := startDistantCommittee(t, 4)
 		committee.network.Faults.SetPartition([][]int{{0}, {2, 3}})
 		time.Sleep(2 * time.Second)
 		committee.disperseTexts(1, 0) // The first segment waits for a tunnel to open.
@@ -60,7 +62,7 @@ func TestOnlyTheShardsOfAQuorumCrossAPartition(t *testing.T) {
 func TestRetrievalTakesOneRoundTrip(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee := startDistantCommittee(t)
+		committee := startDistantCommittee(t, 4)
 		author, reader := committee.replicas[0], committee.replicas[1]
 		var locator Locator
 		for seed, usesVocabulary := 0, false; !usesVocabulary; seed++ {
@@ -101,4 +103,18 @@ func TestBacklogWaitsForTheDirectPathAndDeferredShardsArePaced(t *testing.T) {
 		time.Sleep(time.Second)
 		require.Equal(t, 1, countTaken(false))
 	})
+}
+
+func TestDeferredShardsAreRebuiltWhileThePartitionLasts(t *testing.T) {
+	t.Parallel()
+	for expectedDelay, groups := range map[time.Duration][][]int{4 * time.Second: {{0}, {3}}, 14 * time.Second: {{0, 1, 2, 4}, {3}}} {
+		synctest.Test(t, func(t *testing.T) {
+			committee := startDistantCommittee(t, 7)
+			committee.network.Faults.SetPartition(groups)
+			time.Sleep(3 * time.Second)
+			saved := committee.disperseTexts(3, 0)
+			time.Sleep(expectedDelay)
+			require.True(t, committee.hasShards(3, saved), groups)
+		})
+	}
 }
