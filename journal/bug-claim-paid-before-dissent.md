@@ -26,6 +26,9 @@ These are two runs each of a burst of 2,000 on the virtual clock, beside four re
 Keeping the whole expiry on a node whose own model is behind gave 29.0 s, and was dropped.
 A second deadline that applies only once nine replicas have answered was rejected without a run. The ninth ballot would end the wait, so the order would matter again.
 
+On 13 real nodes that shared 5 cores, four of them `mute`, a burst of 2,000 within a load of 11 claims a second waited at most 23.1 s. A load generator that keeps only 2,000
+claims in flight held the later ones back for up to 20 s, so 11% took over 30 s from their arrival at the generator.
+
 **Cost.** Beside four replicas that withhold votes, the simulated attacks wait 20.1 to 20.5 s instead of at most 11 s. After four nodes die, claims wait until 20 s after
 that moment, instead of 2 s. Amendments and retries wait for every ballot.
 
