@@ -151,7 +151,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
-- [A backup call's answer was held past a shortened expiry](bug-backup-answer-misses-expiry.md)
+- [A backup call's answer was held past the expiry](bug-backup-answer-misses-expiry.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"github.com/lorvane/quorate/internal/core/timing"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -10,7 +11,8 @@ import (
 // a lost request. Its answer is used only if the primary call fails or can no longer reach the tally.
 
 // backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
-const backupMargin = time.Second
+// It covers a pause that is too short to be detected.
+const backupMargin = timing.PauseThreshold + updateInterval
 
 // getTimeUntilBackupCall requires the evaluator's mutex.
 func (r *race) getTimeUntilBackupCall() time.Duration {

@@ -79,3 +79,19 @@ func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
 		require.Less(t, time.Since(startTime)-dispersalDuration, testTimeout-expiryReduction-2*updateInterval)
 	})
 }
+
+func TestBackupAnswerIsNotHeldAfterAPause(t *testing.T) {
+	const pauseDuration = 3 * time.Second
+	runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 10*time.Second)
+		f.ballots.Wait()
+		time.Sleep(time.Minute)
+		f.source = slowDissentModel{time.Hour}
+		f.mutex.Lock()
+		f.ModelEvaluator.startTime = f.ModelEvaluator.startTime.Add(-pauseDuration)
+		f.mutex.Unlock()
+		startTime := time.Now()
+		require.Equal(t, []string{"EXCLUDED_PERIL"}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+		require.Less(t, time.Since(startTime), testTimeout-pauseDuration)
+	})
+}

@@ -191,7 +191,7 @@ func (r *race) shouldAwaitPrimaryCall() bool {
 	e.lockState()
 	defer e.mutex.Unlock()
 	if !r.settings.IsRacing() {
-		return r.deadline-e.timeoutTime-time.Duration(r.attempt.expiryReduction.Load()) > backupMargin+2*progress.VoteDelay
+		return r.startTime >= e.lagEndTime && r.deadline-e.timeoutTime-time.Duration(r.attempt.expiryReduction.Load()) > backupMargin+2*progress.VoteDelay
 	}
 	return progress.IsDisputed && e.now-r.startTime+progress.VoteDelay < r.getSchedule().computeDeferralAge(e.hedging.latency.median, r.attempt.Policy.GetAnswerWindow())
 }
