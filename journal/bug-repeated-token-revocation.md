@@ -6,7 +6,7 @@
 
 **Cause.** The command certified only the tokens that it had just marked, and ignored the tombstones of the failed run.
 
-**Fix.** It certifies every tombstone of the name, also if no valid token of that name remains.
+**Fix.** It certifies every tombstone of the name, also if no valid token of that name remains. It then [succeeds only if one was uncertified](bug-old-tombstone-reports-revocation.md).
 
 **Cost.** A repeat takes about 3 s and needs the nodes, even if nothing is left to certify.
 

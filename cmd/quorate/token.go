@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -16,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/cli/display"
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway"
+	"github.com/lorvane/quorate/record"
 )
 
 const certificationTimeout = 8 * time.Second
@@ -120,7 +122,8 @@ func newTokenRevokeCommand() *cobra.Command {
 		Short: "Revoke the tokens that have a name",
 		Long: `Revoke every token named NAME in this gateway's directory, and have the nodes certify that, so that
 other gateways refuse their copies too. If the nodes do not certify it, the command fails. This gateway
-submits the revocation once it can, and so does a repeat of the command.
+submits the revocation once it can, and so does a repeat of the command. It also fails if the
+directory has neither a token nor an uncertified revocation of that name.
 The name "default" also gets a new secret in the token file.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -129,7 +132,12 @@ The name "default" also gets a new secret in the token file.`,
 		revoked, revokeErr := store.RevokeTokens(arguments[0], *keepsNewest)
 		// An earlier command may have left tombstones whose revocation is not certified.
 		tombstones, listErr := store.ListTombstonesByName(arguments[0])
+		directory := command.Flag("directory").Value.String()
+		var unknownTokenErr error
 		if errors.Is(revokeErr, deployment.ErrUnknownToken) && len(tombstones) > 0 {
+			if !hasUncertifiedRevocation(command.Context(), directory, tombstones) {
+				unknownTokenErr = fmt.Errorf("%w; its earlier revocations are certified, and a newer token of that name must be revoked at a gateway that has it", revokeErr)
+			}
 			revokeErr = nil
 		} else if revokeErr != nil && len(revoked) == 0 {
 			return errors.Join(revokeErr, listErr)
@@ -139,16 +147,37 @@ The name "default" also gets a new secret in the token file.`,
 		if len(tombstones) == 0 {
 			return localErr
 		}
-		if err := certifyRevocations(command.Context(), command.Flag("directory").Value.String(), tombstones); err != nil {
+		if err := certifyRevocations(command.Context(), directory, tombstones); err != nil {
 			return errors.Join(localErr, fmt.Errorf("not yet certified, so other gateways may still accept a copy; this gateway submits the revocation as soon as it can: %w", err))
 		}
-		if localErr != nil {
-			return localErr
+		if err := errors.Join(localErr, unknownTokenErr); err != nil {
+			return err
 		}
 		command.PrintErrln("certified, and in effect on every gateway")
 		return nil
 	})
 	return command
+}
+
+// hasUncertifiedRevocation reports whether a quorum read proves that a committee lacks the revocation of one of tombstones.
+func hasUncertifiedRevocation(ctx context.Context, gatewayDirectory string, tombstones []deployment.Token) bool {
+	clusterClient, err := client.Open(gatewayDirectory, client.Options{})
+	if err != nil {
+		return false
+	}
+	defer clusterClient.Close()
+	for committee := range clusterClient.ListResponsiveNodes() {
+		certified, err := clusterClient.ReadRevocations(ctx, committee)
+		if err != nil {
+			return false
+		}
+		for _, tombstone := range tombstones {
+			if !slices.ContainsFunc(certified, func(r record.Revocation) bool { return r.TokenDigest == tombstone.Digest }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // certifyRevocations returns nil once no gateway of the cluster accepts any of tokens.

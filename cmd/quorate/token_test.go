@@ -88,3 +88,15 @@ func TestRepeatedRevocationCertifiesTheTombstonesOfAFailedOne(t *testing.T) {
 	_, err = executeCommandLine(t, "", "token", "revoke", "--directory", running.Gateway.Directory, "misspelled")
 	require.ErrorIs(t, err, deployment.ErrUnknownToken)
 }
+
+func TestRevocationFailsIfTheNameHasOnlyCertifiedTombstones(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	running := testcluster.Start(t, testcluster.Options{})
+	_, err := executeCommandLine(t, "", "token", "add", "ada", "--scope", "read", "--directory", running.Gateway.Directory)
+	require.NoError(t, err)
+	for _, expectedErr := range []error{nil, deployment.ErrUnknownToken} {
+		_, err = executeCommandLine(t, "", "token", "revoke", "ada", "--directory", running.Gateway.Directory)
+		require.ErrorIs(t, err, expectedErr)
+	}
+	require.ErrorContains(t, err, "earlier revocations are certified")
+}
