@@ -71,7 +71,7 @@ func (c *Client) readInitialOwedCents(ctx context.Context, records []*provenReco
 		case isSet && owedByHistory[originalID] == nil:
 			owedByHistory[originalID] = owed
 			reads.Go(func() error {
-				return c.visitEarlierRecords(ctx, proven, func(earlier *provenRecord) (isDone bool) {
+				return c.visitEarlierRecords(ctx, proven, c.getReadTimeout(ctx), func(earlier *provenRecord) (isDone bool) {
 					*owed, isDone = earlier.entry.GetOwedCents()
 					return isDone
 				})

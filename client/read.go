@@ -113,7 +113,7 @@ func (c *Client) GetLatestState(ctx context.Context, claimID string) (_ *LatestS
 		return isOwedKnown && hasCommit()
 	}
 	if !visitRecord(newest[0]) {
-		if err := c.visitEarlierRecords(ctx, newest[0], visitRecord); err != nil {
+		if err := c.visitEarlierRecords(ctx, newest[0], c.getReadTimeout(ctx), visitRecord); err != nil {
 			return nil, err
 		}
 	}
@@ -146,12 +146,10 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		return nil, err
 	}
 	_, recordCount := newest[0].getHistoryPosition()
-	remainingTime := c.getReadTimeout(ctx) - time.Since(start) + time.Duration(recordCount)*historyTimePerRecord
+	remainingTime := c.getReadTimeout(ctx) - time.Since(start)
 	if err := reservation.Resize(ctx, int(recordCount)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, remainingTime)
-	defer cancel()
 	var (
 		full        History
 		superseding *provenRecord
@@ -177,7 +175,7 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 		return false
 	}
 	visitRecord(newest[0])
-	if err := c.visitEarlierRecords(ctx, newest[0], visitRecord); err != nil {
+	if err := c.visitEarlierRecords(ctx, newest[0], remainingTime, visitRecord); err != nil {
 		return nil, err
 	}
 	slices.Reverse(full.Results)
@@ -191,15 +189,23 @@ func (c *Client) GetFullHistory(ctx context.Context, claimID string) (_ *History
 // visitEarlierRecords visits the records of a history that precede last, newest first, until visit
 // returns true. Records carry their sequence numbers, so last proves how many precede it, and any one
 // node can supply them. The pages grow, because most callers need only the first record.
-func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, visit func(*provenRecord) (isDone bool)) error {
+//
+// Each verified page extends timeout in proportion to its size, a full one by Options.ReadTimeout. At most twice
+// that remains, which tolerates one slow page and bounds a stall.
+func (c *Client) visitEarlierRecords(ctx context.Context, last *provenRecord, timeout time.Duration, visit func(*provenRecord) (isDone bool)) error {
 	originalID, sequence := last.getHistoryPosition()
+	deadline := time.Now().Add(timeout)
 	for pageSize := uint64(2); sequence > 1; pageSize = min(16*pageSize, maxRecordCount) {
 		count := min(pageSize, sequence-1)
 		sequence -= count
-		page, err := c.findCommittee(originalID).readHistoryPage(ctx, originalID, sequence, int(count))
+		pageContext, cancel := context.WithDeadline(ctx, deadline)
+		page, err := c.findCommittee(originalID).readHistoryPage(pageContext, originalID, sequence, int(count))
+		cancel()
 		if err != nil {
 			return err
 		}
+		extension := c.options.ReadTimeout / maxRecordCount * time.Duration(count)
+		deadline = time.Now().Add(min(time.Until(deadline)+extension, 2*c.options.ReadTimeout))
 		for _, proven := range slices.Backward(page) {
 			if visit(proven) {
 				return nil
@@ -241,8 +247,6 @@ func markSuperseded(result *verify.Result, superseding *provenRecord) {
 
 // readHistoryPage returns the count records of a history from firstSequence, which must exist.
 func (c *committee) readHistoryPage(ctx context.Context, originalID string, firstSequence uint64, count int) ([]*provenRecord, error) {
-	ctx, cancel := c.client.limitRead(ctx)
-	defer cancel()
 	request := &wire.HistoryRequest{OriginalId: originalID, FirstSequence: firstSequence, MaxCount: uint32(count)}
 	readPage := func(ctx context.Context, n *node) ([]*provenRecord, error) {
 		response, err := n.getService().ListHistory(ctx, request)

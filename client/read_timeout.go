@@ -5,9 +5,6 @@ import (
 	"time"
 )
 
-// historyTimePerRecord extends the timeout of a whole history, so that none is too long to read.
-const historyTimePerRecord = 2 * time.Millisecond
-
 type elapsedTimeKey struct{}
 
 // WithElapsedTime returns a context whose reads have already used elapsed of Options.ReadTimeout.

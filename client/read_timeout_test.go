@@ -1,10 +1,15 @@
 package client
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 func TestStepsOfAHistoryReadShareTheReadTimeout(t *testing.T) {
@@ -19,5 +24,45 @@ func TestStepsOfAHistoryReadShareTheReadTimeout(t *testing.T) {
 		_, err := c.GetFullHistory(f.ctx, "A")
 		require.ErrorIs(t, err, ErrUnavailable)
 		require.InDelta(t, DefaultReadTimeout.Seconds(), time.Since(start).Seconds(), 0.01)
+	})
+}
+
+func TestLongHistoryReadContinuesWhileItMakesProgress(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		var amendments []*claim.Claim
+		for number := range 300 {
+			amendments = append(amendments, newClaim(fmt.Sprint("A~", number)))
+		}
+		for _, pending := range f.enqueueAll(f.ctx, c, amendments...) {
+			mustGet(pending.Wait(f.ctx))
+		}
+		var isLastPageStalled atomic.Bool
+		f.setScript(0, replicaCount, interceptMethod("ListHistory", func(call scriptedCall) (any, error) {
+			request := call.request.(*wire.HistoryRequest)
+			if isLastPageStalled.Load() && request.FirstSequence == 1 {
+				return call.stallCall()
+			}
+			select {
+			case <-time.After(time.Duration(request.MaxCount) * 30 * time.Millisecond):
+				return call.serve()
+			case <-call.ctx.Done():
+				return nil, call.ctx.Err()
+			}
+		}))
+		start := time.Now()
+		full, err := c.GetFullHistory(f.ctx, "A")
+		require.NoError(t, err)
+		require.Len(t, full.Results, 1+len(amendments))
+		readDuration := time.Since(start)
+		require.Greater(t, readDuration, DefaultReadTimeout)
+
+		isLastPageStalled.Store(true)
+		start = time.Now()
+		_, err = c.GetFullHistory(f.ctx, "A")
+		require.ErrorIs(t, err, ErrUnavailable)
+		require.Less(t, time.Since(start), readDuration+2*DefaultReadTimeout)
 	})
 }

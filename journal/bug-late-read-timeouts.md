@@ -6,7 +6,7 @@
 
 **Cause.** Each step of these reads had a read timeout of its own. So had the first step of a feed request with `after=now`.
 
-**Fix.** The steps share one timeout. A history gets 2 ms more for each record.
+**Fix.** The steps share one timeout. A long history [gets more time as its records arrive](bug-long-history-read-times-out.md).
 
 **Cost.** A slow read that used to succeed late now gets `503`.
 
