@@ -14,8 +14,7 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.ticket.setHistory(subjects[0].ID)
-	if err := h.pauses.checkOrder(subjects[0]); err != nil {
+	if err := h.assignHistory(r, describeClaims(subjects...)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := r.beginAdmission()

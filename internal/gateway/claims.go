@@ -26,8 +26,7 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.ticket.setHistory(subject.ID)
-	if err := h.pauses.checkOrder(subject); err != nil {
+	if err := h.assignHistory(r, describeClaims(subject)); err != nil {
 		return nil, err
 	}
 	start := r.receiveTime

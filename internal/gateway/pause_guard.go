@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,9 +34,29 @@ type pauseGuard struct {
 
 // backlogGroup holds the requests of one history that wait in checkOrder.
 type backlogGroup struct {
-	firstClaimID string
+	first        requestContent
 	requestCount int
 	isAmbiguous  bool
+}
+
+// requestContent is equal for requests that add the same claim IDs to a history, whichever comes first.
+type requestContent struct {
+	claimIDs     []string
+	isResolution bool
+	// isOriginal is set for the first attempt of an original claim.
+	isOriginal bool
+}
+
+func describeClaims(subjects ...*claim.Claim) (content requestContent) {
+	for _, subject := range subjects {
+		content.claimIDs = append(content.claimIDs, subject.ID)
+	}
+	content.isOriginal = subjects[0].ID == claim.GetOriginalID(subjects[0].ID) && subjects[0].Attempt <= 1
+	return content
+}
+
+func describeResolution(claimID string) requestContent {
+	return requestContent{claimIDs: []string{claimID}, isResolution: true}
 }
 
 // detectPause must be called every pauseCheckInterval. It returns the end of the newest backlog.
@@ -51,27 +72,32 @@ func (g *pauseGuard) detectPause() time.Time {
 	return g.backlogEndTime
 }
 
-// checkOrder waits until the end of any backlog, and returns errOrderUnknown if another claim of the history of subject
-// has arrived meanwhile. The first attempt of an original needs no check, because nothing is admitted before it.
-func (g *pauseGuard) checkOrder(subject *claim.Claim) error {
-	originalID, backlogEndTime := claim.GetOriginalID(subject.ID), g.detectPause()
-	if !time.Now().Before(backlogEndTime) || subject.ID == originalID && subject.Attempt <= 1 {
+// checkOrder waits until the end of any backlog, and returns errOrderUnknown if a request with other content has
+// arrived for the same history meanwhile. An original is never refused, because nothing is admitted before it. It stays
+// in the group only until reachedFront is closed, and so causes the refusal of the requests that were read before it.
+func (g *pauseGuard) checkOrder(content requestContent, reachedFront <-chan struct{}) error {
+	originalID, backlogEndTime := claim.GetOriginalID(content.claimIDs[0]), g.detectPause()
+	if !time.Now().Before(backlogEndTime) {
 		return nil
 	}
-	group := g.joinGroup(originalID, subject.ID)
-	time.Sleep(time.Until(backlogEndTime))
+	group := g.joinGroup(originalID, content)
+	if content.isOriginal {
+		<-reachedFront
+	} else {
+		time.Sleep(time.Until(backlogEndTime))
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if group.requestCount--; group.requestCount == 0 {
 		delete(g.groups, originalID)
 	}
-	if group.isAmbiguous {
+	if group.isAmbiguous && !content.isOriginal {
 		return errOrderUnknown
 	}
 	return nil
 }
 
-func (g *pauseGuard) joinGroup(originalID, claimID string) *backlogGroup {
+func (g *pauseGuard) joinGroup(originalID string, content requestContent) *backlogGroup {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.groups == nil {
@@ -79,10 +105,10 @@ func (g *pauseGuard) joinGroup(originalID, claimID string) *backlogGroup {
 	}
 	group := g.groups[originalID]
 	if group == nil {
-		group = &backlogGroup{firstClaimID: claimID}
+		group = &backlogGroup{first: content}
 		g.groups[originalID] = group
 	}
 	group.requestCount++
-	group.isAmbiguous = group.isAmbiguous || claimID != group.firstClaimID
+	group.isAmbiguous = group.isAmbiguous || content.isResolution != group.first.isResolution || !slices.Equal(content.claimIDs, group.first.claimIDs)
 	return group
 }

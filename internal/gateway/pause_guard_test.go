@@ -9,30 +9,83 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
+
+func describeClaimIDs(claimIDs ...string) requestContent {
+	var subjects []*claim.Claim
+	for _, claimID := range claimIDs {
+		subjects = append(subjects, &claim.Claim{Terms: claim.Terms{ID: claimID}})
+	}
+	return describeClaims(subjects...)
+}
+
+// submitAfterPause returns the errors of requests that the gateway reads in the order of contents.
+func (h *handler) submitAfterPause(pause time.Duration, contents ...requestContent) []error {
+	h.pauses.detectPause()
+	time.Sleep(pause)
+	results := make([]error, len(contents))
+	var requests sync.WaitGroup
+	for index, content := range contents {
+		requests.Go(func() {
+			r := &request{ticket: h.arrivals.takeTicket()}
+			defer r.ticket.leaveQueue()
+			results[index] = h.assignHistory(r, content)
+		})
+		time.Sleep(pauseCheckInterval)
+	}
+	for range maxBacklogDuration / pauseCheckInterval {
+		h.pauses.detectPause()
+		time.Sleep(pauseCheckInterval)
+	}
+	requests.Wait()
+	return results
+}
 
 func TestPauseRefusesOnlySubmissionsOfUnknownOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var guard pauseGuard
-		claimIDs := []string{"A", "A~1", "A~2", "B", "B~1", "B~1"}
-		submitAfter := func(pause time.Duration) []error {
-			guard.detectPause()
-			time.Sleep(pause)
-			results := make([]error, len(claimIDs))
-			var requests sync.WaitGroup
-			for index, claimID := range claimIDs {
-				requests.Go(func() { results[index] = guard.checkOrder(&claim.Claim{Terms: claim.Terms{ID: claimID}}) })
-				time.Sleep(pauseCheckInterval)
-			}
-			for range maxBacklogDuration / pauseCheckInterval {
-				guard.detectPause()
-				time.Sleep(pauseCheckInterval)
-			}
-			requests.Wait()
-			return results
+		var (
+			h        handler
+			contents []requestContent
+		)
+		for _, claimID := range []string{"A", "A~1", "A~2", "B", "B~1", "B~1"} {
+			contents = append(contents, describeClaimIDs(claimID))
 		}
-		require.Equal(t, []error{nil, errOrderUnknown, errOrderUnknown, nil, nil, nil}, submitAfter(time.Minute))
-		require.Equal(t, make([]error, len(claimIDs)), submitAfter(minPauseDuration-time.Millisecond))
-		require.Empty(t, guard.groups)
+		require.Equal(t, []error{nil, errOrderUnknown, errOrderUnknown, nil, nil, nil}, h.submitAfterPause(time.Minute, contents...))
+		require.Equal(t, make([]error, len(contents)), h.submitAfterPause(minPauseDuration-time.Millisecond, contents...))
+		require.Empty(t, h.pauses.groups)
+	})
+}
+
+func TestPauseGuardCoversEveryKindOfSubmission(t *testing.T) {
+	bothRefused := []error{errOrderUnknown, errOrderUnknown}
+	for name, testCase := range map[string]struct {
+		first, second requestContent
+		expected      []error
+	}{
+		"original after its amendment":    {describeClaimIDs("A~1"), describeClaimIDs("A"), []error{errOrderUnknown, nil}},
+		"original after its resolution":   {describeResolution("A"), describeClaimIDs("A"), []error{errOrderUnknown, nil}},
+		"overturn and amendment":          {describeResolution("A~2"), describeClaimIDs("A~1"), bothRefused},
+		"overturn with an amendment's ID": {describeResolution("A~1"), describeClaimIDs("A~1"), bothRefused},
+		"batches with one first line":     {describeClaimIDs("A~1", "A~3"), describeClaimIDs("A~1", "A~2"), bothRefused},
+		"repeated batch":                  {describeClaimIDs("A~1", "A~2"), describeClaimIDs("A~1", "A~2"), []error{nil, nil}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var h handler
+				require.Equal(t, testCase.expected, h.submitAfterPause(time.Minute, testCase.first, testCase.second))
+				require.Empty(t, h.pauses.groups)
+			})
+		})
+	}
+}
+
+func TestShortPauseRefusesSubmissionsOfUnknownOrder(t *testing.T) {
+	var results []error
+	synctest.Test(t, func(*testing.T) {
+		results = new(handler).submitAfterPause(minPauseDuration-time.Millisecond, describeClaimIDs("A~2"), describeClaimIDs("A~1"))
+	})
+	knownissue.ExpectFailure(t, "bug-short-gateway-pause-reorders.md", func(t testing.TB) {
+		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, results)
 	})
 }

@@ -191,7 +191,13 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	return body, nil
 }
 
-// beginAdmission must follow setHistory. It waits until the earlier submissions of that history have reached
+// assignHistory returns errOrderUnknown if a pause has erased the position of r in the history of content.
+func (h *handler) assignHistory(r *request, content requestContent) error {
+	r.ticket.setHistory(content.claimIDs[0])
+	return h.pauses.checkOrder(content, r.ticket.reachedFront)
+}
+
+// beginAdmission must follow assignHistory. It waits until the earlier submissions of that history have reached
 // the client, which their own timeouts bound, and returns the context for the admission of this one.
 func (r *request) beginAdmission() (context.Context, context.CancelFunc) {
 	<-r.ticket.reachedFront

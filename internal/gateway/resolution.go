@@ -41,7 +41,9 @@ func (h *handler) submitResolution(r *request) (*verify.Event, error) {
 	if err := cmp.Or(err, claim.ValidateID(resolution.ClaimID)); err != nil {
 		return nil, err
 	}
-	r.ticket.setHistory(resolution.ClaimID)
+	if err := h.assignHistory(r, describeResolution(resolution.ClaimID)); err != nil {
+		return nil, err
+	}
 	ctx, cancel := r.beginAdmission()
 	defer cancel()
 	return h.client.Resolve(ctx, resolution, subject)
