@@ -55,6 +55,7 @@ func (p *proposer) signNextBlock(now time.Duration, isReady bool) *block.Block {
 	p.sampleVoteRate(now)
 	draft := block.Draft{Round: proposal.Round, Author: p.self, Incarnation: p.config.Incarnation, Parents: proposal.Parents}
 	if !proposal.IsBackfill {
+		p.mempool.window.startBlock(p.dag.core.GetQuorumTime() - p.lastBlockTime)
 		draft.Items = p.mempool.takePayload(p.dag.core.GetConfig(), proposal.Budget-reservedCost)
 		if isUrgent && len(draft.Items) == 0 {
 			// The ledger ignores an empty item, but it makes the block count as work.

@@ -190,6 +190,16 @@ func (c *Controller) isAtCapacity(now time.Duration, stage *windowEstimator) boo
 	return now < min(c.overloadEndTime, stage.queueEndTime)
 }
 
+// willVotesExpire reports whether the votes under way need more than the timeout, at the rate since the oldest
+// of them began. After a slowdown, the windows keep the earlier rate for most of a timeout.
+func (c *Controller) willVotesExpire(now time.Duration, backlog Backlog) bool {
+	if backlog.OldestVoteAge < c.timeout/10 {
+		return false
+	}
+	votesPerSecond := float64(c.votes.countCompletionsAfter(now-backlog.OldestVoteAge)) / backlog.OldestVoteAge.Seconds()
+	return float64(backlog.countVotes()) > max(votesPerSecond, assumedVoteRate)*c.timeout.Seconds()
+}
+
 // ComputeLimits takes the backlog at the time now, and returns what the measurements allow.
 func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds ModelBounds) Limits {
 	voteLatency, isLineTooLong := c.detectQueues(now, backlog)
@@ -217,6 +227,9 @@ func (c *Controller) ComputeLimits(now time.Duration, backlog Backlog, bounds Mo
 	voteWindow := max(voteLimit, c.votes.computeWindow(now, bounds.MedianLatency+queuingTime))
 	limits.Window = min(replyWindow, voteWindow)
 	limits.Room = max(0, min(replyWindow-backlog.UnansweredCount, voteWindow-backlog.UnexecutedCount, voteLimit-backlog.countVotes()))
+	if c.willVotesExpire(now, backlog) {
+		limits.Room = 0
+	}
 
 	lineLimit := min(callFactor*replyWindow-backlog.UnansweredCount, voteFactor*voteWindow-backlog.UnexecutedCount)
 	limits.LineRoom = lineLimit - backlog.WaitingCount

@@ -241,3 +241,20 @@ func TestLateVotesWithdrawTheAssumedWindowBeforeAnyReturn(t *testing.T) {
 		require.Equal(t, expectedRoom, controller.ComputeLimits(age, backlog, ModelBounds{InitialWindow: 6, MaxWindow: math.MaxInt}).Room)
 	}
 }
+
+func TestSlowdownEndsTheRoomBeforeTheRateEstimateFalls(t *testing.T) {
+	for votesPerSecond, expectsRoom := range map[time.Duration]bool{8: false, 100: true} {
+		controller, now := NewController(timeout), time.Duration(0)
+		for ; now < 10*time.Second; now += time.Second / 300 {
+			controller.RecordReply(now, 3*time.Second, 900, 20_000)
+			controller.RecordVote(now, 100*time.Millisecond, 50*time.Millisecond)
+		}
+		slowdownTime := now
+		for ; now < slowdownTime+3*time.Second; now += time.Second / votesPerSecond {
+			controller.RecordVote(now, now-slowdownTime, 50*time.Millisecond)
+		}
+		backlog := Backlog{UnexecutedCount: 600, OldestVoteAge: now - slowdownTime}
+		limits := controller.ComputeLimits(now, backlog, ModelBounds{MaxWindow: math.MaxInt, MedianLatency: 3 * time.Second})
+		require.Equal(t, expectsRoom, limits.Room > 0, "%d votes a second", votesPerSecond)
+	}
+}

@@ -73,6 +73,13 @@ func (w *windowEstimator) measureInterval(now, latency, minInterval time.Duratio
 	return float64(w.completedCount - first.completedCount), max(interval, now-latency-first.startTime).Seconds()
 }
 
+func (w *windowEstimator) countCompletionsAfter(startTime time.Duration) int {
+	if index := w.searchHistory(startTime); index < len(w.history) {
+		return w.completedCount - w.history[index].completedCount
+	}
+	return 0
+}
+
 // searchHistory returns the index of the first point after startTime.
 func (w *windowEstimator) searchHistory(startTime time.Duration) int {
 	return sort.Search(len(w.history), func(index int) bool { return w.history[index].time > startTime })
