@@ -15,3 +15,12 @@ func (n *node) getHostState() replica.HostState {
 		IsModelUnavailable: !modelState.IsAvailable, IsHoldingBallots: modelState.IsHoldingBallots, IsModelQueuing: modelState.IsQueuing,
 	}
 }
+
+// congestedVoteDelay exceeds the queue that admission keeps in a lasting overload.
+const congestedVoteDelay = 3 * time.Second
+
+// isCongested reports whether votes are late although rounds complete. Without rounds, they may be
+// waiting for a peer that catches up.
+func (n *node) isCongested() bool {
+	return n.voter.GetAdmission().VoteDelay > congestedVoteDelay && time.Since(n.view.Load().roundTime) < orderingStallTimeout
+}

@@ -63,6 +63,8 @@ type MeshConfig struct {
 	// ReportUnreachable receives the last connection error, once for each outage of peer that lasts
 	// unreachableTimeout. It may be nil.
 	ReportUnreachable func(peer int, err error)
+	// IsCongested reports whether catch-up responses must leave the link to other traffic. It must not block, and may be nil.
+	IsCongested func() bool
 }
 
 // Mesh keeps one outbound and one inbound message stream with each peer.
@@ -84,8 +86,10 @@ func NewMesh(config MeshConfig) *Mesh {
 	mesh.links = NewLinks(LinksConfig{
 		Self: config.Self, Key: config.Key, Addresses: config.Addresses, DialOptions: config.DialOptions, Dialer: config.Dialer, Run: mesh.runLink,
 	})
+	pacer := newBulkPacer(config.IsCongested)
 	for peer := range mesh.queues {
 		mesh.queues[peer] = newSendQueue()
+		mesh.queues[peer].pacer = pacer
 		mesh.budgets[peer] = newCostBudget(PeerCostPerSecond, PeerCostPerSecond)
 		mesh.receiveTokens[peer] = make(chan struct{}, 1)
 	}

@@ -34,6 +34,7 @@ type lane struct {
 type sendQueue struct {
 	// ready has an element whenever the queue may be non-empty.
 	ready chan struct{}
+	pacer *bulkPacer
 
 	mutex           sync.Mutex
 	consensus, bulk lane
@@ -91,6 +92,9 @@ func (q *sendQueue) takeEnvelope() *wire.Envelope {
 	for _, source := range []*lane{&q.consensus, &q.bulk} {
 		for len(source.entries) > 0 && size < envelopeBytes && size+source.entries[0].size <= MaxMessageBytes {
 			entry := source.entries[0]
+			if source == &q.bulk && !q.pacer.admitMessage(q, entry.size) {
+				break
+			}
 			source.entries[0] = queuedMessage{}
 			source.entries = source.entries[1:]
 			source.byteCount -= entry.size

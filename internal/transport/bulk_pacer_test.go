@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/memorynet"
+)
+
+func TestCongestedNodeSharesOneRateAmongItsCatchUpResponses(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const chunkCount, chunkBytes, congestedSeconds = 40, congestedBulkBytesPerSecond / 3, 10
+		var isCongested atomic.Bool
+		isCongested.Store(true)
+		network := newTestNetwork(t, 4)
+		config := MeshConfig{Key: simkeys.DeriveReplicaKey(0), Dialer: network.NewFaultyDialer(0), IsCongested: isCongested.Load}
+		sender := serveMesh(t, config, network.membership, network.Listen(memorynet.GetAddress(0)))
+		var chunkCounts, signatureCounts [4]atomic.Int32
+		for peer := 1; peer < 4; peer++ {
+			receiver := network.startNode(peer)
+			sender.waitUntilConnected(t, peer, true)
+			go func() {
+				for {
+					select {
+					case next := <-receiver.deliveries:
+						if next.message.GetSnapshotChunk() != nil {
+							chunkCounts[peer].Add(1)
+						} else {
+							signatureCounts[peer].Add(1)
+						}
+					case <-t.Context().Done():
+						return
+					}
+				}
+			}()
+		}
+		for peer := 1; peer < 4; peer++ {
+			for range chunkCount {
+				sender.Send(peer, &wire.PeerMessage{Kind: &wire.PeerMessage_SnapshotChunk{SnapshotChunk: &wire.SnapshotChunk{Data: make([]byte, chunkBytes)}}})
+			}
+			sender.Send(peer, newSignatureMessage(1))
+		}
+		time.Sleep(congestedSeconds * time.Second)
+		for peer := 1; peer < 4; peer++ {
+			require.InDelta(t, congestedSeconds, chunkCounts[peer].Load(), 2)
+			require.EqualValues(t, 1, signatureCounts[peer].Load())
+		}
+		isCongested.Store(false)
+		time.Sleep(2 * time.Second)
+		for peer := 1; peer < 4; peer++ {
+			require.EqualValues(t, chunkCount, chunkCounts[peer].Load())
+		}
+	})
+}
