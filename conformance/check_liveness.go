@@ -18,7 +18,7 @@ func (c *checker) checkLiveness() {
 	for _, periods := range [][]interval{c.outages, outagesAndOverloads} {
 		slices.SortFunc(periods, func(a, b interval) int { return cmp.Compare(a.start, b.start) })
 	}
-	var latencies, acceptedLatencies, decisionTimes []time.Duration
+	var latencies, latenciesAfterOverloads, acceptedLatencies, decisionTimes []time.Duration
 	for _, sent := range c.contents {
 		if sent.admissionTime != never {
 			c.assertTrue(promiseDecided, sent.decision != nil, "%s attempt %d was admitted and has no decision", sent.claim.ID, sent.claim.Attempt)
@@ -29,14 +29,17 @@ func (c *checker) checkLiveness() {
 			decisionTimes = append(decisionTimes, decisionTime)
 		}
 		if !sent.isRefused && !sent.isAbandoned {
-			latencies = append(latencies, computeLatency(sent.firstStart, decisionTime, outagesAndOverloads))
+			latencies = append(latencies, computeLatency(sent.firstStart, decisionTime, c.outages))
+			latenciesAfterOverloads = append(latenciesAfterOverloads, computeLatency(sent.firstStart, decisionTime, outagesAndOverloads))
 			if sent.acceptedStart != never {
 				acceptedLatencies = append(acceptedLatencies, computeLatency(sent.acceptedStart, decisionTime, c.outages))
 			}
 		}
 	}
-	timelyCount, summary := summarizeLatencies(latencies)
+	timelyCount, summary := summarizeLatencies(latenciesAfterOverloads)
 	c.assertTrue(promiseLive, len(decisionTimes) > 0 && timelyCount*100 >= len(latencies)*99, "%s", summary)
+	// The report shows what callers have waited, which includes the overloads.
+	_, summary = summarizeLatencies(latencies)
 	c.measurements = append(c.measurements, summary)
 	timelyCount, acceptedSummary := summarizeLatencies(acceptedLatencies)
 	c.assertTrue(promiseAdmitted, timelyCount*100 >= len(acceptedLatencies)*99, "%s", acceptedSummary)

@@ -169,6 +169,9 @@ expect_failure unverified-snapshot "$simulation_package" TestStateTransferReject
 replace_text internal/protocol/evidence/check.go 'evidence.Headers[0].Incarnation != evidence.Headers[1].Incarnation' 'false'
 expect_violation cross-incarnation-evidence exclusion 7
 
+replace_text internal/core/replica/queries.go 'return e.isVoting && ' 'return '
+expect_failure read-before-ready "$simulation_package" TestRestoredQuorumAnswersNoReadBeforeItIsReady
+
 replace_text record/hold.go 'case s.HasOpenDissent:' 'case false:'
 expect_failure retry-erases-dissent ./internal/core/ledger TestHoldsOfAHistory
 

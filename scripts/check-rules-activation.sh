@@ -6,7 +6,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-declare -ri base_port=${1:-7700}
+coproc port_lease { go run ./internal/testutil/leaseports -count 9; }
+read -r -u "${port_lease[0]}" leased_port
+declare -ri base_port=${1:-$leased_port}
 work_directory=$(mktemp -d)
 declare -A process_ids=()
 

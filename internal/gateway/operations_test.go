@@ -19,6 +19,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/client"
+	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/localcluster/portlease"
@@ -72,10 +73,12 @@ func (f *fixture) launchGateway(options gateway.Options, httpClient *http.Client
 func TestOverloadOutageShutdownAndLogs(t *testing.T) {
 	f := newFixture(t, testcluster.Options{})
 	var log bytes.Buffer
-	stop := f.startSecondGateway(gateway.Options{
-		Logger: slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug})),
-		Client: client.Options{MaxInFlightCount: 1, ReadTimeout: time.Second},
-	}, f.api.HTTPClient)
+	logger := slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	f.addToken("ada", deployment.ScopeRead)
+	// Only requests that must fail use the short timeout, so a slow machine cannot fail the others.
+	shortTimeout := f.copyGateway()
+	stopShortTimeout := shortTimeout.startSecondGateway(gateway.Options{Logger: logger, Client: client.Options{ReadTimeout: time.Second}}, f.api.HTTPClient)
+	stop := f.startSecondGateway(gateway.Options{Logger: logger, Client: client.Options{MaxInFlightCount: 1, ReadTimeout: time.Minute}}, f.api.HTTPClient)
 	f.decideClaim(newClaim("PRIVATE-1", 1, "PRIVATE narrative"))
 	f.sendRequest(http.MethodPost, "/v1/claims", `{"PRIVATE":1}`)
 
@@ -92,22 +95,28 @@ func TestOverloadOutageShutdownAndLogs(t *testing.T) {
 	require.Equal(t, "1", refused.header.Get("Retry-After"))
 	f.requireProblem(f.sendRequest(http.MethodGet, "/v1/claims/A", ""), http.StatusNotFound, api.CodeNotFound)
 
+	require.NotContains(t, string(f.sendRequest(http.MethodGet, "/metrics", "").body), "PRIVATE")
+	waitUntil(t, func() bool {
+		return shortTimeout.sendRequest(http.MethodGet, "/v1/claims/PRIVATE-1/latest", "").status == http.StatusOK
+	})
+
 	f.StopNode(0)
 	f.StopNode(1)
 	waitUntil(t, func() bool {
-		return f.sendRequest(http.MethodGet, "/readyz", "").status == http.StatusServiceUnavailable
+		return shortTimeout.sendRequest(http.MethodGet, "/readyz", "").status == http.StatusServiceUnavailable
 	})
-	require.Equal(t, http.StatusServiceUnavailable, f.sendRequest(http.MethodGet, "/readyz?for=reads", "").status)
-	require.Equal(t, http.StatusOK, f.sendRequest(http.MethodGet, "/healthz", "").status)
+	require.Equal(t, http.StatusServiceUnavailable, shortTimeout.sendRequest(http.MethodGet, "/readyz?for=reads", "").status)
+	require.Equal(t, http.StatusOK, shortTimeout.sendRequest(http.MethodGet, "/healthz", "").status)
 	// The gateway holds the certificate of PRIVATE-1, and still cannot prove that it is the latest.
 	for _, target := range []string{"/v1/claims/PRIVATE-1/latest", "/v1/decisions", "/v1/status"} {
-		problem := f.requireProblem(f.sendRequest(http.MethodGet, target, ""), http.StatusServiceUnavailable, api.CodeUnavailable)
+		problem := f.requireProblem(shortTimeout.sendRequest(http.MethodGet, target, ""), http.StatusServiceUnavailable, api.CodeUnavailable)
 		require.Regexp(t, `^no quorum answered in time; \d of the 4 nodes of committee 0 respond, and 3 are required; replica 0 is unreachable or recovering$`, problem.Detail)
 	}
-	metrics := string(f.sendRequest(http.MethodGet, "/metrics", "").body)
+	metrics := string(shortTimeout.sendRequest(http.MethodGet, "/metrics", "").body)
 	require.Contains(t, metrics, `quorate_committee_up{committee="0"} 0`)
 	require.NotContains(t, metrics, "PRIVATE")
 
+	stopShortTimeout()
 	stop()
 	require.ErrorIs(t, <-waitErrors, client.ErrPending)
 	_, err := f.api.Get(t.Context(), "A")

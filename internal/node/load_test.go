@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -25,6 +26,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/internal/transport"
 )
@@ -72,20 +74,26 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 	defer cancel()
 	submitter := cluster.NewClient()
 
-	// Each part fits the client's smallest send window. The client refuses what a starved machine
-	// cannot order within seconds, so its own tests check a whole burst on a virtual clock.
-	const partSize = 250
-	var pendings []*client.Pending
-	for first := 0; first < 2250; first += partSize {
-		part, err := enqueueClaims(ctx, submitter, first, first+partSize)
+	// The nodes get the whole burst at once. Each client's part fits its smallest send window, because a client
+	// refuses the excess that a starved machine cannot order within seconds.
+	const partSize, burstSize = 250, 2250
+	var (
+		senders  []*client.Client
+		pendings []*client.Pending
+	)
+	for range burstSize / partSize {
+		senders = append(senders, cluster.NewClient())
+	}
+	for index, sender := range senders {
+		part, err := enqueueClaims(ctx, sender, index*partSize, (index+1)*partSize)
 		require.NoError(t, err)
-		for _, pending := range part {
-			require.NoError(t, pending.WaitAdmitted(), "a burst of 2,000 is never refused")
-		}
 		pendings = append(pendings, part...)
 	}
+	for _, pending := range pendings {
+		require.NoError(t, pending.WaitAdmitted(), "a burst of 2,000 is never refused")
+	}
 	// No vote is executed, so the nodes have room only for what any machine completes within overloadTimeout.
-	more, err := enqueueClaims(ctx, submitter, 2250, 2500)
+	more, err := enqueueClaims(ctx, submitter, burstSize, burstSize+partSize)
 	require.NoError(t, err)
 	pendings = append(pendings, more...)
 	waitForWaitingClaims(t, cluster, 100)
@@ -95,6 +103,51 @@ func TestCongestedClusterAdmitsABurstAndKeepsTheExcessWaiting(t *testing.T) {
 		result, err := pending.Wait(ctx)
 		require.NoError(t, err)
 		require.Equal(t, claim.SemanticCommit, result.Decision.Outcome)
+	}
+}
+
+func TestRefusedClaimIsNotAdmittedOnceTheCongestionEnds(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	unblocked := make(chan struct{})
+	submitter := testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+		options.Hooks.WrapDisperser = func(inner voter.Disperser) voter.Disperser { return blockedDisperser{inner, unblocked} }
+	}}).NewClient()
+	ctx, cancel := context.WithTimeout(t.Context(), overloadTimeout)
+	defer cancel()
+
+	// The nodes return the claims beyond their room at the timeout of the waiting line.
+	const claimCount = 1000
+	pendings, err := enqueueClaims(ctx, submitter, 0, claimCount)
+	require.NoError(t, err)
+	var (
+		admitted       []*client.Pending
+		refusedIndexes []int
+	)
+	for index, pending := range pendings {
+		if err := pending.WaitAdmitted(); err != nil {
+			require.ErrorIs(t, err, client.ErrOverloaded)
+			refusedIndexes = append(refusedIndexes, index)
+		} else {
+			admitted = append(admitted, pending)
+		}
+	}
+	require.NotEmpty(t, admitted)
+	require.Greater(t, len(refusedIndexes), 1)
+
+	close(unblocked)
+	for _, pending := range admitted {
+		_, err := pending.Wait(ctx)
+		require.NoError(t, err)
+	}
+	// The line is in order, so no other claim can be admitted after this one.
+	require.Eventually(t, func() bool {
+		_, err = submitter.Decide(ctx, testcluster.NewClaim(refusedIndexes[0]))
+		return !errors.Is(err, client.ErrOverloaded)
+	}, overloadTimeout, 50*time.Millisecond)
+	require.NoError(t, err)
+	for _, index := range refusedIndexes[1:] {
+		_, err := submitter.Get(ctx, testcluster.NewClaim(index).ID)
+		require.ErrorIs(t, err, client.ErrNotFound)
 	}
 }
 

@@ -103,10 +103,11 @@ func TestRetrieveAndRepairTolerateLyingHolders(t *testing.T) {
 		"endless list of false segments": func(ctx context.Context, holder int) func(any) {
 			return func(response any) {
 				if page, isPage := response.(*wire.ListShardsResponse); isPage {
-					// The virtual clock would never advance during an endless list that takes no time.
+					// The virtual clock would never advance during an endless list that takes no time. It also seeds each page.
 					delay.Sleep(ctx, 50*time.Millisecond)
+					random := rand.New(rand.NewPCG(uint64(holder), uint64(time.Now().UnixNano())))
 					for len(page.Segments) < maxPageEntries {
-						page.Segments = append(page.Segments, &wire.ShardSummary{Author: rand.Uint32N(uint32(6 + holder)), Segment: rand.Uint64()})
+						page.Segments = append(page.Segments, &wire.ShardSummary{Author: random.Uint32N(uint32(6 + holder)), Segment: random.Uint64()})
 					}
 				}
 			}

@@ -128,6 +128,19 @@ func TestBriefPausesOfLeadersDoNotPauseOrdering(t *testing.T) {
 	}
 }
 
+func TestPausesThatDoNotOverlapCauseNoLeaderTimeout(t *testing.T) {
+	t.Parallel()
+	requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
+		r.impaired = allReplicas &^ (1 << 12)
+		timeoutCount := r.countLeaderTimeouts()
+		for index := range 12 {
+			r.machines[index*5%12].process.resumeTime = r.now + r.drawDuration(100*time.Millisecond, 300*time.Millisecond)
+			r.runLoad(peakClaimInterval, 5*peakClaimInterval, approveQuickly)
+		}
+		require.Equal(t, timeoutCount, r.countLeaderTimeouts())
+	})
+}
+
 // Three Byzantine replicas each show their blocks to a third of the honest ones, which cannot certify
 // them. Those wait for the grace period in different rounds, which adds to the round delay of the others.
 func TestGracePeriodsDoNotAccumulate(t *testing.T) {
