@@ -15,7 +15,7 @@ type Config struct {
 	Expiry time.Duration
 	// QueueItem adds an encoded vote to the items of the replica's next blocks.
 	QueueItem func(item []byte)
-	// GetSilenceDuration returns the time since the last message of peer, and 0 for Self.
+	// GetSilenceDuration returns the time since the last message of peer, or since the host's time 0. It is 0 for Self.
 	GetSilenceDuration func(peer int) time.Duration
 	// GetRounds must reflect every block and acknowledgement that the replica has sent.
 	GetRounds func() Rounds
@@ -81,6 +81,7 @@ type Participant struct {
 	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
 	observed, reported observations
 	room               roomReporter
+	resumption         resumption
 }
 
 // NewParticipant returns a Participant that reads state and never changes it.

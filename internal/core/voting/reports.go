@@ -47,7 +47,7 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 // of the expiry counts toward the expiry, so that by default the line and the ballots take at most 25 s together.
 // The remaining 17 s cover the queue that admission allows at a model endpoint, and the slowest call.
 func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time.Duration) (expiryReduction time.Duration) {
-	if admissionCount <= p.expiryTimer.markedCount {
+	if admissionCount <= p.revoteTimer.markedCount {
 		return 0
 	}
 	expiryReduction = max(0, lineWait-p.config.Expiry/4)
@@ -71,7 +71,7 @@ func (p *Participant) advanceWatermarks() {
 	p.passMarks(&p.expiryTimer, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry })
 	p.advanceWindows()
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
-		p.revoteTimer.watermark, p.windowTimer[phaseAccepting].watermark, p.expiryTimer.watermark
+		p.revoteTimer.watermark, p.windowTimer[phaseAccepting].watermark, p.computeExpiryWatermark()
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile. That continues during
@@ -87,7 +87,7 @@ func (p *Participant) advanceSilences(step time.Duration, wasPaused bool) {
 	for peer := range p.silences {
 		silence := min(p.silences[peer]+step, p.config.GetSilenceDuration(peer))
 		switch {
-		case silence >= max(UnreachableTimeout+window, p.config.Expiry):
+		case silence >= max(UnreachableTimeout+window, p.config.Expiry), p.isStillAbsent(peer):
 			current.absent.Add(peer)
 			current.unreachable.Add(peer)
 		case !p.clock.isRunning && heardCount < p.ledger.GetMembership().GetQuorum():
