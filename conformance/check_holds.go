@@ -10,7 +10,7 @@ func (c *checker) checkHolds() {
 	for _, history := range c.histories {
 		// dissentLength is the number of records since the history last had no open dissent.
 		dissentLength := 0
-		// hasOldDissent follows an abort of rules version 2 with two answers, which counts from version 4.
+		// hasOldDissent follows an abort whose record may omit answers, which counts from version 4.
 		hasOldDissent := false
 		for position, e := range history {
 			switch prefix := history[:position]; {
@@ -31,7 +31,7 @@ func (c *checker) checkHolds() {
 			if e.Hold != "" {
 				c.counts["hold "+e.Hold]++
 			}
-			hasOldDissent = hasOldDissent && e.needsPerson() || e.Outcome == abort && e.RulesVersion == 2 && !e.isDisagreement() && e.Explanation.Approvals+e.Explanation.Denials > 1
+			hasOldDissent = hasOldDissent && e.needsPerson() || mayOmitAnswers(e)
 			if !e.needsPerson() {
 				dissentLength = 0
 			} else if dissentLength > 0 || e.Outcome != abort || e.isDisagreement() || e.RulesVersion >= 3 && e.Explanation.Approvals+e.Explanation.Denials > 1 {
@@ -42,6 +42,14 @@ func (c *checker) checkHolds() {
 }
 
 func (r *record) isCommit() bool { return r.Outcome == semanticCommit || r.Outcome == verdictCommit }
+
+func mayOmitAnswers(e *entry) bool {
+	if e.Outcome != abort || e.RulesVersion < 2 || e.RulesVersion >= 4 {
+		return false
+	}
+	return e.Explanation.Missing > 0 && e.AbortReason != "expired" ||
+		e.RulesVersion == 2 && !e.isDisagreement() && e.Explanation.Approvals+e.Explanation.Denials > 1
+}
 
 func isResolution(e *entry) bool { return e.Kind == recordResolution }
 

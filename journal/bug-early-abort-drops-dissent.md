@@ -11,6 +11,9 @@ denials first, the retry was held.
 
 The revote also depended on the order, and [is gone](bug-revote-adds-wrong-commits.md).
 
-**Cost.** A weaker outcome waits for the slowest model.
+An independent model tester of that fix then had an early abort of version 3 paid, by a retry after the activation. An abort of versions 2 and 3 that lacks a ballot, and
+whose reason is not `expired`, now holds every later commit. The late ballots themselves are not consulted, because a hold must follow from the records alone.
 
-**Tests.** `TestLastBallotsCount`, and `TestBallotOrderDoesNotChangeTheEffectOfADecision`, which draws ballots, orders, tiers, payout limits, retries and amendments.
+**Cost.** A weaker outcome waits for the slowest model. An early abort that is in the queue at the activation needs a person, even if its late ballots agreed.
+
+**Tests.** `TestLastBallotsCount`, `TestEarlyAbortOfRulesVersion3HoldsARetry`, and `TestBallotOrderDoesNotChangeTheEffectOfADecision`, which draws ballots, orders, tiers, payout limits, retries and amendments.

@@ -97,12 +97,16 @@ func (e Entry) GetOpenDissent() (isOpen, isKnown bool) {
 	return e.NeedsResolution(), true
 }
 
-// HasUnrecordedDissent reports whether e is an abort of rules version 2 that has two answers and is no
-// disagreement. Rules version 3 overlooks that dissent, so it holds only the commits of later versions.
+// HasUnrecordedDissent reports whether e is an abort of an earlier rules version whose record may omit answers: it
+// was decided before its expiry without all ballots, or it is of version 2, has two answers and is no disagreement.
+// Rules version 3 overlooks that dissent, so it holds only the commits of later versions.
 func (e Entry) HasUnrecordedDissent() bool {
 	decided := e.Decision
-	return decided != nil && decided.Outcome == claim.Abort && !decided.SupportsHolds() && !decided.IsDisagreement() &&
-		decided.Explanation != nil && decided.Explanation.Approvals+decided.Explanation.Denials >= 2
+	if decided == nil || decided.Outcome != claim.Abort || decided.Explanation == nil || decided.RulesVersion >= UnrecordedDissentRulesVersion {
+		return false
+	}
+	return decided.Explanation.Missing > 0 && decided.AbortReason != claim.Expired ||
+		!decided.SupportsHolds() && !decided.IsDisagreement() && decided.Explanation.Approvals+decided.Explanation.Denials >= 2
 }
 
 // GetSuggestedCents returns the median payout of the approvals of an approving verdict commit, or nil.

@@ -391,6 +391,28 @@ func TestPayoutLimitAlsoBoundsTheTotalThatAResolutionReplaces(t *testing.T) {
 	f.requireHistory("A", 0, "")
 }
 
+func TestEarlyAbortOfRulesVersion3HoldsARetry(t *testing.T) {
+	for _, test := range []struct {
+		early, late string
+		expected    claim.Hold
+	}{
+		{".---.--.--.--", fourDeny, claim.EarlierDissent},
+		{".AA-.--.--.--", fourDeny, claim.EarlierDissent},
+		{allAbstain, "", ""},
+	} {
+		f := newFixtureWithRules(t, 3)
+		subject := f.admitClaim("A", 1)
+		f.castBallots(subject, test.early)
+		f.executeReports(nineReplicas, &wire.Report{WindowWatermark: 1})
+		require.Zero(t, f.GetUndecidedCount())
+		if test.late != "" {
+			f.castBallots(subject, test.late)
+		}
+		f.activateLatestRules()
+		require.Equal(t, test.expected, f.decidePattern("A", allApprove).Hold, test.early)
+	}
+}
+
 func TestAbortOfRulesVersion2WithTooFewAnswersOpensDissent(t *testing.T) {
 	// The abort of rules version 3 in between does not know of the dissent.
 	for _, patternOfVersion3 := range []string{"", allAbstain, "---------AAAA"} {
