@@ -2,7 +2,7 @@
 
 **Open.** It is what remains of [the stall after a slowdown](bug-slowdown-stops-ordering.md), which a model's check of the promises found.
 
-**Symptom.** One of four nodes is down at 300 claims a second, and another's link drops to 0.6 Mbit/s for good. Of about 1,350 claims in flight, 1,161 took over 30 s, and the slowest 66 s.
+**Symptom.** One of four nodes is down at 300 claims a second, and another's link drops to 0.6 Mbit/s for good. Of about 1,350 claims in flight, 1,161 and 1,285 took over 30 s in two runs, and the slowest 66 and 74 s.
 In a run whose link recovered after 20 s, every claim was decided within 12 s of the recovery.
 
 **Cause.** Each claim needs about 7.5 KB of shards on that link, which therefore carries 10 claims a second. No protocol can commit those claims in time, but they could abort.
