@@ -121,6 +121,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [format-2-review](format-2-review.md): A review of restores, the migration and resolutions.
 - [budget-and-loss-review](budget-and-loss-review.md): A review of budgets, windows and accepted losses.
 - [version-3-review](version-3-review.md): A review of rules version 3, and of the changed fault tests.
+- [limits-without-a-fix](limits-without-a-fix.md): The limits that no design can remove, and how far each argument holds.
 - [intermittent-tests](intermittent-tests.md): The causes of intermittent failures, and the cost of the default test run.
 
 ## Bugs
@@ -133,8 +134,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
+- [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
+- [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
 
 ### Fixed, unless the entry says otherwise
@@ -158,6 +161,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A response cache turned one sample into four votes](bug-cache-shared-by-replicas.md)
 - [An interrupted batch paged with `QuorateRequestsFailing`](bug-canceled-requests-page.md)
 - [A restarted node of a small committee stopped catching up](bug-catch-up-livelock.md)
+- [Requests for old records filled the links of honest nodes](bug-catch-up-requests-fill-links.md)
 - [A replica could make the status unreadable](bug-changing-versions-block-status.md)
 - [Nothing pinned the Unicode tables and the cost estimates of the checker](bug-checker-depends-on-toolchain.md)
 - [A claim was paid while ballots that contested it were still accepted](bug-claim-paid-before-dissent.md)
@@ -215,12 +219,14 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Liars made a replica abstaining that supported every commit](bug-liars-mute-a-supporter.md)
 - [A token limited to $100 could take back $4,325](bug-limited-token-lowers-total.md)
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
+- [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
 - [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
 - [`QuorateNoQuorum` stayed silent while the nodes could not reach each other](bug-no-quorum-alert-silent.md)
 - [One faulty peer made a recovering node install every old snapshot](bug-old-snapshots-prolong-recovery.md)
+- [An old tombstone made a token revocation report success](bug-old-tombstone-reports-revocation.md)
 - [One hung or blank filler probe failed every long claim for minutes](bug-one-context-probe-fails-many-claims.md)
 - [One fast reply made an endpoint seem to queue for good](bug-one-fast-reply-stops-hedging.md)
 - [One faulty peer could start a state transfer on a ready node](bug-one-peer-starts-transfer.md)
@@ -231,6 +237,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A gateway that was cut off served outdated payments](bug-outdated-lists-in-partition.md)
 - [One padded rationale made audits fail for good](bug-oversized-rationale-blocks-audits.md)
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
+- [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
 - [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
 - [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
@@ -256,6 +263,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
 - [The end of a reply reached the log](bug-reply-text-in-log.md)
 - [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
+- [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
 - [A restored node signed a second block in an open round](bug-restored-node-splits-round.md)
@@ -276,6 +284,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
 - [The test of an overloaded minority failed once in 400 runs](bug-slow-minority-test-failed-intermittently.md)
+- [A sudden slowdown stopped ordering, and admissions continued](bug-slowdown-stops-ordering.md)
 - [A run of similar claims muted the replicas that denied them](bug-sorted-batch-mutes-dissenters.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bug-stale-loss-proposal.md)
 - [A stopped node's last report of room kept admitting claims](bug-stopped-node-keeps-room.md)
@@ -301,6 +310,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A node whose backup held a void epoch exited without naming the repair](bug-void-epoch-backup-exits.md)
 - [Under rules version 2, a vote from before an accepted loss could exclude an honest replica](bug-void-vote-under-rules-2.md)
 - [A waiting claim was paid under a replaced policy](bug-waiting-claim-keeps-old-policy.md)
+- [Tests had been weakened, or depended on the machine](bug-weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bug-withheld-loss-acceptance.md)
 - [A withheld rationale could make an audit time out](bug-withheld-rationale.md)
 - [Nodes that started with wrong clocks moved the record time into the future](bug-wrong-clocks-at-start.md)
