@@ -47,7 +47,7 @@ func (f *fixture) requireStatus(connection net.Conn, expectedStatus int) {
 
 // requireHistory requires that the history of A has its amendments in the order of connections, of which the
 // one at index i has submitted A~(i+1). If the test process was paused, the gateway may have refused some.
-func (f *fixture) requireHistory(connections ...net.Conn) {
+func (f *fixture) requireHistory(connections ...net.Conn) (refusedCount int) {
 	f.t.Helper()
 	expectedIDs := []string{"A"}
 	for index, connection := range connections {
@@ -65,11 +65,28 @@ func (f *fixture) requireHistory(connections ...net.Conn) {
 		claimIDs = append(claimIDs, result.Decision.ClaimID)
 	}
 	require.Equal(f.t, expectedIDs, claimIDs)
+	return 1 + len(connections) - len(expectedIDs)
+}
+
+// repeatWhileRefused requires a run of scenario without refused amendments, because those prove no order.
+func repeatWhileRefused(t *testing.T, scenario func(*testing.T) (refusedCount int)) {
+	const maxRunCount = 5
+	for runIndex := range maxRunCount {
+		var refusedCount int
+		if !t.Run(fmt.Sprint(runIndex), func(t *testing.T) { refusedCount = scenario(t) }) || refusedCount == 0 {
+			return
+		}
+	}
+	t.Fatalf("the gateway reported a pause in each of %d runs", maxRunCount)
 }
 
 func TestSubmissionsDuringAnOutageKeepTheirOrderAndEndWithTheirCallers(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
+	repeatWhileRefused(t, submitDuringOutage)
+}
+
+func submitDuringOutage(t *testing.T) (refusedCount int) {
 	f := newFixture(t, testcluster.Options{})
 	f.decideClaim(newClaim("A", 1, denyNarrative))
 	f.StopNode(0)
@@ -86,12 +103,16 @@ func TestSubmissionsDuringAnOutageKeepTheirOrderAndEndWithTheirCallers(t *testin
 
 	f.StartNode(0)
 	f.StartNode(1)
-	f.requireHistory(connections...)
+	return f.requireHistory(connections...)
 }
 
 func TestSubmissionKeepsItsPositionWhileItsTokenIsRead(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
+	repeatWhileRefused(t, submitDuringTokenRead)
+}
+
+func submitDuringTokenRead(t *testing.T) (refusedCount int) {
 	f := newFixture(t, testcluster.Options{})
 	f.decideClaim(newClaim("A", 1, denyNarrative))
 	secret := f.addToken("intake", deployment.ScopeSubmit)
@@ -111,7 +132,7 @@ func TestSubmissionKeepsItsPositionWhileItsTokenIsRead(t *testing.T) {
 	_, err = pipe.Write(content)
 	require.NoError(t, err)
 	require.NoError(t, pipe.Close())
-	f.requireHistory(first, second)
+	return f.requireHistory(first, second)
 }
 
 func TestStalledUploadsDoNotDelayOtherSubmissions(t *testing.T) {
