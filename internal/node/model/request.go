@@ -79,7 +79,9 @@ func (e *endpoint) encodeRequest(request chatRequest) ([]byte, error) {
 	}
 	if request.maxReplyTokens > 0 && body["max_tokens"] != nil {
 		body["max_tokens"] = request.maxReplyTokens
-	} else if request.maxReplyTokens > 0 {
+	}
+	// vLLM ignores max_tokens if the request also has max_completion_tokens.
+	if request.maxReplyTokens > 0 && (body["max_tokens"] == nil || e.config.MaxCompletionTokens > 0) {
 		body["max_completion_tokens"] = request.maxReplyTokens
 	}
 	switch format := e.config.ResponseFormat; {

@@ -22,6 +22,9 @@ import (
 const SimulatorFingerprint = "quorate-simulator"
 
 const (
+	// ollamaFingerprint is the system_fingerprint of Ollama, which omits finish_reason only if it aborted the
+	// generation. Its token counts are then 0, and cannot reveal a truncated prompt.
+	ollamaFingerprint = "fp_ollama"
 	// maxResponseBytes leaves room for JSON escapes and for reasoning text beside the reply.
 	maxResponseBytes = 16 * claim.MaxReplyBytes
 	// A model under constrained decoding may finish its object and then emit whitespace until the
@@ -200,7 +203,7 @@ func (c *completion) extractText(allowSimulator, isConstrained bool) ([]byte, er
 	// Under a response_format, the end of the object is the end of the answer, and the parser requires it.
 	isSelfDelimiting := isConstrained && bytes.HasPrefix(bytes.TrimSpace(text), []byte("{"))
 	isComplete := slices.Contains(completeFinishReasons, finishReason) ||
-		isSelfDelimiting && (finishReason == "" || finishReason == "length" && paddingBytes >= minPaddingBytes)
+		isSelfDelimiting && (finishReason == "" && c.SystemFingerprint != ollamaFingerprint || finishReason == "length" && paddingBytes >= minPaddingBytes)
 	switch {
 	case c.SystemFingerprint == SimulatorFingerprint && !allowSimulator:
 		return nil, &EndpointError{Cause: ErrSimulator}

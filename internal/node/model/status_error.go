@@ -17,7 +17,7 @@ var errorIdentifierPattern = regexp.MustCompile(`^(?:[A-Za-z_.]|\[\d\]){1,48}$`)
 var refusalTopicPattern = regexp.MustCompile(`response_format|schema|stream_options|\bstream|\brole|system (?:message|prompt|instruction)|context|content_filter|temperature|max_completion_tokens`)
 
 var (
-	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}
+	transientStatuses = []int{http.StatusOK, http.StatusRequestTimeout, http.StatusConflict}
 	// A proxy ends a request that is silent for too long with one of proxyTimeoutStatuses. 524 is Cloudflare's.
 	proxyTimeoutStatuses = []int{http.StatusGatewayTimeout, 524}
 	// Servers refuse a parameter that they do not support with one of refusalStatuses.
@@ -47,10 +47,12 @@ func (e *endpoint) newStatusError(response *http.Response, details any) *Endpoin
 	if repair := e.suggestRepair(status, details); repair != "" {
 		words = append(words, "("+repair+")")
 	}
+	// OpenRouter sends 402 with Retry-After while the requests in flight reserve the account's spending budget.
+	isRateLimited := status == http.StatusTooManyRequests || status == http.StatusPaymentRequired && response.Header.Get("Retry-After") != ""
 	return &EndpointError{
 		Cause:         fmt.Errorf("model endpoint returned HTTP %s", strings.Join(words, " ")),
-		IsTransient:   status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status),
-		IsRateLimited: status == http.StatusTooManyRequests,
+		IsTransient:   isRateLimited || status >= http.StatusInternalServerError || slices.Contains(transientStatuses, status),
+		IsRateLimited: isRateLimited,
 		RetryAfter:    parseRetryAfter(response.Header),
 	}
 }

@@ -19,6 +19,9 @@ import (
 // maxStreamBytes allows for an event of a few hundred bytes around each token.
 const maxStreamBytes = 16 * maxResponseBytes
 
+// defaultEventType is the type of a server-sent event without an "event" field.
+const defaultEventType = "message"
+
 // newLineSplitter returns a bufio.SplitFunc for lines that end in CR, LF or CRLF.
 func newLineSplitter() bufio.SplitFunc {
 	isAfterCR := false
@@ -47,23 +50,23 @@ func readStream(body io.Reader) (*completion, error) {
 	lines.Split(newLineSplitter())
 	var joined streamedCompletion
 	var data []byte
-	isErrorEvent := false
+	eventType := ""
 	for !joined.isDone && lines.Scan() && limited.N > 0 && len(data) <= maxResponseBytes {
 		switch name, value, _ := bytes.Cut(lines.Bytes(), []byte(":")); {
 		case string(name) == "data":
 			data = append(append(data, value...), '\n')
 		case string(name) == "event":
-			isErrorEvent = string(bytes.TrimSpace(value)) == "error"
+			eventType = string(bytes.TrimSpace(value))
 		case string(name) == "error": // llama.cpp has used this nonstandard field.
 			return decodeStreamError(value), nil
 		case len(lines.Bytes()) > 0:
-		case isErrorEvent:
+		case eventType == "error":
 			return decodeStreamError(data), nil
 		default:
-			if err := joined.addEvent(bytes.TrimSpace(data)); err != nil {
+			if err := joined.addEvent(cmp.Or(eventType, defaultEventType), bytes.TrimSpace(data)); err != nil {
 				return nil, err
 			}
-			data = data[:0]
+			data, eventType = data[:0], ""
 		}
 	}
 	switch {
@@ -98,8 +101,12 @@ type streamedCompletion struct {
 	isDone        bool
 }
 
-func (s *streamedCompletion) addEvent(data []byte) error {
+func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 	if s.isDone = string(data) == "[DONE]"; s.isDone || len(data) == 0 {
+		return nil
+	}
+	// An event of another type, such as a ping, is a chunk only if its data starts a JSON object.
+	if eventType != defaultEventType && data[0] != '{' {
 		return nil
 	}
 	var chunk completion
