@@ -31,6 +31,14 @@ func (c *Client) GetAdmins(committee int) (cluster.Admins, error) {
 	return c.committees[committee].getMembership().Admins, nil
 }
 
+// ListGenerations returns, for each committee, the newest log generation that the client has verified.
+func (c *Client) ListGenerations() (generations []uint32) {
+	for _, target := range c.committees {
+		generations = append(generations, target.getGeneration())
+	}
+	return generations
+}
+
 // DraftLossAcceptance returns the unsigned JSON statement that lets a halted committee continue from
 // the log that a quorum of its nodes holds. It returns nil if the committee is serving. It fails if
 // a running node holds more than that quorum, because an acceptance would discard that data.
@@ -38,6 +46,7 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	if err := c.checkCommittee(committee); err != nil {
 		return nil, err
 	}
+	var refusal string
 	for target := c.committees[committee]; !target.hasResponsiveQuorum(); {
 		report := target.buildHistoryReport(target.witnessed.Load())
 		report.IsDrafting = true
@@ -49,12 +58,23 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 			draft.Expiry = time.Now().Add(lossAcceptanceLifetime).UTC().Truncate(time.Second)
 			return draft.Encode(), nil
 		}
+		refusal = cmp.Or(describeDraftRefusal(states), refusal)
 		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
 			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
-				`start more nodes, or follow "Accept a loss" in docs/runbooks.md`, err, target.quorum)
+				`start more nodes, or follow "Accept a loss" in docs/runbooks.md%s`, err, target.quorum, refusal)
 		}
 	}
 	return nil, nil
+}
+
+// describeDraftRefusal quotes the problem of the first halted node that can endorse no acceptance, if there is one.
+func describeDraftRefusal(states []*wire.HistoryState) string {
+	for replica, state := range states {
+		if state.GetProblem() != "" && len(state.StateDigest) == 0 {
+			return fmt.Sprintf("; replica %d refused with %#q", replica, state.Problem)
+		}
+	}
+	return ""
 }
 
 // CheckLossAcceptance returns nil if encoded, apart from its signatures and expiry, is the current result

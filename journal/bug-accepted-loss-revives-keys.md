@@ -15,7 +15,7 @@ prove themselves and every node, gateway and admin keeps them outside the data d
 
 An acceptance keeps every epoch that a halted node can prove. The generation begins by appending the epoch records that
 its log lacks. A quorum of the newest keys must endorse the acceptance, so the command fails, without effect, unless the
-committee can run afterwards.
+committee can run afterwards. A node refuses if those epochs [contradict its log](bug-fork-repair-mixes-epochs.md).
 
 Each node also saves beside its key the client keys whose revocation it has executed. The acceptance lists those that
 more than f nodes report, and the generation begins by revoking them.

@@ -16,12 +16,14 @@ A node now finds out whether its disk was restored, and says so in its history r
 - The store has a marker that holds its own inode number and birth time, which no copy preserves. A new or
   quarantined store has an empty marker. The node renews it at each start, or once it is ready after a restore.
 - `init` leaves a `first-start` file, so that a new cluster starts with any quorum. A store without a marker is that
-  of an earlier release, and counts as current unless the node has already run this one.
+  of an earlier release, and counts as current unless the node has already run this one, or
+  [its file times show a copy](bug-copied-store-of-an-earlier-release.md).
 - A volume snapshot preserves the marker. The node therefore saves its newest certified checkpoint beside its key,
   once a second, and shows it to itself at the start. That also covers a gateway whose key is newer than the backups.
 
 The cold start needs 9 unrestored disks, more than f running peers, or all nodes and all client keys. Otherwise the
-nodes halt and name the absent parties.
+nodes halt and name the absent parties. They still [certify an epoch record](bug-uncertified-epoch-blocks-accept-loss.md)
+that ends their log.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

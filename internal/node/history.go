@@ -53,6 +53,9 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	if state.IncludesCheckpoints {
 		n.replica.ConfirmClient(transport.GetCallerKey(ctx))
 	}
+	if refusal := n.checkMigratingPeer(state.LogSize); refusal != nil && state.Problem != "" {
+		state.Problem, state.StateDigest, proposed = refusal.Error(), nil, nil
+	}
 	if state.StateDigest != nil {
 		state.RevokedClientKeys = n.witness.listRevokedKeys(n.replica.GetLedger().GetClients())
 	}

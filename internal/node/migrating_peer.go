@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"sync"
+	"time"
 
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
@@ -14,6 +16,15 @@ import (
 
 // migrationPollsPerSecond is twice the rate of an honest peer.
 const migrationPollsPerSecond = 20
+
+// migrationPollExpiry is the time after its last poll for which a peer counts as running. A running peer polls
+// at least every 2.1 s.
+const migrationPollExpiry = 10 * time.Second
+
+type migrationPoll struct {
+	peer int
+	time time.Duration
+}
 
 // pollLimiter bounds the JSON and the checkpoints that one peer makes the node check outside the mesh.
 type pollLimiter struct {
@@ -40,9 +51,21 @@ func (s *clientService) observeMigratingPeer(ctx context.Context, report *wire.H
 	if err := s.migrationPolls.waitForTurn(ctx, peer); err != nil {
 		return 0, status.Error(codes.ResourceExhausted, err.Error())
 	}
+	s.node.lastMigrationPoll.Store(&migrationPoll{peer, s.node.getTime()})
 	state, err := s.applyHistory(ctx, report)
 	if !current.ready || !state.GetIncludesCheckpoints() {
 		return 0, err
 	}
 	return current.commitIndex, nil
+}
+
+// checkMigratingPeer fails if logSize is 0 while a running peer holds data of format 1, which an accepted loss would void.
+// Such a peer answers no client. A migrated log is never empty, and only a cluster of version 1 can have such data.
+func (n *node) checkMigratingPeer(logSize uint64) error {
+	poll := n.lastMigrationPoll.Load()
+	if poll == nil || n.getTime()-poll.time >= migrationPollExpiry || n.config.Cluster.Version > 1 || logSize > 0 {
+		return nil
+	}
+	return fmt.Errorf("the log is empty, but replica %d reports data of format 1; restore that data as in "+
+		`"Upgrade from format 1" in docs/runbooks.md, or, to discard it, stop that replica and accept the loss`, poll.peer)
 }

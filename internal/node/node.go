@@ -86,6 +86,7 @@ type node struct {
 	// restoredDirectory is set from the start on a restored disk until the node is ready.
 	restoredDirectory *storage.Directory
 	hasVoted          atomic.Bool
+	lastMigrationPoll atomic.Pointer[migrationPoll]
 
 	clock clockFilter
 	disk  *storage.DiskMonitor

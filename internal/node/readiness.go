@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 )
@@ -24,7 +25,7 @@ func (n *node) describeUnreadiness() string {
 func (n *node) describeReplicaProblem(current *view) string {
 	switch stall := n.disk.CheckStall(); {
 	case current.logProblem != nil:
-		return "halted: " + current.logProblem.Error()
+		return "halted: " + cmp.Or(n.checkMigratingPeer(current.logSize), current.logProblem).Error()
 	case stall != nil:
 		return "stalled disk: " + stall.Error()
 	case current.isInColdStartWait:

@@ -16,6 +16,9 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
+// firstRulesVersionWithRevokedKeys is the version from which the ledger lists the revoked client keys.
+const firstRulesVersionWithRevokedKeys = 4
+
 // AddClientKey writes a gateway directory with a new key and token, and authorizes the key under
 // name on every committee. If an interrupted call has already created outputDirectory, its key
 // is used, but a revoked key never is. With a suppliedKey from the gateway's own machine, the directory gets no secret.
@@ -31,7 +34,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
-	if err := checkKeyNotRevoked(publicKey, outputDirectory, statuses); err != nil {
+	if err := s.checkKeyNotRevoked(publicKey, outputDirectory, statuses); err != nil {
 		return nil, err
 	}
 	for committee, status := range statuses {
@@ -44,15 +47,25 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil || s.isProposing {
 		return outcomes, err
 	}
-	return outcomes, deployment.MarkKeyAdded(outputDirectory)
+	return outcomes, deployment.MarkKeyAdded(outputDirectory, s.client.ListGenerations())
 }
 
-// checkKeyNotRevoked also consults directory, because the rules before version 4 forget a revoked key.
-func checkKeyNotRevoked(publicKey ed25519.PublicKey, directory string, statuses []record.Status) error {
+// checkKeyNotRevoked also consults directory if the cluster has run under rules that forget a revoked key. A key
+// that was added in the current log generation and is absent was revoked. In an earlier one, its addition may be lost.
+func (s *Session) checkKeyNotRevoked(publicKey ed25519.PublicKey, directory string, statuses []record.Status) error {
 	hasKey := func(key cluster.ClientKey) bool { return bytes.Equal(key.PublicKey, publicKey) }
-	for _, status := range statuses {
-		if slices.ContainsFunc(status.RevokedClientKeys, hasKey) || !slices.ContainsFunc(status.ClientKeys, hasKey) && !deployment.IsKeyPending(directory) {
-			return fmt.Errorf("the client key of %s was revoked, or its addition was lost; add a new key with an output directory that does not exist", directory)
+	for committee, status := range statuses {
+		isRevoked := slices.ContainsFunc(status.RevokedClientKeys, hasKey)
+		if !isRevoked && s.config.Cluster.RulesVersion < firstRulesVersionWithRevokedKeys &&
+			!slices.ContainsFunc(status.ClientKeys, hasKey) && !deployment.IsKeyPending(directory) {
+			generation, err := deployment.ReadKeyGeneration(directory, committee)
+			if err != nil {
+				return err
+			}
+			isRevoked = generation >= s.client.ListGenerations()[committee]
+		}
+		if isRevoked {
+			return fmt.Errorf("the client key of %s was revoked; add a new key with an output directory that does not exist", directory)
 		}
 	}
 	return nil

@@ -122,11 +122,45 @@ func TestAcceptedLossKeepsLostReplacements(t *testing.T) {
 	restartWithEmptyDisks(t, c, lost)
 	acceptLoss(t, adminDirectory)
 
-	result, err := c.NewClient().Decide(t.Context(), testcluster.NewClaim(1))
-	require.NoError(t, err)
-	require.EqualValues(t, 2, result.Certificate.Index, "the generation begins with the two epoch records")
-	require.Len(t, result.Certificate.Epochs, 2)
-	require.Contains(t, result.Certificate.Checkpoint, "\ngeneration 1\n")
+	// Every quorum now needs both replacements.
+	for index := range c.Nodes {
+		c.WaitUntilNodeReady(index)
+	}
+	newClient := c.NewClient()
+	c.StopNode(0)
+	require.Eventually(t, func() bool { return witness.CheckReady() == nil }, testTimeout, testTimeout/1000)
+	for _, submitter := range []*client.Client{witness, newClient} {
+		result, err := submitter.Decide(t.Context(), testcluster.NewClaim(1))
+		require.NoError(t, err)
+		require.EqualValues(t, 2, result.Certificate.Index, "the generation begins with the two epoch records")
+		require.Len(t, result.Certificate.Epochs, 2)
+		require.Contains(t, result.Certificate.Checkpoint, "\ngeneration 1\n")
+	}
+}
+
+func TestLostAdditionOfAClientKeyCanBeRepeated(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for _, rulesVersion := range []uint32{3, 4} {
+		t.Run(fmt.Sprint("rules version ", rulesVersion), func(t *testing.T) {
+			c := testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.RulesVersion = rulesVersion }})
+			adminDirectory, outputDirectory := deployment.GetAdminDirectory(c.Directory), filepath.Join(t.TempDir(), "east")
+			addKey := func(ctx context.Context, session *admin.Session) {
+				_, err := session.AddClientKey(ctx, "east", outputDirectory, nil)
+				require.NoError(t, err)
+			}
+			runInSession(t, adminDirectory, addKey)
+			restartCommitteeWithEmptyDisks(c, 0)
+			require.Zero(t, acceptLoss(t, adminDirectory)[0].Acceptance.Size)
+			runInSession(t, adminDirectory, addKey)
+			runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+				_, err := session.RevokeClientKey(ctx, "east")
+				require.NoError(t, err)
+				_, err = session.AddClientKey(ctx, "east", outputDirectory, nil)
+				require.ErrorContains(t, err, "was revoked")
+			})
+		})
+	}
 }
 
 func TestAcceptedLossKeepsALostRevocation(t *testing.T) {

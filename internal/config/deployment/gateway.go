@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
@@ -13,6 +14,9 @@ import (
 
 // pendingKeyFileName marks the directory of an add-client-key command that has not finished.
 const pendingKeyFileName = "client.key.pending"
+
+// keyGenerationsFileName holds each committee's log generation when add-client-key finished. It is absent if all were 0.
+const keyGenerationsFileName = "client.key.generations"
 
 // GatewayConfig is the content of a gateway directory.
 type GatewayConfig struct {
@@ -54,9 +58,23 @@ func IsKeyPending(directory string) bool {
 	return err == nil
 }
 
-// MarkKeyAdded durably records that every committee has added the client key of directory.
-func MarkKeyAdded(directory string) error {
+// MarkKeyAdded durably records that every committee has added the client key of directory in its entry of generations.
+func MarkKeyAdded(directory string, generations []uint32) error {
+	if slices.Max(generations) > 0 {
+		if err := WriteNodeState(directory, keyGenerationsFileName, generations); err != nil {
+			return err
+		}
+	}
 	return errors.Join(os.RemoveAll(filepath.Join(directory, pendingKeyFileName)), syncDirectory(directory))
+}
+
+// ReadKeyGeneration returns the generation of committee that MarkKeyAdded has recorded, or 0.
+func ReadKeyGeneration(directory string, committee int) (uint32, error) {
+	generations, err := ReadNodeState[[]uint32](directory, keyGenerationsFileName)
+	if generations == nil || committee >= len(*generations) {
+		return 0, err
+	}
+	return (*generations)[committee], nil
 }
 
 // LoadGateway reads and validates a gateway directory.

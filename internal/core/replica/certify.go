@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/lorvane/quorate/internal/protocol/wire"
@@ -9,7 +10,7 @@ import (
 // signCheckpoints signs nothing while the log lacks a checkpoint that is known to be certified,
 // because the log may yet turn out to contradict it.
 func (e *executor) signCheckpoints() {
-	if !e.maySign() || !e.forkDetector.isLogCurrent() {
+	if !e.maySign() && !e.mayCertifyEpochEnd() || !e.forkDetector.isLogCurrent() {
 		return
 	}
 	signed := e.certifier.signPending(e.now)
@@ -20,6 +21,17 @@ func (e *executor) signCheckpoints() {
 	for _, pending := range signed {
 		e.work = append(e.work, ordererWork{signature: pending.ownSignature})
 	}
+}
+
+// mayCertifyEpochEnd reports whether the log ends in an uncertified epoch record, and only absent parties halt the
+// replica. No generation can start before that record is certified. The signature cannot contradict an absent party,
+// because a replica in its cold start signs no block, so every commit of its log was ordered without it.
+func (e *executor) mayCertifyEpochEnd() bool {
+	if e.epochs.isLedgerEpochCertified() {
+		return false
+	}
+	_, isAwaitingAbsentParties := errors.AsType[absenceError](e.forkDetector.getProblem())
+	return isAwaitingAbsentParties
 }
 
 func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {

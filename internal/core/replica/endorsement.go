@@ -12,6 +12,9 @@ import (
 var errLossEndorsed = errors.New("this node has endorsed a loss acceptance that has not taken effect; if a quorum of other nodes is ready, " +
 	"delete endorsed-loss.json beside its key and restart it; otherwise run `quorate admin accept-loss` again")
 
+var errEpochsDiverged = errors.New("this node's log and its epoch certificates are from different sides of a fork; " +
+	`follow "Repair a fork" in docs/runbooks.md, which also moves the discarded side's epochs-*.jsonl away`)
+
 // endorsement is the last loss acceptance that the replica has endorsed. The replica signs nothing more in an
 // earlier generation, so an acceptance that is withheld can void no certificate that is issued afterwards.
 type endorsement struct {
@@ -29,6 +32,10 @@ func (e endorsement) getGeneration() uint32 {
 // describeHaltedLog adds to state what a loss acceptance must state. It adds nothing if no generation could start here.
 func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.isLedgerEpochCertified() {
+		return
+	}
+	if !d.epochs.matchesLedgerKeys() {
+		state.Problem = errEpochsDiverged.Error()
 		return
 	}
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates

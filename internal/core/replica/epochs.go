@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -55,6 +56,14 @@ func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
 // isLedgerEpochCertified reports whether the chain has reached the epoch that the ledger is in.
 func (e *epochStore) isLedgerEpochCertified() bool {
 	return e.findMembership(e.ledger.GetMembership().Epoch) != nil
+}
+
+// matchesLedgerKeys reports whether the chain gives the ledger's epoch, which must be certified, the ledger's replicas and admins.
+func (e *epochStore) matchesLedgerKeys() bool {
+	executed := e.ledger.GetMembership()
+	certified := e.findMembership(executed.Epoch)
+	return slices.EqualFunc(certified.Keys, executed.Keys, func(a, b ed25519.PublicKey) bool { return a.Equal(b) }) &&
+		certified.Admins.Equal(e.ledger.GetStatus().Admins)
 }
 
 // findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.

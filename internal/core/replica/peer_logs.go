@@ -62,3 +62,9 @@ func (d *forkDetector) listUnconfirmedPeers() (unconfirmed replicaset.Set) {
 	}
 	return unconfirmed &^ (d.peerLogs.prefixPeers | d.peerLogs.confirmingPeers)
 }
+
+// isHaltedBehindPeer reports whether the cold start has halted while a peer has executed more records, which may be
+// uncertified. The replica must fetch them, because a loss acceptance needs a quorum at one commit.
+func (d *forkDetector) isHaltedBehindPeer() bool {
+	return d.coldStart.problem != nil && len(d.peerLogs.uncompared) > 0
+}

@@ -101,6 +101,10 @@ func loadStoredClusterWithOptions(t *testing.T, fixture string, options testclus
 		if err != nil || entry.IsDir() {
 			return err
 		}
+		// Nor does it keep their times, which show that a node has written a store in place.
+		if err := os.Chtimes(path, time.Time{}, time.Now().Add(time.Minute)); err != nil {
+			return err
+		}
 		return os.Chmod(path, 0o600)
 	}))
 	nodes, err := deployment.LoadNodes(directory)

@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
@@ -201,4 +202,33 @@ func TestReportOfFormat1DataDelaysAnEmptyLogOnlyWhileItsSenderIsAbsent(t *testin
 	startNodes(c, 3)
 	_, err = c.NewClient().Decide(t.Context(), testcluster.NewClaim(0))
 	require.NoError(t, err)
+}
+
+func TestEmptyLogIsNotAcceptedWhileAPeerOfFormat1Runs(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := loadStoredCluster(t, loadedFixture)
+	c.StartNode(3)
+	for index := range 3 {
+		c.WipeNode(index)
+		// The peer must have reconnected before the halt.
+		c.Nodes[index].ColdStartWait = 5 * time.Second
+		c.StartNode(index)
+	}
+	service, err := client.New(c.Config, c.Gateway.Key, client.Options{})
+	require.NoError(t, err)
+	defer service.Close()
+	draftAcceptance := func(timeout time.Duration) ([]byte, error) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		return service.DraftLossAcceptance(ctx, 0)
+	}
+	require.Eventually(t, func() bool { return errors.Is(service.CheckReady(), client.ErrLogConflict) }, time.Minute, 50*time.Millisecond)
+	_, err = draftAcceptance(5 * time.Second)
+	require.ErrorContains(t, err, "replica 3 reports data of format 1")
+
+	c.StopNode(3)
+	draft, err := draftAcceptance(time.Minute)
+	require.NoError(t, err)
+	require.NotNil(t, draft)
 }

@@ -6,6 +6,8 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -14,13 +16,16 @@ import (
 // It is empty until the first MarkCurrent.
 const markerName = "PROVENANCE"
 
+// A file that was written for longer than maxCopyLatency and maxCopyDurationPerByte allow is not the result of a copy.
+const maxCopyLatency, maxCopyDurationPerByte = time.Second, time.Microsecond
+
 // Provenance says whether a store can lack writes that the node has made durable.
 type Provenance int
 
 const (
-	// StoreUnmarked has been written by a release that kept no marker.
+	// StoreUnmarked consists of the files that a release without markers has written.
 	StoreUnmarked Provenance = iota
-	// StoreCreated was empty when OpenDirectory or CloseAndQuarantine created it.
+	// StoreCreated was empty when OpenDirectory or CloseAndQuarantine created it, or is a copy of a StoreUnmarked.
 	StoreCreated
 	// StoreCopied consists of other files than those that MarkCurrent has marked.
 	StoreCopied
@@ -60,12 +65,23 @@ func (d *Directory) MarkCurrent() error {
 	return nil
 }
 
-// createStoreDirectory creates path unless it exists, and marks it as StoreCreated if it is empty.
+// formatFileID returns the inode number and the birth time of file.
+func formatFileID(file vfs.File) (string, error) {
+	inode, birthTime, err := readFileID(file)
+	return fmt.Sprintf("%d %d.%09d\n", inode, birthTime.Unix(), birthTime.Nanosecond()), err
+}
+
+// createStoreDirectory creates path unless it exists, and marks it as StoreCreated if it is empty or an unmarked copy.
+// It must precede every write to the store.
 func createStoreDirectory(fileSystem vfs.FS, path string) error {
 	if err := CreateDirectory(fileSystem, path); err != nil {
 		return err
 	}
-	if names, err := fileSystem.List(path); err != nil || len(names) > 0 {
+	names, err := fileSystem.List(path)
+	if err != nil || slices.Contains(names, markerName) {
+		return err
+	}
+	if isOriginal, err := hasOriginalFileTimes(fileSystem, path, names); err != nil || isOriginal {
 		return err
 	}
 	file, err := fileSystem.Create(filepath.Join(path, markerName), vfs.WriteCategoryUnspecified)
@@ -73,4 +89,32 @@ func createStoreDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close(), SyncDirectory(fileSystem, path))
+}
+
+// hasOriginalFileTimes reports whether a node, and not a copy, has written the files names in path. A node appends to its
+// logs and its manifest for as long as it runs. A copy of a file is modified only just after its birth, or, if the tool
+// preserves modification times, before it. On a file system without birth times, every file counts as original.
+func hasOriginalFileTimes(fileSystem vfs.FS, path string, names []string) (isOriginal bool, err error) {
+	for _, name := range names {
+		file, err := fileSystem.Open(filepath.Join(path, name))
+		if err != nil {
+			return false, err
+		}
+		if file.Fd() == vfs.InvalidFd {
+			return true, file.Close() // An in-memory file has no birth time.
+		}
+		info, statErr := file.Stat()
+		_, birthTime, err := readFileID(file)
+		if err := errors.Join(statErr, err, file.Close()); err != nil {
+			return false, fmt.Errorf("read the times of %s: %w", name, err)
+		}
+		switch writeDuration := info.ModTime().Sub(birthTime); {
+		case info.IsDir():
+		case writeDuration < 0:
+			return false, nil
+		case writeDuration > maxCopyLatency+time.Duration(info.Size())*maxCopyDurationPerByte:
+			isOriginal = true
+		}
+	}
+	return isOriginal, nil
 }

@@ -1,15 +1,15 @@
 package storage
 
 import (
-	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
-// formatFileID returns the inode number and the birth time of file.
-func formatFileID(file vfs.File) (string, error) {
+// readFileID returns the inode number and the birth time of file.
+func readFileID(file vfs.File) (inode uint64, birthTime time.Time, err error) {
 	var status unix.Stat_t
-	err := unix.Fstat(int(file.Fd()), &status)
-	return fmt.Sprintf("%d %d.%09d\n", status.Ino, status.Btim.Sec, status.Btim.Nsec), err
+	err = unix.Fstat(int(file.Fd()), &status)
+	return status.Ino, time.Unix(status.Btim.Unix()), err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // collectEndorsements returns the signed acceptance of state, with the endorsements that the running replicas give.
@@ -168,4 +169,70 @@ func TestShorterSideOfAForkGainsNoRecords(t *testing.T) {
 			require.Equal(t, keptRecords, r.records[:len(r.records)-2])
 		})
 	}
+}
+
+// The power fails once executorCount of the three surviving replicas have executed the record.
+func TestLossIsAcceptedAtAnUncertifiedEpochRecord(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for seed := range uint64(9) {
+		runRestore(t, seed, 4, 600, func(r *restore) {
+			r.decideClaims(1)
+			r.network.intercept = func(_ *machine, content *wire.PeerMessage, _ func()) bool {
+				return content.GetCheckpointSignature() != nil
+			}
+			r.replaceReplica(3)
+			executorCount := 1 + int(seed%3)
+			hasExecuted := func(m *machine) bool { return m.index < 3 && m.process.GetLedger().GetMembership().Epoch == 1 }
+			require.True(t, r.runUntil(func() bool { return r.countMachines(hasExecuted) >= executorCount }, 50*time.Microsecond, time.Minute))
+			r.restoreDisks(append(r.backUpDisks()[:3], nil), map[int]time.Duration{3: lateStartDelay})
+			r.admin.isOutstanding, r.network.intercept, r.machines[3].key = false, nil, r.admin.replacement.key
+			for _, m := range r.machines {
+				m.isDiskRestored = true
+			}
+			r.runFor(2 * restoreColdStartWait)
+			for _, state := range r.exchangeHistory(&wire.HistoryReport{IsDrafting: true}) {
+				require.Contains(t, state.Problem, "which replica 3")
+				require.NotNil(t, state.StateDigest, "seed %d", seed)
+			}
+			r.acceptLoss()
+			require.EqualValues(t, 1, r.machines[0].process.GetCertified().Epoch)
+		})
+	}
+}
+
+func TestLogOfOneSideOfAForkIsNotAcceptedWithTheEpochsOfTheOther(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		old := r.backUpDisks()
+		forkEpoch := func() [][]byte {
+			r.restoreDisks(old, nil)
+			r.waitForAll(isReady)
+			r.admin.sequence = 0
+			r.replaceReplica(3)
+			r.runFor(5 * time.Second)
+			r.admin.isOutstanding = false
+			require.Len(t, r.machines[0].process.GetEpochCertificates(), 1)
+			return r.machines[0].process.GetEpochCertificates()
+		}
+		discardedEpochs, keptEpochs := forkEpoch(), forkEpoch()
+		kept := []*memstore.Store{r.machines[0].store.Clone(), nil, nil, nil}
+		r.machines[3].key = r.admin.replacement.key
+		repairFork := func(epochCertificates [][]byte) *wire.HistoryState {
+			r.restoreDisks(kept, nil)
+			for _, m := range r.machines[1:3] {
+				m.epochCertificates, m.isDiskRestored = epochCertificates, true
+			}
+			r.runFor(2 * restoreColdStartWait)
+			return r.exchangeHistory(&wire.HistoryReport{IsDrafting: true})[1]
+		}
+		state := repairFork(discardedEpochs)
+		require.Nil(t, state.StateDigest)
+		require.Contains(t, state.Problem, "different sides of a fork")
+		require.Equal(t, keptEpochs, repairFork(nil).EpochCertificates)
+		r.scheduleConnectionUpdate(0)
+		r.acceptLoss()
+	})
 }
