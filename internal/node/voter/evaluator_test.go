@@ -346,14 +346,15 @@ func TestHangOfAllCallsIsDetectedInHalfTheTimeout(t *testing.T) {
 	})
 }
 
-func TestBallotsOutlastAShortOutageOnlyWithoutAModelQuorum(t *testing.T) {
+func TestBallotsOutlastAShortOutage(t *testing.T) {
 	for _, test := range []struct {
 		lacksModelQuorum, isAnswered bool
 		outageDuration, maxWait      time.Duration
 	}{
 		{lacksModelQuorum: true, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
 		{lacksModelQuorum: true, outageDuration: time.Minute, maxWait: testTimeout},
-		{lacksModelQuorum: false, outageDuration: 10 * time.Second, maxWait: 6 * time.Second},
+		{lacksModelQuorum: false, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
+		{lacksModelQuorum: false, outageDuration: time.Minute, maxWait: 16 * time.Second},
 	} {
 		for _, isTransient := range []bool{false, true} {
 			runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {

@@ -35,6 +35,9 @@ type suspicion struct {
 	confirmationTime time.Duration
 	// Until holdEndTime, a ballot without an answer waits for the recovery instead of abstaining.
 	holdEndTime time.Duration
+	// Until minAbstentionTime, a ballot in a confirmed outage also waits, but the timers of its attempt run. The other
+	// replicas could commit without it, so a prompt abstention would turn a short outage into a lost dissent.
+	minAbstentionTime time.Duration
 	// medianLatency is the estimate at startTime, before calls that hang have raised it.
 	medianLatency time.Duration
 	// newCallCount is the number of calls in flight that started during the suspicion.
@@ -42,6 +45,10 @@ type suspicion struct {
 	newCallCount, recentCallCount, rejectedProbeCount int
 	// busyCallCount is the highest number of calls in flight at which a probe was rate-limited.
 	busyCallCount int
+}
+
+func (s *suspicion) defersAbstentions(now time.Duration) bool {
+	return now < max(s.holdEndTime, s.minAbstentionTime)
 }
 
 // recordCallStart accepts a nil receiver. It and its result require the evaluator's mutex.
@@ -147,7 +154,7 @@ func (e *ModelEvaluator) updateOutage() {
 func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion) bool {
 	for {
 		e.lockState()
-		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, e.now < s.holdEndTime
+		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, s.defersAbstentions(e.now)
 		e.mutex.Unlock()
 		if hasEnded {
 			return wasOutage
@@ -189,6 +196,9 @@ func (e *ModelEvaluator) confirmOutage(cause error) {
 	if s := e.outage.suspicion; !s.isConfirmed {
 		s.isConfirmed, s.confirmationTime = true, e.now
 		e.holdBallotsUntil(e.now + holdMargin)
+		if e.config.HasModelQuorum != nil {
+			s.minAbstentionTime = s.startTime + maxHoldDuration
+		}
 		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe succeeds", "error", cause)
 	}
 }
