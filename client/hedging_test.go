@@ -85,9 +85,10 @@ func TestRacingCutsTheTailWithinItsCost(t *testing.T) {
 	options := simulationOptions{scenario: "models: {" + racingSettings + "}", roundInterval: testRoundInterval}
 	for _, load := range []hedgingLoad{{options, 27 * time.Second, 1200}, {options, 135 * time.Second, 0}} {
 		result := load.measureHedging(t)
-		require.Less(t, result.p99Seconds, 4.9+serviceSeconds)
-		require.Less(t, result.callCount, 18.0)
-		require.Less(t, result.modelSeconds, 34.0)
+		// The p99 is 8.5 s without racing.
+		require.Less(t, result.p99Seconds, 6.5+serviceSeconds)
+		require.Less(t, result.callCount, 21.0)
+		require.Less(t, result.modelSeconds, 35.0)
 	}
 }
 

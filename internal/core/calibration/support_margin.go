@@ -1,6 +1,9 @@
 package calibration
 
-import "github.com/lorvane/quorate/internal/protocol/decision"
+import (
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+)
 
 // GetSupportMargin returns the additional support that contested candidates need. While a family has
 // drifted, or families share errors, a wrong answer can have more than t honest and Byzantine
@@ -14,6 +17,19 @@ func (s *State) GetSupportMargin() decision.SupportMargin {
 	if !needsMargin {
 		return 0
 	}
+	return s.getCautiousMargin()
+}
+
+// ComputeReachableMargin returns the support margin after claimCount further claims that all have a rival answer.
+func (s *State) ComputeReachableMargin(claimCount int) decision.SupportMargin {
+	detector := s.parameters.CodivergenceDetector
+	if s.stored.CodivergenceSum+int64(claimCount)*(rules.OneVote-detector.ToleratedRate) >= detector.Limit {
+		return s.getCautiousMargin()
+	}
+	return s.GetSupportMargin()
+}
+
+func (s *State) getCautiousMargin() decision.SupportMargin {
 	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
 }
 

@@ -204,3 +204,29 @@ func TestDenialsForDifferentReasonsContestAnApproval(t *testing.T) {
 		require.Equal(t, expected, f.verifyAudit(0).Result.Decision.Outcome, version)
 	}
 }
+
+func TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid(t *testing.T) {
+	const approvals, denials, claimCount = ".AAA.AA.AAAAA", "D...D..D", 20
+	for name, patterns := range map[string][]string{
+		"denials first": {denials, approvals}, "denials last": {approvals, denials}, "one expiry for all": {approvals, "D...D"},
+	} {
+		f := newFixture(t, Options{})
+		var subjects []claim.Digest
+		for index := range claimCount {
+			subjects = append(subjects, f.admitClaim(fmt.Sprint("C", index), 1))
+			f.castBallots(subjects[index], patterns[0])
+		}
+		f.restartFromSnapshot()
+		for _, subject := range subjects {
+			f.castBallots(subject, patterns[1])
+		}
+		f.executeWatermarks(nineReplicas, claimCount)
+		counts := map[claim.Outcome]int{}
+		for _, entry := range f.listEntries() {
+			if entry.Decision != nil {
+				counts[entry.Decision.Outcome]++
+			}
+		}
+		require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 11, claim.Abort: claimCount - 11}, counts, name)
+	}
+}

@@ -21,6 +21,8 @@ type conditions struct {
 	slowMask        uint64
 	supportMargin   decision.SupportMargin
 	correlatedPairs *wire.CorrelatedPairs
+	// reachableMargin is the support margin that the ballots of the open tallies can bring about. It is 0 before rules version 4.
+	reachableMargin decision.SupportMargin
 	// While isStandingChanging, no disagreement is decided early, because its dissenters may soon be abstaining.
 	isStandingChanging bool
 }
@@ -36,6 +38,9 @@ func (w watermarks) countEndedWindows() uint64 { return max(w.window, w.expiry) 
 
 func (l *Ledger) computeConditions() conditions {
 	current := conditions{supportMargin: l.calibration.GetSupportMargin(), correlatedPairs: l.calibration.GetCorrelatedPairs()}
+	if l.GetRules().Voting.AwaitsAllBallots {
+		current.reachableMargin = l.calibration.ComputeReachableMargin(l.openTallies.Len())
+	}
 	for index, replica := range l.state.Replicas {
 		bit := uint64(1) << index
 		if replica.Excluded {

@@ -28,6 +28,7 @@ func (e *evaluation) commitIfCertain(open *tally) {
 	}
 	missingMask := open.getMissingMask() & e.getIncludedMask(e.conditions.excludedMask)
 	input := e.buildCurrentInput(open, missingMask)
+	input.SupportMargin = e.conditions.reachableMargin
 	result, _ := e.rule.Evaluate(input, open.policy, &open.facts)
 	if result.Outcome == claim.SemanticCommit && e.rule.MeetsEveryReachableTier(input, result, open.policy) &&
 		open.getSubmitter().AllowsTotal(decision.ComputeMaxPayout(result.Form, open.policy)) {

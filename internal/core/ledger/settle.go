@@ -45,7 +45,7 @@ func (e *execution) settleTallies() error {
 			return nil
 		}
 		// A tally without votes waits for a vote or its expiry.
-		if err := e.settleCandidates(slices.DeleteFunc(candidates, func(open *tally) bool { return open.element == nil || open.votedMask == 0 })); err != nil {
+		if err := e.settleInSteps(slices.DeleteFunc(candidates, func(open *tally) bool { return open.element == nil || open.votedMask == 0 })); err != nil {
 			return err
 		}
 		if err := e.expireTallies(); err != nil {
@@ -64,7 +64,7 @@ func (e *execution) expireTallies() error {
 		}
 		expired = append(expired, open)
 	}
-	return e.settleCandidates(expired)
+	return e.settleInSteps(expired)
 }
 
 // settleCandidates evaluates the tallies concurrently, and then emits and closes them in order.

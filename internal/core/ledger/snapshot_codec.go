@@ -152,7 +152,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 	l.tallyIndexes = tallyIndexes{
 		talliesBySubject: map[claim.Digest]*tally{}, talliesByRecordIndex: map[uint64]*tally{}, undecidedByIndex: map[uint64]*tally{},
 		pendingByClaimID: map[string]*tally{}, pendingHistories: map[string]*pendingHistory{}, undecidedCountsByKey: map[string]int{},
-		conditions: l.computeConditions(), watermarks: l.computeWatermarks(),
+		watermarks: l.computeWatermarks(),
 	}
 	for _, open := range tallies {
 		if open.LineEntry != nil {
@@ -161,6 +161,7 @@ func (l *Ledger) restoreSnapshot(snapshot *wire.LedgerSnapshot) error {
 			l.addTally(open)
 		}
 	}
+	l.conditions = l.computeConditions()
 	l.advanceFirstUndecidedIndex()
 	return nil
 }
