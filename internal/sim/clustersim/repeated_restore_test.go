@@ -13,6 +13,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // The only snapshot that the backup can offer has a certificate of generation 0.
@@ -133,5 +134,30 @@ func TestBackupSoonAfterAnAcceptedLossRestoresEmptyDisks(t *testing.T) {
 			r.restoreDisks(disks, nil)
 			r.waitForAll(isReady)
 		}
+	})
+}
+
+func TestAcceptedLossRevivesNoRecordThatAnEarlierOneHasVoided(t *testing.T) {
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		acceptBackups := func(disks []*memstore.Store) {
+			r.isGatewayRunning = true
+			r.restoreDisks(disks, nil)
+			r.requireHalt()
+			r.acceptLoss()
+		}
+		r.decideClaims(1)
+		common := r.backUpDisks()
+		r.decideClaims(1)
+		withVoidRecord := r.backUpDisks()
+		acceptBackups(common)
+		later := r.backUpDisks()
+		r.decideClaims(1)
+		acceptBackups(later)
+		expected := r.records[:2]
+		acceptBackups(withVoidRecord)
+		knownissue.ExpectFailure(t, "bug-accepted-loss-revives-void-records.md", func(t testing.TB) {
+			require.True(t, slices.EqualFunc(expected, r.records[:2], bytes.Equal), "the 2 kept records differ from those of generation 2")
+		})
 	})
 }
