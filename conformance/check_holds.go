@@ -44,7 +44,7 @@ func (c *checker) checkHolds() {
 func (r *record) isCommit() bool { return r.Outcome == semanticCommit || r.Outcome == verdictCommit }
 
 func mayOmitAnswers(e *entry) bool {
-	if e.Outcome != abort || e.RulesVersion < 2 || e.RulesVersion >= 4 {
+	if e.Outcome != abort || e.Explanation == nil || e.RulesVersion >= 4 {
 		return false
 	}
 	return e.Explanation.Missing > 0 && e.AbortReason != "expired" ||
