@@ -128,9 +128,11 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ### Open, wholly or in part
 
+- [An accepted loss can revive records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
+- [A gateway signs nothing while its round trip exceeds 3 s](bug-long-round-trip-blocks-signing.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
@@ -144,6 +146,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [Callers that disconnected freed the send window](bug-abandoned-bytes-free-send-window.md)
 - [Abandoned submissions kept their sockets during an outage](bug-abandoned-requests-keep-sockets.md)
+- [A generation that Ollama aborted could vote](bug-aborted-ollama-generation-votes.md)
+- [`accept-loss` voided a log that a running node of format 1 held](bug-accepted-loss-ignores-format-1-holder.md)
 - [An accepted loss revived retired keys](bug-accepted-loss-revives-keys.md)
 - [Liars could let an activation stop four honest nodes](bug-activation-counts-false-supporters.md)
 - [A failed admin command changed some committees](bug-admin-command-applies-partly.md)
@@ -180,6 +184,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A context's cause changed the meaning of the Go client's errors](bug-context-cause-changes-errors.md)
 - [Context probes delayed a timely denial until the claim was paid](bug-context-probes-delay-dissent.md)
 - [Context probes ignored `max_concurrency` and the call budget](bug-context-probes-exceed-limits.md)
+- [Restored copies from before an upgrade continued on a timer](bug-copied-store-of-an-earlier-release.md)
 - [One damaged token file prevented another token's revocation](bug-damaged-token-blocks-revocation.md)
 - [A test of dispersal hung now and then](bug-delivery-stops-virtual-clock.md)
 - [Four denials with different reasons contested nothing](bug-differing-denials-contest-nothing.md)
@@ -187,6 +192,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An early abort dropped timely denials, and a retry was paid](bug-early-abort-drops-dissent.md)
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
 - [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
+- [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
@@ -204,6 +210,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
+- [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
 - [Backups of format 1 could not be restored after a later key change](bug-format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bug-format-1-node-never-joins.md)
@@ -221,6 +228,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An unquoted line break in the last column cut a narrative](bug-line-break-cuts-narrative.md)
 - [Reads of a long history timed out on a slow link](bug-long-history-read-times-out.md)
 - [A long answer window prevented the revotes of later claims](bug-long-window-delays-revotes.md)
+- [A lost `add-client-key` could not be repeated](bug-lost-client-key-cannot-be-added.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bug-lost-policy-replaced-by-current.md)
 - [`model eval` scored against a resolution that was itself overturned](bug-model-eval-overturned-resolution.md)
 - [A cluster under rules version 2 let a retry undo a denial](bug-no-holds-before-activation.md)
@@ -239,8 +247,10 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A network outage that also cut off the models aborted every claim in flight](bug-partition-aborts-claims-in-flight.md)
 - [A paused gateway reordered originals, overturns and batches](bug-pause-guard-misses-submissions.md)
 - [A paused gateway reordered amendments](bug-paused-gateway-reorders.md)
+- [A ping event failed a stream](bug-ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bug-policy-hides-timestamp.md)
 - [`policy test` reported a change for the unchanged policy](bug-policy-test-false-change.md)
+- [The limit on a probe's reply was ignored or refused](bug-probe-reply-limit-is-ineffective.md)
 - [A narrative with dates and amounts stopped a valid file](bug-prose-taken-for-a-row.md)
 - [The quarantine of a corrupt store forgot the node's checkpoints and its halt](bug-quarantine-forgets-a-halt.md)
 - [The self-repair of a store worked only once](bug-quarantine-never-removed.md)
@@ -263,6 +273,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A disk that had met the other side of a fork failed its own replay](bug-replay-of-a-forked-slot.md)
 - [The end of a reply reached the log](bug-reply-text-in-log.md)
 - [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
+- [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
 - [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
@@ -280,6 +291,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
+- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
 - [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
@@ -296,7 +308,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - ["/think" in a narrative made valid replies ambiguous](bug-tag-name-in-narrative.md)
 - [Adding a token as root took the gateway down](bug-token-add-as-root.md)
 - [Revoked and expired tokens still read and submitted through open requests](bug-token-outlives-request.md)
+- [A transient HTTP 402 was not retried](bug-transient-402-is-not-retried.md)
 - [A birth date of 1955 became 2055](bug-two-digit-year-in-fact.md)
+- [An uncertified epoch record blocked `accept-loss` forever](bug-uncertified-epoch-blocks-accept-loss.md)
 - [A narrative could spell a control token](bug-unescaped-control-token.md)
 - [`quorate up` never became ready after a replacement](bug-up-after-replacement.md)
 - [A slow upload was reported as an invalid claim](bug-upload-timeout-is-invalid-claim.md)

@@ -12,10 +12,19 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
+// Both versions report slow replicas, but only version 3 decides without them.
+var slowReplicaVersions = []uint32{3, 4}
+
 // admitApprovedClaim admits a new claim, on which voters approve, and reports whether that decides it.
 func (f *fixture) admitApprovedClaim(voters []int) (subject claim.Digest, isDecided bool) {
 	subject = f.admitClaim(fmt.Sprint("claim-", f.GetAdmissionCount()), 1)
 	return subject, len(f.executeRound(voters, f.encodePinnedVote(subject, approval)).Decided) > 0
+}
+
+func (f *fixture) expireUndecidedClaims() {
+	if f.GetUndecidedCount() > 0 {
+		f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
+	}
 }
 
 // endWindows ends windowCount windows in which only voters have voted. In a burst, all of them are half
@@ -34,75 +43,94 @@ func (f *fixture) endWindows(voters []int, windowCount uint64, isBurst bool) (la
 }
 
 func TestReplicaIsSlowOnlyAfterManyMissesOverSeveralSeconds(t *testing.T) {
-	for _, test := range []struct {
-		voters        []int
-		windowCount   uint64
-		isBurst       bool
-		expectedCount int
-	}{{nineReplicas, 8, false, 4}, {nineReplicas, 7, false, 0}, {nineReplicas, 30, true, 0}, {nineReplicas[:8], 8, false, 0}} {
-		f := newFixtureWithRules(t, 3)
-		f.executeReports(nineReplicas, &wire.Report{})
-		f.endWindows(test.voters, test.windowCount, test.isBurst)
-		f.restartFromSnapshot()
-		budget := f.GetStatus().FaultBudget
-		require.Equal(t, []int{test.expectedCount, 4 - test.expectedCount}, []int{budget.Slow, budget.Remaining}, "%+v", test)
-		_, isDecided := f.admitApprovedClaim(nineReplicas)
-		require.Equal(t, test.expectedCount > 0, isDecided, "%+v", test)
+	for _, version := range slowReplicaVersions {
+		for _, test := range []struct {
+			voters        []int
+			windowCount   uint64
+			isBurst       bool
+			expectedCount int
+		}{{nineReplicas, 8, false, 4}, {nineReplicas, 7, false, 0}, {nineReplicas, 30, true, 0}, {nineReplicas[:8], 8, false, 0}} {
+			f := newFixtureWithRules(t, version)
+			f.executeReports(nineReplicas, &wire.Report{})
+			f.endWindows(test.voters, test.windowCount, test.isBurst)
+			f.restartFromSnapshot()
+			budget := f.GetStatus().FaultBudget
+			require.Equal(t, []int{test.expectedCount, 4 - test.expectedCount}, []int{budget.Slow, budget.Remaining}, "%+v", test)
+			_, isDecided := f.admitApprovedClaim(nineReplicas)
+			require.Equal(t, test.expectedCount > 0 && version == 3, isDecided, "%+v", test)
+		}
 	}
 }
 
-func newFixtureWithSlowReplicas(t *testing.T) (f *fixture, missedSubject claim.Digest) {
-	f = newFixtureWithRules(t, 3)
+func newFixtureWithSlowReplicas(t *testing.T, version uint32) (f *fixture, missedSubject claim.Digest) {
+	f = newFixtureWithRules(t, version)
 	return f, f.endWindows(nineReplicas, 10, false)
 }
 
 func TestSlowReplicaKeepsVotingAndIsAwaitedFromItsFirstTimelyVote(t *testing.T) {
-	f, missed := newFixtureWithSlowReplicas(t)
-	f.executeRound(fourReplicas, f.encodePinnedVote(missed, approval))
-	subject, isDecided := f.admitApprovedClaim(nineReplicas)
-	require.True(t, isDecided, "a vote after its window changes nothing")
-	require.True(t, f.NeedsVote(subject, fourReplicas[0]))
+	for _, version := range slowReplicaVersions {
+		f, missed := newFixtureWithSlowReplicas(t, version)
+		f.executeRound(fourReplicas, f.encodePinnedVote(missed, approval))
+		subject, isDecided := f.admitApprovedClaim(nineReplicas)
+		require.Equal(t, version == 3, isDecided, "a vote after its window changes nothing")
+		require.True(t, f.NeedsVote(subject, fourReplicas[0]))
 
-	f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
-	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
-	_, isDecided = f.admitApprovedClaim(nineReplicas)
-	require.False(t, isDecided)
+		f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
+		require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
+		_, isDecided = f.admitApprovedClaim(nineReplicas)
+		require.False(t, isDecided)
+	}
 }
 
 func TestSlowReplicasAreAwaitedOnceTheOthersAreNoQuorum(t *testing.T) {
-	for name, addFault := range map[string]func(*fixture){
-		"absent": func(f *fixture) {
-			f.executeReports(listRange(0, 12), &wire.Report{UnreachableMask: 1 << 12, AbsentMask: 1 << 12})
-		},
-		"without a model": func(f *fixture) { f.executeReports([]int{12}, &wire.Report{ModelUnavailable: true}) },
-	} {
-		f, _ := newFixtureWithSlowReplicas(t)
-		addFault(f)
-		subject, isDecided := f.admitApprovedClaim(nineReplicas[:8])
-		require.False(t, isDecided, name)
-		require.Equal(t, -1, f.GetStatus().FaultBudget.Remaining, name)
-		f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
-		require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome, name)
+	for _, version := range slowReplicaVersions {
+		for name, addFault := range map[string]func(*fixture){
+			"absent": func(f *fixture) {
+				f.executeReports(listRange(0, 12), &wire.Report{UnreachableMask: 1 << 12, AbsentMask: 1 << 12})
+			},
+			"without a model": func(f *fixture) { f.executeReports([]int{12}, &wire.Report{ModelUnavailable: true}) },
+		} {
+			f, _ := newFixtureWithSlowReplicas(t, version)
+			addFault(f)
+			subject, isDecided := f.admitApprovedClaim(nineReplicas[:8])
+			require.False(t, isDecided, name)
+			require.Equal(t, -1, f.GetStatus().FaultBudget.Remaining, name)
+			f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
+			require.Equal(t, claim.SemanticCommit, f.getLastEntry().Decision.Outcome, name)
+		}
 	}
 }
 
 func TestReturningReplicaDelaysNoClaimUntilItVotesOrTheCommitteeIsIdle(t *testing.T) {
-	f := newFixtureWithRules(t, 3)
-	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
-	inFlight := f.admitClaim("A", 1)
-	f.executeReports(nineReplicas, &wire.Report{})
-	_, isDecided := f.admitApprovedClaim(nineReplicas)
-	require.True(t, isDecided)
-	require.Equal(t, []claim.Digest{inFlight}, f.executeRound(nineReplicas, f.encodePinnedVote(inFlight, approval)).Decided)
-	require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
-	f.executeReports(nineReplicas, &wire.Report{})
-	require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
+	for _, version := range slowReplicaVersions {
+		f := newFixtureWithRules(t, version)
+		f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
+		inFlight := f.admitClaim("A", 1)
+		f.executeReports(nineReplicas, &wire.Report{})
+		newest, isDecided := f.admitApprovedClaim(nineReplicas)
+		require.Equal(t, version == 3, isDecided)
+		require.Equal(t, map[uint32][]claim.Digest{3: {inFlight}}[version], f.executeRound(nineReplicas, f.encodePinnedVote(inFlight, approval)).Decided)
+		require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+		if version == 4 {
+			// The newest claim comes first, so that no vote follows a replica's first one.
+			for _, subject := range []claim.Digest{newest, inFlight} {
+				require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+				f.executeRound(fourReplicas, f.encodePinnedVote(subject, approval))
+			}
+		}
+		f.executeReports(nineReplicas, &wire.Report{})
+		require.Equal(t, 4, f.GetStatus().FaultBudget.Remaining)
+	}
 }
 
 func TestRestartEndsTheSlownessOfAReplicaInAnIdleCommittee(t *testing.T) {
-	f, _ := newFixtureWithSlowReplicas(t)
-	f.executeCommit(f.signDraft(block.Draft{Round: f.round, Author: fourReplicas[0], Incarnation: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
-	require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
+	for _, version := range slowReplicaVersions {
+		f, _ := newFixtureWithSlowReplicas(t, version)
+		f.expireUndecidedClaims()
+		require.Equal(t, 4, f.GetStatus().FaultBudget.Slow)
+		f.executeCommit(f.signDraft(block.Draft{Round: f.round, Author: fourReplicas[0], Incarnation: 1, Items: [][]byte{encodeReportItem(&wire.Report{})}}))
+		require.Equal(t, 3, f.GetStatus().FaultBudget.Slow)
+	}
 }
 
 func TestReturningReplicaIsAwaitedFromItsVoteOnAClaimThatFollowsItsFirstVote(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 )
 
 // The restarted replicas have never been absent, and are heard long before their slow links let them catch up.
-func TestReplicasThatCatchUpCostNoMoreThanStoppedOnes(t *testing.T) {
+func TestReplicasThatCatchUpDelayClaimsOnlyWhileTheirLinksAreSlow(t *testing.T) {
 	t.Parallel()
 	result := requireOnlyCommits(t, 2*time.Millisecond, func(r *timedRun) {
 		setDelays := func(delay time.Duration) {

@@ -118,4 +118,15 @@ func TestLiarsBlockFewClaimsOnceTheirAllowanceIsUsed(t *testing.T) {
 	require.Greater(t, countCommits(75_000)-countCommits(70_000), 5000*75/100, "four dead replicas leave 85%")
 }
 
+func TestLiarsThatStartInABurstAbortLittleMoreThanTheirAllowance(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	parsed, err := scenario.Parse([]byte("{seed: 1, events: [{at: 30s, burst: 2000}], adversaries: [{replicas: [3, 6, 9, 12], behavior: flip, from: 32s}]}"))
+	require.NoError(t, err)
+	report, err := frontier.Run(t.Context(), frontier.Case{Scenario: parsed}, 20_000)
+	require.NoError(t, err)
+	require.Less(t, findRule(report, frontier.ProductionRule).Aborts, 10_000+2000, "the allowance and the claims in flight")
+	require.Zero(t, findRule(report, frontier.ProductionRule).Mismatches)
+	require.Zero(t, report.HonestAbstainingShare)
+}
+
 func BenchmarkClaim(b *testing.B) { runCase(b, "collude-drift", b.N) }
