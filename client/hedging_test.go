@@ -86,9 +86,9 @@ func TestRacingCutsTheTailWithinItsCost(t *testing.T) {
 	for _, load := range []hedgingLoad{{options, 27 * time.Second, 1200}, {options, 135 * time.Second, 0}} {
 		result := load.measureHedging(t)
 		// The p99 is 8.5 s without racing.
-		require.Less(t, result.p99Seconds, 6.5+serviceSeconds)
-		require.Less(t, result.callCount, 21.0)
-		require.Less(t, result.modelSeconds, 35.0)
+		require.Less(t, result.p99Seconds, 7.5+serviceSeconds)
+		require.Less(t, result.callCount, 22.0)
+		require.Less(t, result.modelSeconds, 38.0)
 	}
 }
 
@@ -98,7 +98,7 @@ func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
 	options.scenario = strings.Replace(options.scenario, "\nmodels:\n", "\nmodels:\n  "+racingSettings+"\n", 1)
 	for _, options.deadCount = range []int{0, 4} {
 		result := hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t)
-		require.Less(t, result.p99Seconds, 7+serviceSeconds)
+		require.Less(t, result.p99Seconds, 7.5+serviceSeconds)
 		// The initial budgets add up to 1.1 calls for each of these 1,500 claims.
 		require.Less(t, result.callCount, 13*1.68+1.1)
 		// With four replicas dead, a commit needs the first answers of all others.

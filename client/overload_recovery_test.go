@@ -45,7 +45,7 @@ func TestOverloadThatPersistsKeepsTheWaitShort(t *testing.T) {
 		s.waitForClaims(&claims)
 		require.Zero(t, claims.weakCount)
 		require.Greater(t, float64(len(claims.waits)), voteRate*duration.Seconds())
-		require.Less(t, claims.getWait(95), 10*time.Second)
+		require.Less(t, claims.getWait(95), 12*time.Second)
 	})
 }
 

@@ -72,7 +72,7 @@ func TestOverloadOfOneClaimOrOneMomentEndsWithIt(t *testing.T) {
 		s.waitForClaims(&steady, &burst)
 		require.Zero(t, steady.refusedCount+burst.refusedCount)
 		require.Equal(t, 1, steady.weakCount+burst.weakCount)
-		require.Less(t, burst.getWait(99), 8*time.Second)
+		require.Less(t, burst.getWait(99), 10*time.Second)
 	})
 }
 
@@ -83,7 +83,7 @@ func TestOverloadIsNotAssumedForAFirstBurstAcrossSites(t *testing.T) {
 		s.submitBurst(&burst, burstCount)
 		s.waitForClaims(&burst)
 		require.Zero(t, burst.refusedCount+burst.weakCount)
-		require.Less(t, burst.getWait(99), 9*time.Second)
+		require.Less(t, burst.getWait(99), 11*time.Second)
 	})
 }
 

@@ -6,8 +6,8 @@
 
 **Cause.** The early commit took its tier from the median of the ballots at hand, which later ballots could raise. The holds for a token's payout limit and for an amendment depend on that median too.
 
-**Fix** (rules version 4). An early commit must meet the tier of every median that the missing ballots could produce, and must stay within the payout limit whatever they are. An amendment waits for all ballots.
+**Fix** (rules version 4). An early commit needs [a median that no missing ballot can move](bug-early-payout-depends-on-order.md). The first fix only bounded that median. An amendment waits for all ballots.
 
-**Cost.** Those claims wait for the slowest model. The payout of any other claim still depends on the order, within the tolerance.
+**Cost.** Those claims wait for the slowest model.
 
 **Tests.** `TestLastBallotsCount` and `TestBallotOrderDoesNotChangeTheEffectOfADecision`.

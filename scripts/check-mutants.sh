@@ -187,11 +187,11 @@ expect_failure retry-commits-early ./internal/core/ledger TestRetryWaitsForTheRe
 replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.getPresentMask()' 'e.conditions.reachableMask'
 expect_failure unreachable-dissent-is-lost ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'e.rule.MeetsEveryReachableTier(input, result, open.policy)' 'true'
+replace_text internal/core/ledger/evaluate_all_ballots.go 'decision.IsPayoutFinal(input, result)' '(decision.IsPayoutFinal(input, result) || true)'
 expect_failure early-commit-skips-a-tier ./internal/core/ledger TestLastBallotsCount
 
-replace_text internal/core/ledger/evaluate_all_ballots.go 'open.facts.IsAmendment()' 'false'
-expect_failure amendment-commits-early ./internal/core/ledger TestBallotOrderDoesNotChangeTheEffectOfADecisionOnManySeeds
+replace_text internal/core/ledger/evaluate_all_ballots.go 'e.conditions.reachableMargin' 'e.conditions.supportMargin'
+expect_failure early-commit-ignores-caution ./internal/core/ledger TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid
 
 replace_text internal/core/ledger/late_dissent.go 'lateMask&^closing.Input.AwaitedMask == 0' 'true'
 expect_failure late-dissent-is-dropped ./internal/core/ledger TestLateBallotsOpenDissentOnlyIfTheyContestTheCommit

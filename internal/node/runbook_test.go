@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/replica"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/scenario"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/verify"
 )
@@ -46,7 +47,9 @@ func startLoadedCluster(t *testing.T) *loadedCluster {
 	t.Cleanup(cancel)
 	c := &loadedCluster{t: t, ctx: ctx}
 	// Frequent snapshots and early pruning make a node with an old disk need a state transfer.
-	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureNode: func(_ int, options *node.Options) {
+	// With varying amounts, every stop of a node would delay the test until that node is absent.
+	removeJitter := func(s *scenario.Scenario) { s.Models.Defaults.AmountJitter = 0 }
+	c.Cluster = testcluster.Start(t, testcluster.Options{ConfigureScenario: removeJitter, ConfigureNode: func(_ int, options *node.Options) {
 		options.OpenReplica = func(config replica.Config, store kv.LoggedStore) (node.Replica, error) {
 			config.Ledger.SnapshotInterval, config.Consensus.GarbageDepth = 5, 12
 			return replica.Open(config, store, 0)

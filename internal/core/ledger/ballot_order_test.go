@@ -77,7 +77,7 @@ func (f *fixture) executeInRandomOrder(subject claim.Digest, script scriptedAtte
 	}
 }
 
-// executeHistoryScript also returns the payout of each decision, which may differ within the tolerance.
+// executeHistoryScript also returns the payout of each decision.
 func (f *fixture) executeHistoryScript(originalID string, script historyScript, random *rand.Rand) (effects []attemptEffect, payouts []int64) {
 	next := newClaim(originalID, 1)
 	for index, attempt := range script.attempts {
@@ -107,13 +107,8 @@ func checkBallotOrders(t *testing.T, firstSeed, endSeed uint64) {
 			f.setTier(approval.PayoutCents, tierSupporters)
 			effects[order], payouts[order] = f.executeHistoryScript("A", script, random)
 		}
-		for index := range script.attempts {
-			require.Equal(t, effects[0][index], effects[1][index], "seed %d, attempt %d", seed, index)
-			if payouts[0][index] != payouts[1][index] {
-				require.Zero(t, index, "seed %d: only a history's first attempt may commit before all ballots", seed)
-				break // The amendments follow different totals.
-			}
-		}
+		require.Equal(t, effects[0], effects[1], "seed %d", seed)
+		require.Equal(t, payouts[0], payouts[1], "seed %d", seed)
 	}
 }
 
@@ -228,5 +223,17 @@ func TestBallotOrderDoesNotDecideHowManyDisputedClaimsArePaid(t *testing.T) {
 			}
 		}
 		require.Equal(t, map[claim.Outcome]int{claim.SemanticCommit: 11, claim.Abort: claimCount - 11}, counts, name)
+	}
+}
+
+func TestBallotOrderDoesNotDecideWhetherAnAmendmentIsHeld(t *testing.T) {
+	for early, late := range map[string]string{"...AAAAHHHHHH": "AAA", "AAAAAAAHHH": "..........HHH"} {
+		f := newFixture(t, Options{})
+		subject := f.admitClaim("A", 1)
+		f.castBallots(subject, early)
+		require.Equal(t, late == "AAA", f.GetUndecidedCount() == 1, "only seven equal amounts fix the median")
+		f.castBallots(subject, late)
+		f.decidePattern("A~1", "AAAAAAAHHHHHH")
+		f.requireHistory("A", approval.PayoutCents, "")
 	}
 }

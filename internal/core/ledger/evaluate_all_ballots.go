@@ -20,8 +20,8 @@ func (e *evaluation) evaluateAllBallots(open *tally) {
 }
 
 // commitIfCertain decides a semantic commit if no missing ballot, even of an absent replica, could prevent it
-// or determine a hold. Those ballots can still move the median, on which the holds of an amendment and of a
-// payout limit depend. They also determine whether a retry closes the dissent of its aborts.
+// or change its payout, on which its own hold and those of later amendments depend. The missing ballots of a
+// retry determine whether it closes the dissent of its aborts.
 func (e *evaluation) commitIfCertain(open *tally) {
 	if open.facts.Attempt > 1 || open.facts.IsAmendment() {
 		return
@@ -30,8 +30,7 @@ func (e *evaluation) commitIfCertain(open *tally) {
 	input := e.buildCurrentInput(open, missingMask)
 	input.SupportMargin = e.conditions.reachableMargin
 	result, _ := e.rule.Evaluate(input, open.policy, &open.facts)
-	if result.Outcome == claim.SemanticCommit && e.rule.MeetsEveryReachableTier(input, result, open.policy) &&
-		open.getSubmitter().AllowsTotal(decision.ComputeMaxPayout(result.Form, open.policy)) {
+	if result.Outcome == claim.SemanticCommit && decision.IsPayoutFinal(input, result) {
 		e.recordResult(open, missingMask, result)
 	}
 }

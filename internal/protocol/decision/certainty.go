@@ -1,11 +1,8 @@
 package decision
 
 import (
-	"slices"
-
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
-	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
@@ -106,31 +103,4 @@ func (r *Rule) IsCommitWithoutRevote(input Input, result Result, policy *checker
 // getSupportWithoutRevote exceeds t, because colluders reach exactly t, and a second ballot may then still contest them.
 func (r *Rule) getSupportWithoutRevote(policy *checker.Policy, payoutCents int64) int {
 	return max(r.threshold+1, r.getRequiredSupport(policy, payoutCents))
-}
-
-// MeetsEveryReachableTier reports whether the semantic commit result, which Evaluate returned for input, keeps
-// the supporters that its tier demands if awaited ballots join it with higher amounts and so raise its median.
-func (r *Rule) MeetsEveryReachableTier(input Input, result Result, policy *checker.Policy) bool {
-	payouts := make([]int64, 0, cluster.MaxReplicaCount)
-	for _, replica := range result.Supporters {
-		payouts = append(payouts, input.Ballots[replica].GetLastForm().PayoutCents)
-	}
-	slices.Sort(payouts)
-	for addedCount := range newTally(input).awaited.Count() + 1 {
-		// The supporters are a majority, so the highest possible median is one of their amounts.
-		if supporterCount := len(payouts) + addedCount; supporterCount < r.getRequiredSupport(policy, payouts[(supporterCount-1)/2]) {
-			return false
-		}
-	}
-	return true
-}
-
-// ComputeMaxPayout bounds the payout of any semantic commit that further ballots can make of one with form.
-// The windows of the two commits share a supporter, so they span at most two tolerances.
-func ComputeMaxPayout(form claim.Form, policy *checker.Policy) int64 {
-	if form.Verdict != claim.Approve {
-		return 0
-	}
-	sharedCents := form.PayoutCents + policy.GetWindowWidth(form.PayoutCents)
-	return sharedCents + policy.GetWindowWidth(sharedCents)
 }

@@ -127,6 +127,8 @@ func TestBackupSoonAfterAnAcceptedLossRestoresEmptyDisks(t *testing.T) {
 		r.records = nil
 		r.exchangeHistory(&wire.HistoryReport{LossAcceptance: r.collectEndorsements(r.describeHaltedLog(), 1).Encode()})
 		r.decideClaims(2)
+		// The restored record has ended the first of those waits. A backup without the last record would rightly halt.
+		r.waitForAll(func(m *machine) bool { return m.process.GetCertified().Size == 3 })
 		for index, backup := range r.backUpDisks() {
 			disks := make([]*memstore.Store, len(r.machines))
 			disks[index] = backup

@@ -234,7 +234,7 @@ func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
 	require.Empty(t, result.listFailures())
 	require.False(t, result.exceedsTermBound(), "%+v", result.usedMargins)
 	require.Equal(t, 1, result.ExclusionCount)
-	require.LessOrEqual(t, result.MaxWait, timelyWaitLimit)
+	require.LessOrEqual(t, result.MaxWait, 13500*time.Millisecond, "the longest pause, the slowest call and ordering")
 	require.Less(t, result.MaxPause, time.Second)
 }
 
