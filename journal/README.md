@@ -134,6 +134,9 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A gateway signs nothing while its round trip exceeds 3 s](bug-long-round-trip-blocks-signing.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
+- [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
+- [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
+- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
@@ -193,6 +196,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
 - [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
 - [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
+- [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
@@ -209,6 +213,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Nodes counted segments as lost that no vote required](bug-false-lost-segments.md)
 - [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
+- [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
@@ -262,7 +267,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An amendment that was refused for its terms could be replayed](bug-refused-terms-replayed.md)
 - [Ten claims that always got 429 lowered the concurrency limit to 1](bug-rejected-claims-lower-concurrency.md)
 - [Relay frames of faulty replicas throttled the links between honest nodes](bug-relay-frames-throttle-forwarder.md)
-- [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [A node repaired a damaged shard file into that file](bug-repair-into-damaged-shard-file.md)
 - [The repeat of a committed claim got 429](bug-repeat-gets-overloaded.md)
 - [A repeated replacement failed although it was in force](bug-repeated-replacement-fails.md)

@@ -1,4 +1,4 @@
-# Shards of a relayed author were neither rebuilt nor counted as at risk
+# Shards of a relayed author were neither rebuilt nor counted as at risk (partly open)
 
 **Found by** an independent model tester of the fixes to recovery.
 
@@ -7,8 +7,10 @@ the rebuild progress of both its ends below 1.
 
 **Cause.** A holder left those shards to their author for as long as the link was down.
 
-**Fix.** It rebuilds them like any other if its direct peers suffice, and otherwise after 5 minutes.
+**Fix.** It rebuilds them like any other if every quorum has enough members that it reaches directly. With more relayed peers the bug remains,
+although the holder withholds its all-clear. A first fix also rebuilt through the relay. Another tester showed that this filled a common neighbor's
+link of 15 Mbit/s and stopped all decisions. A count that downloads no shard, or a rate limit on relayed rebuilds, is untried.
 
-**Cost.** A lasting partition causes downloads of f+2 shards for each deferred one.
+**Cost.** A few lasting dead links cause downloads of f+2 shards for each deferred one.
 
-**Test.** `TestDeferredShardsAreRebuiltWhileThePartitionLasts`.
+**Test.** `TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough`. Expected to fail: `TestDeferredShardsAreRebuiltBesideTwoDeadLinks`.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"slices"
 	"sync"
@@ -39,9 +40,10 @@ type backlogGroup struct {
 	isAmbiguous  bool
 }
 
-// requestContent is equal for requests that add the same claim IDs to a history, whichever comes first.
+// requestContent is equal for requests that add the same records to a history, whichever comes first.
 type requestContent struct {
 	claimIDs     []string
+	bodyDigest   [sha256.Size]byte
 	isResolution bool
 	// isOriginal is set for the first attempt of an original claim.
 	isOriginal bool
@@ -109,6 +111,7 @@ func (g *pauseGuard) joinGroup(originalID string, content requestContent) *backl
 		g.groups[originalID] = group
 	}
 	group.requestCount++
-	group.isAmbiguous = group.isAmbiguous || content.isResolution != group.first.isResolution || !slices.Equal(content.claimIDs, group.first.claimIDs)
+	group.isAmbiguous = group.isAmbiguous || content.bodyDigest != group.first.bodyDigest ||
+		content.isResolution != group.first.isResolution || !slices.Equal(content.claimIDs, group.first.claimIDs)
 	return group
 }

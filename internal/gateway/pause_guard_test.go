@@ -20,6 +20,11 @@ func describeClaimIDs(claimIDs ...string) requestContent {
 	return describeClaims(subjects...)
 }
 
+func changeBody(content requestContent) requestContent {
+	content.bodyDigest[0]++
+	return content
+}
+
 // submitAfterPause returns the errors of requests that the gateway reads in the order of contents.
 func (h *handler) submitAfterPause(pause time.Duration, contents ...requestContent) []error {
 	h.pauses.detectPause()
@@ -28,7 +33,7 @@ func (h *handler) submitAfterPause(pause time.Duration, contents ...requestConte
 	var requests sync.WaitGroup
 	for index, content := range contents {
 		requests.Go(func() {
-			r := &request{ticket: h.arrivals.takeTicket()}
+			r := &request{ticket: h.arrivals.takeTicket(), bodyDigest: content.bodyDigest}
 			defer r.ticket.leaveQueue()
 			results[index] = h.assignHistory(r, content)
 		})
@@ -68,6 +73,8 @@ func TestPauseGuardCoversEveryKindOfSubmission(t *testing.T) {
 		"overturn and amendment":          {describeResolution("A~2"), describeClaimIDs("A~1"), bothRefused},
 		"overturn with an amendment's ID": {describeResolution("A~1"), describeClaimIDs("A~1"), bothRefused},
 		"batches with one first line":     {describeClaimIDs("A~1", "A~3"), describeClaimIDs("A~1", "A~2"), bothRefused},
+		"two amendments with one ID":      {describeClaimIDs("A~1"), changeBody(describeClaimIDs("A~1")), bothRefused},
+		"two resolutions with one ID":     {describeResolution("A"), changeBody(describeResolution("A")), bothRefused},
 		"repeated batch":                  {describeClaimIDs("A~1", "A~2"), describeClaimIDs("A~1", "A~2"), []error{nil, nil}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -86,6 +93,16 @@ func TestShortPauseRefusesSubmissionsOfUnknownOrder(t *testing.T) {
 		results = new(handler).submitAfterPause(minPauseDuration-time.Millisecond, describeClaimIDs("A~2"), describeClaimIDs("A~1"))
 	})
 	knownissue.ExpectFailure(t, "bug-short-gateway-pause-reorders.md", func(t testing.TB) {
+		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, results)
+	})
+}
+
+func TestPauseRefusesConflictingOriginals(t *testing.T) {
+	var results []error
+	synctest.Test(t, func(*testing.T) {
+		results = new(handler).submitAfterPause(time.Minute, describeClaimIDs("A"), changeBody(describeClaimIDs("A")))
+	})
+	knownissue.ExpectFailure(t, "bug-pause-reorders-one-claim-id.md", func(t testing.TB) {
 		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, results)
 	})
 }

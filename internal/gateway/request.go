@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ const transferTimeout = 30 * time.Second
 // request decodes and validates the inputs of one HTTP request.
 type request struct {
 	*http.Request
+	bodyDigest [sha256.Size]byte
 	// bodyReservation carries the room that readBody has reserved.
 	bodyReservation context.Context
 	writer          http.ResponseWriter
@@ -187,13 +189,14 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	reservation.Shrink(r.bodyReservation, len(body))
 	// An expired read deadline would cancel the request while it waits for its decision.
 	_ = controller.SetReadDeadline(time.Time{})
-	r.receiveTime, r.needsConfirmation = time.Now(), true
+	r.receiveTime, r.needsConfirmation, r.bodyDigest = time.Now(), true, sha256.Sum256(body)
 	return body, nil
 }
 
 // assignHistory returns errOrderUnknown if a pause has erased the position of r in the history of content.
 func (h *handler) assignHistory(r *request, content requestContent) error {
 	r.ticket.setHistory(content.claimIDs[0])
+	content.bodyDigest = r.bodyDigest
 	return h.pauses.checkOrder(content, r.ticket.reachedFront)
 }
 

@@ -82,7 +82,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	if call.IsReplyUnused {
 		request.maxReplyTokens = unusedReplyTokens
 	}
-	releaseSlot, err := e.limiter.acquireCallSlot(ctx, cmp.Or(call.ConcurrencyLimit, e.config.MaxConcurrency), call.Claim == ProbeClaim)
+	releaseSlot, err := e.limiter.acquireCallSlot(ctx, cmp.Or(call.ConcurrencyLimit, e.config.MaxConcurrency), call.Claim == ProbeClaim, call.IsReplyUnused)
 	if err != nil {
 		return reply, err
 	}

@@ -198,3 +198,35 @@ func TestIdleProbeLetsTheFirstFillerProbeStartBesideItsCall(t *testing.T) {
 		require.Equal(t, latency, time.Since(startTime))
 	})
 }
+
+func TestHungFillerProbeDoesNotDelayAnOutageProbe(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute) // Probes outlive their calls.
+		var requestCount atomic.Int32
+		source := openModel(t, defaultSettings, func(request *http.Request, body string) response {
+			if requestCount.Add(1); isFillerProbe(body) {
+				<-request.Context().Done()
+				return response{}
+			}
+			return contextServer{}.serveRequest(request, body)
+		})
+		go func() { _ = askWithNarrative(source, strings.Repeat("van ", 2500), 1) }()
+		time.Sleep(3 * time.Second)
+		requestCount.Store(0)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := source.Ask(ctx, model.Call{Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy(), ConcurrencyLimit: 1})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, requestCount.Load())
+	})
+}
+
+func TestModelThatOmitsAMarkerOfLongFillersKeepsItsVote(t *testing.T) {
+	result := evaluateClaim(t, defaultSettings, strings.Repeat("van ", 3000), func(request *http.Request, body string) response {
+		if tokenCount := len(splitTokens(body)); isFillerProbe(body) && tokenCount > 1000 {
+			return buildCompletion(strings.Join(slices.Delete(markerPattern.FindAllString(body, -1), 2, 3), " "), "stop", tokenCount)
+		}
+		return contextServer{}.serveRequest(request, body)
+	})
+	knownissue.ExpectFailure(t, "bug-omitted-marker-taken-for-truncation.md", func(t testing.TB) { require.NotErrorIs(t, result.Cause, model.ErrPromptTruncated) })
+}

@@ -54,8 +54,9 @@ func (l *requestLimiter) acquireSlot(ctx context.Context, count *int, condition 
 	}, nil
 }
 
-// acquireCallSlot counts an outage probe as a probe, because the voter gives it no slot.
-func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutageProbe bool) (releaseSlot func(), err error) {
+// acquireCallSlot counts an outage probe as a probe, because the voter gives it no slot. Only an idle node's
+// probe waits, since requests that hang may hold every slot.
+func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutageProbe, isIdle bool) (releaseSlot func(), err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.limit = limit
@@ -65,7 +66,9 @@ func (l *requestLimiter) acquireCallSlot(ctx context.Context, limit int, isOutag
 	if isOutageProbe {
 		count = &l.probeCount
 	}
-	return l.acquireSlot(ctx, count, func() bool { return l.probeCount == 0 || l.callCount+l.probeCount < l.limit })
+	return l.acquireSlot(ctx, count, func() bool {
+		return isOutageProbe && !isIdle || l.probeCount == 0 || l.callCount+l.probeCount < l.limit
+	})
 }
 
 // acquireProbeSlot yields to the waiting calls.

@@ -64,20 +64,21 @@ func (s *Service) selectDeferredHolders(segment *dispersal) (deferred replicaset
 	return deferred
 }
 
-// isDeferredByAuthor reports whether the author of segment is relayed and sealed it since then, and a survey
-// would download shards through the relay. That author delivers the shard if the partition ends soon.
+// isDeferredByAuthor reports whether the author of segment is relayed and sealed it since then, and a rebuild
+// could download shards through the relay, whose link ordering needs. That author delivers the shard after the partition.
 func (s *Service) isDeferredByAuthor(segment *wire.ShardSummary) bool {
-	route, number, now := s.config.Relay.GetRoute(int(segment.GetAuthor())), segment.GetSegment(), time.Now()
-	return route.IsRelayed() && number >= convertToSegmentNumber(route.StartTime.Add(-deferralMargin)) &&
-		number >= convertToSegmentNumber(now.Add(-maxBacklogPolls*s.settings.pollInterval)) &&
-		number <= convertToSegmentNumber(now.Add(deferralMargin)) && s.countDirectPeers() <= s.coder.base.dataShardCount
+	route := s.config.Relay.GetRoute(int(segment.GetAuthor()))
+	return route.IsRelayed() && segment.GetSegment() >= convertToSegmentNumber(route.StartTime.Add(-deferralMargin)) &&
+		segment.GetSegment() <= convertToSegmentNumber(time.Now().Add(deferralMargin)) && s.countDirectHolders() <= s.coder.base.dataShardCount
 }
 
-func (s *Service) countDirectPeers() (peerCount int) {
+// countDirectHolders returns the number of members of any quorum that are not relayed.
+func (s *Service) countDirectHolders() int {
+	holderCount := s.membership.Load().GetQuorum()
 	for peer := range s.peers {
-		if peer != s.config.Self && !s.isRelayed(peer) {
-			peerCount++
+		if s.isRelayed(peer) {
+			holderCount--
 		}
 	}
-	return peerCount
+	return holderCount
 }

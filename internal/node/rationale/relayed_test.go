@@ -10,6 +10,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 const linkDelay = 40 * time.Millisecond
@@ -105,16 +106,27 @@ func TestBacklogWaitsForTheDirectPathAndDeferredShardsArePaced(t *testing.T) {
 	})
 }
 
-func TestDeferredShardsAreRebuiltWhileThePartitionLasts(t *testing.T) {
+// hasShardsAcrossPartition reports whether holder 3 of 7 has the shards of author 0 after duration.
+func hasShardsAcrossPartition(t *testing.T, relayedPeers []int, duration time.Duration) (hasShards bool) {
+	synctest.Test(t, func(t *testing.T) {
+		committee := startDistantCommittee(t, 7)
+		committee.network.Faults.SetPartition([][]int{relayedPeers, {3}})
+		time.Sleep(3 * time.Second)
+		saved := committee.disperseTexts(3, 0)
+		time.Sleep(duration)
+		hasShards = committee.hasShards(3, saved)
+	})
+	return hasShards
+}
+
+func TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough(t *testing.T) {
 	t.Parallel()
-	for expectedDelay, groups := range map[time.Duration][][]int{4 * time.Second: {{0}, {3}}, 14 * time.Second: {{0, 1, 2, 4}, {3}}} {
-		synctest.Test(t, func(t *testing.T) {
-			committee := startDistantCommittee(t, 7)
-			committee.network.Faults.SetPartition(groups)
-			time.Sleep(3 * time.Second)
-			saved := committee.disperseTexts(3, 0)
-			time.Sleep(expectedDelay)
-			require.True(t, committee.hasShards(3, saved), groups)
-		})
-	}
+	require.True(t, hasShardsAcrossPartition(t, []int{0}, 4*time.Second))
+	require.False(t, hasShardsAcrossPartition(t, []int{0, 1, 2, 4}, 14*time.Second), "a rebuild would load the relay")
+}
+
+func TestDeferredShardsAreRebuiltBesideTwoDeadLinks(t *testing.T) {
+	t.Parallel()
+	hasShards := hasShardsAcrossPartition(t, []int{0, 1}, 4*time.Second)
+	knownissue.ExpectFailure(t, "bug-relayed-segments-never-rebuilt.md", func(t testing.TB) { require.True(t, hasShards) })
 }
