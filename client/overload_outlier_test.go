@@ -14,15 +14,15 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// addLatencyExceptToOutliers returns an unlimited provider that adds 7 s to each call, and 10 s until slowdownEndTime.
-// It exempts every 150th call of a replica, starting at firstOutlierIndex.
-func addLatencyExceptToOutliers(firstOutlierIndex int64, slowdownEndTime time.Time) func(askFunction) askFunction {
+// addLatencyExceptToOutliers returns an unlimited provider that adds usualLatency to each call, and 3 s more
+// until slowdownEndTime. It exempts every 150th call of a replica, starting at firstOutlierIndex.
+func addLatencyExceptToOutliers(usualLatency time.Duration, firstOutlierIndex int64, slowdownEndTime time.Time) func(askFunction) askFunction {
 	return func(ask askFunction) askFunction {
 		var callCount atomic.Int64
 		return func(ctx context.Context, call model.Call) (model.Reply, error) {
-			latency := 7 * time.Second
+			latency := usualLatency
 			if time.Now().Before(slowdownEndTime) {
-				latency = 10 * time.Second
+				latency += 3 * time.Second
 			}
 			if isOutlier := (callCount.Add(1)-1)%150 == firstOutlierIndex; !isOutlier && !delay.Sleep(ctx, latency) {
 				return model.Reply{}, ctx.Err()
@@ -39,24 +39,38 @@ func (s *simulation) submitPeriodicLoad(group *claimGroup, duration time.Duratio
 	}
 }
 
+// countRefusalsAfterSlowdown counts the refusals from 30 s after the last reply that the slowdown has delayed.
+func countRefusalsAfterSlowdown(t *testing.T, usualLatency, slowdownDuration time.Duration, firstOutlierIndex int64) int {
+	const recoveryTimeout = 30 * time.Second
+	s := startSimulation(t, simulationOptions{
+		scenario:  "models: {defaults: {latency: {min: 500ms, median: 500ms, p99: 500ms, max: 500ms}}}",
+		wrapModel: addLatencyExceptToOutliers(usualLatency, firstOutlierIndex, time.Now().Add(slowdownDuration)),
+	})
+	lastDelayedReplyTime := slowdownDuration + usualLatency + 3500*time.Millisecond
+	var onset, later claimGroup
+	s.submitPeriodicLoad(&onset, lastDelayedReplyTime+recoveryTimeout-s.getTime())
+	s.submitPeriodicLoad(&later, 30*time.Second)
+	s.waitForClaims(&onset, &later)
+	require.Positive(t, onset.refusedCount)
+	require.Zero(t, onset.weakCount+later.weakCount)
+	return later.refusedCount
+}
+
 func TestOverloadEndsAfterASlowdownDespiteFastOutliers(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	for name, firstOutlierIndex := range map[string]int64{"first outlier while idle": 0, "first outlier under load": 10} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(t *testing.T) {
-				s := startSimulation(t, simulationOptions{
-					scenario:  "models: {defaults: {latency: {min: 500ms, median: 500ms, p99: 500ms, max: 500ms}}}",
-					wrapModel: addLatencyExceptToOutliers(firstOutlierIndex, time.Now().Add(8*time.Second)),
-				})
-				var onset, later claimGroup
-				// The last delayed reply arrives after 16 s of load, and the recovery may take 30 s.
-				s.submitPeriodicLoad(&onset, 46*time.Second)
-				s.submitPeriodicLoad(&later, 30*time.Second)
-				s.waitForClaims(&onset, &later)
-				require.Positive(t, onset.refusedCount)
-				require.Zero(t, onset.weakCount+later.weakCount)
-				knownissue.ExpectFailure(t, "bug-fast-outliers-prolong-overload.md", func(t testing.TB) { require.Zero(t, later.refusedCount) })
+				require.Zero(t, countRefusalsAfterSlowdown(t, 7*time.Second, 8*time.Second, firstOutlierIndex))
 			})
 		})
 	}
+}
+
+func TestOverloadEndsAfterALongSlowdownDespiteALowBaseLatency(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runInVirtualTime(t, func(t *testing.T) {
+		refusedCount := countRefusalsAfterSlowdown(t, 10*time.Second, 25*time.Second, 0)
+		knownissue.ExpectFailure(t, "bug-low-base-latency-outlasts-a-slowdown.md", func(t testing.TB) { require.Zero(t, refusedCount) })
+	})
 }

@@ -27,6 +27,8 @@ const (
 	minDispersalLimit = 512
 	// minQueuingWindow holds the queue that arises by chance on a small endpoint below its capacity.
 	minQueuingWindow = 40
+	// A reply is an outlier if the calls in flight at its start exceed outlierFactor times the replies during its latency.
+	outlierFactor = 4
 	// The calls in flight may reach earlyCallFactor windows. At peak load that covers a whole burst.
 	earlyCallFactor = 32
 	// maxEarlyReplyBytes bounds the expected size of the replies to early calls, which stay in memory.
@@ -89,6 +91,8 @@ type Controller struct {
 	base                             baseLatencyEstimator
 	meanReplyBytes                   int
 	overloadEndTime, lastVoteLatency time.Duration
+	// base revises its latency after replies beyond getReplyTarget, and queuingBase after those beyond getQueuingTarget.
+	queuingBase baseLatencyEstimator
 	// lastTimelyReplyTime is that of the latest reply within getReplyTarget.
 	lastTimelyReplyTime time.Duration
 	// baseVoteLatency is the mean latency of votes without a queue, which depends on the distance between the nodes.
@@ -105,11 +109,18 @@ func NewController(timeout time.Duration) *Controller {
 // RecordReply takes a first ballot that the model has answered, and the Backlog.CallCount at its start.
 func (c *Controller) RecordReply(now, latency time.Duration, callCount, replyBytes int) {
 	c.replies.recordCompletion(now, latency, 0)
+	c.meanReplyBytes += (replyBytes - c.meanReplyBytes) / min(c.replies.completedCount, meanSampleCount)
+	// About callCount calls complete during a typical one, with or without a queue. A window that followed the
+	// latency of a much faster outlier would hold too few of the other calls to sustain their rate.
+	if outlierFactor*c.replies.countCompletionsAfter(now-latency-historyResolution) < callCount {
+		return
+	}
 	if latency <= c.getReplyTarget() {
 		c.lastTimelyReplyTime = now
 	}
-	c.base.recordReply(latency, c.getReplyTarget(), callCount)
-	c.meanReplyBytes += (replyBytes - c.meanReplyBytes) / min(c.replies.completedCount, meanSampleCount)
+	c.base.recordReply(latency, c.getReplyTarget(), callCount, 1)
+	// Replies often exceed the lower target by chance, so its revision needs a whole moving average of them.
+	c.queuingBase.recordReply(latency, c.getQueuingTarget(), callCount, meanSampleCount)
 }
 
 // RecordVote takes a first ballot that the ledger has executed, latency after it had both its reply and its admission.
@@ -145,9 +156,18 @@ func (c *Controller) GetVoteLatency(now time.Duration) time.Duration {
 	return c.votes.meanLatency
 }
 
+func (c *Controller) getBaseLatency() time.Duration {
+	return max(c.base.latency, c.queuingBase.latency)
+}
+
 // getReplyTarget leaves most of the timeout for a slow call and for a second ballot.
 func (c *Controller) getReplyTarget() time.Duration {
-	return c.base.latency + (c.timeout-c.base.latency)*2/5
+	return c.getBaseLatency() + (c.timeout-c.getBaseLatency())*2/5
+}
+
+// getQueuingTarget returns the lower target latency that applies while ModelBounds.IsQueuing is true.
+func (c *Controller) getQueuingTarget() time.Duration {
+	return max(c.timeout/6, c.getBaseLatency()+(c.timeout-c.getBaseLatency())/14)
 }
 
 // computeReplyWindow deducts half a standard deviation if the latencies vary, because the estimate is the
@@ -157,10 +177,9 @@ func (c *Controller) computeReplyWindow(now time.Duration, isQueuing bool) int {
 	// A queue must drain in time if the endpoint becomes three times slower. If every reply stays late although
 	// the window is that small, the cause is a slower model and no queue.
 	if isQueuing && now-c.lastTimelyReplyTime < c.timeout*3/4 {
-		target := max(c.timeout/6, c.base.latency+(c.timeout-c.base.latency)/14)
-		window = min(window, max(minQueuingWindow, c.replies.computeWindow(now, target)))
+		window = min(window, max(minQueuingWindow, c.replies.computeWindow(now, c.getQueuingTarget())))
 	}
-	if c.replies.meanLatency > c.base.latency*5/4 {
+	if c.replies.meanLatency > c.getBaseLatency()*5/4 {
 		window -= int(math.Round(math.Sqrt(float64(window)) / 2))
 	}
 	return window
@@ -175,7 +194,7 @@ func (c *Controller) detectQueues(now time.Duration, backlog Backlog) (voteLaten
 	if areVotesQueuing {
 		c.votes.queueEndTime = now + c.timeout*3/20
 	}
-	if backlog.CallCount > 0 && c.HasMeasuredModel(now) && c.replies.meanLatency >= (c.base.latency+c.getReplyTarget())/2 {
+	if backlog.CallCount > 0 && c.HasMeasuredModel(now) && c.replies.meanLatency >= (c.getBaseLatency()+c.getReplyTarget())/2 {
 		c.replies.queueEndTime = now + c.timeout*3/20
 	}
 	isLineTooLong = (areVotesQueuing || c.isAtCapacity(now, &c.votes)) && backlog.WaitingCount+backlog.countVotes() > max(maxBurstCount, c.votes.computeWindow(now, c.timeout/4))

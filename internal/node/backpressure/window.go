@@ -109,7 +109,8 @@ type baseLatencyEstimator struct {
 }
 
 // recordReply takes the number of calls that were in flight at the start of the reply's call.
-func (b *baseLatencyEstimator) recordReply(latency, targetLatency time.Duration, callCount int) {
+// The latency rises only after minLateCount consecutive replies have exceeded targetLatency.
+func (b *baseLatencyEstimator) recordReply(latency, targetLatency time.Duration, callCount, minLateCount int) {
 	if b.latency == 0 || latency < b.latency {
 		b.latency = max(latency, time.Nanosecond)
 	}
@@ -124,7 +125,7 @@ func (b *baseLatencyEstimator) recordReply(latency, targetLatency time.Duration,
 	b.mean.seconds += weight * (latency.Seconds() - b.mean.seconds)
 	if b.mean.callCount >= b.peak.callCount {
 		b.peak = b.mean
-	} else if b.mean.callCount <= 0.75*b.peak.callCount && b.mean.seconds >= 0.95*b.peak.seconds {
+	} else if b.lateCount >= minLateCount && b.mean.callCount <= 0.75*b.peak.callCount && b.mean.seconds >= 0.95*b.peak.seconds {
 		*b = baseLatencyEstimator{latency: b.minLateLatency}
 	}
 }
