@@ -87,7 +87,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## Performance
 
-- [final-waits](final-waits.md): The waits of rules version 3 on real processes, against the release before it.
+- [version-4-figures](version-4-figures.md): The waits, payable shares and capacity of rules version 4, against the release before it.
+- [final-waits](final-waits.md): The same for rules version 3. **Replaced** by [version-4-figures](version-4-figures.md).
 - [version-2-figures](version-2-figures.md): The published figures of rules version 2. **Partly replaced** by [final-waits](final-waits.md).
 - [baseline](baseline.md): The figures of the first complete build.
 - [low-load](low-load.md): Latency, bytes and CPU at 11 claims a second.

@@ -1,15 +1,17 @@
-# A backup call's answer was held past the expiry
+# A backup call's denial was held past the expiry
 
-**Found by** an independent model tester of the fixes to the model adapter.
+**Found by** three independent model testers of the fixes, before their release.
 
-**Symptom.** A claim had waited 7 s in the line, and the first requests of four replicas were lost. Their backup calls denied it, but it was paid.
+**Symptom.** The first requests of four replicas were lost. Their backup calls denied the claim, but it was paid. Either it had waited 7 s in the
+line, or those nodes were paused for 3 to 4 s.
 
-**Cause.** The wait had shortened the expiry, and each node held the backup's answer until a second before the full one. A second tester showed the same
-after a pause of 3 s, which stops only the paused node's timer. No release held answers that long.
+**Cause.** Each node held the backup's answer until just before its own deadline. The line shortens the quorum's expiry, and a pause stops only the
+paused node's timer.
 
-**Fix.** The voter receives the reduction from which the node's own expiry timer starts. A node that has been paused or cut off holds no answer of
-a call that started before that, or within one expiry after it.
+**Fix.** A node holds a backup answer only while it agrees with the leading form, and allows for the shortened expiry. A first fix held no answer
+after a pause instead. It missed a pause across the expiry, and let backup approvals overtake slow denials.
 
-**Cost.** On such a node, a backup call can overtake a first call that takes longer than the answer window.
+**Cost.** A dissenting backup answer overtakes a first call that has outlasted the answer window, which can send a claim to an adjuster. A pause can
+still lose an agreeing answer.
 
-**Test.** `TestBackupAnswerPrecedesAShortenedExpiry` and `TestBackupAnswerIsNotHeldAfterAPause`.
+**Test.** `TestBackupAnswerIsHeldOnlyIfItAgreesWithTheLeadingForm` and `TestBackupAnswerPrecedesAShortenedExpiry`.

@@ -1,4 +1,4 @@
-# A rolling restart postponed every expiry and absence
+# A rolling restart postponed every expiry and absence (partly open)
 
 **Found by** an independent model tester of rules version 4, before its release.
 
@@ -12,10 +12,17 @@
 - The half or whole window that it had reported counts toward the expiry, up to half of the expiry. This covers restarts in quick succession.
 - It reports an attempt that predates its start as expired once f+1 replicas do. This covers long stops. An honest timer has then run for the whole expiry, so liars cannot shorten it.
 
+A second tester showed waits of 34 s with pauses of nodes in turn, so the last rule also applies after a pause.
+
 The same rolling restart now gave at most 21.2 s in 158 claims.
 
 Absence is not taken from f+1 reports, because four liars and the outdated report of one stopped node would suffice after a power loss.
 
-**Cost.** After a restart of all nodes, a model call that is repeated has the rest of the expiry, by default at least 11.5 s, instead of 20 s.
+**Still open.** Each restart leaves at least 11.5 s of the expiry. Beside a silent replica, two rolling restarts of all nodes within 22 s therefore gave waits of 37 s.
+After a restart of all nodes, that time is too short for a repeated call of 13 s, and a claim that four such models denied was paid.
+Reporting the elapsed time would end the first, and storing finished answers would narrow the second. Neither was tried, and neither were partitions of nodes in turn.
 
-**Tests.** `TestRestartKeepsAnAbsenceUntilThePeerIsHeard`, `TestRestartKeepsTheReportedPartOfAnExpiry` and `TestRestartedReplicaAdoptsOnlyAnExpiryThatAnHonestReplicaReports`.
+**Cost.** A repeated model call can have 11.5 s instead of 20 s.
+
+**Tests.** `TestRestartKeepsAnAbsenceUntilThePeerIsHeard`, `TestRestartKeepsTheReportedPartOfAnExpiry`, `TestRestartedReplicaAdoptsOnlyAnExpiryThatAnHonestReplicaReports` and
+`TestPausedReplicaAdoptsAnExpiryThatAnHonestReplicaReports`. Expected to fail: `TestRestartKeepsAllOfAnExpiry` and `TestRestartLeavesTimeToRepeatASlowCall`.

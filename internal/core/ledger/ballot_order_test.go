@@ -237,3 +237,15 @@ func TestBallotOrderDoesNotDecideWhetherAnAmendmentIsHeld(t *testing.T) {
 		f.requireHistory("A", approval.PayoutCents, "")
 	}
 }
+
+func TestApprovalsForOtherReasonsDoNotFixThePayout(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.setTier(approval.PayoutCents, 12)
+	subject, otherReason := f.admitClaim("A", 1), approval
+	otherReason.ReasonCodes = []string{"COVERED_LOSS", "DEPRECIATION_APPLIED"}
+	f.executeRound([]int{11, 12}, f.encodePinnedVote(subject, otherReason))
+	f.castBallots(subject, "AAAAAHHHHH")
+	require.Equal(t, 1, f.GetUndecidedCount())
+	f.castBallots(subject, "..........H")
+	f.requireHistory("A", 0, "verdict_commit")
+}

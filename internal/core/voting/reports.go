@@ -36,6 +36,9 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	if hasResumed || ownRound < p.ownRound {
 		p.restartWindows(ownRound)
 	}
+	if wasPaused {
+		p.recordPause()
+	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
 	p.advanceSilences(step, wasPaused)
@@ -49,6 +52,9 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time.Duration) (expiryReduction time.Duration) {
 	if admissionCount <= p.revoteTimer.markedCount {
 		return 0
+	}
+	if p.clock.elapsed < p.resumption.pauseLagEndTime {
+		p.resumption.admissionCount = admissionCount
 	}
 	expiryReduction = max(0, lineWait-p.config.Expiry/4)
 	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}

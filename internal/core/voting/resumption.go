@@ -14,6 +14,8 @@ type resumption struct {
 	isReady          bool
 	// The timers of the attempts below admissionCount have not run since their admission.
 	admissionCount uint64
+	// Until pauseLagEndTime on the voting clock, the replica may be executing admissions that it missed in a pause.
+	pauseLagEndTime time.Duration
 }
 
 func (p *Participant) readPreviousReport() {
@@ -48,6 +50,11 @@ func (p *Participant) resumeTimers() {
 		addExpiryMark(report.GetRevoteWatermark(), window/2)
 	}
 	p.addAdmissions(admissionCount, p.ledger.FindLongestOpenWindow(), 0)
+}
+
+// recordPause treats the running timers as resumed, because pauses of replicas in turn would postpone each expiry.
+func (p *Participant) recordPause() {
+	p.resumption.admissionCount, p.resumption.pauseLagEndTime = p.expiryTimer.markedCount, p.clock.elapsed+p.config.Expiry/4
 }
 
 // computeExpiryWatermark lets f+1 reports replace a resumed timer. By induction, the timer of an honest

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/protocol/block"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func (f *fixture) executeOwnReport() {
@@ -79,4 +80,38 @@ func TestRestartedReplicaAdoptsOnlyAnExpiryThatAnHonestReplicaReports(t *testing
 	require.Zero(t, f.readExpiryWatermarkAfter(tick), "an interruption stops this timer too")
 	f.state.IsHoldingBallots = false
 	require.EqualValues(t, 1, f.readExpiryWatermarkAfter(tick), "the second attempt has a timer since its admission")
+}
+
+func TestPausedReplicaAdoptsAnExpiryThatAnHonestReplicaReports(t *testing.T) {
+	f := newFixture(t)
+	f.admitClaim()
+	f.now += 14 * time.Second
+	f.advanceTime(tick)
+	f.admitClaim()
+	f.advanceTime(expiry/4 + time.Second)
+	f.admitClaim()
+	f.executeExpiryWatermark(1, 3)
+	require.Zero(t, f.readExpiryWatermarkAfter(tick), "f reports may all be false")
+	f.executeExpiryWatermark(2, 3)
+	require.EqualValues(t, 2, f.readExpiryWatermarkAfter(tick), "the third attempt was admitted after the replica had caught up")
+}
+
+func TestRestartKeepsAllOfAnExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.answerAfter(f.admitClaim(), 0)
+	f.advanceTime(expiry - time.Second)
+	f.executeOwnReport()
+	f.restartAndResume()
+	watermark := f.readExpiryWatermarkAfter(10 * time.Second)
+	knownissue.ExpectFailure(t, "bug-restart-resets-timers.md", func(t testing.TB) { require.EqualValues(t, 1, watermark) })
+}
+
+func TestRestartLeavesTimeToRepeatASlowCall(t *testing.T) {
+	f := newFixture(t)
+	f.answerAfter(f.admitClaim(), 0)
+	f.advanceTime(15 * time.Second)
+	f.executeOwnReport()
+	f.restartAndResume()
+	watermark := f.readExpiryWatermarkAfter(13 * time.Second)
+	knownissue.ExpectFailure(t, "bug-restart-resets-timers.md", func(t testing.TB) { require.Zero(t, watermark) })
 }

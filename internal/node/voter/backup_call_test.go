@@ -80,18 +80,19 @@ func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
 	})
 }
 
-func TestBackupAnswerIsNotHeldAfterAPause(t *testing.T) {
-	const pauseDuration = 3 * time.Second
-	runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {
-		f.offerLoad(peakInterval, 10*time.Second)
-		f.ballots.Wait()
-		time.Sleep(time.Minute)
-		f.source = slowDissentModel{time.Hour}
-		f.mutex.Lock()
-		f.ModelEvaluator.startTime = f.ModelEvaluator.startTime.Add(-pauseDuration)
-		f.mutex.Unlock()
-		startTime := time.Now()
-		require.Equal(t, []string{"EXCLUDED_PERIL"}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
-		require.Less(t, time.Since(startTime), testTimeout-pauseDuration)
-	})
+func TestBackupAnswerIsHeldOnlyIfItAgreesWithTheLeadingForm(t *testing.T) {
+	const primaryLatency = 12 * time.Second
+	for leadingCode, expectedCode := range map[string]string{"EXCLUDED_PERIL": "SUSPECTED_FRAUD", "SUSPECTED_FRAUD": "EXCLUDED_PERIL"} {
+		runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {
+			f.offerLoad(peakInterval, 10*time.Second)
+			f.ballots.Wait()
+			time.Sleep(time.Minute)
+			f.source = slowDissentModel{primaryLatency}
+			f.config.GetProgress = func(*Attempt) (progress Progress) {
+				progress.LeadingForm = claim.Form{Verdict: claim.Deny, ReasonCodes: []string{leadingCode}}
+				return progress
+			}
+			require.Equal(t, []string{expectedCode}, f.evaluateBallot(firstOrdinal).Form.ReasonCodes)
+		})
+	}
 }

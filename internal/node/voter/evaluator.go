@@ -70,8 +70,6 @@ type ModelEvaluator struct {
 	hedging           hedgingState
 	outage            outageDetector
 	isOrderingStalled bool
-	// The deadline of a race that starts before lagEndTime may lag behind the quorum's expiry.
-	lagEndTime time.Duration
 }
 
 // NewModelEvaluator returns an evaluator, which the caller must Close.
@@ -103,11 +101,8 @@ func (e *ModelEvaluator) Close() {
 // lockState locks e.mutex and advances the two clocks.
 func (e *ModelEvaluator) lockState() {
 	e.mutex.Lock()
-	step, wasPaused := e.pauses.MeasureStep(time.Since(e.startTime))
+	step, _ := e.pauses.MeasureStep(time.Since(e.startTime))
 	e.now += step
-	if wasPaused || e.isOrderingStalled || e.outage.isHoldingBallots(e.now) {
-		e.lagEndTime = e.now + e.config.Timeout
-	}
 	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
 	if e.isOrderingStalled {
 		e.extendHold(step)

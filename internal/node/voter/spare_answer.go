@@ -16,8 +16,11 @@ func (r *race) mayNeedSecondBallot(form claim.Form) bool {
 	if r.attempt.isSecondBallot() || !r.settings.IsRacing() {
 		return false
 	}
-	leading := r.evaluator.config.GetProgress(r.attempt).LeadingForm
-	return leading.Verdict != claim.NoVerdict && !decision.Agree(&form, &leading, r.attempt.Policy)
+	return r.isDissent(form, r.evaluator.config.GetProgress(r.attempt))
+}
+
+func (r *race) isDissent(form claim.Form, progress Progress) bool {
+	return progress.LeadingForm.Verdict != claim.NoVerdict && !decision.Agree(&form, &progress.LeadingForm, r.attempt.Policy)
 }
 
 // retainCalls keeps the other calls of a finished race, and the first of their answers, until the decision or the race's deadline.

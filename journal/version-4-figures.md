@@ -1,0 +1,41 @@
+# What rules version 4 and its defaults cost
+
+Each table compares `3f16028` with a later build in three alternating runs of `quorate bench`, on an otherwise idle machine with 32 AMD EPYC vCPUs and the data in memory.
+No run broke a promise. A cell with an arrow has the earlier build on its left.
+
+## Waits
+
+Seven clusters ran at once, through HTTP, on seeds 9401 to 9403. The first three rows ran for 100 s at `72f9578`, and the others for 60 s at `f041d29`.
+Between those builds, an early commit came to need [a final payout](bug-early-payout-depends-on-order.md), which did not move the wait for recorded answers.
+
+| Scenario | p99 (s) | Payable (%) |
+|---|---|---|
+| recorded, healthy | 6.0, 6.4, 6.2 → 8.2, 8.2, 8.1 | 96.6, 94.4, 96.4 → 95.7, 94.3, 95.8 |
+| recorded, four die at the start | 6.7, 6.8, 6.9 → 18.9, 19.1, 19.1 | 94.5, 92.2, 93.8 → 85.8, 84.8, 85.5 |
+| recorded, `fast` | 4.8, 4.8, 4.7 → 4.9, 4.9, 4.8 | 96.8, 95.9, 96.5 → 96.5, 95.3, 96.3 |
+| recorded, healthy | 5.9, 6.6, 6.1 → 8.2, 8.2, 8.2 | 97.3, 95.8, 97.2 → 97.0, 95.9, 96.8 |
+| `hard-claims/healthy` | 5.9, 5.8, 5.7 → 8.2, 8.2, 8.2 | 90.6, 95.7, 92.8 → 90.6, 95.4, 92.5 |
+| `hard-claims/burst` | 7.1, 6.6, 6.6 → 8.9, 9.0, 8.9 | 93.4, 95.0, 94.2 → 93.3, 94.9, 93.9 |
+| `hard-claims/poison` | 9.6, 9.6, 9.6 → 8.2, 8.2, 8.2 | 75.2, 78.4, 78.2 → 67.8, 71.5, 71.0 |
+| `models/healthy` | 5.0, 5.4, 4.9 → 8.2, 8.2, 8.2 | 95.7, 98.2, 98.4 → 95.5, 97.6, 97.7 |
+| `models/four-late` | 10.5, 10.7, 10.5 → 18.2, 18.2, 18.2 | 92.2, 93.9, 92.2 → 95.5, 97.6, 97.7 |
+| burst beside four `mute` replicas | 9.6, 9.8, 9.6 → 22.2, 22.4, 22.1 | 93.7, 92.8, 93.0 → 85.0, 84.3, 83.9 |
+
+In about 3,230 claims each, the wrong commits of the first three rows fell from 41 to 34, from 39 to 17, and from 45 to 43.
+
+## Bursts on few processors
+
+A burst of 2,000 arrived 15 s into a run of 20 s, at `8a4c5ab`. Testers had seen aborts and long waits on an overloaded machine, with both builds.
+
+| vCPUs for 13 nodes, and replicas | Longest wait (s) | Refused with `429` |
+|---|---|---|
+| 8, healthy | 6.8, 6.8, 6.5 → 9.3, 8.9, 9.0 | none |
+| 4, healthy | 12.6, 8.6, 8.1 → 11.1, 9.8, 10.0 | none |
+| 8, four `mute` | 10.9, 10.9, 11.4 → 22.7, 22.4, 22.4 | none |
+| 4, four `mute` | 15.6, 14.6, 12.8 → 26.0, 24.4, 24.8 | none |
+| 2, healthy, with calls of 1.5 s | 14.7, 13.0, 11.4 → 14.2, 14.2, 12.6 | 1,098, 311, 842 → 815, 0, 448 |
+
+## Capacity
+
+At `bad9c83` and 2,500 offered claims a second, the decisions a second went from 2,360, 2,207 and 2,471 to 2,207, 2,397 and 2,441.
+The p99 went from 7.0, 8.2 and 6.0 s to 9.7, 8.4 and 8.3 s. The host delayed the virtual processors in the slowest run of each build.
