@@ -134,10 +134,12 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A gateway signs nothing while its round trip exceeds 3 s](bug-long-round-trip-blocks-signing.md)
+- [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
 - [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
+- [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
@@ -162,7 +164,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A second attempt failed after a repeated row](bug-attempt-after-repeated-row.md)
 - [Requests for slow rationales filled a gateway's link](bug-audit-broadcast-fills-link.md)
 - [The back-fill of the archive never completed on a slow link](bug-backfill-livelock.md)
-- [A backup call's answer was held past the expiry](bug-backup-answer-misses-expiry.md)
+- [A backup call's denial was held past the expiry](bug-backup-answer-misses-expiry.md)
 - [A backup that an earlier loss had voided stopped its node, or kept void archive entries](bug-backup-voided-by-an-earlier-loss.md)
 - [`set-policy` refused the tier that blocks all large payouts](bug-blocking-tier-refused.md)
 - [The test of a burst on a slow machine failed now and then](bug-burst-test-failed-intermittently.md)
@@ -197,6 +199,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [Calls on waiting claims overtook those on admitted claims](bug-early-calls-overtake-admitted-claims.md)
 - [An early commit skipped a payout tier](bug-early-commit-skips-tier.md)
 - [A run of disputed claims was paid if its denials came last](bug-early-commits-outrun-caution.md)
+- [Approvals for other reasons made an early payout look final](bug-early-payout-counts-other-reasons.md)
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
@@ -212,6 +215,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [A paused node reported a stalled disk](bug-false-disk-stall.md)
 - [One faulty replica could stop an empty cluster of version 1](bug-false-format-1-report.md)
 - [Nodes counted segments as lost that no vote required](bug-false-lost-segments.md)
+- [A few fast replies of a slow model made refusals outlast their cause](bug-fast-outliers-prolong-overload.md)
 - [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
@@ -279,7 +283,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The end of a reply reached the log](bug-reply-text-in-log.md)
 - [Tokens without the scope `read` saw resolutions](bug-resolution-without-read-scope.md)
 - [The OpenRouter example let a plugin turn a quotation into a vote](bug-response-healing-hides-prose.md)
-- [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
 - [Repeated restarts hid a replica that never voted](bug-restarts-hide-missed-ballots.md)
 - [A node that restarted often never pruned](bug-restarts-prevent-pruning.md)
 - [A restored node signed a second block in an open round](bug-restored-node-splits-round.md)
