@@ -53,8 +53,8 @@ func newTokenProblem(cause error) error {
 }
 
 // confirmToken returns nil if a recent quorum read shows no revocation of the caller's token. That read
-// usually exists. Otherwise the request waits for it as long as it would wait for the nodes.
-func (h *handler) confirmToken(r *request, current route) error {
+// usually exists. Otherwise the request waits for it as long as it would wait for the nodes, and at least minTimeout.
+func (h *handler) confirmToken(r *request, current route, minTimeout time.Duration) error {
 	maxAge := RevocationDelay
 	if current.isLocal {
 		maxAge = math.MaxInt64
@@ -63,7 +63,7 @@ func (h *handler) confirmToken(r *request, current route) error {
 	if current.isSubmission {
 		timeout = max(h.readTimeout, r.wait)
 	}
-	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(timeout))
+	ctx, cancel := context.WithTimeout(r.Context(), max(timeout-time.Since(r.receiveTime), minTimeout))
 	defer cancel()
 	if err := h.revocations.waitForRead(ctx, maxAge); err != nil {
 		return err
@@ -94,7 +94,11 @@ func (h *handler) confirmResponse(r *request, current route, body any, err error
 	if !r.needsConfirmation || err != nil && api.ConvertError(err).Status >= http.StatusInternalServerError || err == nil && current.isSubmission && isAdmissionReport(body) {
 		return body, err
 	}
-	tokenErr := h.confirmToken(r, current)
+	var minTimeout time.Duration
+	if !current.isSubmission {
+		minTimeout = h.readTimeout // A read that makes progress can outlast the timeout that began at r.receiveTime.
+	}
+	tokenErr := h.confirmToken(r, current, minTimeout)
 	if tokenErr == nil {
 		_, tokenErr = h.authenticateCaller(r.Header.Get("Authorization"))
 	}

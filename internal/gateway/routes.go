@@ -163,7 +163,7 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 	if current.isSubmission {
 		ctx = client.WithAuthorization(ctx, h.newSigningCheck(r))
 	} else {
-		if err := h.confirmToken(r, current); err != nil {
+		if err := h.confirmToken(r, current, 0); err != nil {
 			return nil, err
 		}
 		r.needsConfirmation, r.elapsedTime = true, time.Since(r.receiveTime)
