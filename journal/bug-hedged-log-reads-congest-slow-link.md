@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Test.** Expected to fail: `TestDecisionsArriveInTimeOnSlowLink`. With 7 nodes, decisions that need 17 s of the link arrive after 114 s.
+**Test.** Expected to fail: `TestDecisionsArriveInTimeOnSlowLink`. With 7 nodes, decisions that need 17 s of the link arrive after 114 s, and within 30 s in a trial build without hedging. Only this test confirms the cause.
