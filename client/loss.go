@@ -61,7 +61,7 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 		refusal = cmp.Or(describeDraftRefusal(states), refusal)
 		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
 			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
-				`start more nodes, or follow "Accept a loss" in docs/runbooks.md%s`, err, target.quorum, refusal)
+				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, target.quorum, refusal)
 		}
 	}
 	return nil, nil

@@ -55,7 +55,7 @@ type absenceError string
 
 func (e absenceError) Error() string {
 	return "too many disks were restored to rule out newer records, which " + string(e) + " may hold; " +
-		"start those nodes and the gateways of those keys, or, if they are lost, run `quorate admin accept-loss`"
+		"start those nodes and the gateways of those keys, or, if they are lost, stop all nodes, start them and run `quorate admin accept-loss`"
 }
 
 func newColdStart(config Config) coldStart {

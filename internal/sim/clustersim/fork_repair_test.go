@@ -1,0 +1,112 @@
+package clustersim
+
+import (
+	"crypto/ed25519"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/protocol/signing"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/sim/memstore"
+	"github.com/lorvane/quorate/internal/sim/simkeys"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+	"github.com/lorvane/quorate/record"
+)
+
+// forkWithAdminChanges continues from disks with one set_admins command for each of keyNames, and returns the epoch certificates.
+func (r *restore) forkWithAdminChanges(disks []*memstore.Store, claimCount int, keyNames ...string) [][]byte {
+	r.restoreDisks(disks, nil)
+	r.waitForAll(isReady)
+	for range claimCount {
+		r.submitClaim()
+		r.runFor(5 * time.Second)
+	}
+	r.admin.sequence = 0
+	for _, keyName := range keyNames {
+		keys := []ed25519.PublicKey{signing.GetPublicKey(r.adminKey), signing.GetPublicKey(simkeys.DeriveKey(keyName))}
+		r.issueCommand(record.AdminCommand{Action: record.ActionSetAdmins, Admins: &cluster.Admins{Keys: keys, Threshold: 1}})
+		r.runFor(5 * time.Second)
+		r.admin.isOutstanding = false
+	}
+	// submitItem can deliver a delayed duplicate, which must not reach the other side.
+	r.runFor(time.Minute)
+	require.Len(r.t, r.machines[0].process.GetEpochCertificates(), len(keyNames))
+	return r.machines[0].process.GetEpochCertificates()
+}
+
+// draftAfterRestore gives replica 0 keptDisk, and the others empty disks and epochCertificates. It returns the state of replica 1.
+func (r *restore) draftAfterRestore(keptDisk *memstore.Store, epochCertificates [][]byte) *wire.HistoryState {
+	r.restoreDisks([]*memstore.Store{keptDisk, nil, nil, nil}, nil)
+	for _, m := range r.machines[1:] {
+		m.epochCertificates, m.isDiskRestored = epochCertificates, true
+	}
+	r.runFor(2 * restoreColdStartWait)
+	states := r.exchangeHistory(&wire.HistoryReport{IsDrafting: true})
+	require.Positive(r.t, states[0].LogSize)
+	return states[1]
+}
+
+func TestEmptyLogIsNotAcceptedWhileARetiredReplicaHoldsRecords(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		keptDisk := r.backUpDisks()[0]
+		r.replaceReplica(0)
+		r.runFor(5 * time.Second)
+		r.admin.isOutstanding = false
+		discardedEpochs := r.machines[1].process.GetEpochCertificates()
+		require.Len(t, discardedEpochs, 1)
+		require.EqualValues(t, 1, r.draftAfterRestore(keptDisk, nil).LogSize)
+		state := r.draftAfterRestore(keptDisk, discardedEpochs)
+		knownissue.ExpectFailure(t, "bug-fork-repair-voids-the-log.md", func(t testing.TB) {
+			require.False(t, state.StateDigest != nil && state.LogSize == 0, "replica 1 offers an empty log for acceptance")
+		})
+	})
+}
+
+func TestEpochsOfTheDiscardedSideOfAForkAreNotAccepted(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for journalFile, discardedKeyNames := range map[string][]string{
+		"bug-epoch-chain-mixes-sides-of-a-fork.md":     {"b", "c"},
+		"bug-equal-key-changes-pass-the-fork-guard.md": {"a"},
+	} {
+		runRestore(t, 1, 4, 600, func(r *restore) {
+			r.decideClaims(1)
+			commonDisks := r.backUpDisks()
+			epochs := r.forkWithAdminChanges(commonDisks, 1, discardedKeyNames...)
+			keptEpochs := r.forkWithAdminChanges(commonDisks, 0, "a")
+			require.NotEqual(t, keptEpochs[0], epochs[0])
+			if len(epochs) > 1 {
+				epochs = [][]byte{keptEpochs[0], epochs[1]}
+			}
+			keptDisk := r.backUpDisks()[0]
+			require.Equal(t, keptEpochs, r.draftAfterRestore(keptDisk, nil).EpochCertificates)
+			state := r.draftAfterRestore(keptDisk, epochs)
+			knownissue.ExpectFailure(t, journalFile, func(t testing.TB) { require.Subset(t, keptEpochs, state.EpochCertificates) })
+		})
+	}
+}
+
+// The advised accept-loss needs a quorum of halted replicas.
+func TestRestartWithOneDeadAndOneRestoredReplicaLeavesAQuorumReadyOrHalted(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	runRestore(t, 1, 4, 600, func(r *restore) {
+		r.decideClaims(1)
+		r.restartMachine(r.machines[3], time.Hour)
+		r.restartMachine(r.machines[2], time.Second)
+		r.restartMachine(r.machines[1], time.Second)
+		r.machines[1].isDiskRestored = true
+		r.runFor(3 * restoreColdStartWait)
+		require.Equal(t, r.getQuorum(), r.countMachines(isRunning))
+		knownissue.ExpectFailure(t, "bug-partial-halt-blocks-accept-loss.md", func(t testing.TB) {
+			require.Equal(t, r.getQuorum(), max(r.countMachines(isReady), r.countMachines(isHalted)), r.describeMachines())
+		})
+	})
+}
