@@ -2,7 +2,7 @@
 
 **Found by** repeated runs of the test suite.
 
-**Symptom.** `TestOverloadedMinorityIsNotAwaited` demanded a p90 below 8 s beside four overloaded replicas, and sometimes missed it.
+**Symptom.** `TestOverloadedMinorityDelaysClaimsOnlyUntilTheExpiry` demanded a p90 below 8 s beside four overloaded replicas, and sometimes missed it.
 
 **Cause.** One timely ballot made a slow replica awaited again. The target itself was the fault, because not waiting for those replicas [paid the claims that they denied](bug-claim-paid-before-dissent.md).
 

@@ -14,6 +14,8 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
+var depreciatedApproval = claim.Form{Verdict: claim.Approve, PayoutCents: approval.PayoutCents, ReasonCodes: []string{"COVERED_LOSS", "DEPRECIATION_APPLIED"}}
+
 // scriptedAttempt holds the answer of each replica. A nil answer is never cast.
 type scriptedAttempt [replicaCount]*claim.Form
 
@@ -37,7 +39,7 @@ func drawHistoryScript(random *rand.Rand) (script historyScript) {
 	if random.IntN(4) == 0 {
 		script.authority.MaxPayoutCents = new(approval.PayoutCents)
 	}
-	others := []*claim.Form{&denial, &denial, &lowerApproval, &abstention, &abstention, nil}
+	others := []*claim.Form{&denial, &denial, &lowerApproval, &abstention, &abstention, nil, &depreciatedApproval}
 	for index := range script.attempts {
 		otherPercent, higherPercent := 10+10*random.IntN(5), 50*random.IntN(3)
 		for replica := range replicaCount {
@@ -241,9 +243,8 @@ func TestBallotOrderDoesNotDecideWhetherAnAmendmentIsHeld(t *testing.T) {
 func TestApprovalsForOtherReasonsDoNotFixThePayout(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.setTier(approval.PayoutCents, 12)
-	subject, otherReason := f.admitClaim("A", 1), approval
-	otherReason.ReasonCodes = []string{"COVERED_LOSS", "DEPRECIATION_APPLIED"}
-	f.executeRound([]int{11, 12}, f.encodePinnedVote(subject, otherReason))
+	subject := f.admitClaim("A", 1)
+	f.executeRound([]int{11, 12}, f.encodePinnedVote(subject, depreciatedApproval))
 	f.castBallots(subject, "AAAAAHHHHH")
 	require.Equal(t, 1, f.GetUndecidedCount())
 	f.castBallots(subject, "..........H")
