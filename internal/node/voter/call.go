@@ -69,7 +69,7 @@ func (r *race) callWithRetries() Evaluation {
 		}
 		// A delay beyond the deadline is not awaited, so that no replica waits for the abstention.
 		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && backOff < remainingTime
-		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !e.waitForRecovery(r.ctx, suspicion) {
+		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !e.waitForRecovery(r.ctx, suspicion, call.RetryCount == 1) {
 			return EvaluateReply(call, reply, err)
 		}
 	}
@@ -86,7 +86,7 @@ func (r *race) waitForSlot() (abstentionReason string) {
 	for e.outage.isConfirmed() {
 		suspicion := e.outage.suspicion
 		e.mutex.Unlock()
-		if !e.waitForRecovery(r.ctx, suspicion) {
+		if !e.waitForRecovery(r.ctx, suspicion, false) {
 			return ReasonModelUnavailable
 		}
 		e.lockState()

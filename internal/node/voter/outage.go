@@ -35,7 +35,7 @@ type suspicion struct {
 	confirmationTime time.Duration
 	// Until holdEndTime, a ballot without an answer waits for the recovery instead of abstaining.
 	holdEndTime time.Duration
-	// Until minAbstentionTime, a ballot in a confirmed outage also waits, but the timers of its attempt run. The other
+	// Until minAbstentionTime, such a ballot also waits, but the timers of its attempt run. The other
 	// replicas could commit without it, so a prompt abstention would turn a short outage into a lost dissent.
 	minAbstentionTime time.Duration
 	// medianLatency is the estimate at startTime, before calls that hang have raised it.
@@ -45,10 +45,6 @@ type suspicion struct {
 	newCallCount, recentCallCount, rejectedProbeCount int
 	// busyCallCount is the highest number of calls in flight at which a probe was rate-limited.
 	busyCallCount int
-}
-
-func (s *suspicion) defersAbstentions(now time.Duration) bool {
-	return now < max(s.holdEndTime, s.minAbstentionTime)
 }
 
 // recordCallStart accepts a nil receiver. It and its result require the evaluator's mutex.
@@ -103,12 +99,22 @@ func (o *outageDetector) isHoldingBallots(now time.Duration) bool {
 	return o.isConfirmed() && now < o.suspicion.holdEndTime
 }
 
+// defersAbstentions also awaits a probe that started before s.minAbstentionTime and after a failed one,
+// because its reply may show that the outage ended in time.
+func (o *outageDetector) defersAbstentions(s *suspicion, now time.Duration) bool {
+	isProbeAwaited := o.isProbing && s.failedProbeCount > 0 && o.probeStartTime < s.minAbstentionTime
+	return isProbeAwaited || now < max(s.holdEndTime, s.minAbstentionTime)
+}
+
 // raiseSuspicion requires e.mutex.
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
 		o.suspicion = &suspicion{startTime: e.now, medianLatency: e.hedging.latency.median}
 		o.nextProbeTime = e.now + probeInterval
 		e.holdBallotsUntil(e.now + minOutageDuration + holdMargin)
+		if e.config.HasModelQuorum != nil {
+			o.suspicion.minAbstentionTime = e.now + maxHoldDuration
+		}
 	}
 }
 
@@ -150,14 +156,14 @@ func (e *ModelEvaluator) updateOutage() {
 }
 
 // waitForRecovery holds a ballot during s. It reports whether s was an outage that has ended in time,
-// so that another call may succeed.
-func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion) bool {
+// so that another call may succeed. An outage can end before the first probe, so one is assumed if isFirstFailure.
+func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure bool) bool {
 	for {
 		e.lockState()
-		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, s.defersAbstentions(e.now)
+		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, e.outage.defersAbstentions(s, e.now)
 		e.mutex.Unlock()
 		if hasEnded {
-			return wasOutage
+			return wasOutage || isFirstFailure && isHeld
 		}
 		if !isHeld || !delay.Sleep(ctx, updateInterval) {
 			return false
@@ -196,9 +202,6 @@ func (e *ModelEvaluator) confirmOutage(cause error) {
 	if s := e.outage.suspicion; !s.isConfirmed {
 		s.isConfirmed, s.confirmationTime = true, e.now
 		e.holdBallotsUntil(e.now + holdMargin)
-		if e.config.HasModelQuorum != nil {
-			s.minAbstentionTime = s.startTime + maxHoldDuration
-		}
 		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe succeeds", "error", cause)
 	}
 }
