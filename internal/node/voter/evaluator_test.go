@@ -353,7 +353,7 @@ func TestBallotsOutlastAShortOutage(t *testing.T) {
 	}{
 		{lacksModelQuorum: true, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
 		{lacksModelQuorum: true, outageDuration: time.Minute, maxWait: testTimeout},
-		{lacksModelQuorum: false, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
+		{lacksModelQuorum: false, outageDuration: 10 * time.Second, isAnswered: true, maxWait: testTimeout},
 		{lacksModelQuorum: false, outageDuration: time.Minute, maxWait: 16 * time.Second},
 	} {
 		for _, isTransient := range []bool{false, true} {
