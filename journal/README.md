@@ -131,22 +131,29 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 - [An accepted loss can revive records that an earlier one had voided](bug-accepted-loss-revives-void-records.md)
 - [Faulty replicas can report room and then support nothing](bug-false-report-of-room.md)
+- [The repair of a fork can void the whole log](bug-fork-repair-voids-the-log.md)
+- [On a slow gateway link, certified decisions reach their callers late](bug-hedged-log-reads-congest-slow-link.md)
 - [An idle node reported ready during a model outage](bug-idle-node-misses-outage.md)
 - [Honest replicas that block many claims for long are muted](bug-lasting-dissent-is-muted.md)
 - [A gateway signs nothing while its round trip exceeds 3 s](bug-long-round-trip-blocks-signing.md)
 - [After one fast reply on idle nodes, a slow model's refusals can outlast a slowdown](bug-low-base-latency-outlasts-a-slowdown.md)
 - [A faulty replica can fail the migration from format 1](bug-migration-needs-one-cut.md)
 - [A model that omits a marker of long probes abstains on long claims](bug-omitted-marker-taken-for-truncation.md)
+- [A partial halt blocks `accept-loss`](bug-partial-halt-blocks-accept-loss.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bug-pause-reorders-one-claim-id.md)
+- [On a slow gateway link, a burst gets 503 instead of 429](bug-refusal-queries-congest-slow-link.md)
 - [Shards of a relayed author were neither rebuilt nor counted as at risk](bug-relayed-segments-never-rebuilt.md)
 - [A rolling restart postponed every expiry and absence](bug-restart-resets-timers.md)
 - [Retention can drop a claim that was sent after a horizon within a stall](bug-retention-horizon-within-a-stall.md)
 - [A claim within 12 bytes of the size limit cannot be retried](bug-retry-at-size-limit.md)
+- [A revoked client key can be added again after an accepted loss](bug-revoked-key-added-after-a-loss.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bug-short-gateway-pause-reorders.md)
+- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
 - [A load that starts from idle gets 429 if the model takes over 8 s](bug-slow-cold-model-is-refused.md)
 - [A sudden slowdown of a saturated endpoint aborted admitted claims](bug-slowdown-aborts-admitted-claims.md)
 - [Claims in flight miss 30 s during a lasting slowdown](bug-slowdown-delays-admitted-claims.md)
 - [A truncated prompt could vote](bug-truncated-prompt-votes.md)
+- [An upgrade with a full stop can be taken for a restore](bug-upgrade-taken-for-a-restore.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -203,6 +210,8 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The order of a claim's ballots decided whether its amendment was held](bug-early-payout-depends-on-order.md)
 - [Signatures of the void log delayed the first certificates of a generation](bug-early-signatures-of-a-void-log.md)
 - [An empty node refused the corrected cluster.json](bug-empty-node-refuses-corrected-cluster-file.md)
+- [The repair of a fork can install the discarded side's admins](bug-epoch-chain-mixes-sides-of-a-fork.md)
+- [Equal key changes on both sides of a fork pass the guard](bug-equal-key-changes-pass-the-fork-guard.md)
 - [The three hours of retention were never measured](bug-erasure-time-unmeasured.md)
 - [The JavaScript example changed a claim that was not UTF-8](bug-example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bug-exhausted-quota-not-detected.md)
@@ -219,6 +228,7 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The feed lacked a record whose certificate few nodes held](bug-feed-lags-in-partition.md)
 - [A long poll with `until` used a whole core](bug-feed-until-busy-loop.md)
 - [A lost context probe made a working model unavailable](bug-filler-probe-blocks-outage-probe.md)
+- [A finished long read was discarded with 503](bug-final-token-check-reuses-expired-deadline.md)
 - [A flipped bit in the last frame of the block log was read as a torn write](bug-flipped-bit-read-as-torn-write.md)
 - [A fork's repair mixed the epochs of both sides](bug-fork-repair-mixes-epochs.md)
 - [The kept side of a fork executed, and owed, the claims of the discarded side](bug-fork-sides-mix.md)
@@ -299,7 +309,6 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 - [The OpenRouter example used an outdated switch against shortened prompts](bug-router-example-allows-compression.md)
 - [A second restore from the same backups advised discarding the only copy of the log](bug-second-restore-discards-records.md)
 - [A Go client deleted the gateway's checkpoint](bug-shared-directory-loses-checkpoint.md)
-- [Five seconds of HTTP 503 turned four denials into abstentions](bug-short-outage-drops-dissent.md)
 - [A row that was cut short was submitted without its facts](bug-short-row-drops-facts.md)
 - [An amendment that was reported as skipped was committed](bug-skipped-amendment-committed.md)
 - [Slow claims of one client key made another key's claims get 429](bug-slow-claims-hold-all-room.md)
