@@ -11,6 +11,10 @@ the rebuild progress of both its ends below 1.
 although the holder withholds its all-clear. A first fix also rebuilt through the relay. Another tester showed that this filled a common neighbor's
 link of 15 Mbit/s and stopped all decisions. A count that downloads no shard, or a rate limit on relayed rebuilds, is untried.
 
-**Cost.** A few lasting dead links cause downloads of f+2 shards for each deferred one.
+A restart caused the same stall, also in earlier releases, because only segments since the route's start were deferred. Now all of that author's are.
 
-**Test.** `TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough`. Expected to fail: `TestDeferredShardsAreRebuiltBesideTwoDeadLinks`.
+**Cost.** A holder with many relayed peers rebuilds none of their older shards either.
+A few lasting dead links cause downloads of f+2 shards for each deferred one.
+
+**Test.** `TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay` and
+`TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough`. Expected to fail: `TestDeferredShardsAreRebuiltBesideTwoDeadLinks`.

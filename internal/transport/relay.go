@@ -87,7 +87,6 @@ type relayPeer struct {
 type Route struct {
 	// session is nil for the direct path.
 	session   *session
-	StartTime time.Time
 	startTick int
 	// Context ends when the route is replaced.
 	Context context.Context
@@ -197,7 +196,7 @@ func (r *Relay) replaceFailedRoutes() {
 
 func (r *Relay) newRoute(current *session) *Route {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Route{session: current, StartTime: time.Now(), startTick: r.tickCount, Context: ctx, cancel: cancel}
+	return &Route{session: current, startTick: r.tickCount, Context: ctx, cancel: cancel}
 }
 
 func (r *Relay) setRoute(peer int, next *session) {

@@ -12,7 +12,7 @@ const (
 	// deferralTimeout is how long a segment waits for a quorum before its deferred shards are sent too.
 	// It bounds the delay that faulty holders can add in a partial partition.
 	deferralTimeout = 500 * time.Millisecond
-	// deferralMargin covers the detection of a failed path, and the difference between two clocks.
+	// deferralMargin covers the difference between two clocks.
 	deferralMargin = 10 * time.Second
 )
 
@@ -64,11 +64,10 @@ func (s *Service) selectDeferredHolders(segment *dispersal) (deferred replicaset
 	return deferred
 }
 
-// isDeferredByAuthor reports whether the author of segment is relayed and sealed it since then, and a rebuild
+// isDeferredByAuthor reports whether the author of segment is relayed, and a rebuild
 // could download shards through the relay, whose link ordering needs. That author delivers the shard after the partition.
 func (s *Service) isDeferredByAuthor(segment *wire.ShardSummary) bool {
-	route := s.config.Relay.GetRoute(int(segment.GetAuthor()))
-	return route.IsRelayed() && segment.GetSegment() >= convertToSegmentNumber(route.StartTime.Add(-deferralMargin)) &&
+	return s.isRelayed(int(segment.GetAuthor())) &&
 		segment.GetSegment() <= convertToSegmentNumber(time.Now().Add(deferralMargin)) && s.countDirectHolders() <= s.coder.base.dataShardCount
 }
 

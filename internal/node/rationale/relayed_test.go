@@ -130,3 +130,18 @@ func TestDeferredShardsAreRebuiltBesideTwoDeadLinks(t *testing.T) {
 	hasShards := hasShardsAcrossPartition(t, []int{0, 1}, 4*time.Second)
 	knownissue.ExpectFailure(t, "bug-relayed-segments-never-rebuilt.md", func(t testing.TB) { require.True(t, hasShards) })
 }
+
+func TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startDistantCommittee(t, 7)
+		committee.network.Faults.SetPartition([][]int{{0, 1, 2, 4}, {3}})
+		time.Sleep(3 * time.Second)
+		saved := committee.disperseTexts(3, 0)
+		time.Sleep(deferralMargin + time.Second)
+		committee.stopReplicas(3)
+		committee.startReplicas(3)
+		time.Sleep(10 * time.Second)
+		require.False(t, committee.hasShards(3, saved))
+	})
+}
