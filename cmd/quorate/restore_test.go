@@ -208,6 +208,7 @@ func (c *restoredCluster) getAcceptLossArguments() []string {
 }
 
 func TestRestoreContinuesFromOneNewestBackup(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 
 	// No gateway runs, so only the cold-start wait keeps the first three nodes from continuing. It is
@@ -240,6 +241,7 @@ func TestCopiedDisksDoNotContinueAfterTheColdStartWait(t *testing.T) {
 }
 
 func TestRestoreHaltsUntilTheNewestBackupStarts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 	c.restoreNodes("", "old", "", "new")
 	c.startProcesses(gatewayName, nodeNames[0], nodeNames[1], nodeNames[2])
@@ -254,6 +256,7 @@ func TestRestoreHaltsUntilTheNewestBackupStarts(t *testing.T) {
 }
 
 func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 	c.restoreNodes("old", "old", "old", "old")
 	c.startProcesses(nodeNames...)
@@ -285,6 +288,7 @@ func TestRestoreOfOldBackupsNeedsAnAcceptedLoss(t *testing.T) {
 }
 
 func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 
 	// A gateway and nodes that have lost their checkpoints too let the old backups certify another record 1.
@@ -317,6 +321,7 @@ func TestForkHaltsBothSidesWithEvidence(t *testing.T) {
 }
 
 func TestEditedClusterFileStopsTheNode(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	c := newRestoredCluster(t)
 	path := deployment.GetClusterPath(c.getPath(nodeNames[0]))
 	original, err := os.ReadFile(path)

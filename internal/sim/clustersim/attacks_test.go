@@ -9,11 +9,13 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // The Byzantine replicas use their whole budget, and set the pace with five honest replicas. The
 // other four must fetch every Byzantine block, and their models answer at the end of the window.
 func TestStarvedReplicasStillCount(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	plan := buildPlan(time.Second, buildProfile(dissenters, claim.Approve, 0),
 		attackRule{Action: actionLoad, blockEdit: blockEdit{PaddingBytes: 1 << 17}},
@@ -36,6 +38,7 @@ func TestCommitteeOfSlowModelsKeepsDissent(t *testing.T) {
 // The Byzantine replicas neither vote nor report, so the answer window must pass at every honest
 // replica. Their empty blocks get split support, which delays the commits of an idle committee.
 func TestSplitSlotsDoNotStopTimers(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	requireOutcome(t, buildPlan(peakClaimInterval, buildProfile(0, claim.Approve, infiniteLatency),
 		sendOnlyStatuses, attackRule{Action: actionForge, Receivers: fiveHonest, Endorsees: fiveHonest},
@@ -44,6 +47,7 @@ func TestSplitSlotsDoNotStopTimers(t *testing.T) {
 
 // The same split slots make every commit wait for an anchor, and four consecutive anchors are Byzantine.
 func TestSplitLeaderSlotsKeepWaitBound(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	plan := buildPlan(2*time.Second, buildProfile(0, claim.Approve, infiniteLatency),
 		sendOnlyStatuses, attackRule{Action: actionForge, Receivers: fiveHonest, Endorsees: 1 << 5, blockEdit: blockEdit{ForgedBatchCount: 2}},

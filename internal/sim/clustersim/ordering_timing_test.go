@@ -9,6 +9,7 @@ import (
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 // The tests in this file hold ordering to far lower limits than pauseLimit, which is the bound for the
@@ -161,6 +162,7 @@ func TestGracePeriodsDoNotAccumulate(t *testing.T) {
 // The Byzantine leaders split their slots, and omit the four honest leaders that follow them. Those must
 // still commit, or the leader timeout would start to double.
 func TestOmittedLeadersCauseNoBackoff(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	const fiveReceivers, nextLeaders = 0b1_1111_0000_0000, 0b0_0111_1000_0000
 	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, chainedLeaders, func(r *timedRun) {

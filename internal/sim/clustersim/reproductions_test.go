@@ -111,6 +111,7 @@ func hideBlocks(roundOffset, victim, decoyCount int) []attackRule {
 }
 
 func TestDecoysDoNotStallOrdering(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	plan := buildPlan(3*time.Second, buildProfile(0, claim.Approve, 0), append(hideBlocks(0, 12, 4), sendOnlyStatuses)...)
 	require.Positive(t, requireOutcome(t, plan, claim.SemanticCommit).RelayedForgeryCount)
@@ -152,6 +153,7 @@ func TestByzantineTimingDoesNotExcludeSlowModels(t *testing.T) {
 // Four silent replicas fill 15 old slots each, twice at eight honest replicas, and show the ninth
 // a third version of 2 MiB.
 func TestLargeThirdVersionsDoNotHaltOrdering(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	rules := []attackRule{sendOnlyStatuses}
 	for roundOffset := -16; roundOffset < -1; roundOffset++ {
@@ -241,6 +243,7 @@ func TestEquivocatorAndPausesDoNotStallOrdering(t *testing.T) {
 // Four replicas send one honest replica large blocks of every round that it keeps. The blocks share
 // their bytes here, so the test counts the blocks that stay reachable.
 func TestUnreferencedBlocksUseBoundedMemory(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	for name, exclusionCount := range map[string]int{"excluded": 4, "active": 0} {
 		t.Run(name, func(t *testing.T) {

@@ -81,6 +81,7 @@ func TestColludersDefeatAMajorityRuleAndNotTheLedger(t *testing.T) {
 }
 
 func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	silentAborts := findRule(runCaseWithRules(t, 3, "silent", 5000), frontier.ProductionRule).Aborts
 	for _, name := range []string{"poison", "poison-greedy"} {
@@ -92,6 +93,7 @@ func TestPoisonBlocksFewerThanATenthOfClaims(t *testing.T) {
 }
 
 func TestCopiedDissentCountsTowardTheBlockingLimit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
 	t.Parallel()
 	report := runCaseWithRules(t, 3, "poison-revote", 5000)
 	require.Greater(t, findRule(report, frontier.ProductionRule).SemanticCommits, 5000*80/100)
