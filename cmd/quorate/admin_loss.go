@@ -13,6 +13,7 @@ import (
 
 func newAcceptLossCommand() *cobra.Command {
 	var proposalPath string
+	var keepsVoidRecords bool
 	command := &cobra.Command{
 		Use:   "accept-loss DIR/admin",
 		Short: "Let a halted cluster continue from a log that lacks certified records",
@@ -24,7 +25,11 @@ If several admins must sign, each runs this command with the same --proposal fil
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().StringVar(&proposalPath, "proposal", "", "`file` that collects the signatures, if several admins must sign")
+	command.Flags().BoolVar(&keepsVoidRecords, "keep-void-records", false, "keep the restored records that an earlier accepted loss has voided")
 	setSessionHandler(command, func(ctx context.Context, session *admin.Session, _ []string) error {
+		if keepsVoidRecords {
+			session.AllowVoidRecords()
+		}
 		losses, isDelivered, err := session.AcceptLoss(ctx, proposalPath)
 		if err == nil && len(losses) == 0 {
 			slog.Info("no committee has halted, so no change is needed")
@@ -34,8 +39,12 @@ If several admins must sign, each runs this command with the same --proposal fil
 			if !isDelivered {
 				progress = "awaits further signatures in " + proposalPath
 			}
-			_, printErr := fmt.Fprintf(command.OutOrStdout(), "committee %d: log generation %d keeps the first %d records and %s\n",
-				loss.Committee, loss.Acceptance.Generation, loss.Acceptance.Size, progress)
+			kept := fmt.Sprintf("the first %d records", loss.Acceptance.GetInheritedSize())
+			if voidCount := loss.Acceptance.VoidRecordCount; voidCount > 0 {
+				kept += fmt.Sprintf(", followed by %d that were void,", voidCount)
+			}
+			_, printErr := fmt.Fprintf(command.OutOrStdout(), "committee %d: log generation %d keeps %s and %s\n",
+				loss.Committee, loss.Acceptance.Generation, kept, progress)
 			err = errors.Join(err, printErr)
 		}
 		return err

@@ -37,6 +37,8 @@ type Session struct {
 	proposed    []client.ApprovedCommand
 	// dropsQueued is the argument of the last SetRetention.
 	dropsQueued bool
+	// allowsVoidRecords is set by AllowVoidRecords.
+	allowsVoidRecords bool
 }
 
 // Open connects to the cluster of the admin directory.

@@ -22,6 +22,9 @@ type AcceptedLoss struct {
 	Acceptance checkpoint.LossAcceptance `json:"acceptance"`
 }
 
+// AllowVoidRecords lets AcceptLoss keep records that an earlier accepted loss has voided.
+func (s *Session) AllowVoidRecords() { s.allowsVoidRecords = true }
+
 // AcceptLoss signs a loss acceptance for each halted committee, and delivers them once they have
 // enough signatures. If the cluster requires several admins, the acceptances pass between them in
 // the file at proposalPath: the first call creates it, and each call adds one signature.
@@ -33,6 +36,9 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 	for index, loss := range losses {
 		if err := s.client.CheckLossAcceptance(ctx, loss.Committee, loss.Acceptance.Encode()); err != nil {
 			return nil, false, fmt.Errorf("committee %d: %w", loss.Committee, err)
+		}
+		if loss.Acceptance.VoidRecordCount > 0 && !s.allowsVoidRecords {
+			return nil, false, newVoidRecordsError(loss)
 		}
 		admins, err := s.client.GetAdmins(loss.Committee)
 		if err != nil {
@@ -53,6 +59,12 @@ func (s *Session) AcceptLoss(ctx context.Context, proposalPath string) (losses [
 		}
 	}
 	return losses, true, nil
+}
+
+func newVoidRecordsError(loss AcceptedLoss) error {
+	return fmt.Errorf("committee %d: the nodes' data predates an accepted loss, and its %d records from index %d on count as void, so nothing was signed; "+
+		"keep this data, and restore backups that lack those records; if there are none, --keep-void-records makes them valid again",
+		loss.Committee, loss.Acceptance.VoidRecordCount, loss.Acceptance.GetInheritedSize())
 }
 
 // loadOrDraftLosses refuses a proposal that would leave a committee halted.

@@ -76,6 +76,11 @@ func (e *execution) repeatEpoch(encoded []byte) error {
 
 const adminSequencesPerGeneration = 1_000_000_000
 
+// GetGeneration returns the argument of the last EnterGeneration that led to this state, or 0.
+func (l *Ledger) GetGeneration() uint32 {
+	return uint32(l.state.AdminSequence / adminSequencesPerGeneration)
+}
+
 // RecordOverwriteError means that a replay derived another record than the stored one.
 type RecordOverwriteError struct {
 	Index            uint64

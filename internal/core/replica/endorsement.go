@@ -39,6 +39,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 		return
 	}
 	state.StateDigest, state.EpochCertificates = d.ledger.ComputeStateDigest(), d.epochs.getChain().EncodedCertificates
+	state.LogGeneration = d.ledger.GetGeneration()
 	if endorsed := d.endorsement.acceptance; endorsed != nil {
 		state.EndorsedGeneration, state.EndorsedDigest = endorsed.Generation, endorsed.ComputeDigest()
 	}

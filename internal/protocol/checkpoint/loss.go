@@ -52,6 +52,10 @@ type LossAcceptance struct {
 	StateDigest []byte `json:"state_digest,omitempty"`
 	// RevokedClientKeys holds the public keys that stay revoked even if their revocation is among the lost records.
 	RevokedClientKeys [][]byte `json:"revoked_client_keys,omitempty"`
+	// EarlierLosses lists the acceptances before this one, oldest first.
+	EarlierLosses []EarlierLoss `json:"earlier_losses,omitempty"`
+	// VoidRecordCount is the number of records at the end of the log that those losses may have voided.
+	VoidRecordCount uint64 `json:"void_record_count,omitzero"`
 	// EpochDigests holds the SHA-256 digest of each epoch record that the generation keeps, from epoch 1. It
 	// appends those that its log lacks. Any other key change of an earlier generation is void.
 	EpochDigests [][]byte                 `json:"epoch_digests"`
@@ -62,6 +66,15 @@ type LossAcceptance struct {
 	EpochCertificates []jsontext.Value `json:"epoch_certificates,omitempty"`
 	Endorsements      [][]byte         `json:"endorsements,omitempty"`
 }
+
+// EarlierLoss states that Generation has voided the records of all earlier generations from index InheritedSize on.
+type EarlierLoss struct {
+	Generation    uint32 `json:"generation"`
+	InheritedSize uint64 `json:"inherited_size"`
+}
+
+// GetInheritedSize returns the number of kept records that no earlier loss has voided.
+func (a *LossAcceptance) GetInheritedSize() uint64 { return a.Size - a.VoidRecordCount }
 
 // ParseLossAcceptance decodes the result of Encode. It checks no signature.
 func ParseLossAcceptance(encoded []byte) (*LossAcceptance, error) {
@@ -147,6 +160,12 @@ func (a *LossAcceptance) buildMessage(role string) []byte {
 	}
 	for _, key := range a.RevokedClientKeys {
 		text = fmt.Appendf(text, "revoked %x\n", key)
+	}
+	for _, loss := range a.EarlierLosses {
+		text = fmt.Appendf(text, "earlier %d %d\n", loss.Generation, loss.InheritedSize)
+	}
+	if a.VoidRecordCount > 0 {
+		text = fmt.Appendf(text, "void %d\n", a.VoidRecordCount)
 	}
 	return signing.BuildMessage(signing.DomainLoss, a.Origin, sha256.Sum256(text))
 }

@@ -104,6 +104,8 @@ func (c *Chain) DraftAcceptance(state *wire.HistoryState) *checkpoint.LossAccept
 		draft.EpochCertificates[index] = canonical
 	}
 	draft.EpochDigests = proven.ListEpochDigests(proven.GetMembership().Epoch)
+	draft.EarlierLosses = c.listLosses()
+	draft.VoidRecordCount = c.countVoidRecords(draft, state.LogGeneration)
 	return draft
 }
 

@@ -45,9 +45,11 @@ type HistoryReport struct {
 	LogSize uint64 `protobuf:"varint,9,opt,name=log_size,json=logSize,proto3" json:"log_size,omitempty"`
 	LogRoot []byte `protobuf:"bytes,10,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
 	// A bit for each peer whose last reported log is a prefix of that log.
-	PrefixPeers   uint64 `protobuf:"varint,11,opt,name=prefix_peers,json=prefixPeers,proto3" json:"prefix_peers,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PrefixPeers uint64 `protobuf:"varint,11,opt,name=prefix_peers,json=prefixPeers,proto3" json:"prefix_peers,omitempty"`
+	// The sender's cold start has halted, because absent parties may hold newer records.
+	IsAwaitingAbsentParties bool `protobuf:"varint,12,opt,name=is_awaiting_absent_parties,json=isAwaitingAbsentParties,proto3" json:"is_awaiting_absent_parties,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -157,6 +159,13 @@ func (x *HistoryReport) GetPrefixPeers() uint64 {
 	return 0
 }
 
+func (x *HistoryReport) GetIsAwaitingAbsentParties() bool {
+	if x != nil {
+		return x.IsAwaitingAbsentParties
+	}
+	return false
+}
+
 // HistoryState is a node's answer to a client's HistoryReport.
 type HistoryState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -183,8 +192,10 @@ type HistoryState struct {
 	EndorsedDigest     []byte `protobuf:"bytes,12,opt,name=endorsed_digest,json=endorsedDigest,proto3" json:"endorsed_digest,omitempty"`
 	// The client keys that the node knows to be revoked, in this log or in lost records.
 	RevokedClientKeys [][]byte `protobuf:"bytes,13,rep,name=revoked_client_keys,json=revokedClientKeys,proto3" json:"revoked_client_keys,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The generation in which commit_index was ordered. That of a backup can precede that of loss_acceptance.
+	LogGeneration uint32 `protobuf:"varint,14,opt,name=log_generation,json=logGeneration,proto3" json:"log_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HistoryState) Reset() {
@@ -308,12 +319,19 @@ func (x *HistoryState) GetRevokedClientKeys() [][]byte {
 	return nil
 }
 
+func (x *HistoryState) GetLogGeneration() uint32 {
+	if x != nil {
+		return x.LogGeneration
+	}
+	return 0
+}
+
 var File_quorate_v1_history_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xe6\x03\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa3\x04\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -329,7 +347,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\blog_size\x18\t \x01(\x04R\alogSize\x12\x1f\n" +
 	"\blog_root\x18\n" +
 	" \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12!\n" +
-	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers:\x06\xb0\xb5\x18\x80\x80@\"\xde\x04\n" +
+	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12;\n" +
+	"\x1ais_awaiting_absent_parties\x18\f \x01(\bR\x17isAwaitingAbsentParties:\x06\xb0\xb5\x18\x80\x80@\"\x85\x05\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +
@@ -344,7 +363,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	" \x01(\fB\x04\x88\xb5\x18 R\vstateDigest\x12/\n" +
 	"\x13endorsed_generation\x18\v \x01(\rR\x12endorsedGeneration\x12-\n" +
 	"\x0fendorsed_digest\x18\f \x01(\fB\x04\x88\xb5\x18 R\x0eendorsedDigest\x129\n" +
-	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\x13revoked_client_keys\x18\r \x03(\fB\t\x88\xb5\x18 \x90\xb5\x18\x80\bR\x11revokedClientKeys\x12%\n" +
+	"\x0elog_generation\x18\x0e \x01(\rR\rlogGeneration:\a\xb0\xb5\x18\x80\x80\x80\x01B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_history_proto_rawDescOnce sync.Once

@@ -71,6 +71,9 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.PrefixPeers != that.PrefixPeers {
 		return false
 	}
+	if this.IsAwaitingAbsentParties != that.IsAwaitingAbsentParties {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -144,6 +147,9 @@ func (this *HistoryState) EqualVT(that *HistoryState) bool {
 			return false
 		}
 	}
+	if this.LogGeneration != that.LogGeneration {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -183,6 +189,16 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsAwaitingAbsentParties {
+		i--
+		if m.IsAwaitingAbsentParties {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.PrefixPeers != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PrefixPeers))
@@ -300,6 +316,11 @@ func (m *HistoryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LogGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogGeneration))
+		i--
+		dAtA[i] = 0x70
 	}
 	if len(m.RevokedClientKeys) > 0 {
 		for iNdEx := len(m.RevokedClientKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -446,6 +467,9 @@ func (m *HistoryReport) SizeVT() (n int) {
 	if m.PrefixPeers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixPeers))
 	}
+	if m.IsAwaitingAbsentParties {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -509,6 +533,9 @@ func (m *HistoryState) SizeVT() (n int) {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LogGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -826,6 +853,26 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingAbsentParties", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAwaitingAbsentParties = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1252,6 +1299,25 @@ func (m *HistoryState) UnmarshalVT(dAtA []byte) error {
 			m.RevokedClientKeys = append(m.RevokedClientKeys, make([]byte, postIndex-iNdEx))
 			copy(m.RevokedClientKeys[len(m.RevokedClientKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogGeneration", wireType)
+			}
+			m.LogGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1575,6 +1641,26 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingAbsentParties", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAwaitingAbsentParties = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1987,6 +2073,25 @@ func (m *HistoryState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RevokedClientKeys = append(m.RevokedClientKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogGeneration", wireType)
+			}
+			m.LogGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogGeneration |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

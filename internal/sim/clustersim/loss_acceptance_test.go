@@ -14,9 +14,13 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
+func (r *restore) draftAcceptance(state *wire.HistoryState) *checkpoint.LossAcceptance {
+	return requireValue(requireValue(epochchain.New(r.config, 0)).AcceptLoss(state.LossAcceptance, 0)).DraftAcceptance(state)
+}
+
 // collectEndorsements returns the signed acceptance of state, with the endorsements that the running replicas give.
 func (r *restore) collectEndorsements(state *wire.HistoryState, generation uint32) *checkpoint.LossAcceptance {
-	acceptance := requireValue(epochchain.New(r.config, 0)).DraftAcceptance(state)
+	acceptance := r.draftAcceptance(state)
 	acceptance.Generation, acceptance.Endorsements = generation, make([][]byte, len(r.machines))
 	acceptance.AddSignature(r.adminKey)
 	for _, m := range r.listMachines(isRunning) {

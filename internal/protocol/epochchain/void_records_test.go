@@ -1,0 +1,50 @@
+package epochchain
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+func draftLog(chain *Chain, generation uint32, size uint64, rootByte byte) *checkpoint.LossAcceptance {
+	root := [32]byte{rootByte}
+	return chain.DraftAcceptance(&wire.HistoryState{Problem: "halted", LogGeneration: generation, LogSize: size, LogRoot: root[:], StateDigest: root[:]})
+}
+
+func TestDraftCountsTheRecordsThatAnyEarlierLossHasVoided(t *testing.T) {
+	chain := newChain(t)
+	for index, step := range []struct {
+		logGeneration           uint32
+		size, expectedVoidCount uint64
+		rootByte                byte
+	}{
+		{logGeneration: 0, size: 10, rootByte: 1},
+		{logGeneration: 1, size: 30, rootByte: 2},
+		{logGeneration: 0, size: 12, rootByte: 3, expectedVoidCount: 2},
+		{logGeneration: 0, size: 12, rootByte: 3},
+		{logGeneration: 2, size: 31, rootByte: 4, expectedVoidCount: 21},
+		{logGeneration: 0, size: 9, rootByte: 5},
+		{logGeneration: 0, size: 9, rootByte: 6, expectedVoidCount: 9},
+	} {
+		draft := draftLog(chain, step.logGeneration, step.size, step.rootByte)
+		require.Equal(t, step.expectedVoidCount, draft.VoidRecordCount, "step %d", index)
+		draft.Generation = uint32(index + 1)
+		signAcceptance(draft)
+		draft.Endorsements[1] = draft.SignEndorsement(committee.Keys[1])
+		var err error
+		chain, err = newChain(t).AcceptLoss(draft.Encode(), 0)
+		require.NoError(t, err)
+	}
+}
+
+func TestLossesThatAnEarlierReleaseOmitsMayHaveVoidedAnyRecord(t *testing.T) {
+	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 2, Size: 10}
+	signAcceptance(&acceptance)
+	chain, err := newChain(t).AcceptLoss(acceptance.Encode(), 0)
+	require.NoError(t, err)
+	require.EqualValues(t, 5, draftLog(chain, 0, 5, 1).VoidRecordCount)
+	require.Zero(t, draftLog(chain, 1, 5, 1).VoidRecordCount)
+}
