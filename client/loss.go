@@ -12,6 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
@@ -50,15 +53,15 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	for target := c.committees[committee]; !target.hasResponsiveQuorum(); {
 		report := target.buildHistoryReport(target.witnessed.Load())
 		report.IsDrafting = true
-		states := target.collectStates(ctx, report)
+		states, callErrors := target.collectStates(ctx, report)
 		if draft := target.findHaltedLog(states); draft != nil {
-			if err := checkNoLongerLog(draft, states); err != nil {
+			if err := target.checkNoLongerLog(ctx, draft, states); err != nil {
 				return nil, err
 			}
 			draft.Expiry = time.Now().Add(lossAcceptanceLifetime).UTC().Truncate(time.Second)
 			return draft.Encode(), nil
 		}
-		refusal = cmp.Or(describeDraftRefusal(states), refusal)
+		refusal = cmp.Or(describeDraftRefusal(states, callErrors), refusal)
 		if err := c.sleepUnlessClosed(ctx, hedgeDelay); err != nil {
 			return nil, fmt.Errorf("%w; %d nodes must be ready, or run this release and be halted at the same commit: "+
 				`start more nodes, stop and start all nodes if only some have halted, or follow "Accept a loss" in docs/runbooks.md%s`, err, target.quorum, refusal)
@@ -67,11 +70,15 @@ func (c *Client) DraftLossAcceptance(ctx context.Context, committee int) ([]byte
 	return nil, nil
 }
 
-// describeDraftRefusal quotes the problem of the first halted node that can endorse no acceptance, if there is one.
-func describeDraftRefusal(states []*wire.HistoryState) string {
+// describeDraftRefusal quotes the problem of the first halted node that can endorse no acceptance, or a node's rejection of the report.
+func describeDraftRefusal(states []*wire.HistoryState, callErrors []error) string {
 	for replica, state := range states {
 		if state.GetProblem() != "" && len(state.StateDigest) == 0 {
 			return fmt.Sprintf("; replica %d refused with %#q", replica, state.Problem)
+		}
+		if rejection := status.Convert(callErrors[replica]); rejection.Code() == codes.InvalidArgument {
+			return fmt.Sprintf("; replica %d rejected the checkpoints-N or epochs-N.jsonl of this admin with %#q; "+
+				`restore the newest epochs-N.jsonl, or, after a fork, follow "Repair a fork"`, replica, rejection.Message())
 		}
 	}
 	return ""
@@ -143,7 +150,8 @@ func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpo
 	for c.getGeneration() < acceptance.Generation {
 		report := c.buildHistoryReport(c.witnessed.Load())
 		report.ProposedLossAcceptance = proposed
-		for replica, state := range c.collectStates(ctx, report) {
+		states, _ := c.collectStates(ctx, report)
+		for replica, state := range states {
 			if len(state.GetEndorsement()) == ed25519.SignatureSize {
 				acceptance.Endorsements[replica] = state.Endorsement
 			}
@@ -160,15 +168,15 @@ func (c *committee) collectEndorsements(ctx context.Context, acceptance *checkpo
 	return nil
 }
 
-// collectStates returns the state of each node, or nil for one that does not answer.
-func (c *committee) collectStates(ctx context.Context, report *wire.HistoryReport) []*wire.HistoryState {
-	states := make([]*wire.HistoryState, len(c.nodes))
+// collectStates returns the state of each node, or nil and the error of one that does not answer.
+func (c *committee) collectStates(ctx context.Context, report *wire.HistoryReport) (states []*wire.HistoryState, callErrors []error) {
+	states, callErrors = make([]*wire.HistoryState, len(c.nodes)), make([]error, len(c.nodes))
 	var calls sync.WaitGroup
 	for index, n := range c.nodes {
-		calls.Go(func() { states[index], _ = n.exchangeHistory(ctx, report) })
+		calls.Go(func() { states[index], callErrors[index] = n.exchangeHistory(ctx, report) })
 	}
 	calls.Wait()
-	return states
+	return states, callErrors
 }
 
 // findHaltedLog returns the unsigned acceptance of the commit at which a quorum has halted, or nil.
@@ -215,15 +223,4 @@ func (c *committee) selectGeneration(draft *checkpoint.LossAcceptance, endorsers
 	if slices.ContainsFunc(endorsers, func(state *wire.HistoryState) bool { return !epochchain.MayEndorse(state, draft) }) {
 		draft.Generation++
 	}
-}
-
-func checkNoLongerLog(draft *checkpoint.LossAcceptance, states []*wire.HistoryState) error {
-	for index, state := range states {
-		if state.GetCommitIndex() > draft.CommitIndex || state.GetLogSize() > draft.Size {
-			return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d holds commit %d with %d records; "+
-				`keep that replica's data, and follow "Accept a loss" in docs/runbooks.md`,
-				draft.CommitIndex, draft.Size, index, state.CommitIndex, state.LogSize)
-		}
-	}
-	return nil
 }

@@ -1,13 +1,19 @@
-# The repair of a fork can install the discarded side's admins
+# The repair of a fork installed the discarded side's admins
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
 **Symptom.** The kept side had run `set-admins` once, and the discarded side twice. After the repair, the kept side's new admin was refused, and the discarded side's added a client key.
 
-**Cause.** An epoch certificate is not bound to its predecessor. When the sides meet, the kept side appends the other's epoch 2 to its own epoch 1, because the replica keys are equal. `matchesLedgerKeys` compares only the ledger's epoch.
+**Cause.** An epoch certificate was not bound to its predecessor. When the sides met, the kept side appended the other's epoch 2 to its own epoch 1, because the replica keys were equal. Its store then kept that epoch, whichever files the operator removed.
 
-**Mitigation.** The runbook removes the epoch files of both sides, and checks the admins afterwards. The removal was tested only with a copy of the kept data from before the sides met. The cause remains in the code.
+**Fix.**
 
-**Fixes left to try.** Put the digest of the previous epoch's record and log root into each epoch record. Adopt no epoch from a peer whose log contradicts the node's own.
+- From rules version 4, an epoch record has the root of its log and the digest of the previous epoch record. Nodes and clients refuse one that names another predecessor. The digest omits the time, so it survives the repetition of the record after an accepted loss.
+- A node that refuses such a chain still takes the checkpoint of its first differing certificate, and so halts.
+- A node whose `epochs-N.jsonl` was removed drops the stored epochs that neither its log nor its loss acceptance holds. This works under every rules version.
 
-**Test.** `TestEpochsOfTheDiscardedSideOfAForkAreNotAccepted` in `internal/sim/clustersim`, expected to fail.
+**What remains.** An epoch that directly follows the kept side's last one stays in force if the operator leaves its file. It cannot be told from a lost key change, and dropping one of those would revive a retired key. Under earlier rules, that holds for any later epoch with valid signatures.
+
+**Cost.** Two members in each epoch record of rules version 4.
+
+**Tests.** `TestLaterEpochOfAnotherSideOfAForkHaltsAndIsNotAdopted` in `internal/sim/clustersim`, and `TestUnexecutedEpochsAreDroppedDurablyOnRequest` in `internal/core/replica`.

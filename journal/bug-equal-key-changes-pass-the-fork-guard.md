@@ -1,13 +1,13 @@
-# Equal key changes on both sides of a fork pass the guard
+# Equal key changes on both sides of a fork passed the guard
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
 **Symptom.** Both sides had run the same `set-admins`, and the operator left the epoch files in place. `accept-loss` succeeded, and the kept node halted with `is not part of log generation 1`.
 
-**Cause.** `matchesLedgerKeys` compares the keys of an epoch, and not its record and checkpoint.
+**Cause.** The guard compared the keys of the last epoch, and not the records and checkpoints of the epochs.
 
-**Mitigation.** The runbook removes the epoch files for equal changes too, and no longer relies on the guard. The cause remains in the code.
+**Fix.** A node describes and endorses no acceptance unless each epoch record of its log equals the certified one, apart from its time. The log must also include each of those certificates' checkpoints that is of the current generation, which covers rules versions whose records have no log root.
 
-**Fixes left to try.** Compare each epoch certificate's record, index and root with the ledger's log, allowing for epochs that an accepted loss has carried over.
+**Cost.** A halted node reads its epoch records for each draft.
 
-**Test.** `TestEpochsOfTheDiscardedSideOfAForkAreNotAccepted` in `internal/sim/clustersim`, expected to fail.
+**Test.** `TestEqualKeyChangeOfTheDiscardedSideOfAForkIsNotAccepted` in `internal/sim/clustersim`, under rules versions 3 and 4.

@@ -1,13 +1,15 @@
-# The repair of a fork can void the whole log
+# The repair of a fork voided the whole log
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
 **Symptom.** The discarded side had replaced the node that held the kept side. After the runbook's steps, `accept-loss` kept 0 records, and an approved claim was decided again and denied.
 
-**Cause.** The discarded epoch retires the holder's key. The emptied nodes cannot fetch from it, and `checkNoLongerLog` gets no answer from it. The runbook removed epoch files only if both sides had changed keys.
+**Cause.** The discarded epoch retired the holder's key. The emptied nodes could not fetch from it, and `checkNoLongerLog` took every failed call for a stopped node. It equally missed a holder that rejected the admin's checkpoint, epochs or key.
 
-**Mitigation.** The runbook removes them whenever the discarded side has changed keys, brings back the replaced nodes, and checks `quorate_log_size` before the acceptance. The cause remains in the code.
+**Fix.** The draft asks every address that a replica has had in any epoch, with a report that has nothing to reject. It accepts any key at the current address, and the replica's own keys at a former one. It fails if that node holds more, or if it completes its part of the handshake and then gives no answer.
 
-**Fixes left to try.** Make `accept-loss` require the expected record count, or a flag for an empty log. Ask the keys of earlier epochs for their log size too.
+A flag for an empty log was rejected, because the same fault can leave a log that is only shorter.
 
-**Test.** `TestEmptyLogIsNotAcceptedWhileARetiredReplicaHoldsRecords` in `internal/sim/clustersim`, expected to fail.
+**Cost.** A replaced node that still runs can block the command until it is stopped or cut off from the admin, as a current one always could. An address that drops packets adds up to 3 s to each draft.
+
+**Tests.** `TestEmptyLogIsNotAcceptedWhileARetiredReplicaHoldsRecords` and `TestLossIsNotAcceptedWhileARunningNodeRefusesTheAdminKey` in `internal/cli/admin`. The first replaces a simulation test that required the refusal from an emptied replica. That replica has the same inputs as in `TestAcceptedLossKeepsLostReplacements`, where it must endorse, so only the admin's command can refuse.

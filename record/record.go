@@ -4,6 +4,7 @@
 package record
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -100,6 +101,15 @@ type Epoch struct {
 	// Admins is set if the epoch changes the admin keys instead. Replica and VerifierKey then repeat
 	// the key of replica 0, so that a verifier of certificates treats every epoch record alike.
 	Admins *cluster.Admins `json:"admins,omitzero"`
+	// From rules version 4, LogRoot is the root of the log that ends with the admin record of the change, and
+	// PreviousDigest is the ComputeDigest of the previous epoch record, if any. They bind an epoch to its side of a fork.
+	LogRoot        claim.Digest `json:"log_root,omitzero"`
+	PreviousDigest claim.Digest `json:"previous_digest,omitzero"`
+}
+
+// ComputeDigest returns the SHA-256 digest of the record without its time, which changes when an accepted loss repeats it.
+func (e *Epoch) ComputeDigest() claim.Digest {
+	return sha256.Sum256(Encode(Entry{Kind: KindEpoch, Epoch: e}))
 }
 
 // The values of AdminCommand.Action.

@@ -50,7 +50,8 @@ func (s *clientService) applyHistory(ctx context.Context, report *wire.HistoryRe
 	if certificates := n.replica.GetEpochCertificates(); len(certificates) > len(report.GetEpochCertificates()) {
 		state.EpochCertificates = certificates
 	}
-	if state.IncludesCheckpoints {
+	// A drafting client may have omitted its checkpoint.
+	if state.IncludesCheckpoints && !report.GetIsDrafting() {
 		n.replica.ConfirmClient(transport.GetCallerKey(ctx))
 	}
 	if refusal := n.checkMigratingPeer(state.LogSize); refusal != nil && state.Problem != "" {

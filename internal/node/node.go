@@ -213,7 +213,9 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
 		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss,
-		Wake: func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
+		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
+		DropsUnexecutedEpochs: n.witness.hadFile && len(saved.epochCertificates) == 0,
+		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
 	}, n.store)
 	if err != nil {
 		return fmt.Errorf("open the replica's state: %w", err)

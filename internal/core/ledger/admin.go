@@ -16,20 +16,20 @@ import (
 //
 // After the command that ends an epoch, the rest of the commit's commands are ignored too: one
 // checkpoint, signed by the old keys, could not certify two epoch records in turn.
-func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
+func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) error {
 	var command record.AdminCommand
 	if e.nextMembership != nil || e.decodeDocument(signed.GetCommand(), &command) != nil ||
 		command.Sequence != e.state.AdminSequence+1 {
-		return
+		return nil //nolint:nilerr // An invalid command is ignored; only a storage failure is an error.
 	}
 	signers, isAuthentic := e.verifyAdminSignatures(signed)
 	if !isAuthentic {
-		return
+		return nil
 	}
 	result := &record.Admin{Command: command, Applied: true, Signers: signers}
 	// A policy at the nesting limit of JSON decodes in a command and exceeds the limit in a record.
 	if _, err := (record.Entry{Kind: record.KindAdmin, Admin: result}).MarshalJSON(); err != nil {
-		return
+		return nil //nolint:nilerr // As above.
 	}
 	e.state.AdminSequence++
 	if err := e.applyAdminCommand(&command); err != nil {
@@ -39,11 +39,39 @@ func (e *execution) executeAdminCommand(signed *wire.SignedAdminCommand) {
 	if result.Applied && command.Action == record.ActionActivateRules {
 		e.activateRules(command.RulesVersion)
 	}
-	if next := e.nextMembership; next != nil {
-		e.appendEpochRecord(&record.Epoch{
-			Epoch: next.Epoch, Replica: command.Replica, VerifierKey: next.Replicas[command.Replica].VerifierKey, Address: command.Address, Admins: command.Admins,
-		})
+	next := e.nextMembership
+	if next == nil {
+		return nil
 	}
+	epoch := &record.Epoch{
+		Epoch: next.Epoch, Replica: command.Replica, VerifierKey: next.Replicas[command.Replica].VerifierKey, Address: command.Address, Admins: command.Admins,
+	}
+	if err := e.linkEpoch(epoch); err != nil {
+		return err
+	}
+	e.appendEpochRecord(epoch)
+	return nil
+}
+
+// linkEpoch sets LogRoot and PreviousDigest, if the rules have them.
+func (e *execution) linkEpoch(epoch *record.Epoch) error {
+	if !e.GetRules().Ledger.LinksEpochs {
+		return nil
+	}
+	if epoch.LogRoot = e.GetLogRoot(); epoch.Epoch == 1 {
+		return nil
+	}
+	previous, err := e.ReadKeyChange(epoch.Epoch - 1)
+	if err == nil {
+		epoch.PreviousDigest = previous.ComputeDigest()
+	}
+	return err
+}
+
+// ReadKeyChange returns the body of the record that began epoch, which must be from 1 to the ledger's.
+func (l *Ledger) ReadKeyChange(epoch uint32) (*record.Epoch, error) {
+	entry, err := l.getLogReader().readEntry(l.state.EpochRecords[epoch-1])
+	return entry.Epoch, err
 }
 
 func (e *execution) appendEpochRecord(epoch *record.Epoch) {

@@ -219,7 +219,7 @@ func (e *execution) executeSignedItem(author *wire.ReplicaState, position itemPo
 		e.executeAccusation(kind.Accusation)
 	case *wire.Item_Admin:
 		previousPolicy := e.policy
-		if e.executeAdminCommand(kind.Admin); e.policy != previousPolicy {
+		if err = e.executeAdminCommand(kind.Admin); err == nil && e.policy != previousPolicy {
 			err = e.storePolicy(e.policy, e.GetLogSize()-1)
 		}
 	case *wire.Item_Revocation:

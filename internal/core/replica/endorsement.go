@@ -34,7 +34,7 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 	if d.getProblem() == nil || d.ledger.IsImporting() || !d.epochs.isLedgerEpochCertified() {
 		return
 	}
-	if !d.epochs.matchesLedgerKeys() {
+	if !d.areEpochsOfThisLog() {
 		state.Problem = errEpochsDiverged.Error()
 		return
 	}
@@ -43,6 +43,25 @@ func (d *forkDetector) describeHaltedLog(state *wire.HistoryState) {
 	if endorsed := d.endorsement.acceptance; endorsed != nil {
 		state.EndorsedGeneration, state.EndorsedDigest = endorsed.Generation, endorsed.ComputeDigest()
 	}
+}
+
+// areEpochsOfThisLog reports whether the chain, which must reach the ledger's epoch, proves the log's own epoch records.
+func (d *forkDetector) areEpochsOfThisLog() bool {
+	chain := d.epochs.getChain()
+	for epoch := uint32(1); epoch <= d.ledger.GetMembership().Epoch; epoch++ {
+		executed, err := d.ledger.ReadKeyChange(epoch)
+		if !d.store.checkError(err) || executed.ComputeDigest() != chain.GetKeyChange(epoch).ComputeDigest() {
+			return false
+		}
+		// An accepted loss may have repeated the record of an earlier generation in another log.
+		signed, _ := checkpoint.ParseUnverified([]byte(chain.Certificates[epoch-1].Checkpoint)) // The chain has verified it.
+		if signed.Generation == chain.GetGeneration() {
+			if state, err := d.guard.compareLog(signed); !d.store.checkError(err) || state != logConsistent {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // EndorseLoss signs acceptance if the current admins have signed it, the replica has halted in the state that it

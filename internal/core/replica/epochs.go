@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -41,13 +40,20 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (
 		stored = append(stored, slices.Clone(value))
 		return true
 	})
-	chain, epochsErr := chain.Extend(0, stored)
+	keptCount := len(stored)
+	if config.DropsUnexecutedEpochs {
+		keptCount = min(keptCount, int(state.GetMembership().Epoch))
+	}
+	chain, epochsErr := chain.Extend(0, stored[:keptCount])
 	chain, acceptanceErr := chain.RestoreAcceptance(store.getValue(keyLossAcceptance), state.GetMembership().Epoch)
 	if err := errors.Join(scanErr, epochsErr, acceptanceErr); err != nil {
 		return nil, err
 	}
 	e := &epochStore{store: store, ledger: state}
 	e.chain.Store(chain)
+	if keptCount < len(stored) {
+		e.commitChain(store.NewBatch(), chain)
+	}
 	return e, nil
 }
 
@@ -56,14 +62,6 @@ func (e *epochStore) getChain() *epochchain.Chain { return e.chain.Load() }
 // isLedgerEpochCertified reports whether the chain has reached the epoch that the ledger is in.
 func (e *epochStore) isLedgerEpochCertified() bool {
 	return e.findMembership(e.ledger.GetMembership().Epoch) != nil
-}
-
-// matchesLedgerKeys reports whether the chain gives the ledger's epoch, which must be certified, the ledger's replicas and admins.
-func (e *epochStore) matchesLedgerKeys() bool {
-	executed := e.ledger.GetMembership()
-	certified := e.findMembership(executed.Epoch)
-	return slices.EqualFunc(certified.Keys, executed.Keys, func(a, b ed25519.PublicKey) bool { return a.Equal(b) }) &&
-		certified.Admins.Equal(e.ledger.GetStatus().Admins)
 }
 
 // findMembership returns the membership of a certified epoch, or nil. It is goroutine-safe.

@@ -47,6 +47,9 @@ func (r *Replica) Decode(content *wire.PeerMessage) (Inbound, bool) {
 		report.LossAcceptance, report.EpochCertificates, err = selectValidProofs(chain, report.LossAcceptance, report.EpochCertificates)
 		if err != nil {
 			report.Checkpoints = nil
+			if note := chain.FindForkNote(kind.HistoryReport.GetEpochCertificates()); note != nil {
+				report.Checkpoints = [][]byte{note}
+			}
 		}
 		return Inbound{Content: wrapHistoryReport(report), ProofError: err}, true
 	case *wire.PeerMessage_SnapshotOffer:

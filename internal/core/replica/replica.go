@@ -46,6 +46,9 @@ type Config struct {
 	// EpochCertificates optionally holds JSON certificates of the epoch records from epoch 1. A
 	// replica with an empty store needs them once most keys of cluster.json have been replaced.
 	EpochCertificates [][]byte
+	// DropsUnexecutedEpochs deletes the stored certificates of the epochs that the log does not hold. They may be
+	// from the other side of a fork. Those of an accepted loss stay.
+	DropsUnexecutedEpochs bool
 	// ObserveCommit, unless it is nil, receives each commit before its execution.
 	ObserveCommit func(consensus.Commit)
 	// Wake, unless it is nil, asks the host for an Advance of a stage. Another stage calls it, so it must not block.

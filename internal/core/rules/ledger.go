@@ -31,6 +31,8 @@ type Ledger struct {
 	// MaxClientKeys is the number of current and revoked client keys at which no further one is added. If it
 	// is 0, there is no limit, and the ledger forgets a revoked key.
 	MaxClientKeys int
+	// With LinksEpochs, an epoch record names its log and its predecessor.
+	LinksEpochs bool
 
 	// With DecidesEarly, no attempt waits for a ballot that cannot change its outcome, or for a second
 	// ballot that its commit does not need.
@@ -107,7 +109,7 @@ func newLedgerVersion3() Ledger {
 func newLedgerVersion4() Ledger {
 	version4 := newLedgerVersion3()
 	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
-	version4.MaxClientKeys = 1024
+	version4.MaxClientKeys, version4.LinksEpochs = 1024, true
 	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
 	return version4
 }

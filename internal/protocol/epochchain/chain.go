@@ -147,7 +147,7 @@ func (c *Chain) appendEpoch(encoded []byte) (*Chain, error) {
 	extended.memberships = append(slices.Clip(c.memberships), membership)
 	extended.Certificates = append(slices.Clip(c.Certificates), certificate)
 	extended.EncodedCertificates = append(slices.Clip(c.EncodedCertificates), encoded)
-	return &extended, nil
+	return &extended, extended.checkLastPredecessor()
 }
 
 // isVoid reports whether certificate, which ends endedEpoch, is of an earlier generation and proves

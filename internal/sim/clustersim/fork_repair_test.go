@@ -50,45 +50,42 @@ func (r *restore) draftAfterRestore(keptDisk *memstore.Store, epochCertificates 
 	return states[1]
 }
 
-func TestEmptyLogIsNotAcceptedWhileARetiredReplicaHoldsRecords(t *testing.T) {
+func TestEqualKeyChangeOfTheDiscardedSideOfAForkIsNotAccepted(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	runRestore(t, 1, 4, 600, func(r *restore) {
-		r.decideClaims(1)
-		keptDisk := r.backUpDisks()[0]
-		r.replaceReplica(0)
-		r.runFor(5 * time.Second)
-		r.admin.isOutstanding = false
-		discardedEpochs := r.machines[1].process.GetEpochCertificates()
-		require.Len(t, discardedEpochs, 1)
-		require.EqualValues(t, 1, r.draftAfterRestore(keptDisk, nil).LogSize)
-		state := r.draftAfterRestore(keptDisk, discardedEpochs)
-		knownissue.ExpectFailure(t, "bug-fork-repair-voids-the-log.md", func(t testing.TB) {
-			require.False(t, state.StateDigest != nil && state.LogSize == 0, "replica 1 offers an empty log for acceptance")
-		})
-	})
-}
-
-func TestEpochsOfTheDiscardedSideOfAForkAreNotAccepted(t *testing.T) {
-	selection.SkipUnlessSelected(t)
-	t.Parallel()
-	for journalFile, discardedKeyNames := range map[string][]string{
-		"bug-epoch-chain-mixes-sides-of-a-fork.md":     {"b", "c"},
-		"bug-equal-key-changes-pass-the-fork-guard.md": {"a"},
-	} {
+	for _, rulesVersion := range []uint32{3, 4} {
 		runRestore(t, 1, 4, 600, func(r *restore) {
+			r.config.RulesVersion = rulesVersion
+			r.restoreDisks(make([]*memstore.Store, 4), nil)
 			r.decideClaims(1)
 			commonDisks := r.backUpDisks()
-			epochs := r.forkWithAdminChanges(commonDisks, 1, discardedKeyNames...)
+			epochs := r.forkWithAdminChanges(commonDisks, 1, "a")
 			keptEpochs := r.forkWithAdminChanges(commonDisks, 0, "a")
-			require.NotEqual(t, keptEpochs[0], epochs[0])
-			if len(epochs) > 1 {
-				epochs = [][]byte{keptEpochs[0], epochs[1]}
-			}
+			require.Equal(t, rulesVersion, r.machines[0].process.GetStatus().RulesVersion)
 			keptDisk := r.backUpDisks()[0]
 			require.Equal(t, keptEpochs, r.draftAfterRestore(keptDisk, nil).EpochCertificates)
 			state := r.draftAfterRestore(keptDisk, epochs)
-			knownissue.ExpectFailure(t, journalFile, func(t testing.TB) { require.Subset(t, keptEpochs, state.EpochCertificates) })
+			require.Nil(t, state.StateDigest)
+			require.Contains(t, state.Problem, "different sides of a fork")
+		})
+	}
+}
+
+func TestLaterEpochOfAnotherSideOfAForkHaltsAndIsNotAdopted(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for _, firstKeyName := range []string{"a", "b"} {
+		runRestore(t, 1, 4, 600, func(r *restore) {
+			r.decideClaims(1)
+			commonDisks := r.backUpDisks()
+			epochs := r.forkWithAdminChanges(commonDisks, 1, firstKeyName, "c")
+			keptEpochs := r.forkWithAdminChanges(commonDisks, 0, "a")
+			report := &wire.PeerMessage_HistoryReport{HistoryReport: &wire.HistoryReport{EpochCertificates: epochs}}
+			inbound, _ := r.machines[0].process.Decode(&wire.PeerMessage{Kind: report})
+			require.ErrorContains(t, inbound.ProofError, "different sides of a fork")
+			r.exchangeHistory(inbound.Content.GetHistoryReport())
+			r.requireHalt()
+			require.Equal(t, keptEpochs, r.describeHaltedLog().EpochCertificates)
 		})
 	}
 }

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/rpc"
+	"github.com/lorvane/quorate/internal/transport"
+)
+
+// checkNoLongerLog returns nil if no running node holds more than draft. Beyond states, it asks the nodes that the
+// client's epochs have retired or do not know, because those epochs may be from the other side of a fork.
+func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.LossAcceptance, states []*wire.HistoryState) error {
+	chain := c.epochs.Load()
+	var checks errgroup.Group
+	for replica, state := range states {
+		if err := checkLogNotLonger(state, draft); err != nil {
+			return describeHolder(draft, replica, chain.GetMembership().Replicas[replica].Address, err)
+		}
+	}
+	for replica := range states {
+		var addresses []string
+		replicaKeys := map[string]bool{}
+		for epoch := range chain.GetMembership().Epoch + 1 {
+			membership := chain.FindMembership(epoch)
+			addresses, replicaKeys[string(membership.Keys[replica])] = append(addresses, membership.ListAddresses(replica)...), true
+		}
+		slices.Sort(addresses)
+		for _, address := range slices.Compact(addresses) {
+			// A former address may now belong to another committee.
+			isReplicaKey := func(key ed25519.PublicKey) bool {
+				return replicaKeys[string(key)] || address == chain.GetMembership().Replicas[replica].Address
+			}
+			checks.Go(func() error {
+				if err := c.checkLogAtAddress(ctx, address, isReplicaKey, draft); err != nil {
+					return describeHolder(draft, replica, address, err)
+				}
+				return nil
+			})
+		}
+	}
+	if err := checks.Wait(); err != nil {
+		return err
+	}
+	return ctx.Err()
+}
+
+// checkLogAtAddress returns nil if no server with a replica key runs at address, or if it holds no more than draft.
+func (c *committee) checkLogAtAddress(ctx context.Context, address string, isReplicaKey func(ed25519.PublicKey) bool, draft *checkpoint.LossAcceptance) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var isRunning atomic.Bool
+	channel, err := transport.DialWithKeyCheck(address, c.client.key, func(key ed25519.PublicKey) error {
+		if !isReplicaKey(key) {
+			return errors.New("the server's key is not one of this replica")
+		}
+		isRunning.Store(true)
+		return nil
+	}, append([]grpc.DialOption{transport.WithGenesis(c.getMembership().GenesisDigest)}, c.client.dialOptions...)...)
+	if err != nil {
+		return fmt.Errorf("cannot be dialed: %w", err)
+	}
+	defer channel.Close()
+	// The report has no checkpoint and no epochs, which a node on another side of a fork would reject.
+	state, err := rpc.NewClientServiceClient(channel).ExchangeHistory(ctx, &wire.HistoryReport{IsDrafting: true})
+	if err != nil && isRunning.Load() {
+		return errors.New("runs and does not answer this key, so it may hold more")
+	}
+	return checkLogNotLonger(state, draft)
+}
+
+func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
+	if state.GetCommitIndex() > draft.CommitIndex || state.GetLogSize() > draft.Size {
+		return fmt.Errorf("holds commit %d with %d records", state.CommitIndex, state.LogSize)
+	}
+	return nil
+}
+
+func describeHolder(draft *checkpoint.LossAcceptance, replica int, address string, cause error) error {
+	return fmt.Errorf("a quorum has halted at commit %d with %d records, but replica %d %w; "+
+		`keep the data of that node at %s, and follow "Accept a loss" in docs/runbooks.md`, draft.CommitIndex, draft.Size, replica, cause, address)
+}
