@@ -99,15 +99,10 @@ func (l *Ledger) computeWatermarks() watermarks {
 
 // findQuorumWatermark returns the highest value that the watermarks of a quorum have reached.
 func (l *Ledger) findQuorumWatermark(getWatermark func(*wire.ReplicaState) uint64) uint64 {
-	values := l.sortWatermarks(getWatermark)
-	return values[len(values)-l.membership.GetQuorum()]
-}
-
-func (l *Ledger) sortWatermarks(getWatermark func(*wire.ReplicaState) uint64) []uint64 {
 	values := make([]uint64, 0, cluster.MaxReplicaCount)
 	for _, author := range l.state.Replicas {
 		values = append(values, getWatermark(author))
 	}
 	slices.Sort(values)
-	return values
+	return values[len(values)-l.membership.GetQuorum()]
 }

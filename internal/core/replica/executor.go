@@ -192,6 +192,7 @@ func (e *executor) Advance(now time.Duration) (Output, error) {
 }
 
 func (e *executor) runTick() {
+	e.adoptTimerAges()
 	if e.forkDetector.advanceTick(e.now, e.maySign()) {
 		e.sendHistoryReport(Broadcast)
 	}

@@ -85,7 +85,7 @@ func (e *executor) buildState() executionState {
 			allowsOptionalTransfer: !e.isVoting && e.counters.StateTransfers < maxOptionalTransfers,
 		},
 		time: e.now, commitIndex: e.ledger.GetCommitIndex(), logSize: e.ledger.GetLogSize(),
-		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot,
+		certifiedSize: e.certifier.latest.Size, snapshot: e.certifier.snapshot, timerAges: e.buildTimerAges(),
 	}
 	for replica := range e.peers {
 		state.excluded.SetMember(replica, e.ledger.IsExcluded(replica))

@@ -118,6 +118,8 @@ type executionState struct {
 	snapshot             Certified
 	// report follows all votes that have been handed over.
 	report blockReport
+	// timerAges is immutable.
+	timerAges *wire.TimerAges
 }
 
 // executionControl is the part of an executionState whose change wakes the orderer.

@@ -205,6 +205,7 @@ func (o *orderer) buildStatus() *wire.PeerMessage {
 		RetainedEpoch:       o.blocks.retained.epoch,
 		RetainedRound:       o.blocks.retained.round,
 		IsCatchingUp:        !o.recovery.isReady(),
+		TimerAges:           o.execution.timerAges,
 	}}}
 }
 

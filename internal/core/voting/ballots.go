@@ -123,7 +123,6 @@ func (p *Participant) IsAwaitingClaims() bool { return p.isAwaitingClaims }
 // ApplyEffects starts the timers of one commit's admissions, and requests or cancels ballots. A replica
 // that is not ready only cancels ballots, and calls Resume once it is.
 func (p *Participant) ApplyEffects(effects ledger.Effects, isReady bool) (Requests, error) {
-	p.readPreviousReport()
 	requests := Requests{Returned: effects.Returned, Closed: slices.Clone(effects.Replaced)}
 	for _, subject := range effects.Decided {
 		if ballots := p.ballots[subject]; ballots.isRequested() {
@@ -169,8 +168,6 @@ func (p *Participant) closeSubject(subject claim.Digest, requests *Requests) {
 func (p *Participant) AdoptSnapshot() Requests {
 	p.revoteTimer, p.expiryTimer, p.room.waitTimer, p.windowTimer = watermarkTimer{}, watermarkTimer{}, watermarkTimer{}, windowTimer{}
 	p.observed = observations{health: p.observed.health}
-	p.resumption.admissionCount = 0
-	p.readPreviousReport()
 	var requests Requests
 	compareSubjects := func(left, right claim.Digest) int { return bytes.Compare(left[:], right[:]) }
 	for _, subject := range slices.SortedFunc(maps.Keys(p.ballots), compareSubjects) {
@@ -190,7 +187,7 @@ func (p *Participant) Resume() (Requests, error) {
 	if err != nil {
 		return Requests{}, err
 	}
-	p.resumeTimers()
+	p.addAdmissions(p.ledger.GetAdmissionCount(), p.ledger.FindLongestOpenWindow(), 0)
 	var requests Requests
 	for _, attempt := range attempts {
 		p.requestBallot(attempt, &requests)

@@ -72,6 +72,8 @@ type Participant struct {
 	clock                    votingClock
 	revoteTimer, expiryTimer watermarkTimer
 	windowTimer              windowTimer
+	// heldDuration is the total time for which a model outage or a stall of dispersal has held the replica's ballots.
+	heldDuration time.Duration
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.
@@ -81,7 +83,6 @@ type Participant struct {
 	// observed is current as of the last AdvanceTimers, and reported is what the last block said.
 	observed, reported observations
 	room               roomReporter
-	resumption         resumption
 }
 
 // NewParticipant returns a Participant that reads state and never changes it.

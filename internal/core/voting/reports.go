@@ -36,8 +36,9 @@ func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	if hasResumed || ownRound < p.ownRound {
 		p.restartWindows(ownRound)
 	}
-	if wasPaused {
-		p.recordPause()
+	// Dispersal also stalls at a replica that is cut off, for which the committee does not wait.
+	if state.IsHoldingBallots || state.IsDispersalStalled && state.CanOrder {
+		p.heldDuration += step
 	}
 	p.ownRound, p.nextDeadline = ownRound, noDeadline
 	p.advanceWatermarks()
@@ -53,12 +54,9 @@ func (p *Participant) addAdmissions(admissionCount uint64, window, lineWait time
 	if admissionCount <= p.revoteTimer.markedCount {
 		return 0
 	}
-	if p.clock.elapsed < p.resumption.pauseLagEndTime {
-		p.resumption.admissionCount = admissionCount
-	}
 	expiryReduction = max(0, lineWait-p.config.Expiry/4)
 	mark := admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed, window: window}
-	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - expiryReduction})
+	p.expiryTimer.addMark(admissionMark{admissionCount: admissionCount, startTime: p.clock.elapsed - expiryReduction, heldDuration: p.heldDuration})
 	p.revoteTimer.addMark(mark)
 	p.enterPhase(phaseAnnouncing, p.config.GetRounds().AtCommit, mark)
 	p.advanceWatermarks()
@@ -77,7 +75,7 @@ func (p *Participant) advanceWatermarks() {
 	p.passMarks(&p.expiryTimer, func(mark admissionMark) time.Duration { return mark.startTime + p.config.Expiry })
 	p.advanceWindows()
 	p.observed.revoteWatermark, p.observed.windowWatermark, p.observed.expiryWatermark =
-		p.revoteTimer.watermark, p.windowTimer[phaseAccepting].watermark, p.computeExpiryWatermark()
+		p.revoteTimer.watermark, p.windowTimer[phaseAccepting].watermark, p.expiryTimer.watermark
 }
 
 // advanceSilences adds step to the silence of each peer that has sent nothing meanwhile. That continues during
@@ -93,7 +91,7 @@ func (p *Participant) advanceSilences(step time.Duration, wasPaused bool) {
 	for peer := range p.silences {
 		silence := min(p.silences[peer]+step, p.config.GetSilenceDuration(peer))
 		switch {
-		case silence >= max(UnreachableTimeout+window, p.config.Expiry), p.isStillAbsent(peer):
+		case silence >= max(UnreachableTimeout+window, p.config.Expiry):
 			current.absent.Add(peer)
 			current.unreachable.Add(peer)
 		case !p.clock.isRunning && heardCount < p.ledger.GetMembership().GetQuorum():

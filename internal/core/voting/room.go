@@ -22,8 +22,6 @@ type roomReporter struct {
 	// The marks of waitTimer hold line counts.
 	waitTimer             watermarkTimer
 	reportedWaitWatermark uint64
-	// passedStartTime is the start of the newest mark of waitTimer that has run out.
-	passedStartTime time.Duration
 }
 
 // getWaitTimeout returns the time after which a claim in the waiting line is returned. With the default
@@ -44,7 +42,7 @@ func (p *Participant) measureLineWait(lineIndex *uint64) time.Duration {
 	case lineIndex == nil:
 		return 0
 	case *lineIndex < p.room.waitTimer.watermark:
-		return min(p.clock.GetLastReading()-p.room.passedStartTime, p.getMaxWaitTimeout())
+		return min(p.clock.GetLastReading()-p.room.waitTimer.passedStartTime, p.getMaxWaitTimeout())
 	}
 	for _, mark := range p.room.waitTimer.marks {
 		if *lineIndex < mark.admissionCount {
@@ -58,12 +56,9 @@ func (p *Participant) measureLineWait(lineIndex *uint64) time.Duration {
 func (p *Participant) advanceWaitTimer() {
 	now := p.clock.GetLastReading()
 	p.room.waitTimer.addMark(admissionMark{admissionCount: p.ledger.GetLineCount(), startTime: now})
-	passed := p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
+	p.passMarks(&p.room.waitTimer, func(mark admissionMark) time.Duration {
 		return p.clock.elapsed + mark.startTime + p.getWaitTimeout() - now
 	})
-	if len(passed) > 0 {
-		p.room.passedStartTime = passed[len(passed)-1].startTime
-	}
 }
 
 // countRoom deducts the attempts that were admitted after the host's estimate.

@@ -558,7 +558,8 @@ type PeerStatus struct {
 	RetainedEpoch uint32 `protobuf:"varint,5,opt,name=retained_epoch,json=retainedEpoch,proto3" json:"retained_epoch,omitempty"`
 	RetainedRound uint64 `protobuf:"varint,6,opt,name=retained_round,json=retainedRound,proto3" json:"retained_round,omitempty"`
 	// The sender has not been ready since its start or its last state transfer, so it casts no votes.
-	IsCatchingUp  bool `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	IsCatchingUp  bool       `protobuf:"varint,7,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
+	TimerAges     *TimerAges `protobuf:"bytes,12,opt,name=timer_ages,json=timerAges,proto3" json:"timer_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -642,6 +643,78 @@ func (x *PeerStatus) GetIsCatchingUp() bool {
 	return false
 }
 
+func (x *PeerStatus) GetTimerAges() *TimerAges {
+	if x != nil {
+		return x.TimerAges
+	}
+	return nil
+}
+
+// TimerAges describes the sender's timers. Each list divides the duration of its timer into max_elements steps.
+// All indexes below element i have an age of at least i+1 steps.
+type TimerAges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The log generation to which the indexes belong.
+	Generation uint32 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	// Admission indexes, in steps of the expiry.
+	ExpiryWatermarks []uint64 `protobuf:"varint,2,rep,packed,name=expiry_watermarks,json=expiryWatermarks,proto3" json:"expiry_watermarks,omitempty"`
+	// Line indexes, in steps of the longest wait timeout.
+	WaitWatermarks []uint64 `protobuf:"varint,3,rep,packed,name=wait_watermarks,json=waitWatermarks,proto3" json:"wait_watermarks,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TimerAges) Reset() {
+	*x = TimerAges{}
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TimerAges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TimerAges) ProtoMessage() {}
+
+func (x *TimerAges) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TimerAges.ProtoReflect.Descriptor instead.
+func (*TimerAges) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TimerAges) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *TimerAges) GetExpiryWatermarks() []uint64 {
+	if x != nil {
+		return x.ExpiryWatermarks
+	}
+	return nil
+}
+
+func (x *TimerAges) GetWaitWatermarks() []uint64 {
+	if x != nil {
+		return x.WaitWatermarks
+	}
+	return nil
+}
+
 type RecoveryRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -651,7 +724,7 @@ type RecoveryRequest struct {
 
 func (x *RecoveryRequest) Reset() {
 	*x = RecoveryRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +736,7 @@ func (x *RecoveryRequest) String() string {
 func (*RecoveryRequest) ProtoMessage() {}
 
 func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[5]
+	mi := &file_quorate_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +749,7 @@ func (x *RecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRequest.ProtoReflect.Descriptor instead.
 func (*RecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RecoveryRequest) GetIncarnation() uint64 {
@@ -702,7 +775,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +787,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[6]
+	mi := &file_quorate_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +800,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryReport) GetIncarnation() uint64 {
@@ -773,7 +846,7 @@ type SnapshotOfferRequest struct {
 
 func (x *SnapshotOfferRequest) Reset() {
 	*x = SnapshotOfferRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +858,7 @@ func (x *SnapshotOfferRequest) String() string {
 func (*SnapshotOfferRequest) ProtoMessage() {}
 
 func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[7]
+	mi := &file_quorate_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +871,7 @@ func (x *SnapshotOfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOfferRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotOfferRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type SnapshotOffer struct {
@@ -813,7 +886,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +898,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[8]
+	mi := &file_quorate_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +911,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotOffer) GetCheckpoint() []byte {
@@ -865,7 +938,7 @@ type LogRequest struct {
 
 func (x *LogRequest) Reset() {
 	*x = LogRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +950,7 @@ func (x *LogRequest) String() string {
 func (*LogRequest) ProtoMessage() {}
 
 func (x *LogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[9]
+	mi := &file_quorate_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +963,7 @@ func (x *LogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRequest.ProtoReflect.Descriptor instead.
 func (*LogRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogRequest) GetFirstIndex() uint64 {
@@ -917,7 +990,7 @@ type LogResponse struct {
 
 func (x *LogResponse) Reset() {
 	*x = LogResponse{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1002,7 @@ func (x *LogResponse) String() string {
 func (*LogResponse) ProtoMessage() {}
 
 func (x *LogResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[10]
+	mi := &file_quorate_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1015,7 @@ func (x *LogResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogResponse.ProtoReflect.Descriptor instead.
 func (*LogResponse) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LogResponse) GetTreeSize() uint64 {
@@ -969,7 +1042,7 @@ type SnapshotChunkRequest struct {
 
 func (x *SnapshotChunkRequest) Reset() {
 	*x = SnapshotChunkRequest{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1054,7 @@ func (x *SnapshotChunkRequest) String() string {
 func (*SnapshotChunkRequest) ProtoMessage() {}
 
 func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[11]
+	mi := &file_quorate_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1067,7 @@ func (x *SnapshotChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunkRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotChunkRequest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotChunkRequest) GetCommitIndex() uint64 {
@@ -1022,7 +1095,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1107,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_peer_proto_msgTypes[12]
+	mi := &file_quorate_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1120,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_quorate_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotChunk) GetCommitIndex() uint64 {
@@ -1108,7 +1181,7 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x04kindJ\x04\b\x04\x10\aJ\x04\b\x12\x10\x15\"\\\n" +
 	"\x13CheckpointSignature\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12\"\n" +
-	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\x9d\x02\n" +
+	"\tsignature\x18\x02 \x01(\fB\x04\x88\xb5\x18@R\tsignature\"\xd3\x02\n" +
 	"\n" +
 	"PeerStatus\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\rR\x05epoch\x12#\n" +
@@ -1117,7 +1190,15 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x15snapshot_commit_index\x18\x04 \x01(\x04R\x13snapshotCommitIndex\x12%\n" +
 	"\x0eretained_epoch\x18\x05 \x01(\rR\rretainedEpoch\x12%\n" +
 	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\x12$\n" +
-	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\"3\n" +
+	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\x124\n" +
+	"\n" +
+	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\x8d\x01\n" +
+	"\tTimerAges\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\rR\n" +
+	"generation\x121\n" +
+	"\x11expiry_watermarks\x18\x02 \x03(\x04B\x04\x90\xb5\x18 R\x10expiryWatermarks\x12-\n" +
+	"\x0fwait_watermarks\x18\x03 \x03(\x04B\x04\x90\xb5\x18\x10R\x0ewaitWatermarks\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xf1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +
@@ -1160,61 +1241,63 @@ func file_quorate_v1_peer_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_peer_proto_rawDescData
 }
 
-var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_quorate_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_quorate_v1_peer_proto_goTypes = []any{
 	(*Heartbeat)(nil),            // 0: quorate.v1.Heartbeat
 	(*Envelope)(nil),             // 1: quorate.v1.Envelope
 	(*PeerMessage)(nil),          // 2: quorate.v1.PeerMessage
 	(*CheckpointSignature)(nil),  // 3: quorate.v1.CheckpointSignature
 	(*PeerStatus)(nil),           // 4: quorate.v1.PeerStatus
-	(*RecoveryRequest)(nil),      // 5: quorate.v1.RecoveryRequest
-	(*RecoveryReport)(nil),       // 6: quorate.v1.RecoveryReport
-	(*SnapshotOfferRequest)(nil), // 7: quorate.v1.SnapshotOfferRequest
-	(*SnapshotOffer)(nil),        // 8: quorate.v1.SnapshotOffer
-	(*LogRequest)(nil),           // 9: quorate.v1.LogRequest
-	(*LogResponse)(nil),          // 10: quorate.v1.LogResponse
-	(*SnapshotChunkRequest)(nil), // 11: quorate.v1.SnapshotChunkRequest
-	(*SnapshotChunk)(nil),        // 12: quorate.v1.SnapshotChunk
-	(*RelayFrame)(nil),           // 13: quorate.v1.RelayFrame
-	(*ArchiveRequest)(nil),       // 14: quorate.v1.ArchiveRequest
-	(*ArchiveResponse)(nil),      // 15: quorate.v1.ArchiveResponse
-	(*HistoryReport)(nil),        // 16: quorate.v1.HistoryReport
-	(*Acknowledgement)(nil),      // 17: quorate.v1.Acknowledgement
-	(*RoundCertificate)(nil),     // 18: quorate.v1.RoundCertificate
-	(*SyncRequest)(nil),          // 19: quorate.v1.SyncRequest
-	(*SyncResponse)(nil),         // 20: quorate.v1.SyncResponse
-	(*BlockHeader)(nil),          // 21: quorate.v1.BlockHeader
-	(*LogRange)(nil),             // 22: quorate.v1.LogRange
+	(*TimerAges)(nil),            // 5: quorate.v1.TimerAges
+	(*RecoveryRequest)(nil),      // 6: quorate.v1.RecoveryRequest
+	(*RecoveryReport)(nil),       // 7: quorate.v1.RecoveryReport
+	(*SnapshotOfferRequest)(nil), // 8: quorate.v1.SnapshotOfferRequest
+	(*SnapshotOffer)(nil),        // 9: quorate.v1.SnapshotOffer
+	(*LogRequest)(nil),           // 10: quorate.v1.LogRequest
+	(*LogResponse)(nil),          // 11: quorate.v1.LogResponse
+	(*SnapshotChunkRequest)(nil), // 12: quorate.v1.SnapshotChunkRequest
+	(*SnapshotChunk)(nil),        // 13: quorate.v1.SnapshotChunk
+	(*RelayFrame)(nil),           // 14: quorate.v1.RelayFrame
+	(*ArchiveRequest)(nil),       // 15: quorate.v1.ArchiveRequest
+	(*ArchiveResponse)(nil),      // 16: quorate.v1.ArchiveResponse
+	(*HistoryReport)(nil),        // 17: quorate.v1.HistoryReport
+	(*Acknowledgement)(nil),      // 18: quorate.v1.Acknowledgement
+	(*RoundCertificate)(nil),     // 19: quorate.v1.RoundCertificate
+	(*SyncRequest)(nil),          // 20: quorate.v1.SyncRequest
+	(*SyncResponse)(nil),         // 21: quorate.v1.SyncResponse
+	(*BlockHeader)(nil),          // 22: quorate.v1.BlockHeader
+	(*LogRange)(nil),             // 23: quorate.v1.LogRange
 }
 var file_quorate_v1_peer_proto_depIdxs = []int32{
 	2,  // 0: quorate.v1.Envelope.messages:type_name -> quorate.v1.PeerMessage
-	13, // 1: quorate.v1.Envelope.frames:type_name -> quorate.v1.RelayFrame
+	14, // 1: quorate.v1.Envelope.frames:type_name -> quorate.v1.RelayFrame
 	3,  // 2: quorate.v1.PeerMessage.checkpoint_signature:type_name -> quorate.v1.CheckpointSignature
 	4,  // 3: quorate.v1.PeerMessage.status:type_name -> quorate.v1.PeerStatus
-	5,  // 4: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
-	6,  // 5: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
-	7,  // 6: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
-	8,  // 7: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
-	9,  // 8: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
-	10, // 9: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
-	11, // 10: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
-	12, // 11: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
-	14, // 12: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
-	15, // 13: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
-	16, // 14: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
-	17, // 15: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
-	18, // 16: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
-	19, // 17: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
-	20, // 18: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
-	21, // 19: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
-	21, // 20: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
-	18, // 21: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
-	22, // 22: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 4: quorate.v1.PeerMessage.recovery_request:type_name -> quorate.v1.RecoveryRequest
+	7,  // 5: quorate.v1.PeerMessage.recovery_report:type_name -> quorate.v1.RecoveryReport
+	8,  // 6: quorate.v1.PeerMessage.snapshot_offer_request:type_name -> quorate.v1.SnapshotOfferRequest
+	9,  // 7: quorate.v1.PeerMessage.snapshot_offer:type_name -> quorate.v1.SnapshotOffer
+	10, // 8: quorate.v1.PeerMessage.log_request:type_name -> quorate.v1.LogRequest
+	11, // 9: quorate.v1.PeerMessage.log_response:type_name -> quorate.v1.LogResponse
+	12, // 10: quorate.v1.PeerMessage.snapshot_chunk_request:type_name -> quorate.v1.SnapshotChunkRequest
+	13, // 11: quorate.v1.PeerMessage.snapshot_chunk:type_name -> quorate.v1.SnapshotChunk
+	15, // 12: quorate.v1.PeerMessage.archive_request:type_name -> quorate.v1.ArchiveRequest
+	16, // 13: quorate.v1.PeerMessage.archive_response:type_name -> quorate.v1.ArchiveResponse
+	17, // 14: quorate.v1.PeerMessage.history_report:type_name -> quorate.v1.HistoryReport
+	18, // 15: quorate.v1.PeerMessage.acknowledgement:type_name -> quorate.v1.Acknowledgement
+	19, // 16: quorate.v1.PeerMessage.round_certificate:type_name -> quorate.v1.RoundCertificate
+	20, // 17: quorate.v1.PeerMessage.sync_request:type_name -> quorate.v1.SyncRequest
+	21, // 18: quorate.v1.PeerMessage.sync_response:type_name -> quorate.v1.SyncResponse
+	22, // 19: quorate.v1.PeerMessage.conflicting_header:type_name -> quorate.v1.BlockHeader
+	5,  // 20: quorate.v1.PeerStatus.timer_ages:type_name -> quorate.v1.TimerAges
+	22, // 21: quorate.v1.RecoveryReport.requester_header:type_name -> quorate.v1.BlockHeader
+	19, // 22: quorate.v1.RecoveryReport.certificate:type_name -> quorate.v1.RoundCertificate
+	23, // 23: quorate.v1.LogResponse.range:type_name -> quorate.v1.LogRange
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_peer_proto_init() }
@@ -1257,7 +1340,7 @@ func file_quorate_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_peer_proto_rawDesc), len(file_quorate_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

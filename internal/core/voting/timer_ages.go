@@ -1,0 +1,106 @@
+package voting
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lorvane/quorate/internal/protocol/wire"
+)
+
+// An expiry and a return from the waiting line need the timers of a quorum, so restarts, pauses or partitions
+// of replicas in turn would postpone them. Replicas therefore exchange the ages of these timers, and each adopts
+// an age that f+1 peers report. By induction an honest replica has measured all of that age, so Byzantine ones
+// cannot shorten a timer. No age is stored: a restart of all replicas loses the model calls, and the timers with them.
+
+// The ages of a timer are reported in this many steps of its duration.
+const expiryStepCount, waitStepCount = 32, 16
+
+// BuildTimerAges returns the ages for the replica's status, or nil if no claim needs a timer.
+func (p *Participant) BuildTimerAges() *wire.TimerAges {
+	openIndex, hasOpenTally := p.ledger.GetOldestOpenIndex()
+	if !hasOpenTally && p.ledger.GetWaitingCount() == 0 {
+		return nil
+	}
+	ages := &wire.TimerAges{}
+	if hasOpenTally {
+		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.clock.elapsed, p.config.Expiry, expiryStepCount, openIndex)
+	}
+	if p.ledger.GetWaitingCount() > 0 {
+		ages.WaitWatermarks = p.room.waitTimer.listAgeWatermarks(p.clock.GetLastReading(), p.getMaxWaitTimeout(), waitStepCount, 0)
+	}
+	return ages
+}
+
+// AdoptTimerAges advances the timers to the ages that f+1 elements of peerAges reach. It deducts the time for which
+// the replica has held its ballots since an admission, because that must postpone the expiry whatever the peers do.
+func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
+	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
+		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
+			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration
+		})
+	}
+	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetWaitWatermarks, waitStepCount) {
+		p.room.waitTimer.lowerStartTimes(watermark, func(admissionMark) time.Duration {
+			return p.clock.GetLastReading() - computeStepAge(p.getMaxWaitTimeout(), step, waitStepCount)
+		})
+	}
+	p.advanceWatermarks()
+}
+
+func computeStepAge(duration time.Duration, step, stepCount int) time.Duration {
+	return duration * time.Duration(step+1) / time.Duration(stepCount)
+}
+
+// listHonestWatermarks returns, for each of up to stepCount steps, the highest watermark that f+1 peers report.
+func (p *Participant) listHonestWatermarks(peerAges []*wire.TimerAges, getWatermarks func(*wire.TimerAges) []uint64, stepCount int) (watermarks []uint64) {
+	faultLimit, reported := p.ledger.GetMembership().GetFaultLimit(), make([]uint64, 0, len(peerAges))
+	for step := range stepCount {
+		reported = reported[:0]
+		for _, ages := range peerAges {
+			if peerWatermarks := getWatermarks(ages); step < len(peerWatermarks) {
+				reported = append(reported, peerWatermarks[step])
+			}
+		}
+		if len(reported) <= faultLimit {
+			break
+		}
+		slices.Sort(reported)
+		watermarks = append(watermarks, reported[len(reported)-1-faultLimit])
+	}
+	return watermarks
+}
+
+// listAgeWatermarks returns, for each of stepCount steps of duration, the count up to which all timers have that
+// age at the time now. It omits the steps that cover no index from firstIndex on.
+func (t *watermarkTimer) listAgeWatermarks(now, duration time.Duration, stepCount int, firstIndex uint64) []uint64 {
+	watermarks := make([]uint64, stepCount)
+	watermark, marks := t.watermark, t.marks
+	for step := stepCount - 1; step >= 0; step-- {
+		maxStartTime := now - computeStepAge(duration, step, stepCount)
+		for len(marks) > 0 && marks[0].startTime <= maxStartTime {
+			watermark, marks = marks[0].admissionCount, marks[1:]
+		}
+		// A shortened wait timeout runs out before duration.
+		if watermark <= firstIndex || watermark == t.watermark && t.passedStartTime > maxStartTime {
+			watermarks = watermarks[:step]
+		} else {
+			watermarks[step] = watermark
+		}
+	}
+	return watermarks
+}
+
+// lowerStartTimes moves the start of each timer below watermark to computeStartTime, if that is earlier.
+func (t *watermarkTimer) lowerStartTimes(watermark uint64, computeStartTime func(admissionMark) time.Duration) {
+	for index, firstIndex := 0, t.watermark; index < len(t.marks) && firstIndex < watermark; index++ {
+		mark := t.marks[index]
+		if startTime := computeStartTime(mark); startTime < mark.startTime {
+			if mark.admissionCount > watermark {
+				t.marks = slices.Insert(t.marks, index, mark)
+				t.marks[index].admissionCount = watermark
+			}
+			t.marks[index].startTime = startTime
+		}
+		firstIndex = mark.admissionCount
+	}
+}
