@@ -1,4 +1,4 @@
-# Five seconds of HTTP 503 turned four denials into abstentions
+# Five seconds of HTTP 503 turned four denials into abstentions (partly open)
 
 **Found by** an independent model tester of rules version 4.
 
@@ -22,12 +22,22 @@ A second independent model tester had the claim paid in five more cases.
 | 1.2 s of 404, or of 503 with `Retry-After: 30` | 4 s | The wait of 15 s applied only to a confirmed outage. | It applies from the first failure. |
 | 0.2 s of 404 | 1 s | No probe failed, so the node took the claim for the cause. | A ballot with one failed call makes a second after the probe. |
 | 13 s of 503 | 2.5 s | The wait ended during the successful probe. | Ballots await that probe. |
-| 6 s of 503 | 7.5 s | The call starts only after the probe's reply, and misses the expiry. | **Open.** |
+| 6 s of 503 | 7.5 s | The call starts only after the probe's reply, and misses the expiry. | See below. |
 
 **Cost.** A claim that the endpoint refuses costs a second call. Its abstention waits for two probes, within the expiry, where it waited at most 4 s.
 
 **Test.** `TestBallotIsAnsweredAfterRecovery`.
 
-**Still open.** A ballot is lost if the time until the successful probe starts plus two model latencies exceeds the expiry. The other nine replicas can then pay
-a claim that four would deny. A fix has to start calls beside a probe in flight, without filling the slots of an endpoint that hangs or limits the rate. It has not been attempted.
-`TestSlowModelAnswersAfterRecovery` shows the bug and is marked as expected to fail.
+## Slow models, and outages of 15 to 20 s
+
+**Fix.** The waiting ballots call beside a probe once it has been in flight for 250 ms longer than any failed one. Each does so once for each probe, within `max_concurrency`,
+so an endpoint that keeps failing at the same speed gets no further call. Ballots wait for the expiry instead of 15 s, as the ledger does for a node that is down.
+
+On 13 real nodes, 6 s of 503 before models of 7.5 s, and 17 s before models of 1 s, each had the claim paid. Both claims are now contested.
+
+**Cost.** In a lasting outage, the first claims wait 20 s instead of 15 s. `TestBallotsOutlastAShortOutage` had required the earlier abstention, and now allows 20.5 s.
+
+**Test.** `TestSlowModelAnswersAfterRecovery`, `TestBallotsOfASlowModelOutlastAnExhaustedQuota`, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` for the cost.
+
+**Still open.** The probe occupies one slot, so a ballot that finds no other still needs two latencies.
+Expected to fail: `TestSlowModelWithOneSlotAnswersAfterRecovery`.

@@ -7,8 +7,11 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
-// The latency of a reply correlates with its answer, so by default calls do not race. One backup call covers
-// a lost request. Its answer is used only if the primary call fails or can no longer reach the tally.
+// The latency of a reply correlates with its answer, so by default calls do not race. A backup call covers
+// a lost request. The other replicas could pay a claim that this one would deny, so no budget and no overload refuses it.
+
+// maxBackupCount allows one backup call after the answer window, and one for a fault that lasts until near the expiry.
+const maxBackupCount = 2
 
 // backupMargin is the time before the expiry, beyond the delay of a vote, at which a backup call's answer is used.
 // It covers a pause that is too short to be detected.
@@ -16,17 +19,43 @@ const backupMargin = timing.PauseThreshold + updateInterval
 
 // getTimeUntilBackupCall requires the evaluator's mutex.
 func (r *race) getTimeUntilBackupCall() time.Duration {
-	e := r.evaluator
-	return r.startTime + max(r.attempt.Policy.GetAnswerWindow(), 2*e.hedging.latency.median) - e.now
+	e, window, reduction := r.evaluator, r.attempt.Policy.GetAnswerWindow(), time.Duration(r.attempt.expiryReduction.Load())
+	maxLatency := 2 * e.hedging.latency.servedMedian
+	if e.hedging.latency.servedMedian < window {
+		// The backup call of a timely model gets as much time as the primary call has had.
+		maxLatency = min(maxLatency, (e.config.Timeout-reduction)/2)
+	}
+	previousStartTime, lastStartTime := max(r.callStartTime, r.backupStartTime), r.getExpiryTime()-backupMargin-maxLatency
+	return max(r.startTime+window, previousStartTime+maxLatency, min(previousStartTime+window, lastStartTime)) - e.now
 }
 
-func (r *race) countDueBackupCalls() int {
+// isBackupCallDue requires the evaluator's mutex.
+func (r *race) isBackupCallDue() bool {
+	// Without a free slot, the call displaces another. A reply to a later request then has to show that not all calls are slow.
+	l := &r.evaluator.limiter
+	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() || l.servedStartTime > r.callStartTime)
+}
+
+func (r *race) startDueBackupCall() {
+	if r.settings.Hedging == model.HedgingOff || r.backupCount == maxBackupCount || len(r.answers) > 0 ||
+		!r.isCallInFlight.Load() || r.attempt.isWaiting.Load() || r.attempt.isDecided.Load() {
+		return
+	}
 	e := r.evaluator
 	e.lockState()
 	defer e.mutex.Unlock()
-	// Without a reply to any other call, the model may only be slow.
-	if r.settings.Hedging == model.HedgingOff || r.attempt.isDecided.Load() || e.hedging.latency.median == 0 || r.getTimeUntilBackupCall() > 0 {
-		return 0
+	if !r.isBackupCallDue() {
+		return
 	}
-	return 1
+	e.hedging.budget.spendCall()
+	r.extraCallCount++
+	r.backupCount, r.backupStartTime = r.backupCount+1, e.now
+	call := r.newCall(r.extraCallCount)
+	r.startCall(false, func() Evaluation {
+		if reason := r.waitForSlot(r.extraContext); reason != "" {
+			return Evaluation{AbstentionReason: reason}
+		}
+		reply, err := e.callInSlot(r.extraContext, hedgeCall, call)
+		return EvaluateReply(call, reply, err)
+	})
 }

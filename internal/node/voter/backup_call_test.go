@@ -2,9 +2,11 @@ package voter
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
@@ -57,6 +59,52 @@ func TestDefaultBallotTakesThePrimaryCallUnlessItIsLost(t *testing.T) {
 				require.EqualValues(t, test.expectedExtraCount+ordinal-firstOrdinal, f.extraCount.Load(), "%+v", test)
 			})
 		}
+	}
+}
+
+func TestEveryLostRequestIsRepeatedBeforeTheExpiry(t *testing.T) {
+	for name, test := range map[string]struct {
+		settings                                  string
+		latency, lossDuration                     time.Duration
+		ballotCount                               int
+		isCold, isOverloaded, isFirstCallRejected bool
+	}{
+		"overloaded node":       {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true},
+		"overloaded and racing": {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true, settings: "hedging: fast"},
+		"beyond the budget":     {latency: time.Second, lossDuration: time.Second, ballotCount: 600},
+		"no earlier reply":      {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isCold: true},
+		"lost retry":            {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isFirstCallRejected: true},
+		"one free slot":         {latency: time.Second, lossDuration: time.Second, ballotCount: 3, settings: "max_concurrency: 4"},
+		"lost backup call":      {latency: time.Second, lossDuration: 14 * time.Second, ballotCount: 3},
+		"slow model":            {latency: 7500 * time.Millisecond, lossDuration: 6 * time.Second, ballotCount: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(test.latency)+"}, settings: {"+test.settings+"}}", func(t *testing.T, f *loadFixture) {
+				for !test.isCold && f.startedCount.Load() < minLatencySampleCount {
+					f.evaluateBallot(firstOrdinal)
+				}
+				startTime := time.Now()
+				if test.isOverloaded {
+					f.controller.RecordReturn(time.Since(f.startTime) + testTimeout)
+				}
+				f.intercept = func(ctx context.Context, call model.Call) error {
+					if call.Claim != model.ProbeClaim {
+						f.mutex.Lock()
+						assert.LessOrEqual(t, f.limiter.inFlightCount, f.settings.MaxConcurrency)
+						f.mutex.Unlock()
+					}
+					if test.isFirstCallRejected && time.Since(startTime) == 0 {
+						return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+					}
+					if time.Since(startTime) < test.lossDuration {
+						<-ctx.Done()
+					}
+					return ctx.Err()
+				}
+				f.forceBurst(t, test.ballotCount)
+				f.requireAnsweredShare(t, 1)
+			})
+		})
 	}
 }
 

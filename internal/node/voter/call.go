@@ -41,10 +41,13 @@ func (r *race) callWithRetries() Evaluation {
 		kind = revoteCall
 	}
 	for wasRateLimited := false; ; kind = retryCall {
-		if reason := r.waitForSlot(); reason != "" {
+		if !r.waitForEndpoint() {
+			return Evaluation{AbstentionReason: ReasonModelUnavailable}
+		}
+		if reason := r.waitForSlot(r.ctx); reason != "" {
 			return Evaluation{AbstentionReason: reason}
 		}
-		reply, err := e.callInSlot(r.ctx, kind, call)
+		reply, err := r.makePrimaryCall(kind, call)
 		failure, isFailure := errors.AsType[*model.EndpointError](err)
 		if !isFailure {
 			if wasRateLimited && r.ctx.Err() == nil {
@@ -60,7 +63,11 @@ func (r *race) callWithRetries() Evaluation {
 		e.lockState()
 		e.raiseSuspicion()
 		suspicion, remainingTime := e.outage.suspicion, r.deadline-e.timeoutTime
+		isOutage := e.outage.isConfirmed()
 		e.mutex.Unlock()
+		if isOutage {
+			continue // The probes pace the calls, and a back-off could outlast the outage.
+		}
 		backOff := minBackOff << min(retryCount, maxBackOffExponent)
 		backOff = max(failure.RetryAfter, backOff-rand.N(backOff/4))
 		// The limiter has reacted to errConcurrencyExceeded, so that retry does not count.
@@ -69,28 +76,40 @@ func (r *race) callWithRetries() Evaluation {
 		}
 		// A delay beyond the deadline is not awaited, so that no replica waits for the abstention.
 		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && backOff < remainingTime
-		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !e.waitForRecovery(r.ctx, suspicion, call.RetryCount == 1) {
+		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !r.waitForRecovery(suspicion, call.RetryCount == 1) {
 			return EvaluateReply(call, reply, err)
 		}
 	}
 }
 
-// waitForSlot takes a slot for the primary call, or returns the reason to abstain. Second ballots
+// waitForEndpoint holds the ballot during a confirmed outage, and reports whether it may make a call.
+func (r *race) waitForEndpoint() bool {
+	e := r.evaluator
+	e.lockState()
+	suspicion, isOutage := e.outage.suspicion, e.outage.isConfirmed()
+	e.mutex.Unlock()
+	return !isOutage || r.waitForRecovery(suspicion, false)
+}
+
+// makePrimaryCall requires a slot.
+func (r *race) makePrimaryCall(kind callKind, call model.Call) (model.Reply, error) {
+	e := r.evaluator
+	e.lockState()
+	r.callStartTime = e.now
+	e.mutex.Unlock()
+	r.isCallInFlight.Store(true)
+	defer r.isCallInFlight.Store(false)
+	return e.callInSlot(r.ctx, kind, call)
+}
+
+// waitForSlot takes a slot for a primary or backup call, or returns the reason to abstain. Second ballots
 // are served first, because their attempts are the oldest, and then first ballots by their age.
-func (r *race) waitForSlot() (abstentionReason string) {
-	if r.ctx.Err() != nil {
+func (r *race) waitForSlot(ctx context.Context) (abstentionReason string) {
+	if ctx.Err() != nil {
 		return ReasonModelTimeout
 	}
 	e := r.evaluator
 	e.lockState()
-	for e.outage.isConfirmed() {
-		suspicion := e.outage.suspicion
-		e.mutex.Unlock()
-		if !e.waitForRecovery(r.ctx, suspicion, false) {
-			return ReasonModelUnavailable
-		}
-		e.lockState()
-	}
 	priorityTime := r.startTime
 	if r.attempt.isSecondBallot() {
 		priorityTime -= e.config.Timeout
@@ -102,12 +121,12 @@ func (r *race) waitForSlot() (abstentionReason string) {
 	}
 	select {
 	case <-request.granted:
-	case <-r.ctx.Done():
+	case <-ctx.Done():
 	}
 	e.lockState()
 	defer e.mutex.Unlock()
 	switch {
-	case r.ctx.Err() != nil:
+	case ctx.Err() != nil:
 		abstentionReason = ReasonModelTimeout
 	case r.attempt.isDecided.Load() && e.now-r.startTime > (r.attempt.Policy.GetAnswerWindow()+e.config.Timeout)/2:
 		// In a queue that keeps growing, every call would otherwise start just before its timeout.

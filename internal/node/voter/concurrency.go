@@ -63,6 +63,8 @@ type concurrencyLimiter struct {
 	// Of the startedCount calls, the first dequeuedCount started no later than a call that has been served.
 	startedCount, dequeuedCount int
 	servedCount                 int
+	// servedStartTime is the latest start of a call that has been served.
+	servedStartTime time.Duration
 	// lastProgressTime is the time of the last reply, or of the first call after an idle period.
 	lastProgressTime time.Duration
 	// baseLatency is the lowest latency so far.
@@ -144,6 +146,7 @@ func (l *concurrencyLimiter) recordRejection(now time.Duration, isFurtherCall bo
 // recordReply takes a served call that still holds its slot.
 func (l *concurrencyLimiter) recordReply(now, startTime time.Duration) {
 	latency := now - startTime
+	l.servedStartTime = max(l.servedStartTime, startTime)
 	if l.servedCount++; l.servedCount == 1 || latency < l.baseLatency {
 		l.baseLatency = latency
 	}
@@ -215,11 +218,16 @@ func (l *concurrencyLimiter) isSilent(now time.Duration) bool {
 	return l.inFlightCount > 0 && now-l.lastProgressTime > l.timeout/2
 }
 
-// hasSpareCapacity reports whether an extra call may start. Extra calls use only half of the slots, because
-// new claims arrive while they run. Canceled calls count, because some servers finish them. It requires e.mutex.
+// estimateCallCount includes the ballots that need a slot, and canceled calls, because some servers finish them.
+func (l *concurrencyLimiter) estimateCallCount() int {
+	return max(l.inFlightCount, l.ballotCount) + int(math.Round(l.canceledCount))
+}
+
+// hasSpareCapacity reports whether a racing call may start. Those use only half of the slots, because
+// new claims arrive while they run. It requires e.mutex.
 func (e *ModelEvaluator) hasSpareCapacity() bool {
 	l := &e.limiter
-	callCount := max(l.inFlightCount, l.ballotCount) + int(math.Round(l.canceledCount))
+	callCount := l.estimateCallCount()
 	// The admission window follows the rate of ballots, which understates a large endpoint. It therefore
 	// bounds only the calls that may still be in the endpoint's queue.
 	maxQueuedCount := min(callCount, l.startedCount-l.dequeuedCount)

@@ -8,8 +8,8 @@
 //   - A vote is released only after a quorum has stored its rationale.
 //   - When several calls race for one ballot, their timing selects the valid reply, whatever it says. The
 //     model never sees another replica's answer, and no call answers two ballots.
-//   - Each ballot has one primary call. Its other calls are extra calls, which share one budget, never
-//     wait for the concurrency limit, are not retried, end at the decision and never signal an outage.
+//   - Each ballot has one primary call. Its other calls are extra calls, which are not retried, end at the decision
+//     and never signal an outage. Racing calls need budget and spare capacity, and backup calls only a slot.
 //   - The model reads only claims that a client has signed and consensus has ordered. The reply on a waiting
 //     claim stays in memory until the admission, so a returned claim leaves no vote and no rationale.
 //   - Only probes with a fixed claim establish an outage, so no submitted claim can cause one.

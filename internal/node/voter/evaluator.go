@@ -70,6 +70,8 @@ type ModelEvaluator struct {
 	hedging           hedgingState
 	outage            outageDetector
 	isOrderingStalled bool
+	// stallDuration is the part of now in which ordering stalled.
+	stallDuration time.Duration
 }
 
 // NewModelEvaluator returns an evaluator, which the caller must Close.
@@ -105,6 +107,7 @@ func (e *ModelEvaluator) lockState() {
 	e.now += step
 	e.outage.silentCallTime += step * time.Duration(e.limiter.inFlightCount)
 	if e.isOrderingStalled {
+		e.stallDuration += step
 		e.extendHold(step)
 	} else if !e.outage.isHoldingBallots(e.now) {
 		e.timeoutTime += step

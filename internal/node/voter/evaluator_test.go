@@ -352,9 +352,9 @@ func TestBallotsOutlastAShortOutage(t *testing.T) {
 		outageDuration, maxWait      time.Duration
 	}{
 		{lacksModelQuorum: true, outageDuration: 10 * time.Second, isAnswered: true, maxWait: 22 * time.Second},
-		{lacksModelQuorum: true, outageDuration: time.Minute, maxWait: testTimeout},
+		{lacksModelQuorum: true, outageDuration: time.Minute, maxWait: testTimeout + probeInterval},
 		{lacksModelQuorum: false, outageDuration: 10 * time.Second, isAnswered: true, maxWait: testTimeout},
-		{lacksModelQuorum: false, outageDuration: time.Minute, maxWait: 16 * time.Second},
+		{lacksModelQuorum: false, outageDuration: time.Minute, maxWait: testTimeout + probeInterval},
 	} {
 		for _, isTransient := range []bool{false, true} {
 			runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {

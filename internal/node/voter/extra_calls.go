@@ -26,22 +26,20 @@ func (r *race) getNextDelay() time.Duration {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	// The lower bound prevents a busy loop while timeoutTime stands still just before the deadline.
-	nextDelay := max(r.deadline-e.timeoutTime, updateInterval)
-	if !r.settings.IsRacing() {
-		return min(nextDelay, max(r.getTimeUntilBackupCall(), updateInterval))
-	}
+	nextDelay := max(min(r.deadline-e.timeoutTime, r.getTimeUntilBackupCall()), updateInterval)
 	if !r.isHedged() {
 		return nextDelay
 	}
 	return min(nextDelay, e.hedging.getTimeUntilCheck(r.getSchedule(), r.checkAge))
 }
 
-// startDueCalls starts extra calls as far as the schedule, the budget and the concurrency limit allow.
+// startDueCalls starts racing calls as far as the schedule, the budget and the concurrency limit allow.
 func (r *race) startDueCalls() {
-	e, kind, countDueCalls := r.evaluator, hedgeCall, r.countDueHedges
 	if !r.settings.IsRacing() {
-		countDueCalls = r.countDueBackupCalls
-	} else if r.attempt.isSecondBallot() {
+		return
+	}
+	e, kind, countDueCalls := r.evaluator, hedgeCall, r.countDueHedges
+	if r.attempt.isSecondBallot() {
 		kind, countDueCalls = revoteCall, r.countDueRevoteCalls
 	}
 	for dueCount := countDueCalls(); r.extraCallCount < dueCount && len(r.answers) == 0 && !r.hasPrimaryCallFailed() && e.takeSpareSlot(kind); {

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -13,6 +14,7 @@ const (
 	minLatencyStep        = 0.005
 	minLatencySampleCount = 8
 	maxPendingSampleCount = 64
+	maxServedSampleCount  = 15
 )
 
 // latencySample describes one call. duration is 0 while the call is in flight.
@@ -31,6 +33,9 @@ type latencyEstimator struct {
 	sampleCount int
 	// pending is sorted by startTime.
 	pending []*latencySample
+	// servedMedian is the median of servedLatencies, which are those of the latest replies. Requests that hang do not raise it.
+	servedMedian    time.Duration
+	servedLatencies []time.Duration
 }
 
 func (l *latencyEstimator) isReliable() bool { return l.sampleCount >= minLatencySampleCount }
@@ -43,9 +48,16 @@ func (l *latencyEstimator) addSample(sample *latencySample) {
 
 func (l *latencyEstimator) finishSample(sample *latencySample, now time.Duration, isServed bool) {
 	sample.duration, sample.isServed = max(now-sample.startTime, time.Nanosecond), isServed
-	if isServed && l.median == 0 {
+	if !isServed {
+		return
+	}
+	if l.median == 0 {
 		l.median = max(sample.duration, minMedianLatency)
 	}
+	if l.servedLatencies = append(l.servedLatencies, sample.duration); len(l.servedLatencies) > maxServedSampleCount {
+		l.servedLatencies = l.servedLatencies[1:]
+	}
+	l.servedMedian = slices.Sorted(slices.Values(l.servedLatencies))[len(l.servedLatencies)/2]
 }
 
 func (l *latencyEstimator) consumeSamples(now time.Duration) {

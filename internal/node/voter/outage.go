@@ -38,6 +38,8 @@ type suspicion struct {
 	// Until minAbstentionTime, such a ballot also waits, but the timers of its attempt run. The other
 	// replicas could commit without it, so a prompt abstention would turn a short outage into a lost dissent.
 	minAbstentionTime time.Duration
+	// maxErrorLatency is the longest time that the endpoint has taken to fail a probe.
+	maxErrorLatency time.Duration
 	// medianLatency is the estimate at startTime, before calls that hang have raised it.
 	medianLatency time.Duration
 	// newCallCount is the number of calls in flight that started during the suspicion.
@@ -106,6 +108,12 @@ func (o *outageDetector) defersAbstentions(s *suspicion, now time.Duration) bool
 	return isProbeAwaited || now < max(s.holdEndTime, s.minAbstentionTime)
 }
 
+// isProbeAccepted reports whether a probe that started after minStartTime has outlasted every error response
+// of the suspicion. The endpoint is then probably serving it, which only its reply can prove.
+func (o *outageDetector) isProbeAccepted(minStartTime, now time.Duration) bool {
+	return o.isProbing && o.probeStartTime > minStartTime && now-o.probeStartTime >= o.suspicion.maxErrorLatency+updateInterval
+}
+
 // raiseSuspicion requires e.mutex.
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
@@ -113,7 +121,7 @@ func (e *ModelEvaluator) raiseSuspicion() {
 		o.nextProbeTime = e.now + probeInterval
 		e.holdBallotsUntil(e.now + minOutageDuration + holdMargin)
 		if e.config.HasModelQuorum != nil {
-			o.suspicion.minAbstentionTime = e.now + maxHoldDuration
+			o.suspicion.minAbstentionTime = e.now + e.config.Timeout
 		}
 	}
 }
@@ -155,17 +163,23 @@ func (e *ModelEvaluator) updateOutage() {
 	}
 }
 
-// waitForRecovery holds a ballot during s. It reports whether s was an outage that has ended in time,
-// so that another call may succeed. An outage can end before the first probe, so one is assumed if isFirstFailure.
-func (e *ModelEvaluator) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure bool) bool {
-	for {
+// waitForRecovery holds a ballot during s. It reports whether s was an outage that has probably ended, so that another
+// call may succeed. That call starts beside the probe, because two consecutive latencies may exceed the expiry.
+// An outage can end before the first probe, so one is assumed if isFirstFailure.
+func (r *race) waitForRecovery(s *suspicion, isFirstFailure bool) bool {
+	for e := r.evaluator; ; {
 		e.lockState()
-		hasEnded, wasOutage, isHeld := e.outage.suspicion != s, s.isConfirmed || s.failedProbeCount > 0, e.outage.defersAbstentions(s, e.now)
-		e.mutex.Unlock()
-		if hasEnded {
-			return wasOutage || isFirstFailure && isHeld
+		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
+		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
+		isCallDue := !hasEnded && isHeld && wasOutage && e.outage.isProbeAccepted(r.callStartTime, e.now)
+		if isCallDue && s.isConfirmed {
+			e.limiter.recordRecovery()
 		}
-		if !isHeld || !delay.Sleep(ctx, updateInterval) {
+		e.mutex.Unlock()
+		if hasEnded || isCallDue {
+			return wasOutage
+		}
+		if !isHeld || !delay.Sleep(r.ctx, updateInterval) {
 			return false
 		}
 	}

@@ -75,6 +75,9 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	o.isProbing, o.nextProbeTime = false, e.now+probeInterval
 	failure, isFailure := errors.AsType[*model.EndpointError](err)
 	isTimeout := err != nil && ctx.Err() != nil
+	if s := o.suspicion; s != nil && isFailure {
+		s.maxErrorLatency = max(s.maxErrorLatency, e.now-startTime)
+	}
 	switch {
 	case !isFailure && !isTimeout:
 		e.recordEndpointSuccess(startTime)

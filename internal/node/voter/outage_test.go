@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
@@ -18,13 +19,18 @@ import (
 type outageCase struct {
 	duration, latency, retryAfter time.Duration
 	isTransient                   bool
+	// slotCount is 0 for an unlimited endpoint.
+	slotCount int
+}
+
+func formatConstantLatency(latency time.Duration) string {
+	return fmt.Sprintf("latency: {min: %[1]s, median: %[1]s, p99: %[1]s, max: %[1]s}", latency)
 }
 
 // isAnsweredBeforeExpiry evaluates one ballot that starts with the outage. The expiry at the other replicas
 // is testTimeout, also if a hold extends the local deadline.
 func (c outageCase) isAnsweredBeforeExpiry(t *testing.T) (isAnswered bool) {
-	document := fmt.Sprintf("models: {defaults: {latency: {min: %[1]s, median: %[1]s, p99: %[1]s, max: %[1]s}}}", c.latency)
-	runWithLoadFixture(t, document, func(_ *testing.T, f *loadFixture) {
+	runWithLoadFixture(t, fmt.Sprintf("models: {defaults: {%s, slots: %d}}", formatConstantLatency(c.latency), c.slotCount), func(_ *testing.T, f *loadFixture) {
 		f.intercept = func(context.Context, model.Call) error {
 			if time.Since(f.startTime) < c.duration {
 				return &model.EndpointError{Cause: errors.New("failure"), IsTransient: c.isTransient, RetryAfter: c.retryAfter}
@@ -48,12 +54,59 @@ func TestBallotIsAnsweredAfterRecovery(t *testing.T) {
 }
 
 func TestSlowModelAnswersAfterRecovery(t *testing.T) {
-	outage := outageCase{latency: 7500 * time.Millisecond, isTransient: true}
-	require.True(t, outage.isAnsweredBeforeExpiry(t), "without an outage")
+	for _, latency := range []time.Duration{time.Second, 7500 * time.Millisecond, 12 * time.Second} {
+		for duration := 100 * time.Millisecond; duration+latency < testTimeout-1500*time.Millisecond; duration += 1300 * time.Millisecond {
+			for _, isTransient := range []bool{false, true} {
+				outage := outageCase{duration: duration, latency: latency, isTransient: isTransient}
+				assert.True(t, outage.isAnsweredBeforeExpiry(t), "duration %s, latency %s, isTransient %t", duration, latency, isTransient)
+			}
+		}
+	}
+}
+
+func TestSlowModelWithOneSlotAnswersAfterRecovery(t *testing.T) {
+	outage := outageCase{duration: 3 * time.Second, latency: 7500 * time.Millisecond, isTransient: true, slotCount: 1}
+	require.True(t, outage.isAnsweredBeforeExpiry(t), "with time for the probe and the call")
 	outage.duration = 6 * time.Second
 	isAnswered := outage.isAnsweredBeforeExpiry(t)
-	knownissue.ExpectFailure(t, "bug-short-outage-drops-dissent.md", func(t testing.TB) {
-		require.True(t, isAnswered)
+	knownissue.ExpectFailure(t, "bug-short-outage-drops-dissent.md", func(t testing.TB) { require.True(t, isAnswered) })
+}
+
+func TestBallotsOfASlowModelOutlastAnExhaustedQuota(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(7500*time.Millisecond)+"}}", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(context.Context, model.Call) error {
+			if time.Since(f.startTime) >= 9*time.Second {
+				return nil
+			}
+			time.Sleep(50 * time.Millisecond)
+			return errRateLimited
+		}
+		f.forceBurst(t, 30)
+		f.requireAnsweredShare(t, 1)
+	})
+}
+
+func TestWaitingBallotsMakeNoCallsWhileProbesFail(t *testing.T) {
+	for _, errorLatency := range []time.Duration{0, 300 * time.Millisecond, time.Second} {
+		runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+			f.intercept = func(_ context.Context, call model.Call) error {
+				assert.True(t, call.Claim == model.ProbeClaim || time.Since(f.startTime) < 6*time.Second, "errors take %s", errorLatency)
+				time.Sleep(errorLatency)
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason)
+		})
+	}
+}
+
+func TestHeldBallotsEndWithin30SecondsOfAHang(t *testing.T) {
+	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 10*time.Second)
+		f.isHanging.Store(true)
+		f.lacksModelQuorum.Store(true)
+		startTime := time.Now()
+		require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason)
+		require.Less(t, time.Since(startTime), 29*time.Second)
 	})
 }
 

@@ -29,6 +29,14 @@ type race struct {
 	settings  *model.CallSettings
 	// startTime is a value of the evaluator's now, and deadline a value of its timeoutTime, which its mutex guards.
 	startTime, deadline time.Duration
+	// expiryTime is the deadline without holds, as at the replicas whose endpoints work, in now less stallDuration.
+	// callStartTime is now at the latest request of the primary call. The evaluator's mutex guards both.
+	expiryTime, callStartTime time.Duration
+	// isCallInFlight is set by the primary call during each of its requests.
+	isCallInFlight atomic.Bool
+	// backupCount of the extra calls are backup calls, the latest of them from backupStartTime.
+	backupCount     int
+	backupStartTime time.Duration
 	// checkAge is the age at which the race last considered hedges.
 	checkAge time.Duration
 	// minServedCount is the limiter's servedCount from which the race may hedge.
@@ -93,10 +101,11 @@ func (e *ModelEvaluator) startRace(ctx context.Context, attempt *Attempt) *race 
 		e.hedging.budget.earnCalls(e.settings.GetCallsPerBallot(), e.limiter.ballotCount)
 	}
 	r.settings, r.startTime, r.deadline = e.settings, e.now, e.timeoutTime+e.config.Timeout
+	r.expiryTime = e.now - e.stallDuration + e.config.Timeout
 	r.minServedCount = e.limiter.servedCount + e.limiter.ballotCount/minServedShareDivisor
 	e.mutex.Unlock()
 
-	r.results = make(chan *callResult, 1+r.getSchedule().getMaxCount())
+	r.results = make(chan *callResult, 1+maxBackupCount+r.getSchedule().getMaxCount())
 	attempt.setRace(r)
 	return r
 }
@@ -127,10 +136,14 @@ func (r *race) waitForResult(ctx context.Context, spareAnswer <-chan *callResult
 				return r.selectAnswerOrAbstain(ReasonStoppedAtDecision, nil)
 			}
 		case <-timer.C:
+			if r.isLostInOutage() {
+				return r.selectAnswerOrAbstain(ReasonModelUnavailable, nil)
+			}
 			if r.isOverdue() {
 				return r.selectAnswerOrAbstain(ReasonModelTimeout, errTimeout)
 			}
 			r.startDueCalls()
+			r.startDueBackupCall()
 			timer.Reset(r.getNextDelay())
 		}
 		if result := r.selectResult(); result != nil {
@@ -228,12 +241,28 @@ func (r *race) restartTimeout() {
 	r.evaluator.lockState()
 	defer r.evaluator.mutex.Unlock()
 	r.deadline = r.evaluator.timeoutTime + r.evaluator.config.Timeout
+	r.expiryTime = r.evaluator.now - r.evaluator.stallDuration + r.evaluator.config.Timeout
 }
 
 func (r *race) isOverdue() bool {
 	r.evaluator.lockState()
 	defer r.evaluator.mutex.Unlock()
 	return r.evaluator.timeoutTime >= r.deadline
+}
+
+// getExpiryTime returns the value of now at which the other replicas expire the attempt. It requires the evaluator's mutex.
+func (r *race) getExpiryTime() time.Duration {
+	return r.expiryTime + r.evaluator.stallDuration - time.Duration(r.attempt.expiryReduction.Load())
+}
+
+// isLostInOutage reports whether a request still hangs in a confirmed outage at the deadline. A hold of the ballots
+// extends that deadline by at most the answer window, so that the attempt is decided within 30 s.
+func (r *race) isLostInOutage() bool {
+	e := r.evaluator
+	e.lockState()
+	defer e.mutex.Unlock()
+	endTime := max(r.getExpiryTime(), r.callStartTime) + r.attempt.Policy.GetAnswerWindow()
+	return e.outage.isConfirmed() && r.isCallInFlight.Load() && (e.timeoutTime >= r.deadline || e.now >= endTime)
 }
 
 // handleDecision ends the extra calls, and the primary call if shouldStopAtDecision says so. Any goroutine may call it.
