@@ -88,6 +88,9 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if call.IsBackup {
+		e.client.CloseIdleConnections()
+	}
 	var check *truncationCheck
 	if !call.IsReplyUnused {
 		check = e.prepareTruncationCheck(ctx, request)

@@ -24,6 +24,8 @@ type Call struct {
 	Index int
 	// RetryCount is the number of earlier, failed requests for this call.
 	RetryCount int
+	// IsBackup is true if the call repeats a request that may have been lost with its connection.
+	IsBackup bool
 	// IsReplyUnused lets the endpoint end the reply after a few tokens.
 	IsReplyUnused bool
 	// ConcurrencyLimit bounds the calls and context probes in flight together. If it is 0, max_concurrency does.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"regexp"
@@ -21,6 +22,7 @@ import (
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/voter"
 )
 
 const (
@@ -184,43 +186,60 @@ func (c droppableConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// runWithSilentConnections calls test just after the network has dropped five idle connections. New ones work.
+func runWithSilentConnections(t *testing.T, isHTTP2 bool, test func(t *testing.T, source model.Model, askModel func() error)) {
+	synctest.Test(t, func(t *testing.T) {
+		var protocols http.Protocols
+		protocols.SetHTTP1(!isHTTP2)
+		protocols.SetUnencryptedHTTP2(isHTTP2)
+		listener := bufconn.Listen(1 << 16)
+		server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			_, _ = io.Copy(io.Discard, request.Body)
+			time.Sleep(time.Second)
+			fmt.Fprint(writer, buildReply(approval).body)
+		})}
+		go func() { _ = server.Serve(listener) }()
+		defer server.Close()
+
+		var dropCount atomic.Int32
+		source := openSettings(t, strings.Replace(addSetting(`"allow_plain_http": true`), "https", "http", 1))
+		transport := model.GetTransport(source)
+		transport.Protocols, transport.Proxy = &protocols, nil
+		transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
+			connection, err := listener.DialContext(ctx)
+			initialCount := dropCount.Load()
+			return droppableConnection{connection, func() bool { return dropCount.Load() > initialCount }}, err
+		}
+		askModel := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			_, err := source.Ask(ctx, model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()})
+			return err
+		}
+		var calls sync.WaitGroup
+		for range 5 {
+			calls.Go(func() { assert.NoError(t, askModel()) })
+		}
+		calls.Wait()
+
+		dropCount.Add(1)
+		test(t, source, askModel)
+	})
+}
+
+func TestBackupCallAvoidsSilentConnections(t *testing.T) {
+	runWithSilentConnections(t, false, func(t *testing.T, source model.Model, _ func() error) {
+		evaluator := voter.NewModelEvaluator(voter.EvaluatorConfig{
+			Model: source, Timeout: 20 * time.Second, Logger: slog.New(slog.DiscardHandler), GetProgress: func(*voter.Attempt) voter.Progress { return voter.Progress{} },
+		})
+		defer evaluator.Close()
+		require.Empty(t, evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()}).AbstentionReason)
+	})
+}
+
 func TestSilentConnectionsAreReplacedAfterOneCall(t *testing.T) {
 	for isHTTP2, maxDuration := range map[bool]time.Duration{true: 10 * time.Second, false: 20 * time.Second} {
-		synctest.Test(t, func(t *testing.T) {
-			var protocols http.Protocols
-			protocols.SetHTTP1(!isHTTP2)
-			protocols.SetUnencryptedHTTP2(isHTTP2)
-			listener := bufconn.Listen(1 << 16)
-			server := &http.Server{Protocols: &protocols, Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-				_, _ = io.Copy(io.Discard, request.Body)
-				time.Sleep(time.Second)
-				fmt.Fprint(writer, buildReply(approval).body)
-			})}
-			go func() { _ = server.Serve(listener) }()
-			defer server.Close()
-
-			var dropCount atomic.Int32
-			source := openSettings(t, strings.Replace(addSetting(`"allow_plain_http": true`), "https", "http", 1))
-			transport := model.GetTransport(source)
-			transport.Protocols, transport.Proxy = &protocols, nil
-			transport.DialContext = func(ctx context.Context, _, _ string) (net.Conn, error) {
-				connection, err := listener.DialContext(ctx)
-				initialCount := dropCount.Load()
-				return droppableConnection{connection, func() bool { return dropCount.Load() > initialCount }}, err
-			}
-			askModel := func() error {
-				ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-				defer cancel()
-				_, err := source.Ask(ctx, model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()})
-				return err
-			}
-			var calls sync.WaitGroup
-			for range 5 {
-				calls.Go(func() { assert.NoError(t, askModel()) })
-			}
-			calls.Wait()
-
-			dropCount.Add(1)
+		runWithSilentConnections(t, isHTTP2, func(t *testing.T, _ model.Model, askModel func() error) {
 			dropTime := time.Now()
 			require.Error(t, askModel())
 			require.LessOrEqual(t, time.Since(dropTime), maxDuration)

@@ -31,6 +31,10 @@ func (r *race) getTimeUntilBackupCall() time.Duration {
 
 // isBackupCallDue requires the evaluator's mutex.
 func (r *race) isBackupCallDue() bool {
+	// The expiry waits for the end of a partition, and so does the last backup call, which the partition may lose too.
+	if r.evaluator.isOrderingStalled && r.backupCount == maxBackupCount-1 {
+		return false
+	}
 	// Without a free slot, the call displaces another. A reply to a later request then has to show that not all calls are slow.
 	l := &r.evaluator.limiter
 	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() || l.servedStartTime > r.callStartTime)
@@ -51,6 +55,7 @@ func (r *race) startDueBackupCall() {
 	r.extraCallCount++
 	r.backupCount, r.backupStartTime = r.backupCount+1, e.now
 	call := r.newCall(r.extraCallCount)
+	call.IsBackup = true
 	r.startCall(false, func() Evaluation {
 		if reason := r.waitForSlot(r.extraContext); reason != "" {
 			return Evaluation{AbstentionReason: reason}

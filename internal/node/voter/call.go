@@ -69,17 +69,37 @@ func (r *race) callWithRetries() Evaluation {
 			continue // The probes pace the calls, and a back-off could outlast the outage.
 		}
 		backOff := minBackOff << min(retryCount, maxBackOffExponent)
-		backOff = max(failure.RetryAfter, backOff-rand.N(backOff/4))
+		backOff -= rand.N(backOff / 4)
 		// The limiter has reacted to errConcurrencyExceeded, so that retry does not count.
 		if !errors.Is(err, errConcurrencyExceeded) {
 			retryCount++
 		}
 		// A delay beyond the deadline is not awaited, so that no replica waits for the abstention.
-		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && backOff < remainingTime
-		if mayRetry && !delay.Sleep(r.ctx, backOff) || !mayRetry && !r.waitForRecovery(suspicion, call.RetryCount == 1) {
+		mayRetry := failure.IsTransient && retryCount <= *r.settings.MaxRetries && max(backOff, failure.RetryAfter) < remainingTime
+		isFirstFailure := call.RetryCount == 1
+		if mayRetry && !r.waitForRetry(backOff, failure.RetryAfter, suspicion, isFirstFailure) || !mayRetry && !r.waitForRecovery(r.ctx, suspicion, isFirstFailure) {
 			return EvaluateReply(call, reply, err)
 		}
 	}
+}
+
+// getLastRetryTime returns the value of now from which a new call may miss the expiry. It requires the evaluator's mutex.
+func (r *race) getLastRetryTime() time.Duration {
+	return r.getExpiryTime() - backupMargin - max(r.attempt.Policy.GetAnswerWindow(), r.evaluator.hedging.latency.servedMedian)
+}
+
+// waitForRetry waits for the longer of backOff and retryAfter, and returns false if the ballot has ended.
+// From getLastRetryTime, a recovery from s ends retryAfter.
+func (r *race) waitForRetry(backOff, retryAfter time.Duration, s *suspicion, isFirstFailure bool) bool {
+	ctx, cancel := context.WithTimeout(r.ctx, max(backOff, retryAfter))
+	defer cancel()
+	r.evaluator.lockState()
+	minDelay := max(backOff, r.getLastRetryTime()-r.evaluator.now)
+	r.evaluator.mutex.Unlock()
+	if minDelay >= retryAfter || !delay.Sleep(ctx, minDelay) || !r.waitForRecovery(ctx, s, isFirstFailure) {
+		<-ctx.Done()
+	}
+	return r.ctx.Err() == nil
 }
 
 // waitForEndpoint holds the ballot during a confirmed outage, and reports whether it may make a call.
@@ -88,7 +108,7 @@ func (r *race) waitForEndpoint() bool {
 	e.lockState()
 	suspicion, isOutage := e.outage.suspicion, e.outage.isConfirmed()
 	e.mutex.Unlock()
-	return !isOutage || r.waitForRecovery(suspicion, false)
+	return !isOutage || r.waitForRecovery(r.ctx, suspicion, false)
 }
 
 // makePrimaryCall requires a slot.

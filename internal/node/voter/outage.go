@@ -91,6 +91,8 @@ type outageDetector struct {
 	suspicion                     *suspicion
 	isProbing                     bool
 	probeStartTime, nextProbeTime time.Duration
+	// retryAfterTime delays the next probe as the endpoint has asked, unless a ballot cannot wait for it.
+	retryAfterTime time.Duration
 	// silentCallTime is the total time that calls have spent in flight since the last reply.
 	silentCallTime time.Duration
 }
@@ -118,7 +120,7 @@ func (o *outageDetector) isProbeAccepted(minStartTime, now time.Duration) bool {
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
 		o.suspicion = &suspicion{startTime: e.now, medianLatency: e.hedging.latency.median}
-		o.nextProbeTime = e.now + probeInterval
+		o.nextProbeTime, o.retryAfterTime = e.now+probeInterval, 0
 		e.holdBallotsUntil(e.now + minOutageDuration + holdMargin)
 		if e.config.HasModelQuorum != nil {
 			o.suspicion.minAbstentionTime = e.now + e.config.Timeout
@@ -136,7 +138,11 @@ func (e *ModelEvaluator) holdBallotsUntil(endTime time.Duration) {
 // extendHold excludes step, in which ordering has stalled, from the duration of a hold. No attempt expires
 // meanwhile, and HasModelQuorum is outdated. It requires e.mutex.
 func (e *ModelEvaluator) extendHold(step time.Duration) {
-	if s := e.outage.suspicion; s != nil && e.now-step < s.holdEndTime {
+	s := e.outage.suspicion
+	if s != nil && e.now-step < s.minAbstentionTime {
+		s.minAbstentionTime += step
+	}
+	if s != nil && e.now-step < s.holdEndTime {
 		s.confirmationTime += step
 		s.holdEndTime = max(s.holdEndTime, e.now+holdMargin)
 	}
@@ -166,12 +172,15 @@ func (e *ModelEvaluator) updateOutage() {
 // waitForRecovery holds a ballot during s. It reports whether s was an outage that has probably ended, so that another
 // call may succeed. That call starts beside the probe, because two consecutive latencies may exceed the expiry.
 // An outage can end before the first probe, so one is assumed if isFirstFailure.
-func (r *race) waitForRecovery(s *suspicion, isFirstFailure bool) bool {
+func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure bool) bool {
 	for e := r.evaluator; ; {
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
 		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
 		isCallDue := !hasEnded && isHeld && wasOutage && e.outage.isProbeAccepted(r.callStartTime, e.now)
+		if !hasEnded && isHeld && e.now >= r.getLastRetryTime() {
+			e.outage.retryAfterTime = 0
+		}
 		if isCallDue && s.isConfirmed {
 			e.limiter.recordRecovery()
 		}
@@ -179,7 +188,7 @@ func (r *race) waitForRecovery(s *suspicion, isFirstFailure bool) bool {
 		if hasEnded || isCallDue {
 			return wasOutage
 		}
-		if !isHeld || !delay.Sleep(r.ctx, updateInterval) {
+		if !isHeld || !delay.Sleep(ctx, updateInterval) {
 			return false
 		}
 	}

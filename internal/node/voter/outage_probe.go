@@ -35,7 +35,7 @@ type probeTarget struct {
 func (o *outageDetector) setTarget(target probeTarget) {
 	if target != o.probeTarget && o.cancelProbe != nil {
 		o.cancelProbe()
-		o.nextProbeTime = 0
+		o.nextProbeTime, o.retryAfterTime = 0, 0
 		o.idleProbeCount--
 	}
 	o.probeTarget = target
@@ -46,7 +46,7 @@ func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	o := &e.outage
 	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
 	isIdleProbeDue := isIdle && o.idleProbeCount < initialIdleProbeCount+o.totalBallotCount/ballotsPerIdleProbe
-	if o.suspicion == nil && !isIdleProbeDue || o.isProbing || e.now < o.nextProbeTime {
+	if o.suspicion == nil && !isIdleProbeDue || o.isProbing || e.now < max(o.nextProbeTime, o.retryAfterTime) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)
@@ -97,7 +97,7 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	case !failure.IsRateLimited || !o.suspicion.recordRejectedProbe(e.limiter.inFlightCount):
 		e.recordFailedProbe(err)
 		if o.isConfirmed() {
-			o.nextProbeTime = e.now + min(max(failure.RetryAfter, probeInterval), maxProbeInterval)
+			o.retryAfterTime = e.now + min(failure.RetryAfter, maxProbeInterval)
 		}
 	}
 }

@@ -64,6 +64,15 @@ func TestSlowModelAnswersAfterRecovery(t *testing.T) {
 	}
 }
 
+func TestRetryAfterDoesNotOutlastTheExpiry(t *testing.T) {
+	for _, duration := range []time.Duration{400 * time.Millisecond, 3 * time.Second, 10 * time.Second} {
+		for retryAfter := time.Second; retryAfter < 25*time.Second; retryAfter += 2 * time.Second {
+			outage := outageCase{duration: duration, latency: 8 * time.Second, isTransient: true, retryAfter: retryAfter}
+			assert.True(t, outage.isAnsweredBeforeExpiry(t), "duration %s, retryAfter %s", duration, retryAfter)
+		}
+	}
+}
+
 func TestSlowModelWithOneSlotAnswersAfterRecovery(t *testing.T) {
 	outage := outageCase{duration: 3 * time.Second, latency: 7500 * time.Millisecond, isTransient: true, slotCount: 1}
 	require.True(t, outage.isAnsweredBeforeExpiry(t), "with time for the probe and the call")
