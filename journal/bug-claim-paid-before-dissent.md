@@ -32,5 +32,5 @@ claims in flight held the later ones back for up to 20 s, so 11% took over 30 s 
 **Cost.** Beside four replicas that withhold votes, the simulated attacks wait 20.1 to 20.5 s instead of at most 11 s. After four nodes die, claims wait until 20 s after
 that moment, instead of 2 s. Amendments and retries wait for every ballot.
 
-**Tests.** `TestLastBallotsCount`, `TestRetryAwaitsTheBallotsThatKeepTheDissentOpen` and `TestDecidedAttemptTakesNoBallotOfAReplicaThatWasAbsent` in the ledger,
+**Tests.** `TestLastBallotsCount`, `TestRetryAwaitsTheBallotsThatKeepTheDissentOpen` and `TestAmendmentBehindAnUndecidedClaimCountsTheBallotsOfReplicasThatWereAbsent` in the ledger,
 `TestDissentOfSlowModelsPreventsTheCommit` in the cluster simulation, and `TestBurstIsDecidedInTimeWhileFourReplicasWithholdTheirVotes` in the client.

@@ -71,6 +71,9 @@ func (s *State) scoreVotes(votes []Observation, policy *checker.Policy) claimSco
 		for _, verdict := range []claim.Verdict{claim.Approve, claim.Deny} {
 			candidate := decision.NewVerdictCandidate(s.ballots, answered, verdict)
 			scores.verdictBlockers |= s.findBlockers(&candidate)
+			if s.parameters.JudgesEveryVerdict && 2*candidate.Supporters.Count() > answered.Count() {
+				scores.isCodivergent = scores.isCodivergent || s.hasTrustedContest(&candidate)
+			}
 		}
 	}
 	return scores

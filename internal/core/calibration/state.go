@@ -24,6 +24,8 @@ const formatVersion = 1
 // Observation holds one replica's ballots in a closed tally.
 type Observation struct {
 	Cast bool
+	// IsCanceled is true if the replica abstained because the attempt was decided before its model answered.
+	IsCanceled bool
 	// Form is the first ballot. SecondForm has claim.NoVerdict unless a second ballot answered.
 	Form, SecondForm claim.Form
 	PromptVersion    string
@@ -148,7 +150,7 @@ type OpenTallies interface {
 func (s *State) Observe(votes []Observation, policy *checker.Policy, open OpenTallies) Changes {
 	var changes Changes
 	scores := new(s.scoreVotes(votes, policy))
-	s.updateCodivergence(scores)
+	s.updateCodivergence(votes, scores)
 	s.updatePairs(scores)
 	for family, members := range s.families {
 		if members&scores.firstScored == 0 {

@@ -3,6 +3,7 @@ package calibration
 import (
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
+	"github.com/lorvane/quorate/internal/protocol/replicaset"
 )
 
 // GetSupportMargin returns the additional support that contested candidates need. While a family has
@@ -33,8 +34,25 @@ func (s *State) getCautiousMargin() decision.SupportMargin {
 	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
 }
 
-func (s *State) updateCodivergence(scores *claimScores) {
+func (s *State) updateCodivergence(votes []Observation, scores *claimScores) {
 	if scores.scored != 0 {
-		s.stored.Codivergent = s.parameters.CodivergenceDetector.AddSample(&s.stored.CodivergenceSum, scores.isCodivergent, s.stored.Codivergent)
+		isEvent := scores.isCodivergent || s.parameters.CountsCanceledRivals && s.mayHideContest(votes, scores)
+		s.stored.Codivergent = s.parameters.CodivergenceDetector.AddSample(&s.stored.CodivergenceSum, isEvent, s.stored.Codivergent)
 	}
+}
+
+// mayHideContest reports whether the answers of canceled calls could have completed a contest. A cautious
+// committee awaits those answers, so its caution lasts only if they do.
+func (s *State) mayHideContest(votes []Observation, scores *claimScores) bool {
+	var canceled replicaset.Set
+	for replica := range votes {
+		canceled.SetMember(replica, votes[replica].IsCanceled)
+	}
+	possibleRivals := (canceled | scores.answered&^scores.leading.Supporters) & s.getTrusted()
+	for replica := range (canceled & possibleRivals).All() {
+		if possibleRivals&^s.families[s.familyOf[replica]] != 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -172,16 +172,16 @@ func TestRetryAwaitsTheBallotsThatKeepTheDissentOpen(t *testing.T) {
 	f.requireHistory("A", 0, "earlier_dissent")
 }
 
-func TestDecidedAttemptTakesNoBallotOfAReplicaThatWasAbsent(t *testing.T) {
+func TestAmendmentBehindAnUndecidedClaimCountsTheBallotsOfReplicasThatWereAbsent(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.executeReports(nineReplicas, &wire.Report{UnreachableMask: fourReplicasMask, AbsentMask: fourReplicasMask})
 	original, amendment := f.admitClaim("A", 1), f.admitClaim("A~1", 1)
 	f.castBallots(amendment, nineApprove)
 	f.executeReports(nineReplicas, &wire.Report{})
-	require.False(t, f.NeedsVote(amendment, fourReplicas[0]))
+	require.True(t, f.NeedsVote(amendment, fourReplicas[0]))
 	f.castBallots(amendment, fourDeny)
 	f.castBallots(original, allApprove)
-	require.Len(t, f.verifyAudit(1).Votes, len(nineReplicas))
+	require.Equal(t, claim.Contested, f.verifyAudit(1).Result.Decision.AbortReason)
 	require.Zero(t, f.GetOpenCount())
 }
 

@@ -12,6 +12,10 @@ func (t *tally) awaitsAllBallots() bool {
 // evaluateAllBallots is evaluateTally from rules version 4, which requests no second ballots. The outcome is
 // a function of the ballots that the present replicas cast before the expiry, and not of their order.
 func (e *evaluation) evaluateAllBallots(open *tally) {
+	// Calibration sees a tally only after its record. Outcomes that awaited their records would not cause caution.
+	if open.facts.IsAmendment() && e.pendingHistories[open.getOriginalID()].first != open {
+		return
+	}
 	if e.isExpired(open) || open.getMissingMask()&e.conditions.getPresentMask() == 0 {
 		e.decideOnCastBallots(open)
 	} else if open.countMaxSupporters() >= e.rule.GetThreshold() {
@@ -31,6 +35,9 @@ func (e *evaluation) commitIfCertain(open *tally) {
 	input.SupportMargin = e.conditions.reachableMargin
 	result, _ := e.rule.Evaluate(input, open.policy, &open.facts)
 	if result.Outcome == claim.SemanticCommit && decision.IsPayoutFinal(input, result) {
+		// An audit uses the margin in force, which can select other supporters of the same payout.
+		input.SupportMargin = e.conditions.supportMargin
+		result, _ = e.rule.Evaluate(input, open.policy, &open.facts)
 		e.recordResult(open, missingMask, result)
 	}
 }

@@ -79,6 +79,8 @@ type execution struct {
 	// touched lists the tallies that got a vote.
 	touched   []*tally
 	conflicts []voteConflict
+	// successors lists the tallies that await an evaluation because they have become the first of their histories.
+	successors []*tally
 	// isReevaluationDue is set by a change to all tallies that the conditions may not show.
 	isReevaluationDue bool
 	// nextMembership and replacedReplica are set by the command that ends the epoch.

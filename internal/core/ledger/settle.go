@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lorvane/quorate/internal/core/calibration"
+	"github.com/lorvane/quorate/internal/protocol/decision"
 )
 
 // touchTally schedules a tally for evaluation at the end of the commit.
@@ -130,6 +131,8 @@ func (e *execution) emitDecisions(originalID string) error {
 	}
 	if queue.first == nil {
 		delete(e.pendingHistories, originalID)
+	} else if queue.first.awaitsAllBallots() {
+		e.successors = append(e.successors, queue.first)
 	}
 	return nil
 }
@@ -166,7 +169,8 @@ func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 		default:
 			e.observations[vote.replica] = calibration.Observation{
 				Cast: true, Form: vote.getForm(), PromptVersion: vote.labels.promptVersion,
-				Sequence: vote.getSequence(),
+				Sequence:   vote.getSequence(),
+				IsCanceled: vote.labels.abstention != nil && vote.labels.abstention.Reason == decision.ReasonStoppedAtDecision,
 			}
 		}
 	}

@@ -16,7 +16,9 @@ func (e *execution) settleInSteps(candidates []*tally) error {
 		if err := e.settleCandidates(step); err != nil {
 			return err
 		}
-		candidates = candidates[stepLength:]
+		if candidates = candidates[stepLength:]; len(candidates) == 0 {
+			candidates, e.successors = e.successors, nil
+		}
 		if margin := e.calibration.GetSupportMargin(); margin > e.conditions.supportMargin && margin == e.conditions.reachableMargin {
 			e.conditions.supportMargin, e.isReevaluationDue = margin, true
 		}

@@ -52,7 +52,7 @@ type Calibration struct {
 	// BlockingShortfall is the number of supporters that a candidate may lack and still count as blocked,
 	// because its contest has prevented the revote. Copying an honest replica's error would otherwise be free.
 	BlockingShortfall int
-	// With JudgesEveryVerdict, rivals of a verdict count as blockers although they contest no form.
+	// With JudgesEveryVerdict, rivals of a verdict count as blockers, and toward caution, although they contest no form.
 	JudgesEveryVerdict bool
 	// With ToleratesReordering, MajorityDetector and OutlierDetector use AddReorderedSample. The order in which
 	// tallies close depends on their votes, and any replica can choose it by withholding its own.
@@ -73,6 +73,8 @@ type Calibration struct {
 	// CodivergenceDetector detects errors that families share. It tolerates twice the share of claims on
 	// which two healthy families give the same minority answer by chance.
 	CodivergenceDetector Detector
+	// With CountsCanceledRivals, it assumes that a model call that was canceled at the decision would have joined a rival answer.
+	CountsCanceledRivals bool
 }
 
 // Detector holds the parameters of a one-sided CUSUM. Each event adds OneVote to the sum, and each
@@ -157,7 +159,7 @@ func newCalibrationVersion3() Calibration {
 
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
-	version4.JudgesEveryVerdict = true
+	version4.JudgesEveryVerdict, version4.CountsCanceledRivals = true, true
 	version4.NewestVoteCount, version4.ExemptsCorroborated = 0, true
 	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
 	const toleratedRunLength = 10_000

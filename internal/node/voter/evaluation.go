@@ -17,7 +17,7 @@ const (
 	ReasonPromptTruncated   = "prompt_truncated"
 	ReasonFailedCheck       = "failed_check"
 	ReasonDispersalFailed   = "dispersal_failed"
-	ReasonStoppedAtDecision = "stopped_at_decision"
+	ReasonStoppedAtDecision = decision.ReasonStoppedAtDecision
 )
 
 // ListAbstentionReasons returns every reason that an abstention of this package can give.

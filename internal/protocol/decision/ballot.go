@@ -47,6 +47,9 @@ type Abstention struct{ Reason, FailedRule, FailedRuleError string }
 // against the fault budget.
 const ReasonModelUnavailable = "model_unavailable"
 
+// ReasonStoppedAtDecision is the reason of an abstention whose model call was canceled because the attempt was decided.
+const ReasonStoppedAtDecision = "stopped_at_decision"
+
 // These limits bound the text that a replica can put into a decision's record.
 const (
 	maxNameBytes      = 64

@@ -1,0 +1,95 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/protocol/decision"
+)
+
+// paidBeforeCaution is the number of disputed claims that make a committee cautious.
+const paidBeforeCaution, disputedClaimCount = 11, 20
+
+func (f *fixture) countAborts() (abortCount int) {
+	for _, entry := range f.listEntries() {
+		if entry.Decision != nil && entry.Decision.Outcome == claim.Abort {
+			abortCount++
+		}
+	}
+	return abortCount
+}
+
+// Two windows of amounts are equally full, and only the caution that the open attempts could cause contests the lower one.
+func TestEarlyCommitHasTheSupportersThatItsAuditYields(t *testing.T) {
+	f := newFixture(t, Options{})
+	var subject claim.Digest
+	for index := range disputedClaimCount {
+		subject = f.admitClaim(fmt.Sprint("C", index), 1)
+	}
+	for index, replica := range []int{0, 4} {
+		form := approval
+		form.PayoutCents += int64(2*index-1) * 6000
+		f.executeRound([]int{replica}, encodeVote(subject, form))
+	}
+	f.castBallots(subject, "..AA.AAAAAAAA")
+	require.Equal(t, approval.PayoutCents, *f.verifyAudit(0).Result.Decision.PayoutCents)
+}
+
+func TestDenialsForDifferentReasonsCauseCaution(t *testing.T) {
+	f := newFixture(t, Options{})
+	for index := range disputedClaimCount {
+		f.decidePattern(fmt.Sprint("C", index), "AAAADAAEAAAAA")
+	}
+	require.Equal(t, disputedClaimCount-paidBeforeCaution, f.countAborts())
+}
+
+func TestAmendmentsBehindUndecidedClaimsCauseCaution(t *testing.T) {
+	for _, originalPattern := range []string{allApprove, "AAAAAAAAA"} {
+		f := newFixture(t, Options{})
+		var originals []claim.Digest
+		for index := range disputedClaimCount / 2 {
+			originals = append(originals, f.admitClaim(fmt.Sprint("C", index), 1))
+			for _, suffix := range []string{"~1", "~2"} {
+				f.castBallots(f.admitClaim(fmt.Sprint("C", index, suffix), 1), "AAAADAADAADAA")
+			}
+		}
+		f.restartFromSnapshot()
+		for _, subject := range originals {
+			f.castBallots(subject, originalPattern)
+		}
+		if originalPattern != allApprove {
+			f.executeWatermarks(nineReplicas, f.GetAdmissionCount())
+		}
+		require.Zero(t, f.GetOpenCount())
+		require.Equal(t, disputedClaimCount-paidBeforeCaution, f.countAborts(), originalPattern)
+	}
+}
+
+// The slow replicas would deny every claim, but cancel their calls once it is decided.
+func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
+	for name, test := range map[string]struct {
+		approvals          string
+		slowReplicas       []int
+		expectedAbortCount int
+	}{
+		"three families": {"AAAA.AA.AA.AA", []int{4, 7, 10}, disputedClaimCount - paidBeforeCaution},
+		"one family":     {"AAAAAAAAAA", []int{10, 11, 12}, 0},
+	} {
+		f := newFixture(t, Options{})
+		for index := range disputedClaimCount {
+			subject := f.admitClaim(fmt.Sprint("C", index), 1)
+			f.castBallots(subject, test.approvals)
+			vote := newVote(subject, denial)
+			if f.GetUndecidedCount() == 0 {
+				vote = newVote(subject, abstention)
+				vote.AbstentionReason = decision.ReasonStoppedAtDecision
+			}
+			f.executeRound(test.slowReplicas, encodeVoteItem(vote))
+		}
+		require.Equal(t, test.expectedAbortCount, f.countAborts(), name)
+		require.Equal(t, test.expectedAbortCount > 0, f.calibration.GetSupportMargin() > 0, name)
+	}
+}
