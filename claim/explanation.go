@@ -40,6 +40,16 @@ type Explanation struct {
 	AbstentionReasons []VoteCount `json:"abstention_reasons,omitempty"`
 	// FailedRules lists the rules that abstaining replicas say rejected their model's answer.
 	FailedRules []RuleFailure `json:"failed_rules,omitempty"`
+	// From rules version 4, these are set if Obstacle is RivalAnswer. LeadingAnswer is the median of the largest
+	// agreement. Dissents lists, in replica order, the answers that do not support the contested verdict or form.
+	LeadingAnswer Form      `json:"leading_answer,omitzero"`
+	Dissents      []Dissent `json:"dissents,omitempty"`
+}
+
+// Dissent is the answer of one replica that does not support a contested verdict or form.
+type Dissent struct {
+	Replica int  `json:"replica"`
+	Answer  Form `json:"answer"`
 }
 
 // TierRequirement says that a payout above AboveCents needs Supporters supporters.

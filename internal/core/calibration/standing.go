@@ -84,6 +84,17 @@ func (s *State) updateStanding(index int, vote *Observation, scores *claimScores
 	return StandingChange{}, false
 }
 
+// RefundDissent subtracts one event from the detectors of replica, because a person has upheld its dissent on one
+// claim. A larger refund would let liars that are sometimes right block other claims. The next scored vote updates the standing.
+func (s *State) RefundDissent(replica int, isOtherVerdict bool) {
+	sums := s.stored.Replicas[replica].DetectorSums
+	for index, reason := range detectorReasons {
+		if sums[index] > 0 && (isOtherVerdict || reason != ReasonBlocksVerdicts) {
+			sums[index] = max(0, sums[index]-rules.OneVote)
+		}
+	}
+}
+
 // addNewestVote maintains the scored votes that the replica cast last, and returns the number of
 // them that are divergent. Tallies close in another order than votes are cast. When a replica
 // starts to lie during a burst, its lies are scored among thousands of earlier, honest votes.

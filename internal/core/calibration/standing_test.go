@@ -77,6 +77,7 @@ func TestLiarsCannotMakeASupporterDivergent(t *testing.T) {
 	require.Zero(t, c.GetReport().Replicas[target].DivergentCount)
 }
 
+// No person resolves these claims.
 func TestLastingHonestDissentKeepsItsContests(t *testing.T) {
 	c := newCommittee(t, "{seed: 1}")
 	mutedCount := 0

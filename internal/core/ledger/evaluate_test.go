@@ -120,16 +120,22 @@ func TestWeakerOutcomesExplainThemselves(t *testing.T) {
 	})
 	smallApproval := claim.Form{Verdict: claim.Approve, PayoutCents: 100_000, ReasonCodes: approval.ReasonCodes}
 	forms := map[byte]claim.Form{'A': approval, 'a': smallApproval, 'D': denial, 'd': {Verdict: claim.Deny, ReasonCodes: []string{"EXCLUDED_PERIL"}}}
+	listDissents := func(form claim.Form) (dissents []claim.Dissent) {
+		for _, replica := range listRange(9, replicaCount) {
+			dissents = append(dissents, claim.Dissent{Replica: replica, Answer: form})
+		}
+		return dissents
+	}
 	for ballots, expected := range map[string]claim.Explanation{
 		"AAAAAAAAAAAA-": {
 			Obstacle: claim.MissedTier, LargestAgreement: 12, Approvals: 12, Missing: 1, Tier: &claim.TierRequirement{AboveCents: 300_000, Supporters: 13},
 		},
 		"DDDDDDDDDdddd": {
-			Obstacle: claim.RivalAnswer, LargestAgreement: 9, Denials: 13,
+			Obstacle: claim.RivalAnswer, LargestAgreement: 9, Denials: 13, LeadingAnswer: denial, Dissents: listDissents(forms['d']),
 			DenialCodes: []claim.VoteCount{{Name: "SUSPECTED_FRAUD", Count: 9}, {Name: "EXCLUDED_PERIL", Count: 4}},
 		},
 		"aaaaaaaaaDDDD": {
-			Obstacle: claim.RivalAnswer, Disagreement: true, LargestAgreement: 9, Approvals: 9, Denials: 4,
+			Obstacle: claim.RivalAnswer, Disagreement: true, LargestAgreement: 9, Approvals: 9, Denials: 4, LeadingAnswer: smallApproval, Dissents: listDissents(denial),
 			DenialCodes: []claim.VoteCount{{Name: "SUSPECTED_FRAUD", Count: 4}},
 		},
 		"aaxxxxxxxxx--": {

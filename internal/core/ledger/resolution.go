@@ -80,6 +80,9 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	if refusal := e.checkPredecessor(source, state, getNewestIndex(state.history)+1); refusal != nil {
 		return refusal, nil
 	}
+	if err := e.refundUpheldDissent(candidate, form); err != nil {
+		return nil, err
+	}
 	entry := record.Entry{Kind: record.KindResolution, Resolution: &record.Resolution{
 		ClaimID: candidate.ClaimID, Sequence: state.DecidedCount + 1,
 		Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes, Note: candidate.Note, Action: candidate.Action,

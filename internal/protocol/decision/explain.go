@@ -40,6 +40,12 @@ func (r *Rule) Explain(input Input, result Result, policy *checker.Policy) *clai
 		explanation.Obstacle = claim.BelowThreshold
 	case r.isContested(&candidate, votes):
 		explanation.Obstacle = claim.RivalAnswer
+		if input.Variant == CurrentVariant {
+			explanation.LeadingAnswer = input.Ballots[grouping.FindMedian(leading)].Form
+			for replica := range candidate.getDissenters().All() {
+				explanation.Dissents = append(explanation.Dissents, claim.Dissent{Replica: replica, Answer: input.Ballots[replica].Form})
+			}
+		}
 	case supporterCount < tier.Supporters:
 		explanation.Obstacle, explanation.Tier = claim.MissedTier, &tier
 	default:

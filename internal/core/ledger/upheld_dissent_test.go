@@ -1,0 +1,94 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/core/rules"
+	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/record"
+)
+
+// twoDeny is contested only while replicas 0 and 4 are no correlated pair.
+const twoDeny = "DAAADAA-AA-AA"
+
+func (f *fixture) resolveClaim(claimID string, form claim.Form) {
+	f.t.Helper()
+	f.requireResolution("ADMITTED", record.ResolutionRequest{ClaimID: claimID, Verdict: form.Verdict, PayoutCents: form.PayoutCents, ReasonCodes: form.ReasonCodes})
+}
+
+// countContestedClaims lets the pair deny up to maxCount claims, and a person uphold the first upheldCount denials.
+func countContestedClaims(t *testing.T, upheldCount, maxCount int) int {
+	f := newFixtureWithFrequentBlockers(t)
+	for index := range maxCount {
+		claimID := fmt.Sprint("C", index)
+		if f.decidePattern(claimID, twoDeny).IsCommit() {
+			return index
+		}
+		if index < upheldCount {
+			f.resolveClaim(claimID, formsByLetter['E'])
+		} else {
+			f.resolveClaim(claimID, approval)
+		}
+	}
+	return maxCount
+}
+
+func TestUpheldDissentKeepsItsContests(t *testing.T) {
+	require.Equal(t, 50, countContestedClaims(t, 50, 50))
+}
+
+func TestUpheldDissentGivesLiarsNoFurtherContests(t *testing.T) {
+	const upheldCount = 10
+	allowance := countContestedClaims(t, 0, 50)
+	require.Less(t, allowance, 30)
+	require.Equal(t, allowance+upheldCount, countContestedClaims(t, upheldCount, 50))
+}
+
+func TestResolutionRefundsOnlyTheDissentThatItUpholds(t *testing.T) {
+	for name, test := range map[string]struct {
+		patterns   []string
+		resolution claim.Form
+		// expectedRefunds is in votes, for the two detectors of divergence and those of blocked verdicts and forms.
+		expectedRefunds [4]int64
+	}{
+		"denial":                 {[]string{twoDeny}, denial, [4]int64{1, 1, 1, 1}},
+		"overruled denial":       {[]string{twoDeny}, approval, [4]int64{}},
+		"amount":                 {[]string{"LAAALAA-AA-AA"}, lowerApproval, [4]int64{1, 1, 0, 1}},
+		"overruled amount":       {[]string{"LAAALAA-AA-AA"}, approval, [4]int64{}},
+		"denial and two retries": {[]string{twoDeny, twoDeny, "AAAAAAA-AA-AA"}, denial, [4]int64{1, 1, 1, 1}},
+		"denial only in a retry": {[]string{"ADAAADA-AA-AA", twoDeny}, denial, [4]int64{}},
+	} {
+		f := newFixture(t, Options{})
+		for index := range 4 {
+			f.decidePattern(fmt.Sprint("C", index), twoDeny)
+		}
+		for _, pattern := range test.patterns {
+			f.decidePattern("A", pattern)
+		}
+		f.verifyAudit(f.getState("A").Attempts[0].GetRecordIndex())
+		var before, after wire.CalibrationState
+		require.NoError(t, before.UnmarshalVT(f.calibration.Encode()))
+		f.resolveClaim("A", test.resolution)
+		require.NoError(t, after.UnmarshalVT(f.calibration.Encode()))
+		for index, expected := range test.expectedRefunds {
+			require.Equal(t, expected*rules.OneVote, before.Replicas[0].DetectorSums[index]-after.Replicas[0].DetectorSums[index], "%s, detector %d", name, index)
+		}
+	}
+}
+
+// The rival amount is outside the window of the nine supporters, but within the tolerance of their median.
+func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) {
+	f := newFixture(t, Options{})
+	subject, nearby := f.admitClaim("A", 1), approval
+	nearby.PayoutCents = 411_000
+	f.executeRound([]int{0, 4}, encodeVote(subject, nearby))
+	f.castBallots(subject, ".AAA.AH-HH-HH")
+	require.Len(t, f.verifyAudit(0).Result.Decision.Explanation.Dissents, 2)
+	before := f.calibration.Encode()
+	f.resolveClaim("A", higherApproval)
+	require.Equal(t, before, f.calibration.Encode())
+}
