@@ -38,6 +38,7 @@ var (
 	ErrEmptyResponse   = errors.New("model response has no content")
 	ErrMultipleChoices = errors.New("model response has more than one choice")
 	ErrIncomplete      = errors.New("model response has a finish_reason that does not mark a complete reply")
+	ErrUnknownEvent    = errors.New("model stream has an event that is neither a chunk nor a keep-alive; if every call fails, try stream false in model.json")
 	ErrInvalidResponse = fmt.Errorf("model response is not a JSON chat completion of at most %d bytes", maxResponseBytes)
 	ErrSimulator       = errors.New("model endpoint is the simulator, but cluster.json does not mark the cluster as simulated")
 )
@@ -54,6 +55,9 @@ type completion struct {
 	SystemFingerprint string   `json:"system_fingerprint"`
 	Choices           []choice `json:"choices"`
 	Usage             usage    `json:"usage"`
+	// Object and Type identify an event of a stream that has neither Choices nor Usage.
+	Object any `json:"object"`
+	Type   any `json:"type"`
 }
 
 type choice struct {

@@ -22,6 +22,12 @@ const maxStreamBytes = 16 * maxResponseBytes
 // defaultEventType is the type of a server-sent event without an "event" field.
 const defaultEventType = "message"
 
+// controlEventTypes are the only events besides chunks that are known to report no failure.
+var controlEventTypes = []string{"ping", "heartbeat", "keepalive", "keep-alive", "keep_alive", "done", "end"}
+
+// ignoredFieldNames are the other fields of a server-sent event. A comment has no name.
+var ignoredFieldNames = []string{"", "id", "retry"}
+
 // newLineSplitter returns a bufio.SplitFunc for lines that end in CR, LF or CRLF.
 func newLineSplitter() bufio.SplitFunc {
 	isAfterCR := false
@@ -56,11 +62,13 @@ func readStream(body io.Reader) (*completion, error) {
 		case string(name) == "data":
 			data = append(append(data, value...), '\n')
 		case string(name) == "event":
-			eventType = string(bytes.TrimSpace(value))
+			eventType = strings.ToLower(string(bytes.TrimSpace(value)))
 		case string(name) == "error": // llama.cpp has used this nonstandard field.
 			return decodeStreamError(value), nil
+		case !slices.Contains(ignoredFieldNames, string(bytes.TrimSpace(name))): // Some servers write an error without a field.
+			return decodeStreamError(lines.Bytes()), nil
 		case len(lines.Bytes()) > 0:
-		case eventType == "error":
+		case strings.Contains(eventType, "error"):
 			return decodeStreamError(data), nil
 		default:
 			if err := joined.addEvent(cmp.Or(eventType, defaultEventType), bytes.TrimSpace(data)); err != nil {
@@ -102,12 +110,12 @@ type streamedCompletion struct {
 }
 
 func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
-	if s.isDone = string(data) == "[DONE]"; s.isDone || len(data) == 0 {
-		return nil
-	}
-	// An event of another type, such as a ping, is a chunk only if its data starts a JSON object.
-	if eventType != defaultEventType && data[0] != '{' {
-		return nil
+	isControlEvent := slices.Contains(controlEventTypes, eventType)
+	if isControlEvent || eventType == defaultEventType {
+		s.isDone = string(data) == "[DONE]"
+		if s.isDone || len(data) == 0 || string(data) == "{}" || isControlEvent && data[0] != '{' {
+			return nil
+		}
 	}
 	var chunk completion
 	if jsonbound.Unmarshal(data, &chunk, jsontext.AllowInvalidUTF8(true)) != nil {
@@ -120,7 +128,15 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 		s.completion.Error, s.isDone = chunk.Error, true
 		return nil
 	}
+	if !isControlEvent && !chunk.isChunkOrControlEvent() {
+		return &EndpointError{Cause: ErrUnknownEvent, IsTransient: true}
+	}
 	return s.addChunk(&chunk)
+}
+
+func (c *completion) isChunkOrControlEvent() bool {
+	eventType, _ := c.Type.(string)
+	return c.Choices != nil || c.Usage != (usage{}) || c.Object == "chat.completion.chunk" || slices.Contains(controlEventTypes, eventType)
 }
 
 func (s *streamedCompletion) addChunk(chunk *completion) error {
