@@ -1,4 +1,4 @@
-# A model that omits a marker of long probes abstains on long claims (open)
+# A model that omits a marker of long probes abstains on long claims (partly open)
 
 **Found by** an independent model tester of the fixes to the model adapter.
 
@@ -8,9 +8,15 @@
 **Cause.** The [fix for truncated prompts](bug-truncated-prompt-votes.md) takes a repeated loss of markers for false token counts. The responses equal
 those of a counting proxy before a server that cuts the middle of a prompt.
 
-**Fix.** None. That fix stays, because its bug paid a claim wrongly and this one sends claims to adjusters. Caching the result, which would save the
-calls, is untried.
+**Fix.** Each marker is now two adjacent codes, of which one suffices. A truncation removes both, and a model that skips one item of the list does not.
 
-**Cost.** None.
+The length at which all markers return was also taken from the reported count, which may include some 20 truncated words after the last code. A prompt that exceeded
+the context by so few could vote. That length is now the filler's own.
 
-**Test.** Expected to fail: `TestModelThatOmitsAMarkerOfLongFillersKeepsItsVote`.
+**Still open.** A model that overlooks the whole middle of a long text computes the same function of the request as a server that cuts the middle behind a counting proxy.
+No probe separates them, and the second must not vote. Each such claim repeats the probes.
+
+**Cost.** Five more codes in each filler probe and its reply.
+
+**Test.** `TestModelThatOmitsAMarkerOfLongFillersKeepsItsVote`, `TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext`.
+Expected to fail: `TestModelThatOverlooksTheMiddleOfLongFillersKeepsItsVote`.

@@ -8,7 +8,23 @@
 
 **Fix.** The markers of a filler probe now count even if the server reports usage. If the model twice loses some of them, and none of a brief filler, only prompts up to the length at which it repeats all may vote. Earlier evidence applies only to a prompt with at most 3% more bytes per token than a verified one, and any truncation voids all evidence.
 
-**Still open.** Behind a counting proxy, a model that never repeats a marker gives the same responses with and without truncation, so only rejecting every long prompt of such a model would be safe. A reduction that keeps a prompt within the verified densities passes for up to 10 minutes. Closing that takes a probe of twice the prompt's length for every call, which exceeds the promised 22 calls a claim. Servers with different contexts behind one address, and a server that drops blocks behind a proxy with a nearly equal limit, are caught only by the density.
+**Still open: a counting proxy and a model that repeats no marker.** No test can detect this. Let server A cut each prompt to its context, and let server B give the
+whole prompt to a model that disregards the same part. Both report the whole count, so they respond alike to every request. Only a reply that depends on the cut text could show that
+it was read, and this model gives none on request. The one safe rule is to abstain on every long prompt of such a model, which drops its denials on servers that cut nothing.
+`context_tokens` supplies the missing fact.
+
+**Still open: a context that shrinks slightly.** A prompt that loses under 3% gets the response of a whole prompt with slightly longer tokens, so only a further request for each call can tell.
+Such a prompt votes for up to 10 minutes. That request was tried, by never reusing a verified density:
+
+| Measure | Reused evidence | A probe for each call |
+|---|---|---|
+| A reduction by 1% | missed | detected |
+| Probes for 640 consecutive long claims | under 60 | 640, each of over twice the prompt's length |
+| Slowest of four claims, on real nodes with four slots and a model of 6 s | 6.2 s | 12.2 s |
+
+It was not kept. The probe needs a slot, so in plain use it takes up to half of the capacity of a small endpoint and makes timely answers late. A denial that misses the expiry
+lets a claim be paid too, and that takes no change of the server. It would not cover servers with different contexts behind one address either, because another one may serve the probe.
+Those, and a server that drops blocks behind a proxy with a nearly equal limit, are caught only by the density.
 
 **Cost.** A background filler probe for each new extreme of density.
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"math"
+	"slices"
 	"strings"
 	"time"
 )
@@ -22,8 +23,10 @@ const (
 	// The markers are evenly spaced, so a truncation at either end, or of over a quarter anywhere, removes one.
 	markerCount  = 5
 	markerLength = 8
+	// A marker has several adjacent codes, of which one suffices. A truncation removes them together, whereas a model may skip one item of a list.
+	codesPerMarker = 2
 	// The instructions and the markers add at least minFramingWordCount words to the filler.
-	minFramingWordCount = 45
+	minFramingWordCount = 55
 	// A filler probe of controlWordCount words fits every context.
 	controlWordCount  = 256
 	fillerWord        = " item"
@@ -85,9 +88,11 @@ func (e *endpoint) searchContext(ctx context.Context, request chatRequest, lengt
 			const extraWordCount = 7 * (markerCount - 1)
 			secondCount, _, err := e.sendFiller(ctx, request, wordCount+extraWordCount)
 			return probeResult{tokenCount: max(tokenCount, secondCount), minTruncatedCount: min(tokenCount, secondCount)}, err
+		case repeatedCount == markerCount && result.hasFalseCounts:
+			// The count may include truncated words beyond the outermost codes.
+			return probeResult{tokenCount: wordCount, hasFalseCounts: true}, nil
 		case repeatedCount == markerCount:
-			result.tokenCount = max(tokenCount, wordCount)
-			return result, nil
+			return probeResult{tokenCount: max(tokenCount, wordCount)}, nil
 		case tokenCount == 0:
 			return result, nil
 		case result.hasFalseCounts || repeatedCount > 0 && e.confirmMarkerLoss(ctx, request, wordCount):
@@ -111,16 +116,19 @@ func (e *endpoint) confirmMarkerLoss(ctx context.Context, request chatRequest, w
 // sendFiller sends wordCount words, which are at least as many tokens. It returns the reported count of
 // tokens, and the number of markers that the model repeats.
 func (e *endpoint) sendFiller(ctx context.Context, request chatRequest, wordCount int) (tokenCount, repeatedCount int, err error) {
-	markers := make([]string, markerCount)
+	markers, codes := make([]string, markerCount), make([][]string, markerCount)
 	for index := range markers {
-		markers[index] = rand.Text()[:markerLength]
+		for range codesPerMarker {
+			codes[index] = append(codes[index], rand.Text()[:markerLength])
+		}
+		markers[index] = strings.Join(codes[index], "\nCODE ")
 	}
 	// The instruction is at both ends, so that one copy survives any truncation.
 	request.instructions, request.replySchema = fillerInstruction, nil
 	request.userText = "CODE " + strings.Join(markers, strings.Repeat(fillerWord, wordCount/(markerCount-1))+"\nCODE ") + "\n" + fillerInstruction
 	reply, err := e.sendProbe(ctx, request)
-	for _, marker := range markers {
-		if bytes.Contains(reply.Text, []byte(marker)) {
+	for _, markerCodes := range codes {
+		if slices.ContainsFunc(markerCodes, func(code string) bool { return bytes.Contains(reply.Text, []byte(code)) }) {
 			repeatedCount++
 		}
 	}

@@ -228,5 +228,22 @@ func TestModelThatOmitsAMarkerOfLongFillersKeepsItsVote(t *testing.T) {
 		}
 		return contextServer{}.serveRequest(request, body)
 	})
+	require.NoError(t, result.Cause)
+}
+
+func TestModelThatOverlooksTheMiddleOfLongFillersKeepsItsVote(t *testing.T) {
+	result := evaluateClaim(t, defaultSettings, strings.Repeat("van ", 3000), func(request *http.Request, body string) response {
+		if isFillerProbe(body) {
+			return contextServer{contextTokens: 1000, truncate: truncations["middle"], hasCountingProxy: true}.serveRequest(request, body)
+		}
+		return contextServer{}.serveRequest(request, body)
+	})
 	knownissue.ExpectFailure(t, "bug-omitted-marker-taken-for-truncation.md", func(t testing.TB) { require.NotErrorIs(t, result.Cause, model.ErrPromptTruncated) })
+}
+
+func TestFillerThatLosesOnlyItsInstructionDoesNotOverstateTheContext(t *testing.T) {
+	const contextTokens = 4096 + 42
+	runWithSender(t, defaultSettings, contextServer{contextTokens: contextTokens, truncate: truncations["end"], hasCountingProxy: true}, func(t *testing.T, sender *promptSender) {
+		require.ErrorIs(t, sender.sendPrompt(contextTokens+5, false), model.ErrPromptTruncated)
+	})
 }
