@@ -14,7 +14,8 @@ after a pause instead. It missed a pause across the expiry, and let backup appro
 **Cost.** A dissenting backup answer overtakes a first call that has outlasted the answer window, which can send a claim to an adjuster. A pause can
 still lose an agreeing answer.
 
-In one of three reruns, on an overloaded machine, no backup call answered for a claim that followed the pause, and that claim was paid. A node without spare capacity
-makes no backup call, but that cause was not confirmed.
+A suspicion of an outage also stopped the node's own timer for 4 s. The held answer now follows the expiry of the other replicas.
+
+One rerun had a claim paid because it [got no backup call](bug-lost-request-gets-no-backup.md).
 
 **Test.** `TestBackupAnswerIsHeldOnlyIfItAgreesWithTheLeadingForm` and `TestBackupAnswerPrecedesAShortenedExpiry`.

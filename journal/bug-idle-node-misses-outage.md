@@ -8,7 +8,9 @@
 
 **Fix.** A node with a remote endpoint probes it after 5 s without a call. Claims that arrive between the start of an outage and its detection are still admitted and held for 15 s.
 
-**Still open.** Unlimited probes [caused outages](bug-idle-probes-spend-rate-limit.md), so each ten claims earn one. A node that has used them all notices an outage only at the next claim. A request that needs no quota, such as the list of models, was not tried.
+**Still open.** Unlimited probes [caused outages](bug-idle-probes-spend-rate-limit.md), so each ten claims earn one. A node that has used them all notices an outage only at the next claim.
+Detection within a fixed time takes one request for each such time, without end: 2,880 a day for 30 s. The node does not know its quota, so that would cause the outage
+on a smaller one. The list of models needs no quota, but a proxy serves it while its model is down, and so does a provider whose quota is used up. It could reveal only a dead server or a revoked key, and was not built.
 
 **Cost.** At most a tenth more calls, each with a reply of 16 tokens. A server that refuses or ignores that limit generates whole replies.
 

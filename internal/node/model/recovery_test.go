@@ -86,7 +86,7 @@ func (n *idleNode) requireAvailability(delay time.Duration, expected bool) {
 
 func (n *idleNode) evaluateBallots(ballotCount int) {
 	for range ballotCount {
-		n.EvaluateAttempt(n.t.Context(), &voter.Attempt{Ordinal: 1, Claim: model.ProbeClaim, Policy: checker.GetDefaultPolicy()})
+		n.EvaluateAttempt(n.t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()})
 	}
 }
 
@@ -127,6 +127,33 @@ func TestIdleNodeNoticesAnOutage(t *testing.T) {
 		isDown.Store(true)
 		n.requireAvailability(10*time.Second, false)
 	})
+}
+
+func TestEndpointIsUnavailableWhileAllRepliesAreUnusable(t *testing.T) {
+	for _, unusable := range []response{buildCompletion("Service notice.", "stop", 100), buildCompletion("{", "length", 100)} {
+		synctest.Test(t, func(t *testing.T) {
+			var isBroken atomic.Bool
+			var callCount atomic.Int64
+			n := startIdleNode(t, func(_ *http.Request, body string) response {
+				if callCount.Add(1); strings.Contains(body, model.ProbeClaim.ID) && !isBroken.Load() {
+					return buildReply(approval)
+				}
+				return unusable
+			})
+			for range 40 {
+				n.evaluateBallots(1)
+				n.requireAvailability(time.Second, true)
+			}
+			require.EqualValues(t, 40+5, callCount.Load(), "claims alone cause one probe for every eight")
+			isBroken.Store(true)
+			n.evaluateBallots(8)
+			for range 30 {
+				n.requireAvailability(2*time.Second, false)
+			}
+			isBroken.Store(false)
+			n.requireAvailability(11*time.Second, true)
+		})
+	}
 }
 
 func TestOutageEndsWithThePolicyThatCausedIt(t *testing.T) {

@@ -55,7 +55,7 @@ func (r *race) callWithRetries() Evaluation {
 				e.limiter.confirmationEndTime = e.now + limitLifetime
 				e.mutex.Unlock()
 			}
-			return EvaluateReply(call, reply, err)
+			return e.evaluateAndRecordReply(r.ctx, call, reply, err)
 		}
 		wasRateLimited = wasRateLimited || failure.IsRateLimited
 		call.RetryCount++

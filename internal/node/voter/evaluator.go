@@ -153,7 +153,7 @@ func (e *ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) 
 
 // ModelState is what a node tells its peers and clients about its model.
 type ModelState struct {
-	// IsAvailable is false during an outage of the endpoint.
+	// IsAvailable is false during an outage of the endpoint, and while all its replies are unusable.
 	IsAvailable bool
 	// IsHoldingBallots is true while the ballots wait for the end of an outage, because their abstentions
 	// would abort the attempts. The timers of the attempts do not run meanwhile.
@@ -171,7 +171,7 @@ func (e *ModelEvaluator) GetState() ModelState {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	return ModelState{
-		IsAvailable: !e.outage.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), IsQueuing: e.limiter.isQueuing(e.now),
+		IsAvailable: !e.outage.isConfirmed() && !e.outage.unusable.isConfirmed(), IsHoldingBallots: e.outage.isHoldingBallots(e.now), IsQueuing: e.limiter.isQueuing(e.now),
 		InitialAdmissionLimit: e.settings.InitialAdmissionLimit, ConcurrencyLimit: e.limiter.getLimit(), MedianLatency: e.hedging.latency.median,
 	}
 }

@@ -40,7 +40,7 @@ type suspicion struct {
 	minAbstentionTime time.Duration
 	// maxErrorLatency is the longest time that the endpoint has taken to fail a probe.
 	maxErrorLatency time.Duration
-	// medianLatency is the estimate at startTime, before calls that hang have raised it.
+	// medianLatency is the estimate at startTime, without the calls that hang.
 	medianLatency time.Duration
 	// newCallCount is the number of calls in flight that started during the suspicion.
 	// recentCallCount of them started after the latest of the rejectedProbeCount rate-limited probes.
@@ -87,6 +87,7 @@ type outageDetector struct {
 	isIdleProbe bool
 	// These count from the start of the process.
 	idleProbeCount, totalBallotCount int
+	unusable                         unusableReplies
 	// suspicion is nil while there is none.
 	suspicion                     *suspicion
 	isProbing                     bool
@@ -119,7 +120,7 @@ func (o *outageDetector) isProbeAccepted(minStartTime, now time.Duration) bool {
 // raiseSuspicion requires e.mutex.
 func (e *ModelEvaluator) raiseSuspicion() {
 	if o := &e.outage; o.suspicion == nil && o.policy != nil {
-		o.suspicion = &suspicion{startTime: e.now, medianLatency: e.hedging.latency.median}
+		o.suspicion = &suspicion{startTime: e.now, medianLatency: min(e.hedging.latency.median, e.hedging.latency.servedMedian)}
 		o.nextProbeTime, o.retryAfterTime = e.now+probeInterval, 0
 		e.holdBallotsUntil(e.now + minOutageDuration + holdMargin)
 		if e.config.HasModelQuorum != nil {
@@ -151,8 +152,8 @@ func (e *ModelEvaluator) extendHold(step time.Duration) {
 // updateOutage does the work that depends on the passage of time. It requires e.mutex.
 func (e *ModelEvaluator) updateOutage() {
 	o, latency := &e.outage, &e.hedging.latency
-	isSilenceUnusual := latency.isReliable() && o.silentCallTime > maxSilentLatencyCount*latency.median
-	if isSilenceUnusual || e.limiter.isSilent(e.now) {
+	isSilenceUnusual := latency.isReliable() && o.silentCallTime > maxSilentLatencyCount*latency.median || e.limiter.isSilent(e.now)
+	if isSilenceUnusual {
 		e.raiseSuspicion()
 	}
 	s := o.suspicion

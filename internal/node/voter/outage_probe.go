@@ -46,11 +46,12 @@ func (e *ModelEvaluator) startDueProbe(ctx context.Context) {
 	o := &e.outage
 	isIdle := o.isRemote && e.limiter.ballotCount == 0 && e.now-max(e.limiter.lastProgressTime, o.nextProbeTime) >= idleProbeInterval
 	isIdleProbeDue := isIdle && o.idleProbeCount < initialIdleProbeCount+o.totalBallotCount/ballotsPerIdleProbe
-	if o.suspicion == nil && !isIdleProbeDue || o.isProbing || e.now < max(o.nextProbeTime, o.retryAfterTime) {
+	isReplyNeeded := o.isRemote && o.unusable.isProbeDue(e.now)
+	if o.suspicion == nil && !isIdleProbeDue && !isReplyNeeded || o.isProbing || e.now < max(o.nextProbeTime, o.retryAfterTime) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, e.config.Timeout)
-	o.isProbing, o.probeStartTime, o.cancelProbe, o.isIdleProbe = true, e.now, cancel, o.suspicion == nil
+	o.isProbing, o.probeStartTime, o.cancelProbe, o.isIdleProbe = true, e.now, cancel, o.suspicion == nil && !isReplyNeeded
 	if o.isIdleProbe {
 		o.idleProbeCount++
 	}
@@ -68,7 +69,10 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 	startTime, servedCount := e.now, e.limiter.servedCount
 	isOverLimit := e.limiter.inFlightCount > e.limiter.getLimit()
 	e.mutex.Unlock()
-	_, err := e.askModel(ctx, probeCall, call)
+	reply, err := e.askModel(ctx, probeCall, call)
+	if !call.IsReplyUnused {
+		e.evaluateAndRecordReply(ctx, call, reply, err)
+	}
 
 	e.lockState()
 	defer e.mutex.Unlock()
@@ -88,7 +92,9 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 		isQueued := e.limiter.servedCount > servedCount || isOverLimit
 		if !isQueued && e.now-startTime >= e.config.Timeout-timing.PauseThreshold {
 			e.raiseSuspicion()
-			e.recordFailedProbe(err)
+			if e.recordFailedProbe(err); !call.IsReplyUnused {
+				e.confirmOutage(err)
+			}
 		}
 	case call.IsReplyUnused:
 		// The server may refuse only the limit on the reply, which the next probe omits.

@@ -108,6 +108,27 @@ func TestWaitingBallotsMakeNoCallsWhileProbesFail(t *testing.T) {
 	}
 }
 
+func TestHangIsDetectedAtALowLoad(t *testing.T) {
+	for _, test := range []struct {
+		replyCount             int
+		latency, detectionTime time.Duration
+	}{
+		{0, time.Second, 20 * time.Second},
+		{3, time.Second, 20 * time.Second},
+		{10, 2 * time.Second, 20 * time.Second},
+		{10, 7 * time.Second, 32 * time.Second},
+	} {
+		runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(test.latency)+"}}", func(t *testing.T, f *loadFixture) {
+			for range test.replyCount {
+				f.evaluateBallot(firstOrdinal)
+			}
+			f.isHanging.Store(true)
+			f.offerLoad(4*time.Second, test.detectionTime)
+			assert.False(t, f.GetState().IsAvailable, "%d replies in %s each", test.replyCount, test.latency)
+		})
+	}
+}
+
 func TestHeldBallotsEndWithin30SecondsOfAHang(t *testing.T) {
 	runWithLoadFixture(t, "", func(t *testing.T, f *loadFixture) {
 		f.offerLoad(peakInterval, 10*time.Second)

@@ -205,8 +205,7 @@ func (r *race) shouldAwaitPrimaryCall() bool {
 	defer e.mutex.Unlock()
 	if !r.settings.IsRacing() {
 		// A fault of the node can lose a held answer, which must therefore never be dissent.
-		return !r.isDissent(r.answers[0].Form, progress) &&
-			r.deadline-e.timeoutTime-time.Duration(r.attempt.expiryReduction.Load()) > backupMargin+2*progress.VoteDelay
+		return !r.isDissent(r.answers[0].Form, progress) && r.getExpiryTime()-e.now > backupMargin+2*progress.VoteDelay
 	}
 	return progress.IsDisputed && e.now-r.startTime+progress.VoteDelay < r.getSchedule().computeDeferralAge(e.hedging.latency.median, r.attempt.Policy.GetAnswerWindow())
 }
