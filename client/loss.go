@@ -34,12 +34,12 @@ func (c *Client) GetAdmins(committee int) (cluster.Admins, error) {
 	return c.committees[committee].getMembership().Admins, nil
 }
 
-// ListGenerations returns, for each committee, the newest log generation that the client has verified.
-func (c *Client) ListGenerations() (generations []uint32) {
-	for _, target := range c.committees {
-		generations = append(generations, target.getGeneration())
-	}
-	return generations
+// IsKeyRevokedByLoss reports whether a loss acceptance that the client has verified keeps clientKey revoked.
+func (c *Client) IsKeyRevokedByLoss(clientKey ed25519.PublicKey) bool {
+	return slices.ContainsFunc(c.committees, func(target *committee) bool {
+		acceptance := target.epochs.Load().Acceptance
+		return acceptance != nil && slices.ContainsFunc(acceptance.RevokedClientKeys, func(key []byte) bool { return bytes.Equal(key, clientKey) })
+	})
 }
 
 // DraftLossAcceptance returns the unsigned JSON statement that lets a halted committee continue from

@@ -10,4 +10,6 @@
 
 **Cost.** A key that was revoked before rules version 4 can be added again from its directory if a loss has been accepted since its addition.
 
+[A search of the log](bug-revoked-key-added-after-a-loss.md) has since replaced the files in the directory.
+
 **Test.** `TestLostAdditionOfAClientKeyCanBeRepeated` in `internal/cli/admin`, under rules versions 3 and 4.

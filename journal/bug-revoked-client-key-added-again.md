@@ -10,4 +10,6 @@
 
 **Cost.** A cluster can have 1,024 client keys in its lifetime. A command that an earlier release left unfinished needs a new directory. The state has no trace of a key that was both added and revoked before rules version 4. Its repeated revocation still fails, and it can be added again with `--public-key`, or from a directory that still has the mark, as after a proposal.
 
+[A search of the log](bug-revoked-key-added-after-a-loss.md) has since replaced the files in the directory.
+
 **Test.** `TestRevokedClientKeyIsNeverAddedAgain` in `internal/cli/admin`.

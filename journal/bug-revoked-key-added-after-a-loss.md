@@ -1,13 +1,15 @@
-# A revoked client key can be added again after an accepted loss
+# A revoked client key was added again after an accepted loss
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
 **Symptom.** A key was revoked under rules version 3. After an upgrade and an accepted loss that kept the revocation, `add-client-key` with the key's directory authorized it again.
 
-**Cause.** Rules before version 4 forget a revoked key. [`checkKeyNotRevoked`](bug-lost-client-key-cannot-be-added.md) therefore compares log generations, which do not show whether the addition was lost.
+The same happened without a loss if the key had been added through a proposal.
 
-**Mitigation.** The runbook warns against repeating the command with such a directory. The cause remains in the code.
+**Cause.** Rules before version 4 forget a revoked key. [`checkKeyNotRevoked`](bug-lost-client-key-cannot-be-added.md) therefore relied on two marker files in the directory. Their log generations did not show whether the addition was lost, and `apply` never removed the pending mark.
 
-**Fixes left to try.** Record the log index of the addition in the directory, and compare it with the accepted size. Or search the kept admin records for the revocation.
+**Fix.** Both files are gone. If the directory exists, its key is absent and the cluster began under earlier rules, the command searches the certified log for the key's addition, up to the activation of version 4. It also refuses a key that the loss acceptance keeps revoked.
 
-**Test.** `TestRevokedClientKeyOfAnEarlierGenerationIsNotAddedAgain` in `internal/cli/admin`, expected to fail.
+**Cost.** That search reads every such record. If it exceeds `--timeout`, the command fails and advises a new key. A new directory needs no search, so `--public-key` with a new directory can still name a key that was revoked before version 4.
+
+**Test.** `TestKeyRevokedUnderRulesVersion3IsNotAddedAgain` in `internal/cli/admin`.

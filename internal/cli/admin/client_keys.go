@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -16,9 +15,6 @@ import (
 	"github.com/lorvane/quorate/record"
 )
 
-// firstRulesVersionWithRevokedKeys is the version from which the ledger lists the revoked client keys.
-const firstRulesVersionWithRevokedKeys = 4
-
 // AddClientKey writes a gateway directory with a new key and token, and authorizes the key under
 // name on every committee. If an interrupted call has already created outputDirectory, its key
 // is used, but a revoked key never is. With a suppliedKey from the gateway's own machine, the directory gets no secret.
@@ -30,11 +26,13 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 	if err != nil {
 		return nil, err
 	}
-	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, suppliedKey, statuses)
+	_, err = os.Stat(outputDirectory)
+	isDirectoryReused := !errors.Is(err, fs.ErrNotExist)
+	publicKey, err := s.prepareGatewayDirectory(outputDirectory, name, isDirectoryReused, suppliedKey, statuses)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.checkKeyNotRevoked(publicKey, outputDirectory, statuses); err != nil {
+	if err := s.checkKeyNotRevoked(ctx, publicKey, outputDirectory, isDirectoryReused, statuses); err != nil {
 		return nil, err
 	}
 	for committee, status := range statuses {
@@ -43,32 +41,7 @@ func (s *Session) AddClientKey(ctx context.Context, name, outputDirectory string
 		}
 	}
 	command := record.AdminCommand{Action: record.ActionAddClientKey, Name: name, PublicKey: publicKey}
-	outcomes, err := s.applyToAll(ctx, command)
-	if err != nil || s.isProposing {
-		return outcomes, err
-	}
-	return outcomes, deployment.MarkKeyAdded(outputDirectory, s.client.ListGenerations())
-}
-
-// checkKeyNotRevoked also consults directory if the cluster has run under rules that forget a revoked key. A key
-// that was added in the current log generation and is absent was revoked. In an earlier one, its addition may be lost.
-func (s *Session) checkKeyNotRevoked(publicKey ed25519.PublicKey, directory string, statuses []record.Status) error {
-	hasKey := func(key cluster.ClientKey) bool { return bytes.Equal(key.PublicKey, publicKey) }
-	for committee, status := range statuses {
-		isRevoked := slices.ContainsFunc(status.RevokedClientKeys, hasKey)
-		if !isRevoked && s.config.Cluster.RulesVersion < firstRulesVersionWithRevokedKeys &&
-			!slices.ContainsFunc(status.ClientKeys, hasKey) && !deployment.IsKeyPending(directory) {
-			generation, err := deployment.ReadKeyGeneration(directory, committee)
-			if err != nil {
-				return err
-			}
-			isRevoked = generation >= s.client.ListGenerations()[committee]
-		}
-		if isRevoked {
-			return fmt.Errorf("the client key of %s was revoked; add a new key with an output directory that does not exist", directory)
-		}
-	}
-	return nil
+	return s.applyToAll(ctx, command)
 }
 
 // RevokeClientKey removes the key that has name from every committee.
@@ -88,8 +61,8 @@ func (s *Session) RevokeClientKey(ctx context.Context, name string) ([]Outcome, 
 	return s.applyToAll(ctx, command)
 }
 
-func (s *Session) prepareGatewayDirectory(directory, name string, suppliedKey ed25519.PublicKey, statuses []record.Status) (ed25519.PublicKey, error) {
-	if _, err := os.Stat(directory); errors.Is(err, fs.ErrNotExist) {
+func (s *Session) prepareGatewayDirectory(directory, name string, isReused bool, suppliedKey ed25519.PublicKey, statuses []record.Status) (ed25519.PublicKey, error) {
+	if !isReused {
 		if hasClientKey(statuses, name) {
 			return nil, fmt.Errorf("a client key is already named %q", name)
 		}

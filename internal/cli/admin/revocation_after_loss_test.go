@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,34 +11,54 @@ import (
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 )
 
-func TestRevokedClientKeyOfAnEarlierGenerationIsNotAddedAgain(t *testing.T) {
+func TestKeyRevokedUnderRulesVersion3IsNotAddedAgain(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	c := testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.RulesVersion = 3 }})
-	adminDirectory, directory := deployment.GetAdminDirectory(c.Directory), filepath.Join(t.TempDir(), "east")
-	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
-		_, err := session.AddClientKey(ctx, "lost", filepath.Join(t.TempDir(), "lost"), nil)
-		require.NoError(t, err)
-	})
-	c.StopGateway()
-	restartCommitteeWithEmptyDisks(c, 0)
-	require.Len(t, acceptLoss(t, adminDirectory), 1)
-
-	// As after a loss that keeps both commands, directory is of generation 0 and the log of generation 1 has the revocation.
-	publicKey, err := deployment.CreateGateway(directory, c.Config)
-	require.NoError(t, err)
-	require.NoError(t, deployment.MarkKeyAdded(directory, []uint32{0}))
-	runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
-		_, err := session.AddClientKey(ctx, "east", filepath.Join(t.TempDir(), "keyless"), publicKey)
-		require.NoError(t, err)
-		_, err = session.RevokeClientKey(ctx, "east")
-		require.NoError(t, err)
-		_, err = session.AddClientKey(ctx, "east", directory, nil)
-		knownissue.ExpectFailure(t, "bug-revoked-key-added-after-a-loss.md", func(t testing.TB) { require.ErrorContains(t, err, "was revoked") })
-	})
+	for _, variant := range []string{"kept revocation", "lost revocation", "proposed addition"} {
+		t.Run(variant, func(t *testing.T) {
+			c := testcluster.Start(t, testcluster.Options{ConfigureCluster: func(config *cluster.Config) { config.RulesVersion = 3 }})
+			c.StopGateway()
+			adminDirectory, directory := deployment.GetAdminDirectory(c.Directory), filepath.Join(t.TempDir(), "east")
+			runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+				if variant == "proposed addition" {
+					session.StartProposal()
+				}
+				_, err := session.AddClientKey(ctx, "east", directory, nil)
+				require.NoError(t, err)
+				if proposalPath := filepath.Join(t.TempDir(), "proposal.json"); variant == "proposed addition" {
+					require.NoError(t, session.WriteProposal(proposalPath))
+					_, err = session.ApplyProposal(ctx, proposalPath)
+					require.NoError(t, err)
+				}
+			})
+			runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+				_, err := session.RevokeClientKey(ctx, "east")
+				require.NoError(t, err)
+			})
+			switch variant {
+			case "kept revocation":
+				// The nodes of an earlier release saved no revoked keys.
+				removeWitness := func(index int) {
+					require.NoError(t, os.RemoveAll(filepath.Join(c.Nodes[index].Directory, deployment.NodeWitnessFileName)))
+				}
+				for _, step := range []func(int){c.StopNode, removeWitness, backUpNodes(t, c), c.StartNode} {
+					for index := range c.Nodes {
+						step(index)
+					}
+				}
+				require.EqualValues(t, 2, acceptLoss(t, adminDirectory)[0].Acceptance.Size)
+			case "lost revocation":
+				restartCommitteeWithEmptyDisks(c, 0)
+				require.Zero(t, acceptLoss(t, adminDirectory)[0].Acceptance.Size)
+			}
+			runInSession(t, adminDirectory, func(ctx context.Context, session *admin.Session) {
+				_, err := session.AddClientKey(ctx, "east", directory, nil)
+				require.ErrorContains(t, err, "was revoked;")
+			})
+		})
+	}
 }

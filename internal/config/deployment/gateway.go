@@ -2,21 +2,12 @@ package deployment
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/lorvane/quorate/cluster"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 )
-
-// pendingKeyFileName marks the directory of an add-client-key command that has not finished.
-const pendingKeyFileName = "client.key.pending"
-
-// keyGenerationsFileName holds each committee's log generation when add-client-key finished. It is absent if all were 0.
-const keyGenerationsFileName = "client.key.generations"
 
 // GatewayConfig is the content of a gateway directory.
 type GatewayConfig struct {
@@ -34,7 +25,6 @@ func CreateGateway(directory string, config *cluster.Config) (ed25519.PublicKey,
 	key := generateKey()
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, key)
-	writer.createFile(filepath.Join(directory, pendingKeyFileName), nil, publicFileMode)
 	return signing.GetPublicKey(key), writer.finishTree()
 }
 
@@ -48,33 +38,7 @@ func (w *treeWriter) createGatewayDirectory(directory string, config *cluster.Co
 func CreateGatewayWithoutSecrets(directory string, config *cluster.Config) error {
 	var writer treeWriter
 	writer.createGatewayDirectory(directory, config, nil)
-	writer.createFile(filepath.Join(directory, pendingKeyFileName), nil, publicFileMode)
 	return writer.finishTree()
-}
-
-// IsKeyPending reports whether directory was created for a new client key, and not yet passed to MarkKeyAdded.
-func IsKeyPending(directory string) bool {
-	_, err := os.Stat(filepath.Join(directory, pendingKeyFileName))
-	return err == nil
-}
-
-// MarkKeyAdded durably records that every committee has added the client key of directory in its entry of generations.
-func MarkKeyAdded(directory string, generations []uint32) error {
-	if slices.Max(generations) > 0 {
-		if err := WriteNodeState(directory, keyGenerationsFileName, generations); err != nil {
-			return err
-		}
-	}
-	return errors.Join(os.RemoveAll(filepath.Join(directory, pendingKeyFileName)), syncDirectory(directory))
-}
-
-// ReadKeyGeneration returns the generation of committee that MarkKeyAdded has recorded, or 0.
-func ReadKeyGeneration(directory string, committee int) (uint32, error) {
-	generations, err := ReadNodeState[[]uint32](directory, keyGenerationsFileName)
-	if generations == nil || committee >= len(*generations) {
-		return 0, err
-	}
-	return (*generations)[committee], nil
 }
 
 // LoadGateway reads and validates a gateway directory.
