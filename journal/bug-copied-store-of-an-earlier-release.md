@@ -10,6 +10,6 @@
 
 Counting every unmarked store as restored needs no threshold, but an upgrade with a full stop and one dead node or unused client key would then need `accept-loss`.
 
-**Cost.** This is a heuristic. It misses a copy on a file system without birth times, and a slower copy that does not preserve times. An original that was once moved with `cp -a`, or that ran only briefly, may count as restored; a rolling upgrade is not affected by that.
+**Cost.** This is a heuristic. It misses a copy on a file system without birth times, and a slower copy that does not preserve times. An original that ran only briefly, or, until [a later fix](bug-upgrade-taken-for-a-restore.md), one that was once moved with `cp -a`, may count as restored; a rolling upgrade is not affected by that.
 
 **Test.** `TestCopyOfAnUnmarkedStoreIsDetected` in `internal/node/storage`.

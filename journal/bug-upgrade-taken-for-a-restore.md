@@ -1,13 +1,13 @@
-# An upgrade with a full stop can be taken for a restore
+# An upgrade with a full stop was taken for a restore
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
 **Symptom.** Two of four stores had been moved with `cp -a` under an earlier release, and had run since. One client key had no gateway. After the upgrade, all nodes halted with `too many disks were restored`. `accept-loss` ended the halt and kept every record.
 
-**Cause.** `hasOriginalFileTimes`, from [an earlier fix](bug-copied-store-of-an-earlier-release.md), rejects a store if any file predates its birth, whatever the node has written since. That fix stays, because it prevents a fork.
+**Cause.** `hasOriginalFileTimes`, from [an earlier fix](bug-copied-store-of-an-earlier-release.md), rejected a store if any file predated its birth, whatever the node had written since.
 
-**Mitigation.** The runbook describes the halt and how to end it. The cause remains in the code.
+**Fix.** A copied file no longer counts if the node has since created another and written it for longer than a copy takes. A node creates a manifest and a log at each start. A restore of only the changed files gives them a later birth, so it is still detected.
 
-**Fixes left to try.** Judge only the newest manifest and logs, while still detecting a restore that replaces only changed files. Or let the operator mark a stopped store as current.
+**Cost.** A backup on which the earlier release has run for seconds counts as original, even if that node had not caught up. That release would have continued from it too.
 
-**Test.** `TestUnmarkedStoreThatRanAfterItsCopyIsOriginal` in `internal/node/storage`, expected to fail.
+**Test.** `TestUnmarkedStoreThatRanAfterItsCopyIsOriginal` in `internal/node/storage`.

@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestUnmarkedStoreThatRanAfterItsCopyIsOriginal(t *testing.T) {
@@ -22,12 +20,18 @@ func TestUnmarkedStoreThatRanAfterItsCopyIsOriginal(t *testing.T) {
 	if birthTime.Unix() == 0 {
 		t.Skip("the file system keeps no birth times")
 	}
-	// cp -a has preserved the modification time of the table. The node has then written its manifest for an hour.
-	for name, offset := range map[string]time.Duration{"000004.sst": -time.Hour, "MANIFEST-000007": time.Hour} {
+	var names []string
+	requireResultWithFile := func(name string, offset time.Duration, expected bool) {
+		time.Sleep(20 * time.Millisecond) // Birth times have the resolution of the kernel's tick.
 		require.NoError(t, os.WriteFile(filepath.Join(path, name), nil, 0o600))
 		require.NoError(t, os.Chtimes(filepath.Join(path, name), time.Time{}, birthTime.Add(offset)))
+		names = append(names, name)
+		isOriginal, err := hasOriginalFileTimes(vfs.Default, path, names)
+		require.NoError(t, err)
+		require.Equal(t, expected, isOriginal, name)
 	}
-	isOriginal, err := hasOriginalFileTimes(vfs.Default, path, []string{"000004.sst", "MANIFEST-000007"})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "bug-upgrade-taken-for-a-restore.md", func(t testing.TB) { require.True(t, isOriginal) })
+	// cp -a preserves the modification time of a table, the node writes its manifest for an hour, and a restore adds a table.
+	requireResultWithFile("000004.sst", -time.Hour, false)
+	requireResultWithFile("MANIFEST-000007", time.Hour, true)
+	requireResultWithFile("000005.sst", -time.Hour, false)
 }

@@ -93,8 +93,10 @@ func createStoreDirectory(fileSystem vfs.FS, path string) error {
 
 // hasOriginalFileTimes reports whether a node, and not a copy, has written the files names in path. A node appends to its
 // logs and its manifest for as long as it runs. A copy of a file is modified only just after its birth, or, if the tool
-// preserves modification times, before it. On a file system without birth times, every file counts as original.
+// preserves modification times, before it. Such a file does not count if the node has since created and written another.
+// On a file system without birth times, every file counts as original.
 func hasOriginalFileTimes(fileSystem vfs.FS, path string, names []string) (isOriginal bool, err error) {
+	var lastCopyTime, lastRunTime time.Time
 	for _, name := range names {
 		file, err := fileSystem.Open(filepath.Join(path, name))
 		if err != nil {
@@ -110,11 +112,11 @@ func hasOriginalFileTimes(fileSystem vfs.FS, path string, names []string) (isOri
 		}
 		switch writeDuration := info.ModTime().Sub(birthTime); {
 		case info.IsDir():
-		case writeDuration < 0:
-			return false, nil
-		case writeDuration > maxCopyLatency+time.Duration(info.Size())*maxCopyDurationPerByte:
-			isOriginal = true
+		case writeDuration < 0 && birthTime.After(lastCopyTime):
+			lastCopyTime = birthTime
+		case writeDuration > maxCopyLatency+time.Duration(info.Size())*maxCopyDurationPerByte && birthTime.After(lastRunTime):
+			lastRunTime = birthTime
 		}
 	}
-	return isOriginal, nil
+	return lastRunTime.After(lastCopyTime), nil
 }
