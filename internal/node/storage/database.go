@@ -231,6 +231,10 @@ func (d *Database) describeError(operation string, err error) error {
 }
 
 func (d *Database) describeCorruption(operation string, err error) error {
+	// Pebble appends a line to the cause, and the last line of the node's log must name the repair.
+	if corruption := pebble.ExtractDataCorruptionInfo(err); corruption != nil {
+		err = corruption.Details
+	}
 	return fmt.Errorf("%s %s: %w; %s: %w", operation, d.path, ErrCorrupt, d.options.RepairInstruction, err)
 }
 

@@ -189,6 +189,7 @@ func TestDamagedFileNeverGivesWrongData(t *testing.T) {
 				damage(disk, path)
 				if err := readDirectory(t, disk); err != nil {
 					require.ErrorIs(t, err, ErrCorrupt)
+					require.NotContains(t, err.Error(), "corruption detail carrier")
 					require.ErrorContains(t, err, "move this directory away and restart the node")
 					refusedKinds[strings.Trim(filepath.Base(path), "0123456789.-")] = true
 				}
