@@ -58,6 +58,10 @@ func openWitness(config *deployment.NodeConfig, logger *slog.Logger) (*witness, 
 	w := &witness{config: config, logger: logger, hadFile: stored != nil, errorLog: rate.Sometimes{Interval: time.Minute}}
 	if stored != nil {
 		asserted, _ := checkpoint.ParseUnverified([]byte(stored.Checkpoint)) // The replica verifies it.
+		if origin := config.Cluster.GetOrigin(config.Committee); asserted.Origin != "" && asserted.Origin != origin {
+			return nil, fmt.Errorf("%s in %s is of committee %s, and cluster.json names %s; correct cluster.json, or, if the cluster is new, move that file, "+
+				"%s and epochs-*.jsonl away", deployment.NodeWitnessFileName, config.Directory, asserted.Origin, origin, deployment.EndorsedLossFileName)
+		}
 		w.saved.NodeWitness, w.saved.logSize = *stored, asserted.Size
 	}
 	w.saved.epochCertificates, err = deployment.ReadEpochs(config.Directory, config.Committee)
