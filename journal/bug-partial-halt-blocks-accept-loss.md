@@ -1,13 +1,15 @@
-# A partial halt blocks `accept-loss`
+# A partial halt blocked `accept-loss`
 
-**Open.** **Found by** an independent model tester of the restore fixes.
+**Found by** an independent model tester of the restore fixes.
 
-**Symptom.** Of four nodes, one was dead, one was restored and a third restarted. The last two halted and advised `accept-loss`, which timed out. After a stop and start of all nodes it succeeded, and no decision was lost.
+**Symptom.** Of four nodes, one was dead, one was restored and a third restarted. The last two halted and advised `accept-loss`, which timed out. The previous release continued by itself.
 
-**Cause.** The starting nodes see neither a quorum of unrestored disks nor more than f running peers. The node that kept running does not halt, so no quorum can endorse an acceptance.
+**Cause.** The cold start needed a quorum of unrestored disks, so a dead node counted like a restored one. The node that kept running did not halt, so no quorum could endorse an acceptance. An `accept-loss` that was interrupted after more than f endorsements was blocked in the same way if the absent nodes then appeared.
 
-**Mitigation.** Both messages and the runbook name the stop and start of all nodes. The cause remains in the code.
+**Fix.** The cold start also ends if at most f of the reporting nodes were restored. Any certificate shares f+1 signers with the reporting quorum. While Byzantine and restored replicas together are at most f, one of those signers is honest and has its disk. That is the assumption under which a running committee admits restored nodes.
 
-**Fixes left to try.** Let a running node halt, and so endorse, when too many of its peers have halted for a quorum to remain.
+With more restored disks the nodes still halt, and say so in their reports, as endorsers do. A running node halts for as long as every quorum includes such a peer, and can then endorse.
 
-**Test.** `TestRestartWithOneDeadAndOneRestoredReplicaLeavesAQuorumReadyOrHalted` in `internal/sim/clustersim`, expected to fail.
+**Cost.** With exactly f restored disks in a bare quorum, one further liar exceeds the fault budget, and can hide a record that only it and absent nodes hold. The stricter rule halted in that case after a full stop, but not in a running committee.
+
+**Tests.** `TestQuorumWithFRestoredDisksContinues`, `TestRunningReplicaHaltsAndResumesWithItsRestoredPeers` and `TestInterruptedAcceptanceHaltsAQuorumForItsRepetition` in `internal/sim/clustersim`.

@@ -25,13 +25,15 @@ func (e *executor) signCheckpoints() {
 
 // mayCertifyEpochEnd reports whether the log ends in an uncertified epoch record, and only absent parties halt the
 // replica. No generation can start before that record is certified. The signature cannot contradict an absent party,
-// because a replica in its cold start signs no block, so every commit of its log was ordered without it.
+// because a replica in its cold start signs no block, so every commit of its log was ordered without it. A running
+// replica has already ruled out newer records.
 func (e *executor) mayCertifyEpochEnd() bool {
 	if e.epochs.isLedgerEpochCertified() {
 		return false
 	}
-	_, isAwaitingAbsentParties := errors.AsType[absenceError](e.forkDetector.getProblem())
-	return isAwaitingAbsentParties
+	problem := e.forkDetector.getProblem()
+	_, isAwaitingAbsentParties := errors.AsType[absenceError](problem)
+	return isAwaitingAbsentParties || errors.Is(problem, errPeersHalted)
 }
 
 func wrapSignature(signature *wire.CheckpointSignature) *wire.PeerMessage {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -27,6 +28,7 @@ const (
 // coldStart keeps a replica from signing until it has seen the newest data of its committee. One of these proves that:
 //
 //   - A quorum whose disks were not restored has reported. It includes an honest signer of every certificate.
+//   - A quorum has reported, and at most f of its disks were restored. They count as faulty, as in a running committee.
 //   - More than f peers are running. They include an honest one, which has completed its own cold start.
 //   - All replicas have reported, and every client key has shown its checkpoint.
 //   - The admin has accepted the loss of any newer data.
@@ -42,6 +44,8 @@ type coldStart struct {
 	reportedPeers, runningPeers replicaset.Set
 	// restoredReplicas holds the starting replicas, this one included, whose disks were restored.
 	restoredReplicas replicaset.Set
+	// haltedPeers holds the connected peers that await a loss acceptance.
+	haltedPeers replicaset.Set
 	// confirmedClientKeys holds the keys that have shown a checkpoint which the log includes.
 	confirmedClientKeys map[string]bool
 	// isLossAccepted is set once a loss acceptance that this incarnation has endorsed has taken effect.
@@ -55,8 +59,12 @@ type absenceError string
 
 func (e absenceError) Error() string {
 	return "too many disks were restored to rule out newer records, which " + string(e) + " may hold; " +
-		"start those nodes and the gateways of those keys, or, if they are lost, stop all nodes, start them and run `quorate admin accept-loss`"
+		"start those nodes and the gateways of those keys, or, if they are lost, run `quorate admin accept-loss`"
 }
+
+// errPeersHalted halts a running replica whose peers leave it no quorum, so that it can endorse their loss acceptance.
+var errPeersHalted = errors.New("too many peers have halted for a quorum to remain; follow the advice in their /readyz, " +
+	"which may be to run `quorate admin accept-loss`")
 
 func newColdStart(config Config) coldStart {
 	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}}
@@ -90,7 +98,10 @@ func (c *coldStart) advanceState(
 	}
 	if c.problem = nil; c.state == coldStartCatchingUp && hasCaughtUp {
 		absent := c.listAbsentParties(membership, clients, known)
-		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || (known&^c.restoredReplicas).Count() >= membership.GetQuorum() {
+		// known can have fallen below a quorum again, because each new DAG or epoch resets recoveryReporters.
+		hasCurrentDisks := (known&^c.restoredReplicas).Count() >= membership.GetQuorum() ||
+			known.Count() >= membership.GetQuorum() && (known&c.restoredReplicas).Count() <= membership.GetFaultLimit()
+		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks {
 			c.state = coldStartComplete
 		} else if c.deadline <= now {
 			c.problem = absenceError(fmt.Sprintf("%.800s", strings.Join(absent, ", ")))
@@ -115,4 +126,9 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 // isQuorumStarting reports whether a quorum has reported, of which at most f replicas are running.
 func (c *coldStart) isQuorumStarting(membership *cluster.Membership) bool {
 	return 1+c.reportedPeers.Count() >= membership.GetQuorum() && c.runningPeers.Count() <= membership.GetFaultLimit()
+}
+
+// isQuorumBlockedByPeers reports whether the replica is running, and every quorum includes one of haltedPeers.
+func (c *coldStart) isQuorumBlockedByPeers(membership *cluster.Membership) bool {
+	return c.state == coldStartComplete && membership.GetSize()-c.haltedPeers.Count() < membership.GetQuorum()
 }

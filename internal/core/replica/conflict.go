@@ -101,6 +101,8 @@ func (d *forkDetector) getProblem() error {
 		return errLogDiverged
 	case d.logProgress.isStalled:
 		return errLogIncomplete
+	case d.coldStart.isQuorumBlockedByPeers(d.epochs.getChain().GetMembership()):
+		return errPeersHalted
 	}
 	return d.coldStart.problem
 }

@@ -147,6 +147,7 @@ func (e *executor) SetConnected(peer int, connected bool) {
 		e.sendHistoryReport(peer)
 	} else {
 		e.forkDetector.peerLogs.removePeer(peer)
+		e.forkDetector.coldStart.haltedPeers.Remove(peer)
 	}
 }
 

@@ -33,6 +33,7 @@ func (e *executor) handleHistoryReport(peer int, message Inbound) {
 	report := message.Content.GetHistoryReport()
 	// A peer of an earlier release reports no log, and confirms none.
 	e.forkDetector.peerLogs.confirmingPeers.SetMember(peer, len(report.GetLogRoot()) == 0 || replicaset.Set(report.GetPrefixPeers()).Contains(e.self))
+	e.forkDetector.coldStart.haltedPeers.SetMember(peer, report.GetIsAwaitingLossAcceptance())
 	if !e.forkDetector.chargeReport(e.now, peer) {
 		return
 	}

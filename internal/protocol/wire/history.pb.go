@@ -46,10 +46,10 @@ type HistoryReport struct {
 	LogRoot []byte `protobuf:"bytes,10,opt,name=log_root,json=logRoot,proto3" json:"log_root,omitempty"`
 	// A bit for each peer whose last reported log is a prefix of that log.
 	PrefixPeers uint64 `protobuf:"varint,11,opt,name=prefix_peers,json=prefixPeers,proto3" json:"prefix_peers,omitempty"`
-	// The sender's cold start has halted, because absent parties may hold newer records.
-	IsAwaitingAbsentParties bool `protobuf:"varint,12,opt,name=is_awaiting_absent_parties,json=isAwaitingAbsentParties,proto3" json:"is_awaiting_absent_parties,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The sender has halted because absent parties may hold newer records, or because it has endorsed an acceptance.
+	IsAwaitingLossAcceptance bool `protobuf:"varint,12,opt,name=is_awaiting_loss_acceptance,json=isAwaitingLossAcceptance,proto3" json:"is_awaiting_loss_acceptance,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *HistoryReport) Reset() {
@@ -159,9 +159,9 @@ func (x *HistoryReport) GetPrefixPeers() uint64 {
 	return 0
 }
 
-func (x *HistoryReport) GetIsAwaitingAbsentParties() bool {
+func (x *HistoryReport) GetIsAwaitingLossAcceptance() bool {
 	if x != nil {
-		return x.IsAwaitingAbsentParties
+		return x.IsAwaitingLossAcceptance
 	}
 	return false
 }
@@ -331,7 +331,7 @@ var File_quorate_v1_history_proto protoreflect.FileDescriptor
 const file_quorate_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/history.proto\x12\n" +
-	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa3\x04\n" +
+	"quorate.v1\x1a\x17quorate/v1/bounds.proto\"\xa5\x04\n" +
 	"\rHistoryReport\x12,\n" +
 	"\vcheckpoints\x18\x01 \x03(\fB\n" +
 	"\x88\xb5\x18\x80\x80\x02\x90\xb5\x18\x02R\vcheckpoints\x125\n" +
@@ -347,8 +347,8 @@ const file_quorate_v1_history_proto_rawDesc = "" +
 	"\blog_size\x18\t \x01(\x04R\alogSize\x12\x1f\n" +
 	"\blog_root\x18\n" +
 	" \x01(\fB\x04\x88\xb5\x18 R\alogRoot\x12!\n" +
-	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12;\n" +
-	"\x1ais_awaiting_absent_parties\x18\f \x01(\bR\x17isAwaitingAbsentParties:\x06\xb0\xb5\x18\x80\x80@\"\x85\x05\n" +
+	"\fprefix_peers\x18\v \x01(\x04R\vprefixPeers\x12=\n" +
+	"\x1bis_awaiting_loss_acceptance\x18\f \x01(\bR\x18isAwaitingLossAcceptance:\x06\xb0\xb5\x18\x80\x80@\"\x85\x05\n" +
 	"\fHistoryState\x125\n" +
 	"\x0floss_acceptance\x18\x01 \x01(\fB\f\x88\xb5\x18\x80\x80 \x98\xb5\x18\x80\x80\x01R\x0elossAcceptance\x121\n" +
 	"\x14includes_checkpoints\x18\x02 \x01(\bR\x13includesCheckpoints\x12!\n" +

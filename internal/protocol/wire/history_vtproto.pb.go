@@ -71,7 +71,7 @@ func (this *HistoryReport) EqualVT(that *HistoryReport) bool {
 	if this.PrefixPeers != that.PrefixPeers {
 		return false
 	}
-	if this.IsAwaitingAbsentParties != that.IsAwaitingAbsentParties {
+	if this.IsAwaitingLossAcceptance != that.IsAwaitingLossAcceptance {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -190,9 +190,9 @@ func (m *HistoryReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsAwaitingAbsentParties {
+	if m.IsAwaitingLossAcceptance {
 		i--
-		if m.IsAwaitingAbsentParties {
+		if m.IsAwaitingLossAcceptance {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -467,7 +467,7 @@ func (m *HistoryReport) SizeVT() (n int) {
 	if m.PrefixPeers != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PrefixPeers))
 	}
-	if m.IsAwaitingAbsentParties {
+	if m.IsAwaitingLossAcceptance {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -855,7 +855,7 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingAbsentParties", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingLossAcceptance", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -872,7 +872,7 @@ func (m *HistoryReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsAwaitingAbsentParties = bool(v != 0)
+			m.IsAwaitingLossAcceptance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1643,7 +1643,7 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 12:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingAbsentParties", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAwaitingLossAcceptance", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1660,7 +1660,7 @@ func (m *HistoryReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsAwaitingAbsentParties = bool(v != 0)
+			m.IsAwaitingLossAcceptance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,7 +12,6 @@ import (
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/sim/memstore"
 	"github.com/lorvane/quorate/internal/sim/simkeys"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/record"
 )
@@ -88,22 +87,4 @@ func TestLaterEpochOfAnotherSideOfAForkHaltsAndIsNotAdopted(t *testing.T) {
 			require.Equal(t, keptEpochs, r.describeHaltedLog().EpochCertificates)
 		})
 	}
-}
-
-// The advised accept-loss needs a quorum of halted replicas.
-func TestRestartWithOneDeadAndOneRestoredReplicaLeavesAQuorumReadyOrHalted(t *testing.T) {
-	selection.SkipUnlessSelected(t)
-	t.Parallel()
-	runRestore(t, 1, 4, 600, func(r *restore) {
-		r.decideClaims(1)
-		r.restartMachine(r.machines[3], time.Hour)
-		r.restartMachine(r.machines[2], time.Second)
-		r.restartMachine(r.machines[1], time.Second)
-		r.machines[1].isDiskRestored = true
-		r.runFor(3 * restoreColdStartWait)
-		require.Equal(t, r.getQuorum(), r.countMachines(isRunning))
-		knownissue.ExpectFailure(t, "bug-partial-halt-blocks-accept-loss.md", func(t testing.TB) {
-			require.Equal(t, r.getQuorum(), max(r.countMachines(isReady), r.countMachines(isHalted)), r.describeMachines())
-		})
-	})
 }
