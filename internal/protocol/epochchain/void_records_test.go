@@ -4,9 +4,11 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"github.com/transparency-dev/merkle/rfc6962"
 
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func draftLog(chain *Chain, generation uint32, size uint64, rootByte byte) *checkpoint.LossAcceptance {
@@ -47,4 +49,15 @@ func TestLossesThatAnEarlierReleaseOmitsMayHaveVoidedAnyRecord(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 5, draftLog(chain, 0, 5, 1).VoidRecordCount)
 	require.Zero(t, draftLog(chain, 1, 5, 1).VoidRecordCount)
+}
+
+func TestShorterBackupOfADiscardedForkCountsAsVoid(t *testing.T) {
+	hasher := rfc6962.DefaultHasher
+	keptRoot, discardedRoot := hasher.HashChildren(hasher.HashLeaf([]byte("a")), hasher.HashLeaf([]byte("b"))), hasher.HashLeaf([]byte("c"))
+	acceptance := checkpoint.LossAcceptance{Origin: origin, Generation: 1, Size: 2, Root: [32]byte(keptRoot)}
+	signAcceptance(&acceptance)
+	chain, err := newChain(t).AcceptLoss(acceptance.Encode(), 0)
+	require.NoError(t, err)
+	draft := chain.DraftAcceptance(&wire.HistoryState{Problem: "halted", LogSize: 1, LogRoot: discardedRoot, StateDigest: discardedRoot})
+	knownissue.ExpectFailure(t, "bug-backup-of-a-discarded-fork.md", func(t testing.TB) { require.EqualValues(t, 1, draft.VoidRecordCount) })
 }

@@ -1,0 +1,11 @@
+# A backup of the discarded side of a fork can pass for the kept log
+
+**Open.** **Found by** the model that fixed [the revival of void records](bug-accepted-loss-revives-void-records.md), by reading the fix.
+
+**Symptom.** A fork is repaired, all data of the kept side is then lost, and a backup of the discarded side is restored. If it has fewer records than the repair kept, `accept-loss` counts them all as kept. If it has more, the command refuses, but counts void records only from the kept size.
+
+**Cause.** Only the size and root of the kept log are left. They cannot tell a prefix from another shorter log.
+
+**Why it is open.** An exact test needs the hash of every kept record, which no bounded acceptance can carry. Counting every shorter backup as void would refuse each ordinary older backup too. The acceptance cannot limit that to forks, because the kept side's nodes need never have seen the other side. The runbook says to label the discarded side's backups.
+
+**Test.** `TestShorterBackupOfADiscardedForkCountsAsVoid` in `internal/protocol/epochchain`, expected to fail.
