@@ -168,6 +168,10 @@ func (p *exportProof) addRecord(line *ExportLine) error {
 		if err := p.VerifyAudit(line.Audit); err != nil {
 			return fmt.Errorf("audit: %w", err)
 		}
+		_, auditPrefix := extractPrefix(&line.Audit.Result.Certificate)
+		if auditPrefix.Append(line.Record); auditPrefix.GetRoot() != section.prefix.GetRoot() {
+			return fmt.Errorf("audit is certified in a log with other records before index %d", *line.Index)
+		}
 	case line.Claim != nil:
 		if facts := line.Claim.GetFacts(); entry.Resolution == nil || facts.ComputeDigest() != entry.Resolution.ClaimDigest {
 			return errors.New("claim does not match the claim_digest of a resolution")

@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +14,8 @@ import (
 
 // ErrFork means that two certificates are each valid but cannot belong to one log.
 var ErrFork = errors.New("the log has a fork")
+
+const rootConflict = "%s has two different roots for its first %d records"
 
 // forkKey names something of which one log has only one value.
 type forkKey struct {
@@ -37,20 +40,42 @@ type forkValue struct {
 type forkDetector map[forkKey]forkValue
 
 // addCertificate returns ErrFork if certificate, which is valid and holds entry, contradicts an earlier one.
-func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entry) (err error) {
+func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entry) error {
 	signed, prefix := extractPrefix(certificate)
-	addKey := func(key forkKey, digest [32]byte) {
-		switch earlier, found := d[key]; {
-		case !found:
-			d[key] = forkValue{digest, signed.Generation}
-		case earlier.digest != digest && err == nil:
-			err = newForkError(key.describeConflict(), earlier.generation, signed.Generation)
+	err := cmp.Or(d.addRecord(signed, certificate.Index, certificate.Record, entry),
+		d.addRoot(signed, signed.Size, signed.Root), d.addRoot(signed, prefix.GetSize(), prefix.GetRoot()))
+	prefix.Append(certificate.Record)
+	err = cmp.Or(err, d.addRoot(signed, prefix.GetSize(), prefix.GetRoot()))
+	for _, subtree := range merklelog.ListSubtrees(certificate.Record, certificate.Index, certificate.InclusionProof, signed.Size) {
+		key := forkKey{rootConflict, signed.Origin, subtree.End, subtree.First}
+		if subtree.First > 0 {
+			key.format = "%[1]s has two different hashes for its records [%[3]d, %[2]d)"
 		}
+		err = cmp.Or(err, d.addKey(key, forkValue{subtree.Root, signed.Generation}))
 	}
+	return err
+}
+
+func (d forkDetector) addKey(key forkKey, value forkValue) error {
+	if earlier, found := d[key]; !found {
+		d[key] = value
+	} else if earlier.digest != value.digest {
+		return newForkError(key.describeConflict(), earlier.generation, value.generation)
+	}
+	return nil
+}
+
+// addRoot adds the root of the first size records of the log of signed.
+func (d forkDetector) addRoot(signed checkpoint.Checkpoint, size uint64, root [32]byte) error {
+	return d.addKey(forkKey{rootConflict, signed.Origin, size, 0}, forkValue{root, signed.Generation})
+}
+
+// addRecord adds the record that the log of signed has at index. entry is the decoding of encoded.
+func (d forkDetector) addRecord(signed checkpoint.Checkpoint, index uint64, encoded []byte, entry record.Entry) (err error) {
 	addValue := func(format, name string, number uint64, digest [32]byte) {
-		addKey(forkKey{format, name, number, 0}, digest)
+		err = cmp.Or(err, d.addKey(forkKey{format, name, number, 0}, forkValue{digest, signed.Generation}))
 	}
-	digest := sha256.Sum256(certificate.Record)
+	digest := sha256.Sum256(encoded)
 	if decided := entry.Decision; decided != nil {
 		addValue("claim %s has two different decisions for attempt %d", decided.ClaimID, uint64(decided.Attempt), digest)
 		if decided.IsCommit() {
@@ -72,19 +97,7 @@ func (d forkDetector) addCertificate(certificate *Certificate, entry record.Entr
 			addValue(finalityConflict, claimID, 0, digest)
 		}
 	}
-	addValue("%s has two different records at index %d", signed.Origin, certificate.Index, digest)
-	const rootConflict = "%s has two different roots for its first %d records"
-	addValue(rootConflict, signed.Origin, signed.Size, signed.Root)
-	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
-	prefix.Append(certificate.Record)
-	addValue(rootConflict, signed.Origin, prefix.GetSize(), prefix.GetRoot())
-	for _, subtree := range merklelog.ListSubtrees(certificate.Record, certificate.Index, certificate.InclusionProof, signed.Size) {
-		key := forkKey{rootConflict, signed.Origin, subtree.End, subtree.First}
-		if subtree.First > 0 {
-			key.format = "%[1]s has two different hashes for its records [%[3]d, %[2]d)"
-		}
-		addKey(key, subtree.Root)
-	}
+	addValue("%s has two different records at index %d", signed.Origin, index, digest)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -118,4 +119,41 @@ func TestSubtreesOfTwoProofsShowAFork(t *testing.T) {
 		forked.entries[test.changedIndex].Decision.ClaimID = "OTHER"
 		require.ErrorIs(t, f.verifyTogether(log.certifyRecord(test.firstIndex, test.firstSize), forked.certifyRecord(test.secondIndex, test.secondSize)), ErrFork, test)
 	}
+}
+
+func TestExportPageIsComparedWithTheOtherDocuments(t *testing.T) {
+	f := newFixture(t, 1)
+	log, forked, reordered := f.newExampleLog(13), f.newExampleLog(13), f.newExampleLog(13)
+	forked.entries[4].Decision.ClaimID = "OTHER"
+	reordered.entries[0].Decision.ClaimID = "CLM-5"
+	buildPage := func(source *exampleLog, first, end int) any {
+		return map[string]any{"lines": source.buildExport(first, end), "cursor": ""}
+	}
+	page := buildPage(log, 3, 9)
+	require.NoError(t, f.verifyTogether(page, buildPage(log, 0, 13), log.certifyRecord(4, 5), log.certifyRecord(0, 7), page))
+	for index, other := range []any{buildPage(forked, 0, 13), buildPage(forked, 10, 10), forked.certifyRecord(4, 5), forked.certifyRecord(0, 7)} {
+		require.ErrorIs(t, f.verifyTogether(page, other), ErrFork, index)
+		require.ErrorIs(t, f.verifyTogether(other, page), ErrFork, index)
+	}
+	require.ErrorContains(t, f.verifyTogether(page, reordered.certifyRecord(0, 1)), "claim CLM-5 has two different decisions")
+
+	// A record without a valid proof is no evidence of a fork.
+	edited := log.buildExport(3, 9)
+	edited[3].Record = record.Encode(forked.entries[4])
+	err := f.verifyTogether(page, map[string]any{"lines": edited})
+	require.ErrorContains(t, err, "do not match the certified root")
+	require.NotErrorIs(t, err, ErrFork)
+}
+
+func TestExportHoldsNoAuditOfAnotherLog(t *testing.T) {
+	f := newFixture(t, 1)
+	log, forked, bundle := f.newExampleLog(3), f.newExampleLog(3), f.newAudit()
+	forked.entries[0].Decision.ClaimID = "OTHER"
+	log.entries[1].Decision, forked.entries[1].Decision = &bundle.Result.Decision, &bundle.Result.Decision
+	lines := log.buildExport(0, 3)
+	lines[0].Export.Since, lines[3].Audit = time.Time{}, bundle
+	bundle.Result.Certificate = log.certifyRecord(1, 2).Certificate
+	require.NoError(t, f.verifyExportLines(lines))
+	bundle.Result.Certificate = forked.certifyRecord(1, 2).Certificate
+	require.ErrorContains(t, f.verifyExportLines(lines), "audit is certified in a log with other records")
 }

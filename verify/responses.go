@@ -1,7 +1,6 @@
 package verify
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"reflect"
@@ -100,22 +99,6 @@ func (v documentVerifier) verifyErrorResponse(members map[string]jsontext.Value)
 	}
 	description, err := verifyAs(members["standing"], "result", v.verifyResultDocument)
 	return description + "; the error that holds it is not certified", err
-}
-
-// verifyExportPage checks a page that holds a whole export. The records of any other page have no proof of their own.
-func (v documentVerifier) verifyExportPage(data []byte) (string, error) {
-	var page struct {
-		Lines  []jsontext.Value `json:"lines"`
-		Cursor string           `json:"cursor"`
-	}
-	if err := json.Unmarshal(data, &page, json.RejectUnknownMembers(true)); err != nil {
-		return "", fmt.Errorf("malformed page of an export: %w", err)
-	}
-	description, err := v.verifyExport(newDecoder(bytes.NewReader(slices.Concat(page.Lines...))), nil, nil, false)
-	if err != nil {
-		return "", fmt.Errorf("invalid page of an export: %w; if there are several pages, verify the lines of all pages as one file", err)
-	}
-	return description, nil
 }
 
 // verifyList checks the response of the history, feed, evidence, payments or queue endpoint.
