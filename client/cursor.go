@@ -52,7 +52,7 @@ func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition
 	if size == 0 {
 		return logPosition{}, nil
 	}
-	if cached, found := c.records.Get(size - 1); found {
+	if cached, found := c.getCachedRecord(size - 1); found {
 		return getPositionAfter(cached), nil
 	}
 	records, err := hedgedCall[[]*provenRecord]{
@@ -71,7 +71,7 @@ func (c *committee) fetchPosition(ctx context.Context, size uint64) (logPosition
 }
 
 func (c *committee) newVoidCursorError(size uint64) error {
-	return fmt.Errorf("%w: the log of committee %d does not hold the %d records that precede the cursor, which happens after a restore that lost records; read again without a cursor",
+	return fmt.Errorf("%w: the log of committee %d does not hold the %d records that the cursor refers to, which happens after a restore that lost records; read again without a cursor",
 		ErrInvalidCursor, c.index, size)
 }
 
@@ -138,15 +138,19 @@ func (c *Client) verifyCursor(ctx context.Context, format, cursor string) ([]log
 		return nil, err
 	}
 	return mapCommittees(c, func(committee *committee) (logPosition, error) {
-		asserted := positions[committee.index]
-		actual, err := committee.fetchPosition(ctx, asserted.size)
-		if err != nil {
-			return logPosition{}, err
-		}
-		// A position without a root predates every accepted loss, and so may be on a void log.
-		if (asserted.root != "" || committee.getGeneration() > 0) && asserted != actual {
-			return logPosition{}, committee.newVoidCursorError(asserted.size)
-		}
-		return actual, nil
+		return committee.verifyPosition(ctx, positions[committee.index])
 	})
+}
+
+// verifyPosition returns asserted with its root, if it is a prefix of the current log.
+func (c *committee) verifyPosition(ctx context.Context, asserted logPosition) (logPosition, error) {
+	actual, err := c.fetchPosition(ctx, asserted.size)
+	if err != nil {
+		return logPosition{}, err
+	}
+	// A position without a root is from an earlier release, and after an accepted loss may be on a void log.
+	if (asserted.root != "" || c.getGeneration() > 0) && asserted != actual {
+		return logPosition{}, c.newVoidCursorError(asserted.size)
+	}
+	return actual, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,9 @@ const (
 	// maxExportedClaimCount limits the records of a page that holds claims and votes.
 	maxExportedClaimCount   = 128
 	maxConcurrentClaimReads = 16
-	exportCursorFormat      = "export.%d.%d.%d"
+	// A cursor holds the committee, the next index and the end index. Within a committee, "-" and the root of the
+	// logPosition at the end index follow, so that all pages of an export are from one log.
+	exportCursorFormat = "export.%d.%d.%d"
 	// maxExportedNarrativeBytes ends a page of large claims early, so that it can cross a slow link to the caller.
 	maxExportedNarrativeBytes = 1 << 20
 )
@@ -46,8 +49,9 @@ type ExportPage struct {
 func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor string) (page ExportPage, err error) {
 	defer c.guardGeneration()(&err)
 	var (
-		index     int
-		next, end uint64
+		index       int
+		next, end   uint64
+		endPosition logPosition
 	)
 	if count := len(request.CheckpointSizes); count > len(c.committees) {
 		return page, &claim.FieldError{Field: "extends", Problem: fmt.Sprintf("has %d sizes, but the cluster has %d committees", count, len(c.committees))}
@@ -68,6 +72,13 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 			return ExportPage{}, err
 		}
 		page.Lines = append(page.Lines, verify.ExportLine{Start: start})
+		endPosition, err = exported.fetchPosition(ctx, end)
+	} else {
+		_, root, _ := strings.Cut(cursor, "-")
+		endPosition, err = exported.verifyPosition(ctx, logPosition{end, root})
+	}
+	if err != nil {
+		return ExportPage{}, err
 	}
 	if next < end {
 		lines, err := exported.readExportLines(ctx, next, end, request.Claims)
@@ -76,7 +87,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 		}
 		page.Lines = append(page.Lines, lines...)
 		if next += uint64(len(lines)); next < end {
-			page.Cursor = fmt.Sprintf(exportCursorFormat, index, next, end)
+			page.Cursor = fmt.Sprintf(exportCursorFormat, index, next, end) + "-" + endPosition.root
 			return page, nil
 		}
 	}

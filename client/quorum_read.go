@@ -146,7 +146,7 @@ func (r *quorumRead) applyProgress(q *query, progress queryProgress) bool {
 		}
 	}
 	r.visitUnprovenReports(progress.states, func(_ *node, index uint64) {
-		if cached, found := r.committee.records.Get(index); found {
+		if cached, found := r.committee.getCachedRecord(index); found {
 			r.addRecord(cached)
 		}
 	})

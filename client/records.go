@@ -82,9 +82,15 @@ func (n *node) reportInvalidReply(err error) error {
 	return err
 }
 
+// getCachedRecord ignores the void records that a reply from before an accepted loss adds after it.
+func (c *committee) getCachedRecord(index uint64) (*provenRecord, bool) {
+	cached, found := c.records.Get(index)
+	return cached, found && cached.generation == c.getGeneration()
+}
+
 // fetchRecord returns the record at an index that an honest node has executed.
 func (c *committee) fetchRecord(ctx context.Context, index uint64) (*provenRecord, error) {
-	if cached, found := c.records.Get(index); found {
+	if cached, found := c.getCachedRecord(index); found {
 		return cached, nil
 	}
 	records, err := hedgedCall[[]*provenRecord]{

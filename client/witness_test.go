@@ -209,3 +209,22 @@ func TestClientsOnOneDirectoryFollowOneLog(t *testing.T) {
 		}
 	})
 }
+
+// A reply that was verified before an accepted loss can add its records to the cache after it.
+func TestCachedRecordOfAnotherGenerationIsNotReturned(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixtureWithLog(t, "", "a")
+		c := f.newClient(clientKey, Options{})
+		owner := c.committees[0]
+		expected := mustGet(owner.fetchRecord(f.ctx, 0))
+		void := *expected
+		void.generation, void.certificate.Record = expected.generation+1, []byte("{}")
+
+		owner.records.Add(0, &void)
+		require.Equal(t, expected.certificate, mustGet(c.Get(f.ctx, "a")).Certificate)
+		owner.records.Add(0, &void)
+		require.Equal(t, expected, mustGet(owner.fetchRecord(f.ctx, 0)))
+		owner.records.Add(0, &void)
+		require.Equal(t, getPositionAfter(expected), mustGet(owner.fetchPosition(f.ctx, 1)))
+	})
+}
