@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"net/http"
 	"slices"
@@ -35,9 +36,21 @@ type pauseGuard struct {
 
 // backlogGroup holds the requests of one history that wait in checkOrder.
 type backlogGroup struct {
-	first        requestContent
-	requestCount int
-	isAmbiguous  bool
+	// Nothing is admitted before an original, so its order is unknown only among other originals.
+	originals, successors contentSet
+	requestCount          int
+}
+
+// contentSet records whether requests with different contents were added.
+type contentSet struct {
+	first       *requestContent
+	isAmbiguous bool
+}
+
+func (s *contentSet) addContent(content requestContent) {
+	s.first = cmp.Or(s.first, &content)
+	s.isAmbiguous = s.isAmbiguous || content.bodyDigest != s.first.bodyDigest ||
+		content.isResolution != s.first.isResolution || !slices.Equal(content.claimIDs, s.first.claimIDs)
 }
 
 // requestContent is equal for requests that add the same records to a history, whichever comes first.
@@ -74,26 +87,21 @@ func (g *pauseGuard) detectPause() time.Time {
 	return g.backlogEndTime
 }
 
-// checkOrder waits until the end of any backlog, and returns errOrderUnknown if a request with other content has
-// arrived for the same history meanwhile. An original is never refused, because nothing is admitted before it. It stays
-// in the group only until reachedFront is closed, and so causes the refusal of the requests that were read before it.
-func (g *pauseGuard) checkOrder(content requestContent, reachedFront <-chan struct{}) error {
+// checkOrder waits until the end of any backlog, and returns errOrderUnknown if the order of content among the requests
+// that have arrived for its history meanwhile is unknown.
+func (g *pauseGuard) checkOrder(content requestContent) error {
 	originalID, backlogEndTime := claim.GetOriginalID(content.claimIDs[0]), g.detectPause()
 	if !time.Now().Before(backlogEndTime) {
 		return nil
 	}
 	group := g.joinGroup(originalID, content)
-	if content.isOriginal {
-		<-reachedFront
-	} else {
-		time.Sleep(time.Until(backlogEndTime))
-	}
+	time.Sleep(time.Until(backlogEndTime))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if group.requestCount--; group.requestCount == 0 {
 		delete(g.groups, originalID)
 	}
-	if group.isAmbiguous && !content.isOriginal {
+	if group.originals.isAmbiguous || group.successors.isAmbiguous && !content.isOriginal {
 		return errOrderUnknown
 	}
 	return nil
@@ -107,11 +115,16 @@ func (g *pauseGuard) joinGroup(originalID string, content requestContent) *backl
 	}
 	group := g.groups[originalID]
 	if group == nil {
-		group = &backlogGroup{first: content}
+		group = &backlogGroup{}
 		g.groups[originalID] = group
 	}
 	group.requestCount++
-	group.isAmbiguous = group.isAmbiguous || content.bodyDigest != group.first.bodyDigest ||
-		content.isResolution != group.first.isResolution || !slices.Equal(content.claimIDs, group.first.claimIDs)
+	if content.isOriginal {
+		group.originals.addContent(content)
+		// A successor that was read first would reach the nodes before its original.
+		group.successors.isAmbiguous = group.successors.first != nil
+	} else {
+		group.successors.addContent(content)
+	}
 	return group
 }

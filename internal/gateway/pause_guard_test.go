@@ -98,11 +98,12 @@ func TestShortPauseRefusesSubmissionsOfUnknownOrder(t *testing.T) {
 }
 
 func TestPauseRefusesConflictingOriginals(t *testing.T) {
-	var results []error
-	synctest.Test(t, func(*testing.T) {
-		results = new(handler).submitAfterPause(time.Minute, describeClaimIDs("A"), changeBody(describeClaimIDs("A")))
-	})
-	knownissue.ExpectFailure(t, "bug-pause-reorders-one-claim-id.md", func(t testing.TB) {
-		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, results)
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		original, amendment := describeClaimIDs("A"), describeClaimIDs("A~1")
+		require.Equal(t, []error{errOrderUnknown, errOrderUnknown}, h.submitAfterPause(time.Minute, original, changeBody(original)))
+		require.Equal(t, []error{errOrderUnknown, errOrderUnknown, errOrderUnknown}, h.submitAfterPause(time.Minute, original, changeBody(original), amendment))
+		require.Equal(t, []error{nil, nil, nil}, h.submitAfterPause(time.Minute, original, original, amendment))
+		require.Empty(t, h.pauses.groups)
 	})
 }

@@ -197,7 +197,7 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 func (h *handler) assignHistory(r *request, content requestContent) error {
 	r.ticket.setHistory(content.claimIDs[0])
 	content.bodyDigest = r.bodyDigest
-	return h.pauses.checkOrder(content, r.ticket.reachedFront)
+	return h.pauses.checkOrder(content)
 }
 
 // beginAdmission must follow assignHistory. It waits until the earlier submissions of that history have reached
