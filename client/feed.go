@@ -28,9 +28,10 @@ type Period struct{ Since, Until time.Time }
 
 // logPage holds consecutive records of each committee.
 type logPage struct {
-	records    []*provenRecord
-	cursor     string
-	isComplete bool
+	// All three slices are indexed by committee. cursorPositions are those of the request, and endPositions follow records.
+	records                       [][]*provenRecord
+	cursorPositions, endPositions []logPosition
+	isComplete                    bool
 }
 
 // logSpan is the part of a committee's certified log that a reader has not read yet.
@@ -54,8 +55,8 @@ func (c *Client) ReadPeriod(ctx context.Context, period Period, cursor string, l
 	if err != nil {
 		return Page{}, err
 	}
-	page := Page{Cursor: read.cursor, Complete: read.isComplete}
-	for _, proven := range read.records {
+	page := Page{Cursor: c.formatCursor(feedCursorFormat, read.endPositions), Complete: read.isComplete}
+	for _, proven := range slices.Concat(read.records...) {
 		if proven.entry.Decision != nil {
 			page.Results = append(page.Results, *proven.buildResult())
 		} else {
@@ -88,7 +89,7 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	if err != nil {
 		return logPage{}, err
 	}
-	counts := divideLimit(spans, limit)
+	counts, cursorPositions := divideLimit(spans, limit), slices.Clone(positions)
 	records, err := mapCommittees(c, func(committee *committee) (records []*provenRecord, err error) {
 		index, start := committee.index, spans[committee.index].start
 		if counts[index] > 0 {
@@ -106,7 +107,7 @@ func (c *Client) readLogPage(ctx context.Context, period Period, cursor string, 
 	for index, span := range spans {
 		isComplete = isComplete && span.isFinal && positions[index].size >= span.end
 	}
-	return logPage{slices.Concat(records...), c.formatCursor(feedCursorFormat, positions), isComplete}, nil
+	return logPage{records, cursorPositions, positions, isComplete}, nil
 }
 
 // findSpan returns the certified records of period from firstIndex on.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -30,53 +32,82 @@ type PaymentPage struct {
 	Cursor string `json:"cursor"`
 }
 
-// ReadPayments returns the payments among the records that ReadFeed returns for the same arguments.
+// ReadPayments returns the payments among the records that ReadFeed returns for the same arguments, or among
+// a prefix of them if the read timeout ends first.
 // They are derived from consecutive certified records, so no node can omit one. The end of the log
 // is reached when the cursor no longer changes, and WaitFeed waits for more.
 func (c *Client) ReadPayments(ctx context.Context, cursor string, limit int) (_ PaymentPage, err error) {
 	defer c.guardGeneration()(&err)
+	deadline := time.Now().Add(c.getReadTimeout(ctx))
 	read, err := c.readLogPage(ctx, Period{}, cursor, limit)
 	if err != nil {
 		return PaymentPage{}, err
 	}
-	owedByHistory, err := c.readInitialOwedCents(ctx, read.records)
-	if err != nil {
-		return PaymentPage{}, err
-	}
-	page := PaymentPage{Cursor: read.cursor}
-	for _, proven := range read.records {
-		originalID, sequence := proven.getHistoryPosition()
-		cents, isSet := proven.entry.GetOwedCents()
-		if owed := owedByHistory[originalID]; isSet && cents != *owed {
-			page.Payments = append(page.Payments, Payment{
-				ClaimID: originalID, Sequence: sequence, OwedCents: cents, PreviousOwedCents: *owed, Event: proven.buildEvent(),
-			})
-			*owed = cents
+	totals, totalsErr := c.readInitialOwedCents(ctx, slices.Concat(read.records...), deadline)
+	var page PaymentPage
+	for committee, records := range read.records {
+		if addedCount := page.addRecords(records, totals); addedCount == 0 {
+			read.endPositions[committee] = read.cursorPositions[committee]
+		} else {
+			read.endPositions[committee] = getPositionAfter(records[addedCount-1])
 		}
 	}
+	// An unchanged cursor would state that the log has ended.
+	if totalsErr != nil && slices.Equal(read.endPositions, read.cursorPositions) {
+		return PaymentPage{}, totalsErr
+	}
+	page.Cursor = c.formatCursor(feedCursorFormat, read.endPositions)
 	return page, nil
 }
 
+// owedTotal is what a history is owed. isKnown is false if its read has failed.
+type owedTotal struct {
+	cents   int64
+	isKnown bool
+}
+
+// addRecords adds the payments of records and updates totals. It stops before the first record whose previous total is unknown.
+func (p *PaymentPage) addRecords(records []*provenRecord, totals map[string]*owedTotal) (addedCount int) {
+	for offset, proven := range records {
+		originalID, sequence := proven.getHistoryPosition()
+		cents, isSet := proven.entry.GetOwedCents()
+		switch total := totals[originalID]; {
+		case !isSet:
+		case !total.isKnown:
+			return offset
+		case cents != total.cents:
+			p.Payments = append(p.Payments, Payment{
+				ClaimID: originalID, Sequence: sequence, OwedCents: cents, PreviousOwedCents: total.cents, Event: proven.buildEvent(),
+			})
+			total.cents = cents
+		}
+	}
+	return len(records)
+}
+
 // readInitialOwedCents returns, for each history whose total one of records sets, the total before records.
-func (c *Client) readInitialOwedCents(ctx context.Context, records []*provenRecord) (map[string]*int64, error) {
-	owedByHistory := map[string]*int64{}
-	reads, ctx := errgroup.WithContext(ctx)
+// The error is that of the first read that has failed, and the other totals are valid in spite of it.
+func (c *Client) readInitialOwedCents(ctx context.Context, records []*provenRecord, deadline time.Time) (map[string]*owedTotal, error) {
+	totals := map[string]*owedTotal{}
+	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentHistoryReads)
 	for _, proven := range records {
 		originalID, sequence := proven.getHistoryPosition()
 		_, isSet := proven.entry.GetOwedCents()
-		switch owed := new(int64); {
-		case sequence == 1:
-			owedByHistory[originalID] = owed
-		case isSet && owedByHistory[originalID] == nil:
-			owedByHistory[originalID] = owed
+		switch total := (&owedTotal{isKnown: sequence == 1}); {
+		case total.isKnown:
+			totals[originalID] = total
+		case isSet && totals[originalID] == nil:
+			totals[originalID] = total
 			reads.Go(func() error {
-				return c.visitEarlierRecords(ctx, proven, c.getReadTimeout(ctx), func(earlier *provenRecord) (isDone bool) {
-					*owed, isDone = earlier.entry.GetOwedCents()
+				err := c.visitEarlierRecords(ctx, proven, time.Until(deadline), func(earlier *provenRecord) (isDone bool) {
+					total.cents, isDone = earlier.entry.GetOwedCents()
 					return isDone
 				})
+				total.isKnown = err == nil
+				return err
 			})
 		}
 	}
-	return owedByHistory, reads.Wait()
+	return totals, reads.Wait()
 }

@@ -66,3 +66,36 @@ func TestLongHistoryReadContinuesWhileItMakesProgress(t *testing.T) {
 		require.Less(t, time.Since(start), readDuration+2*DefaultReadTimeout)
 	})
 }
+
+func TestStepsOfAPaymentsReadShareTheReadTimeout(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixtureWithLog(t, "", "A", "B", "A~1", "C")
+		cursors := []string{""}
+		for reader := f.newClient(clientKey, Options{}); len(cursors) < 3; {
+			cursors = append(cursors, mustGet(reader.ReadPayments(f.ctx, cursors[len(cursors)-1], 1)).Cursor)
+		}
+		readWithStalls := func(cursor string) (PaymentPage, error) {
+			c := f.newClient(clientKey, Options{})
+			start := time.Now()
+			f.setScript(0, replicaCount, script{intercept: func(call scriptedCall) (any, error) {
+				if call.method == "ListHistory" {
+					return call.stallCall()
+				}
+				time.Sleep(time.Until(start.Add(5 * time.Second)))
+				return call.serve()
+			}})
+			defer f.setScript(0, replicaCount, script{})
+			page, err := c.ReadPayments(t.Context(), cursor, 10)
+			require.InDelta(t, DefaultReadTimeout.Seconds(), time.Since(start).Seconds(), 0.01)
+			return page, err
+		}
+		_, err := readWithStalls(cursors[2])
+		require.ErrorIs(t, err, ErrUnavailable)
+
+		// The page ends before the amendment, whose earlier total is unknown.
+		page := mustGet(readWithStalls(cursors[1]))
+		require.Equal(t, cursors[2], page.Cursor)
+		require.Len(t, page.Payments, 1)
+		require.Equal(t, "B", page.Payments[0].ClaimID)
+	})
+}

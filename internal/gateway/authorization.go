@@ -59,7 +59,7 @@ func (h *handler) confirmToken(r *request, current route, minTimeout time.Durati
 	if current.isLocal {
 		maxAge = math.MaxInt64
 	}
-	timeout := h.readTimeout + r.wait
+	timeout := h.readTimeout
 	if current.isSubmission {
 		timeout = max(h.readTimeout, r.wait)
 	}

@@ -79,8 +79,12 @@ func (h *handler) pollLog(r *request, period client.Period, readPage pageReader)
 			return err
 		}
 		var isUseful bool
+		pageStart := time.Now()
 		if cursor, isUseful, err = readPage(cursor, limit); err != nil {
 			return err
+		}
+		if wait < minScanDuration {
+			r.addElapsedTime(pageStart)
 		}
 		if !isUseful {
 			reservation.Release(r.Context())

@@ -29,6 +29,7 @@ func TestFinalTokenCheckOfALongReadHasItsOwnTimeout(t *testing.T) {
 			r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil), receiveTime: time.Now()}
 			r.Header.Set("Authorization", "Bearer "+secret)
 			return h.callRoute(route{method: http.MethodGet, serve: func(*request) (any, error) {
+				r.wait = time.Minute // The unused wait of a long poll does not extend the final check.
 				time.Sleep(routeDuration)
 				return "history", nil
 			}}, r)

@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/client"
+)
+
+func TestSkippedPagesShareTheReadTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pageDuration = 400 * time.Millisecond
+		h := &handler{serving: t.Context(), client: &client.Client{}}
+		r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)}
+		var elapsedTimes []time.Duration
+		require.NoError(t, h.pollLog(r, client.Period{}, func(string, int) (string, bool, error) {
+			elapsedTimes = append(elapsedTimes, r.elapsedTime)
+			time.Sleep(pageDuration)
+			return "", false, nil
+		}))
+		require.Equal(t, []time.Duration{0, pageDuration, 2 * pageDuration}, elapsedTimes)
+	})
+}
