@@ -197,6 +197,6 @@ func certifyRevocations(ctx context.Context, gatewayDirectory string, tokens []d
 	if err := submissions.Wait(); err != nil {
 		return err
 	}
-	time.Sleep(gateway.RevocationDelay)
+	time.Sleep(gateway.MaxSigningDelay)
 	return nil
 }

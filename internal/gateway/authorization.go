@@ -79,7 +79,7 @@ func (h *handler) newSigningCheck(r *request) func(context.Context) (time.Time, 
 		if err := h.revocations.waitForRead(ctx, RevocationDelay); err != nil {
 			return time.Time{}, err
 		}
-		expiry := h.revocations.getReadTime().Add(RevocationDelay)
+		expiry := h.revocations.getSigningExpiry()
 		token, err := h.authenticateCaller(authorization)
 		if !token.Expires.IsZero() && token.Expires.Before(expiry) {
 			expiry = token.Expires

@@ -15,7 +15,6 @@ import (
 
 	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/config/deployment"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestOutdatedReadOfRevocationsConfirmsNoToken(t *testing.T) {
@@ -41,19 +40,21 @@ func TestSlowReadOfRevocationsAuthorizesSigning(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(directory, deployment.TokenFileName), []byte(secret), 0o600))
 	tokens, err := deployment.OpenTokenStore(directory)
 	require.NoError(t, err)
-	var remainingTime time.Duration
 	synctest.Test(t, func(t *testing.T) {
-		tracker, start := &revocationTracker{client: &client.Client{}}, time.Now()
-		time.AfterFunc(RevocationDelay+100*time.Millisecond, func() {
-			tracker.mutex.Lock()
-			defer tracker.mutex.Unlock()
-			tracker.readTime = start
-		})
-		h := &handler{tokens: tokens, revocations: tracker, readTimeout: client.DefaultReadTimeout}
-		r := &request{Request: &http.Request{Header: http.Header{"Authorization": {"Bearer " + secret}}}, ticket: h.arrivals.takeTicket()}
-		expiry, err := h.newSigningCheck(r)(t.Context())
-		require.NoError(t, err)
-		remainingTime = time.Until(expiry)
+		for _, readDuration := range []time.Duration{0, RevocationDelay + 100*time.Millisecond, client.DefaultReadTimeout - 100*time.Millisecond} {
+			tracker, start := &revocationTracker{client: &client.Client{}, readFinished: make(chan struct{})}, time.Now()
+			time.AfterFunc(readDuration, func() {
+				tracker.mutex.Lock()
+				defer tracker.mutex.Unlock()
+				tracker.finishReadLocked(start)
+			})
+			h := &handler{tokens: tokens, revocations: tracker, readTimeout: client.DefaultReadTimeout}
+			r := &request{Request: &http.Request{Header: http.Header{"Authorization": {"Bearer " + secret}}}, ticket: h.arrivals.takeTicket()}
+			expiry, err := h.newSigningCheck(r)(t.Context())
+			require.NoError(t, err)
+			require.Positive(t, time.Until(expiry))
+			require.LessOrEqual(t, time.Until(expiry), RevocationDelay)
+			require.LessOrEqual(t, expiry.Sub(start), MaxSigningDelay, "the read can miss a revocation that is certified right after its start")
+		}
 	})
-	knownissue.ExpectFailure(t, "bug-long-round-trip-blocks-signing.md", func(t testing.TB) { require.Positive(t, remainingTime) })
 }

@@ -20,9 +20,12 @@ import (
 )
 
 const (
-	// RevocationDelay is the time from the certification of a revocation after which no gateway lets the
-	// token reach the nodes. A gateway requires a quorum read that began no longer ago.
-	RevocationDelay        = 3 * time.Second
+	// RevocationDelay is the time from the certification of a revocation after which no gateway accepts a new
+	// request with the token. A gateway requires a quorum read that began no longer ago.
+	RevocationDelay = 3 * time.Second
+	// MaxSigningDelay is the time from that certification after which no gateway signs or sends an earlier
+	// request either. It is the timeout of a quorum read, so that every read that succeeds authorizes a signature.
+	MaxSigningDelay        = client.DefaultReadTimeout
 	revocationPollInterval = 500 * time.Millisecond
 	// MaxConcurrentRevocations bounds the submissions after an activation of rules or a loss.
 	MaxConcurrentRevocations = 16
@@ -40,8 +43,9 @@ type revocationTracker struct {
 	// certified is indexed by committee. An accepted loss can shrink it, but never revoked.
 	certified []map[claim.Digest]bool
 	revoked   map[claim.Digest]bool
-	// readTime is the start of the newest quorum read that has finished. readFinished is closed by the next.
+	// readTime is the start of the newest quorum read that has finished, after readDuration. readFinished is closed by the next.
 	readTime     time.Time
+	readDuration time.Duration
 	readFinished chan struct{}
 }
 
@@ -89,8 +93,12 @@ func (t *revocationTracker) readCommittee(ctx context.Context, committee int) {
 			t.certified[committee][revocation.TokenDigest], t.revoked[revocation.TokenDigest] = true, true
 		}
 	}
+	t.finishReadLocked(start)
+}
+
+func (t *revocationTracker) finishReadLocked(start time.Time) {
 	if start.After(t.readTime) {
-		t.readTime = start
+		t.readTime, t.readDuration = start, time.Since(start)
 	}
 	close(t.readFinished)
 	t.readFinished = make(chan struct{})
@@ -128,14 +136,17 @@ func (t *revocationTracker) isCertifiedEverywhere(digest claim.Digest) bool {
 	return !slices.ContainsFunc(t.certified, func(digests map[claim.Digest]bool) bool { return !digests[digest] })
 }
 
-func (t *revocationTracker) getReadTime() time.Time {
+// getSigningExpiry returns the time until which the newest quorum read authorizes signatures.
+func (t *revocationTracker) getSigningExpiry() time.Time {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	return t.readTime
+	return t.readTime.Add(min(t.readDuration+RevocationDelay, MaxSigningDelay))
 }
 
 func (t *revocationTracker) hasRecentRead() bool {
-	return time.Since(t.getReadTime()) <= RevocationDelay
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return time.Since(t.readTime) <= RevocationDelay
 }
 
 // waitForRead returns nil once a quorum read has finished that began at most maxAge before the call.
