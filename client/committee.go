@@ -9,6 +9,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lorvane/quorate/internal/concurrency/stallguard"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
@@ -52,7 +53,8 @@ type committee struct {
 
 	logPageLimit logPageLimit
 
-	lookups *batcher[*query]
+	lookups        *batcher[*query]
+	refusalQueries *semaphore.Weighted
 	// lookupLatency is a moving average of the nanoseconds until a quorum answers a lookup.
 	lookupLatency atomic.Int64
 
@@ -78,6 +80,7 @@ func connectCommittee(client *Client, index int) (*committee, error) {
 		quorum:         membership.GetQuorum(),
 		weakQuorumSize: membership.GetFaultLimit() + 1,
 		session:        rand.Uint64(),
+		refusalQueries: semaphore.NewWeighted(maxRefusalQueryCount),
 	}
 	c.epochs.Store(chain)
 	if err := c.loadWitness(client.options.EpochDirectory); err != nil {

@@ -7,6 +7,10 @@ import (
 	"sync"
 )
 
+// maxRefusalQueryCount bounds the claim IDs that a burst of refusals puts on the link ahead of a read. A burst
+// of 2,000 takes four round trips.
+const maxRefusalQueryCount = 512
+
 // resolveDuplicate reports the admission of s together with the decision that it may already
 // have. If the attempt is still pending, the follower delivers the decision.
 func (c *committee) resolveDuplicate(s *submission) {
@@ -50,6 +54,10 @@ func (c *committee) resolveOverload(s *submission) {
 
 // readAdmission returns the answer of a quorum to whether the attempt of s is admitted with the content of s.
 func (c *committee) readAdmission(ctx context.Context, s *submission) (isAdmitted bool, err error) {
+	if c.refusalQueries.Acquire(ctx, 1) != nil {
+		return false, c.explainFailure(getContextError(ctx))
+	}
+	defer c.refusalQueries.Release(1)
 	err = c.runQuery(ctx, s.key.claimID, func(_ *query, progress queryProgress) bool {
 		var admittedCount, unknownCount int
 		for _, state := range progress.states {

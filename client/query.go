@@ -31,6 +31,8 @@ type query struct {
 	claimID string
 	quorum  int
 	wake    chan struct{}
+	// isOutstanding holds from the queuing of a lookup until its calls to a quorum have ended.
+	isOutstanding atomic.Bool
 
 	mutex sync.Mutex
 	// states is indexed by replica, and nil for a node that has not replied.
@@ -66,7 +68,7 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 		return err
 	}
 	q := &query{claimID: claimID, quorum: c.quorum, wake: make(chan struct{}, 1), states: make([]*wire.ClaimState, len(c.nodes))}
-	c.lookups.addItem(q)
+	c.queueLookup(q)
 	retryInterval := min(max(2*time.Duration(c.lookupLatency.Load()), minQueryRetryInterval), maxQueryRetryInterval)
 	timer := time.NewTimer(retryInterval)
 	defer timer.Stop()
@@ -77,7 +79,7 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 		case <-q.wake:
 		case <-timer.C:
 			progress.isRetry = true
-			c.lookups.addItem(q)
+			c.queueLookup(q)
 			retryInterval = min(2*retryInterval, maxQueryRetryInterval)
 			timer.Reset(retryInterval)
 		case <-ctx.Done():
@@ -93,6 +95,13 @@ func (c *committee) runQuery(ctx context.Context, claimID string, isResolved fun
 		if hasQuorum && isResolved(q, progress) {
 			return nil
 		}
+	}
+}
+
+// queueLookup does nothing while a lookup of q is outstanding, because the repeat would wait behind it on the same connections.
+func (c *committee) queueLookup(q *query) {
+	if !q.isOutstanding.Swap(true) {
+		c.lookups.addItem(q)
 	}
 }
 
@@ -131,9 +140,17 @@ func (c *committee) sendLookups(queries []*query) {
 	request := &wire.LookupRequest{ClaimIds: claimIDs}
 	sizeLimit := grpc.MaxCallRecvMsgSize(len(claimIDs) * maxStateBytes)
 	start := time.Now()
-	var replyCount atomic.Int32
+	var replyCount, endedCount atomic.Int32
+	endCall := func() {
+		if int(endedCount.Add(1)) == c.quorum {
+			for _, q := range queries {
+				q.isOutstanding.Store(false)
+			}
+		}
+	}
 	for _, n := range c.nodes {
-		n.startCall(func(ctx context.Context) {
+		isStarted := n.startCall(func(ctx context.Context) {
+			defer endCall()
 			response, err := n.getService().Lookup(ctx, request, sizeLimit)
 			if err != nil || len(response.States) != len(claimIDs) {
 				return
@@ -146,6 +163,9 @@ func (c *committee) sendLookups(queries []*query) {
 				q.addState(n, response.States[stateIndexes[position]])
 			}
 		})
+		if !isStarted {
+			endCall()
+		}
 	}
 }
 

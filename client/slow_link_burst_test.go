@@ -58,10 +58,7 @@ func TestBurstIsRefusedAsOverloadOnFastLink(t *testing.T) {
 // At 62,500 bytes a second, sending each claim ID once to each node takes 4.3 s of the read timeout of 8 s.
 func TestBurstIsRefusedAsOverloadOnSlowLink(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	runInVirtualTime(t, func(t *testing.T) {
-		unprovenCount := countUnprovenRefusals(t, 62_500)
-		knownissue.ExpectFailure(t, "bug-refusal-queries-congest-slow-link.md", func(t testing.TB) { require.Zero(t, unprovenCount) })
-	})
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 62_500)) })
 }
 
 func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {
