@@ -175,8 +175,7 @@ func (s *session) checkPage(name string) {
 // The steps share one cluster, and each starts from the state that the previous ones left.
 func TestConsoleInBrowser(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	// The records of rules version 3 have every member, including second ballots.
-	s := startSessionWithRules(t, 13, 1, 3)
+	s := startSessionWithRules(t, 13, 1, rules.LatestVersion)
 	s.checkSignIn(t)
 	s.checkOverview(t)
 	s.checkClaimPage(t)
@@ -196,6 +195,25 @@ func TestConsoleInBrowser(t *testing.T) {
 	require.Empty(t, s.listErrors())
 	// The content security policy stops HTML parsing even if a page attempts it.
 	require.Equal(t, "TypeError", s.evaluateScript(`try { document.body.innerHTML = "<b></b>"; "parsed" } catch (error) { error.name }`))
+}
+
+// Rules version 3 is the last one whose records have second ballots.
+func TestSecondBallotsInBrowser(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	s := startSessionWithRules(t, 13, 1, 3)
+	s.submitForm("#sign-in", s.cluster.Token)
+	s.decideClaim("OFFENSE", claim.SemanticCommit)
+	s.waitForTexts("#replicas li.excluded strong", "6")
+	s.decideClaim("REVOTE", claim.SemanticCommit)
+	// Only 7 first ballots agree, so at least 2 supporters have a second one.
+	s.submitForm("#search", "REVOTE")
+	s.waitForTexts("h1, #answers .ballot tr:first-child th", "REVOTE Semantic commit", "First ballot", "Second ballot")
+	require.Contains(t, s.readTexts("#answers .ballot + .ballot td.supporter"), "$4,000.00")
+	s.clickElement(".rationale:first-child button:nth-last-child(1 of .supporter)")
+	require.Equal(t, []string{"First ballot", "Second ballot"}, s.readTexts(".rationale:first-child h3"))
+	require.Len(t, s.readTexts(".rationale:first-child pre"), 2)
+	s.checkPage("second-ballots")
+	require.Empty(t, s.listErrors())
 }
 
 func (s *session) checkSignIn(t *testing.T) {
@@ -223,7 +241,7 @@ func (s *session) checkOverview(t *testing.T) {
 	s.decideClaim("SPLIT-3", claim.Abort)
 	s.decideClaim("SPREAD", claim.VerdictCommit)
 	s.decideClaim("HOSTILE~1", claim.SemanticCommit)
-	s.decideClaim("REVOTE", claim.SemanticCommit)
+	s.decideClaim("UNANIMOUS", claim.SemanticCommit)
 	s.waitForTexts("#outcomes .muted", "of 8 · 12.5% verdict only · 37.5% aborts")
 	s.waitForTexts("#health, #fault-budget", "Degraded. Of 13 replicas: 1 excluded. 3 more can fail.", "Fault budget: 3 of 4 left")
 	s.waitForTexts("#review strong", "4")
@@ -275,15 +293,6 @@ func (s *session) checkClaimPage(t *testing.T) {
 	s.checkPage("claim-narrow")
 	require.Greater(t, s.evaluateScript(`document.querySelector("#amounts text").getBoundingClientRect().height`), 10.0)
 	s.runActions(chromedp.EmulateViewport(viewportWidth, 800))
-
-	// Only 7 first ballots agree, so at least 2 supporters have a second one.
-	s.submitForm("#search", "REVOTE")
-	s.waitForTexts("h1, #answers .ballot tr:first-child th", "REVOTE Semantic commit", "First ballot", "Second ballot")
-	require.Contains(t, s.readTexts("#answers .ballot + .ballot td.supporter"), "$4,000.00")
-	s.clickElement(".rationale:first-child button:nth-last-child(1 of .supporter)")
-	require.Equal(t, []string{"First ballot", "Second ballot"}, s.readTexts(".rationale:first-child h3"))
-	require.Len(t, s.readTexts(".rationale:first-child pre"), 2)
-	s.checkPage("second-ballots")
 
 	s.submitForm("#search", "LATER")
 	s.waitForTexts("#notice p", "No claim has this ID.")

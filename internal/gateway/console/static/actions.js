@@ -10,15 +10,13 @@ import { describeLimits, InputError, readResolution, renderResolutionFields } fr
 
 /** The gateway's limit on a claim's JSON, which includes the member "attempt" of a retry. */
 const maxClaimBytes = 65_536;
-/** A request that changes a claim outlives its page, so that its outcome can be reported. */
-const detachedSignal = new AbortController().signal;
 
 /** @typedef {(context: ActionContext, form: HTMLFormElement) => Promise<{confirmation: string, attempt?: string}>} Action */
 
 /** @type {Action} */
 const resolveClaim = async (context, form) => {
   const { decision: { claim_id: claimID }, history } = context;
-  const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, detachedSignal, { body: readResolution(form, history) });
+  const { record } = await fetchJSON(`claims/${encodeURIComponent(claimID)}/resolution`, context.page.sessionSignal, { body: readResolution(form, history) });
   deleteDraft(context);
   return { confirmation: `${claimID} is resolved: ${summarizeDecision(record)}.` };
 };
@@ -27,9 +25,9 @@ const resolveClaim = async (context, form) => {
 const retryClaim = async ({ decision, history, claim, page }) => {
   const [claimID, attempt] = [decision.claim_id, decision.attempt + 1];
   // A submission is idempotent, so its success would not show that someone else has made it already.
-  const { conflict } = await fetchProgress(claimID, history.sequence, detachedSignal);
+  const { conflict } = await fetchProgress(claimID, history.sequence, page.sessionSignal);
   if (conflict) throw new InputError(`Nothing was submitted. ${conflict}`);
-  await fetchJSON("claims?wait=0s", detachedSignal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
+  await fetchJSON("claims?wait=0s", page.sessionSignal, { body: { ...claim, attempt } }).catch((error) => { if (!hasStatus(error, 202)) throw error; });
   return { confirmation: `Attempt ${attempt} of ${claimID} is admitted.`, attempt: String(attempt) };
 };
 
@@ -45,7 +43,7 @@ const describeFailure = async (error, context, form, hasUnconfirmedRequest) => {
   let cause = describeError(error);
   if (!isRefusal(error)) return `${cause} The request may have taken effect; it is safe to send it again.`;
   if (error.status === 409) {
-    cause = await fetchProgress(context.decision.claim_id, context.history.sequence, detachedSignal).then(({ conflict }) => conflict ?? cause, () => cause);
+    cause = await fetchProgress(context.decision.claim_id, context.history.sequence, context.page.sessionSignal).then(({ conflict }) => conflict ?? cause, () => cause);
   } else if (error.status === 422 && new FormData(form).get("choice") === "approve") {
     cause += ` ${describeLimits(context)}`;
   }

@@ -21,6 +21,8 @@ const findElement = (selector) => /** @type {HTMLElement} */ (document.querySele
 
 /** The controller of the current page's requests and refresh loops. */
 let pageController = new AbortController();
+/** The controller of the requests that outlive their page. Only the button "Sign out" aborts it. */
+let sessionController = new AbortController();
 /** The location whose content is on screen, if any. @type {string | undefined} */
 let shownLocation;
 /** The scroll position at which each list was left. @type {Map<string, number>} */
@@ -91,9 +93,11 @@ function startRefreshLoops(signal) {
   const [path, search] = location.hash.split("?");
   const [, name, argument = ""] = path.split("/");
   const query = Object.fromEntries(new URLSearchParams(search));
+  const sessionSignal = sessionController.signal;
   /** @type {PageContext} */
   const context = {
-    query, signal, reportOutcome,
+    query, signal, sessionSignal,
+    reportOutcome: (text) => sessionSignal.aborted || reportOutcome(text),
     navigateTo: (target, confirmation) => signal.aborted || navigateTo(target, confirmation),
     repeatRefresh: (refresh, showFailure) => runRefreshLoop(signal, refresh, showFailure),
   };
@@ -166,6 +170,8 @@ handleForm("#sign-in", (token) => {
 });
 handleForm("#search", (claimID) => navigateTo(getClaimLocation(claimID)));
 findElement("#sign-out").addEventListener("click", () => {
+  sessionController.abort();
+  sessionController = new AbortController();
   sessionStorage.clear();
   signOut("");
   findElement("#action-outcomes").replaceChildren();

@@ -19,14 +19,15 @@ const describeChange = (history) => `${describeRecord(listRecords(history).slice
 
 /**
  * conflict says why an action on the page that shows seenSequence would be stale. newHistory is set if a record was added.
- * @type {(claimID: string, seenSequence: number, signal: AbortSignal) => Promise<{conflict?: string, leasedBy?: string, newHistory?: ClaimHistory}>}
+ * cachedHistory is the newHistory of an earlier call.
+ * @type {(claimID: string, seenSequence: number, signal: AbortSignal, cachedHistory?: ClaimHistory) => Promise<{conflict?: string, leasedBy?: string, newHistory?: ClaimHistory}>}
  */
-export const fetchProgress = async (claimID, seenSequence, signal) => {
+export const fetchProgress = async (claimID, seenSequence, signal, cachedHistory) => {
   const path = `claims/${encodeURIComponent(claimID)}`;
   /** @type {Progress & {sequence: number}} */
   const { sequence, pending, leased_by: leasedBy } = await fetchJSON(`${path}/progress`, signal);
   if (sequence !== seenSequence) {
-    const newHistory = await fetchJSON(`${path}/history`, signal);
+    const newHistory = cachedHistory?.sequence === sequence ? cachedHistory : await fetchJSON(`${path}/history`, signal);
     return { conflict: describeChange(newHistory), newHistory };
   }
   return pending ? { conflict: "The models are working on a retry or an amendment of this claim." } : { leasedBy };
@@ -53,8 +54,11 @@ const markPageOutdated = (newHistory, query) => {
 export const renderProgress = (claimID, history, token, page) => {
   const banner = createElement("p", { id: "progress", class: "banner warning", role: "status" });
   const reloadButton = createElement("button", { type: "button", click: () => page.navigateTo(location.hash) }, "Reload");
+  /** @type {ClaimHistory | undefined} */
+  let cachedHistory;
   page.repeatRefresh(async () => {
-    const { conflict, leasedBy, newHistory } = await fetchProgress(claimID, history.sequence, page.signal);
+    const { conflict, leasedBy, newHistory } = await fetchProgress(claimID, history.sequence, page.signal, cachedHistory);
+    cachedHistory = newHistory;
     await waitForClick();
     page.signal.throwIfAborted();
     if (newHistory) markPageOutdated(newHistory, page.query);

@@ -91,7 +91,9 @@ interface PageContext {
   query: Query; signal: AbortSignal; navigateTo: (target: string, confirmation?: string) => void;
   /** Calls refresh periodically until it returns true or the user leaves the page. */
   repeatRefresh: (refresh: () => Promise<boolean>, showFailure: (message: string) => void) => void;
-  /** Shows the outcome of an action whose page is closed, until the user dismisses it. */
+  /** The signal of a request that changes a claim. It outlives the page, so that the outcome can be reported, until the user signs out. */
+  sessionSignal: AbortSignal;
+  /** Shows the outcome of an action whose page is closed, until the user dismisses it or signs out. */
   reportOutcome: (text: string) => void;
 }
 /** The newest decision of a history that needs a person. claim is absent without an audit bundle. */
