@@ -134,11 +134,12 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) {
 		latency time.Duration
 	}
 	c := f.committee
+	maxCount, readStart := c.logPageLimit.getLimit(), time.Now()
 	received, err := hedgedCall[reply]{
 		ranking: c.logRanking,
 		call: func(ctx context.Context, n *node) (reply, error) {
 			start := time.Now()
-			records, err := n.readLog(ctx, position, maxLogReadCount)
+			records, err := n.readLog(ctx, position, maxCount)
 			return reply{n, records, time.Since(start)}, err
 		},
 		isOverdue: func() bool {
@@ -158,9 +159,10 @@ func (f *follower) readNextRecords(ctx context.Context, position uint64) {
 	if ctx.Err() != nil {
 		return
 	}
-	// A source answers for the lateness that preceded its call only if its reply is short.
 	lateness := f.measureLatenessLocked(position)
-	if end >= f.targetSize || len(received.records) >= minFullReplyCount {
+	c.logPageLimit.observeRead(len(received.records), min(lateness, time.Since(readStart)), nil)
+	// A source answers for the lateness that preceded its call only if its reply is short.
+	if end >= f.targetSize || len(received.records) >= min(maxCount, minFullReplyCount) {
 		lateness = min(lateness, received.latency)
 	}
 	c.logRanking.recordLatency(received.source, lateness)

@@ -84,6 +84,8 @@ func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {
 			require.NoError(t, err)
 		}
 		latency := time.Since(start)
+		t.Logf("latency %v", latency)
+		require.Less(t, latency, 5*transferTime, "pages of maxLogReadCount records took over six times transferTime")
 		knownissue.ExpectFailure(t, "bug-hedged-log-reads-congest-slow-link.md", func(t testing.TB) {
 			require.Less(t, latency, maxLatency, "one copy of the decisions takes %v", transferTime)
 		})

@@ -65,6 +65,7 @@ func TestExportFinishesOnSlowLink(t *testing.T) {
 
 func TestLogPageLimitRecoversAfterSlowReads(t *testing.T) {
 	var limit logPageLimit
+	limit.limit.Store(maxLogReadCount)
 	for _, expected := range []int{512, 128, minLogPageLimit, minLogPageLimit} {
 		limit.observeRead(limit.getLimit(), 8*time.Second, ErrUnavailable)
 		require.Equal(t, expected, limit.getLimit())
@@ -73,4 +74,13 @@ func TestLogPageLimitRecoversAfterSlowReads(t *testing.T) {
 		limit.observeRead(limit.getLimit(), time.Millisecond, nil)
 		require.Equal(t, expected, limit.getLimit())
 	}
+}
+
+func TestLogPageLimitRecoversOnALongRoundTrip(t *testing.T) {
+	var limit logPageLimit
+	limit.limit.Store(minLogPageLimit)
+	for range 32 {
+		limit.observeRead(limit.getLimit(), 2*time.Second, nil)
+	}
+	require.Equal(t, maxLogReadCount, limit.getLimit())
 }
