@@ -17,6 +17,8 @@ import (
 )
 
 const (
+	// A page of maxExportedRecordCount records crosses a link of 256 kbit/s in about half of the 30 s that a gateway allows.
+	maxExportedRecordCount = 512
 	// maxExportedClaimCount limits the records of a page that holds claims and votes.
 	maxExportedClaimCount   = 128
 	maxConcurrentClaimReads = 16
@@ -124,7 +126,7 @@ func (c *committee) findExportBounds(ctx context.Context, period Period) (previo
 
 // readExportLines returns at least one of the records [first, end).
 func (c *committee) readExportLines(ctx context.Context, first, end uint64, includesClaims bool) ([]verify.ExportLine, error) {
-	maxCount := min(end-first, maxLogReadCount)
+	maxCount := min(end-first, maxExportedRecordCount)
 	if includesClaims {
 		maxCount = min(maxCount, maxExportedClaimCount)
 	}

@@ -3,7 +3,10 @@ package client
 import (
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 func TestExportCursorIsValidOnlyInItsOwnLog(t *testing.T) {
@@ -26,5 +29,19 @@ func TestExportCursorIsValidOnlyInItsOwnLog(t *testing.T) {
 			require.Len(t, page.Lines, 2)
 			require.EqualValues(t, 4, page.Lines[1].End.Certificate.Index)
 		}
+	})
+}
+
+func TestExportPageCrossesASlowLinkToTheCaller(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runInVirtualTime(t, func(t *testing.T) {
+		const bytesPerSecond, transferSeconds = 32_000, 30
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		for _, pending := range f.enqueueBurst(c, "A", 1500, 10) {
+			mustGet(pending.Wait(f.ctx))
+		}
+		page := mustGet(c.ReadExport(f.ctx, ExportRequest{}, ""))
+		require.Less(t, len(mustGet(json.Marshal(page))), bytesPerSecond*transferSeconds)
 	})
 }
