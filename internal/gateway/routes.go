@@ -18,6 +18,7 @@ import (
 	"github.com/lorvane/quorate/internal/config/deployment"
 	"github.com/lorvane/quorate/internal/gateway/api"
 	"github.com/lorvane/quorate/internal/gateway/console"
+	"github.com/lorvane/quorate/internal/transport/httpserver"
 )
 
 //go:embed openapi.json
@@ -148,6 +149,7 @@ func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 		r.ticket = h.arrivals.takeTicket()
 		defer func() { r.ticket.leaveQueue() }()
 	}
+	httpserver.ReleaseNextRequest(r.Context())
 	if r.token, err = h.authenticateCaller(r.Header.Get("Authorization")); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@
 package httpserver
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -14,11 +15,18 @@ import (
 )
 
 // Serve replaces server.Handler with a wrapper and serves on listener, with TLS if server.TLSConfig
-// is set. It returns the error of server.Serve.
+// is set. It returns the error of server.Serve. With TLS, the handler of a POST must call ReleaseNextRequest.
 func Serve(server *http.Server, listener net.Listener) error {
 	server.Handler = closeOnUnreadBody(server.Handler)
 	listener = &lingeringListener{Listener: listener, timeout: lingerTimeout, maxBytes: maxLingerBytes}
 	if server.TLSConfig != nil {
+		ctx := context.Background()
+		if server.BaseContext != nil {
+			ctx = server.BaseContext(listener)
+		}
+		if err := configureStreamOrder(ctx, server); err != nil {
+			return err
+		}
 		return server.ServeTLS(listener, "", "")
 	}
 	return server.Serve(listener)
