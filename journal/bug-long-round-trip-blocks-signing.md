@@ -1,13 +1,13 @@
-# A gateway signs nothing while its round trip exceeds 3 s
-
-**Status.** Open.
+# A gateway signed nothing while its round trip exceeded 3 s
 
 **Found by** an independent model tester of the gateway's fixes.
 
-**Symptom.** With a round trip of 3.1 s to the nodes, claims got `503` after their whole wait. The previous release admitted them, although its reads failed too. At 2.2 s claims are decided.
+**Symptom.** After the round trip to the nodes had risen to 3.1 s, 6 of 6 claims got `503` after their whole wait. Release 3f16028 admitted them.
 
-**Cause.** A gateway [signs only within 3 s](bug-token-outlives-request.md) of the start of a quorum read of the revocations. A slower read has expired when it ends.
+**Cause.** A gateway [signed only within 3 s](bug-token-outlives-request.md) of the start of a quorum read of the revocations. A slower read had expired when it ended.
 
-**Why it remains.** `token revoke` reports success 3 s after the certification. A slower read can miss such a revocation, so accepting it would let a revoked token submit claims again. A longer delay only moves the limit, and slows every revocation.
+**Fix.** A read authorizes signatures for 3 s from its end, and for at most 8 s from its start. That is the read timeout, so every read that succeeds is usable. `token revoke` waits those 8 s, so still no signature follows its report. The 6 claims then got `202` after their wait of 20 s, as on 3f16028.
 
-**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway` is expected to fail.
+**Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before. At such a round trip, lookups exceed their call timeout of 3 s in every release, so reads and amendments still fail.
+
+**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.

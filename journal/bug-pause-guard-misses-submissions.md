@@ -6,7 +6,7 @@
 
 **Cause.** The [check after a pause](bug-paused-gateway-reorders.md) ignored originals and resolutions, and compared only the first claim ID of a body.
 
-**Fix.** All three routes join their history through one function, which compares the kind of request and every claim ID. An original is never refused, but a request of its history that was read before it gets `503`.
+**Fix.** All three routes join their history through one function, which compares the kind of request and every claim ID. An original is refused only [beside a different one](bug-pause-reorders-one-claim-id.md), but a request of its history that was read before it gets `503`.
 
 **Cost.** After a pause, a resolution also waits up to 1 s, and more callers must send their requests again.
 

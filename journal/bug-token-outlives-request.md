@@ -8,6 +8,6 @@
 
 **Fix.** Before a response with data, the gateway repeats the whole check: a recent quorum read, the tombstone and the expiry. The client signs and resends a submission only until the quorum read of such a check is 3 s old. A request that has or may have taken effect gets `202` or `503` without data, and never `401`.
 
-**Cost.** Each request reads its token files once more. A gateway signs nothing while its quorum reads take over 3 s. If a signed batch must be resent after one of its tokens has ended, the other requests in that batch are [signed again](bug-expired-token-fails-other-tokens.md). Bytes that were sent before a revocation can still be admitted.
+**Cost.** Each request reads its token files once more. That limit was [later extended for slow reads](bug-long-round-trip-blocks-signing.md). If a signed batch must be resent after one of its tokens has ended, the other requests in that batch are [signed again](bug-expired-token-fails-other-tokens.md). Bytes that were sent before a revocation can still be admitted.
 
 **Test.** `TestTokenThatExpiresDuringAWaitGetsNoRecord` and `TestTokenThatIsRevokedDuringAnOutageSubmitsNothing` in `internal/gateway`, and `TestSubmissionIsNeitherSignedNorResentAfterItsAuthorization` in `client`.
