@@ -1,18 +1,20 @@
-# Retention can drop a claim that was sent after a horizon within a stall
+# Retention dropped a claim that was sent after a horizon within a stall
 
-**This bug is open.** An independent model tester of the operator's tools found it.
+**Found by** an independent model tester of the operator's tools.
 
 **Symptom.** Ordering stalled for 4 s, and the horizon was later set 0.5 s into that stall. A claim that was sent 0.5 s after the horizon was dropped.
 
 **Cause.** An archive entry has the certified time from before its commit, and that time stands still during a stall. The claims that were sent in the stall
-before and after the horizon therefore have the same time, and nothing that a node stores separates them.
+before and after the horizon therefore have the same time.
 
-**Options, none of which was built.**
+**Fix** (rules version 4). Retention keeps every claim that was still open when the certified time passed the horizon. A tally closes only on blocks that a quorum made after its admission,
+so its closing time follows its submission. Each archive entry says how many entries back the oldest open claim is. A node that fetches the archive
+therefore stops at the same entry as the peers that have pruned it.
 
-- Dating an entry after its commit does not suffice, because the first commits after a stall can still hold clocks from before it.
-- Keeping every claim that was undecided at the horizon keeps data that the admin has ordered deleted. A node that fetches the archive would also wait for entries that its peers of an earlier release have dropped.
-- Refusing a horizon in a gap of the archive's times also refuses one during a slow model call on an idle committee, which leaves the same gap.
+Dating an entry after its commit would not suffice, because the first commits after a stall can still hold clocks from before it.
 
-A horizon outside any stall is not affected.
+**Cost.** Up to about 30 s of claims from before the horizon stay on disk until a later horizon. An entry grows by 2 or 3 bytes.
 
-**Test.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall` is expected to fail.
+**Limits.** The entries of earlier rules lack that number, and are pruned as before. A resolution that carries a claim is dropped by its record's time, which [can lag by up to 4 s](bug-record-dated-before-request.md).
+
+**Test.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall`.

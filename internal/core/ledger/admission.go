@@ -106,6 +106,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 	opened.HistoryHead = head[:]
 	opened.claim, opened.isFirstInHistory = submitted, state.AdmittedCount == 0
 	e.state.OpenClaimBytes += uint64(opened.ClaimBytes)
+	e.openClaims.addCount(opened, 1)
 	if e.GetWaitingCount() > 0 || e.state.AdmissionCount >= e.admissionLimit {
 		e.joinLine(opened, source.batch)
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_WAITING}, nil

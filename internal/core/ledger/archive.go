@@ -25,6 +25,8 @@ type archive struct {
 
 	// overturns holds the locations of the claims that resolutions in the running block have carried.
 	overturns []*wire.Tally
+	// firstNeededIndex is the first entry of the running commit, or that of the oldest claim that was open before it.
+	firstNeededIndex uint64
 	// sweptIndex is the first retained index for which PruneSharedBlocks has nothing left to do.
 	sweptIndex  uint64
 	voteBuffer  voteBuffer
@@ -39,6 +41,9 @@ func newArchive(replicated *replicatedState, storage *storageState) *archive {
 func (a *archive) chainArchiveEntry(entry *wire.ArchiveEntry) (index uint64, encoded []byte) {
 	entry.PreviousDigest = a.state.ArchiveDigest
 	entry.PreviousTimeMs, a.state.ArchiveTimeMs = a.state.ArchiveTimeMs, a.state.TimeMs
+	if getNearestRules(a.state.RulesVersion).Ledger.RetainsOpenClaims {
+		entry.NeededPredecessorCount = a.state.ArchiveSize - a.firstNeededIndex
+	}
 	a.entryBuffer = wire.Append(a.entryBuffer[:0], entry)
 	digest := sha256.Sum256(a.entryBuffer)
 	a.state.ArchiveDigest = digest[:]
@@ -94,9 +99,11 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		gap.EndIndex--
 		gap.Digest = bytes.Clone(entry.PreviousDigest)
 		a.writeArchiveEntry(gap.EndIndex, encoded, &entry)
-		if gap.EndIndex > 0 && entry.PreviousTimeMs < a.state.RetentionHorizonMs {
-			// The peers have deleted all earlier entries, or will.
-			a.dropArchivePrefix(gap.EndIndex)
+		if end := gap.EndIndex - entry.NeededPredecessorCount; end > a.manifest.FirstRetainedIndex && entry.PreviousTimeMs < a.state.RetentionHorizonMs {
+			// The peers have deleted the entries below end, or will.
+			a.dropArchivePrefix(end)
+		}
+		if gapIndex = slices.Index(a.manifest.Gaps, gap); gapIndex < 0 {
 			break
 		}
 		if gap.EndIndex == gap.FirstIndex {

@@ -58,6 +58,8 @@ type replicatedState struct {
 	// openTallies holds each *tally in admission order.
 	openTallies list.List
 	line        waitingLine
+	// openClaims follows from openTallies and line.
+	openClaims openClaimCounts
 }
 
 // tallyIndexes follows from the replicated state, and is rebuilt when a snapshot is restored.

@@ -59,22 +59,33 @@ func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
 		searchErr = cmp.Or(searchErr, err)
 		return !isExpired
 	}))
-	if searchErr != nil || a.needsClaimBelow(end) {
+	if searchErr != nil {
 		return searchErr
+	}
+	end, err := a.findFirstNeededIndex(end)
+	if err != nil || end <= first {
+		return err
 	}
 	a.dropArchivePrefix(end)
 	return a.commitWithManifest()
 }
 
-// needsClaimBelow reports whether the claim of an open or waiting tally has an archive index below end.
-func (s *replicatedState) needsClaimBelow(end uint64) (isNeeded bool) {
-	visitTally := func(open *tally) bool {
-		isNeeded = isNeeded || open.ClaimLocation.ArchiveIndex < end
-		return !isNeeded
+// findFirstNeededIndex lowers end, the first entry that has not expired, to keep the claims that were open at its
+// time. The certified time lags, so they may have been sent after the horizon. It returns 0 if it cannot tell yet.
+func (a *archive) findFirstNeededIndex(end uint64) (uint64, error) {
+	if end < a.state.ArchiveSize {
+		entry, err := a.readStoredEntry(end)
+		if a.findGap(end) != nil || errors.Is(err, kv.ErrUnreadableValue) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
+		end -= entry.NeededPredecessorCount
 	}
-	s.iterateTallies(visitTally)
-	s.line.iterateClaims(visitTally)
-	return isNeeded
+	if a.openClaims.findFirstIndex(end) < end {
+		return 0, nil
+	}
+	return end, nil
 }
 
 // isEntryExpired reports whether a later entry that the node holds proves that the archive entry at

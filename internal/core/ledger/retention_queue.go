@@ -7,7 +7,7 @@ import (
 )
 
 // FindSubmittedBefore returns the first of the queue's recordIndexes whose claim a retention horizon of
-// horizonMs drops, or nil.
+// horizonMs may drop, or nil.
 func (v *View) FindSubmittedBefore(recordIndexes []uint64, horizonMs int64) (found *uint64, err error) {
 	for _, recordIndex := range recordIndexes {
 		timeMs, err := v.readSubmissionTime(recordIndex)

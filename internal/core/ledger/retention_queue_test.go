@@ -5,16 +5,16 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
+// The archive entries of rules version 3 do not say which claims were open.
 func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T) {
-	f, all := newFixture(t, Options{SnapshotInterval: 1}), listRange(0, replicaCount)
+	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
+	f.options.SnapshotInterval = 1
 	f.reportClocks(all, startTime)
 	subject := f.admitClaim("A", 1)
 	f.reportClocks(all, startTime.Add(2*time.Second))
-	f.executeRound(all, encodeVote(subject, abstention))
+	f.executeRound(all, f.encodePinnedVote(subject, abstention))
 	horizon := startTime.Add(time.Millisecond)
 	findExpired := func(horizon time.Time) *uint64 {
 		found, err := f.GetView().FindSubmittedBefore([]uint64{0}, horizon.UnixMilli())
@@ -37,13 +37,34 @@ func TestClaimThatIsDecidedAfterTheHorizonExpiresWithItsSubmission(t *testing.T)
 func TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall(t *testing.T) {
 	f, all := newFixture(t, Options{SnapshotInterval: 1}), listRange(0, replicaCount)
 	f.reportClocks(all, startTime)
+	f.decideNarratedClaim("old", false)
 	subject := f.admitClaim("A", 1)
+	f.reportClocks(all, startTime.Add(time.Second/2))
+	f.executeRound(all[:2], encodeVote(subject, approval))
+	f.restartFromSnapshot()
 	f.reportClocks(all, startTime.Add(4*time.Second))
-	f.executeRound(all, encodeVote(subject, approval))
+	f.executeRound(all[2:], encodeVote(subject, approval))
 	require.Empty(t, f.setHorizon(startTime.Add(time.Second)))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	knownissue.ExpectFailure(t, "bug-retention-horizon-within-a-stall.md", func(t testing.TB) {
-		_, err := f.ReadAudit(0)
-		require.NotErrorIs(t, err, ErrDropped)
-	})
+
+	nodes := []*fixture{f}
+	for _, maxEntryCount := range []int{1, 100} {
+		joined := newFixture(t, f.options)
+		joined.transferState(f, f.GetCommitIndex())
+		for request := joined.NextArchiveRequest(); request != nil; request = joined.NextArchiveRequest() {
+			response, err := f.ServeArchive(request)
+			require.NoError(t, err)
+			response.Entries = response.Entries[:min(len(response.Entries), maxEntryCount)]
+			isAccepted, err := joined.ImportArchive(response)
+			require.NoError(t, err)
+			require.True(t, isAccepted)
+			require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
+		}
+		nodes = append(nodes, joined)
+	}
+	for _, node := range nodes {
+		require.Len(t, node.verifyAudit(1).Votes, replicaCount)
+		require.False(t, node.holdsNarrative("old"))
+		require.Equal(t, f.manifest.FirstRetainedIndex, node.manifest.FirstRetainedIndex)
+	}
 }

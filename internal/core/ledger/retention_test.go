@@ -83,7 +83,11 @@ func TestRetentionWaitsForOpenTallies(t *testing.T) {
 	require.Zero(t, f.manifest.FirstRetainedIndex)
 	f.executeRound(all, encodeVote(subject, approval))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
-	require.EqualValues(t, 1, f.manifest.FirstRetainedIndex)
+	require.Zero(t, f.manifest.FirstRetainedIndex, "the claim was open at the horizon")
+	f.reportClocks(all, startTime.Add(2*time.Second))
+	require.Empty(t, f.setHorizon(startTime.Add(2*time.Second)))
+	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
+	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
 }
 
 func TestHorizonStaysWithinTheCertifiedTimes(t *testing.T) {

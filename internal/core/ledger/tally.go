@@ -129,6 +129,7 @@ func (l *Ledger) addTally(opened *tally) {
 // archiveTally moves a closed tally from memory to the archive.
 func (l *Ledger) archiveTally(closed *tally) {
 	l.state.OpenClaimBytes -= uint64(closed.ClaimBytes)
+	l.openClaims.addCount(closed, -1)
 	l.appendClosedTally(closed)
 	l.publisher.closedTallies = append(l.publisher.closedTallies, closed.published)
 }

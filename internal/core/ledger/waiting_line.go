@@ -225,6 +225,7 @@ func (e *execution) returnHistory(originalID string, receipts map[batchID]*wire.
 		e.voidBatch(returned)
 		e.leaveLine(returned, wire.AdmissionStatus_ADMISSION_STATUS_RETURNED, receipts)
 		e.state.OpenClaimBytes -= uint64(returned.ClaimBytes)
+		e.openClaims.addCount(returned, -1)
 		e.effects.Returned = append(e.effects.Returned, returned.subject)
 	}
 }

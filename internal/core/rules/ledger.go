@@ -43,6 +43,8 @@ type Ledger struct {
 	MaxClockStepMilliseconds int64
 	// With NeedsOpposingClocks, that limit applies only while more than f running replicas oppose a longer step.
 	NeedsOpposingClocks bool
+	// With RetainsOpenClaims, retention keeps the claims that were open at its horizon.
+	RetainsOpenClaims bool
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -111,5 +113,6 @@ func newLedgerVersion4() Ledger {
 	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
 	version4.MaxClientKeys, version4.LinksEpochs = 1024, true
 	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
+	version4.RetainsOpenClaims = true
 	return version4
 }

@@ -31,11 +31,14 @@ type ArchiveEntry struct {
 	//	*ArchiveEntry_Block
 	//	*ArchiveEntry_Tally
 	Kind isArchiveEntry_Kind `protobuf_oneof:"kind"`
-	// The certified time of the previous entry in Unix milliseconds. The oldest retained entry thus
+	// The certified time of the previous entry in Unix milliseconds. A retained entry thus
 	// proves that all entries before it are older than the retention horizon.
 	PreviousTimeMs int64 `protobuf:"varint,4,opt,name=previous_time_ms,json=previousTimeMs,proto3" json:"previous_time_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Retention keeps this many entries before the first one that is not older than the horizon. They reach back to the
+	// start of the entry's commit, and to the oldest claim that was open then. It is 0 before rules version 4.
+	NeededPredecessorCount uint64 `protobuf:"varint,5,opt,name=needed_predecessor_count,json=neededPredecessorCount,proto3" json:"needed_predecessor_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ArchiveEntry) Reset() {
@@ -103,6 +106,13 @@ func (x *ArchiveEntry) GetTally() *Tally {
 func (x *ArchiveEntry) GetPreviousTimeMs() int64 {
 	if x != nil {
 		return x.PreviousTimeMs
+	}
+	return 0
+}
+
+func (x *ArchiveEntry) GetNeededPredecessorCount() uint64 {
+	if x != nil {
+		return x.NeededPredecessorCount
 	}
 	return 0
 }
@@ -316,12 +326,13 @@ var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"\x18quorate/v1/archive.proto\x12\n" +
-	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x16quorate/v1/tally.proto\"\xc7\x01\n" +
+	"quorate.v1\x1a\x16quorate/v1/block.proto\x1a\x17quorate/v1/bounds.proto\x1a\x16quorate/v1/tally.proto\"\x81\x02\n" +
 	"\fArchiveEntry\x12'\n" +
 	"\x0fprevious_digest\x18\x01 \x01(\fR\x0epreviousDigest\x121\n" +
 	"\x05block\x18\x02 \x01(\v2\x19.quorate.v1.ArchivedBlockH\x00R\x05block\x12)\n" +
 	"\x05tally\x18\x03 \x01(\v2\x11.quorate.v1.TallyH\x00R\x05tally\x12(\n" +
-	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMsB\x06\n" +
+	"\x10previous_time_ms\x18\x04 \x01(\x03R\x0epreviousTimeMs\x128\n" +
+	"\x18needed_predecessor_count\x18\x05 \x01(\x04R\x16neededPredecessorCountB\x06\n" +
 	"\x04kind\"\xc8\x01\n" +
 	"\rArchivedBlock\x12/\n" +
 	"\x06header\x18\x01 \x01(\v2\x17.quorate.v1.BlockHeaderR\x06header\x12\x14\n" +

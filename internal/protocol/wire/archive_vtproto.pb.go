@@ -43,6 +43,9 @@ func (this *ArchiveEntry) EqualVT(that *ArchiveEntry) bool {
 	if this.PreviousTimeMs != that.PreviousTimeMs {
 		return false
 	}
+	if this.NeededPredecessorCount != that.NeededPredecessorCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -240,6 +243,11 @@ func (m *ArchiveEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.NeededPredecessorCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NeededPredecessorCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.PreviousTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTimeMs))
@@ -495,6 +503,9 @@ func (m *ArchiveEntry) SizeVT() (n int) {
 	}
 	if m.PreviousTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTimeMs))
+	}
+	if m.NeededPredecessorCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NeededPredecessorCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -760,6 +771,25 @@ func (m *ArchiveEntry) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededPredecessorCount", wireType)
+			}
+			m.NeededPredecessorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededPredecessorCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1395,6 +1425,25 @@ func (m *ArchiveEntry) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeededPredecessorCount", wireType)
+			}
+			m.NeededPredecessorCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NeededPredecessorCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
