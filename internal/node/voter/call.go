@@ -41,7 +41,8 @@ func (r *race) callWithRetries() Evaluation {
 		kind = revoteCall
 	}
 	for wasRateLimited := false; ; kind = retryCall {
-		if !r.waitForEndpoint() {
+		// The first request ignores an outage, which may have ended before a probe can show it.
+		if call.RetryCount > 0 && !r.waitForEndpoint() {
 			return Evaluation{AbstentionReason: ReasonModelUnavailable}
 		}
 		if reason := r.waitForSlot(r.ctx); reason != "" {
@@ -186,7 +187,7 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 		e.recordEndpointSuccess(startTime)
 	case !isFailure:
 		e.limiter.canceledCount++
-	case failure.IsRateLimited:
+	case failure.IsRateLimited && !e.outage.isConfirmed():
 		if e.limiter.recordRejection(e.now, kind != firstCall); e.limiter.learnedLimit != 0 && e.now < e.limiter.confirmationEndTime {
 			err = fmt.Errorf("%w: %w", errConcurrencyExceeded, err)
 		}
@@ -198,6 +199,11 @@ func (e *ModelEvaluator) callInSlot(ctx context.Context, kind callKind, call mod
 func (e *ModelEvaluator) askModel(ctx context.Context, kind callKind, call model.Call) (model.Reply, error) {
 	e.metrics.calls[kind].Inc()
 	call.RecordContextProbe, call.ConcurrencyLimit = e.recordContextProbe, e.GetState().ConcurrencyLimit
+	defer time.AfterFunc(minAcceptedDuration, func() {
+		e.lockState()
+		defer e.mutex.Unlock()
+		e.outage.acceptedStartTime = e.now - minAcceptedDuration
+	}).Stop()
 	start := time.Now()
 	reply, err := e.config.Model.Ask(ctx, call)
 	e.metrics.recordUsage(reply, time.Since(start))

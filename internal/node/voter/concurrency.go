@@ -196,8 +196,8 @@ func (l *concurrencyLimiter) reviseBaseLatency(now, latency time.Duration) {
 
 func (l *concurrencyLimiter) isQueuing(now time.Duration) bool { return now < l.queueEndTime }
 
-// recordRecovery forgets the limit, because the rejections of an outage do not describe the endpoint's capacity.
-func (l *concurrencyLimiter) recordRecovery() { l.learnedLimit, l.rejectedBallotCount = 0, 0 }
+// resetLimit forgets the limit, because the rejections of an outage do not describe the endpoint's capacity.
+func (l *concurrencyLimiter) resetLimit() { l.learnedLimit, l.rejectedBallotCount = 0, 0 }
 
 // updateLimit applies the configured ceiling and the passage of time. A canceled call is assumed to run for
 // another fifth of the timeout.

@@ -13,6 +13,8 @@ const (
 	// for minOutageDuration.
 	minFailedProbeCount = 2
 	minOutageDuration   = 2 * time.Second
+	// A request that has not failed within minAcceptedDuration shows that earlier, prompt errors concerned only their claims.
+	minAcceptedDuration = 1500 * time.Millisecond
 	// A working endpoint replies about once for each median latency that its calls spend in flight.
 	// maxSilentLatencyCount of those without a reply raise a suspicion.
 	maxSilentLatencyCount = 16
@@ -94,6 +96,8 @@ type outageDetector struct {
 	probeStartTime, nextProbeTime time.Duration
 	// retryAfterTime delays the next probe as the endpoint has asked, unless a ballot cannot wait for it.
 	retryAfterTime time.Duration
+	// acceptedStartTime is the latest start of a request that has lasted for minAcceptedDuration.
+	acceptedStartTime time.Duration
 	// silentCallTime is the total time that calls have spent in flight since the last reply.
 	silentCallTime time.Duration
 }
@@ -174,7 +178,11 @@ func (e *ModelEvaluator) updateOutage() {
 // call may succeed. That call starts beside the probe, because two consecutive latencies may exceed the expiry.
 // An outage can end before the first probe, so one is assumed if isFirstFailure.
 func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure bool) bool {
-	for e := r.evaluator; ; {
+	e := r.evaluator
+	e.lockState()
+	isPromptError := e.now-r.callStartTime < minAcceptedDuration/2
+	e.mutex.Unlock()
+	for {
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
 		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
@@ -182,11 +190,9 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 		if !hasEnded && isHeld && e.now >= r.getLastRetryTime() {
 			e.outage.retryAfterTime = 0
 		}
-		if isCallDue && s.isConfirmed {
-			e.limiter.recordRecovery()
-		}
+		isClaimRefused := !s.isConfirmed && s.failedProbeCount == 0 && isPromptError && e.outage.acceptedStartTime > r.callStartTime
 		e.mutex.Unlock()
-		if hasEnded || isCallDue {
+		if hasEnded || isCallDue || isClaimRefused {
 			return wasOutage
 		}
 		if !isHeld || !delay.Sleep(ctx, updateInterval) {
@@ -208,7 +214,6 @@ func (e *ModelEvaluator) recordEndpointSuccess(startTime time.Duration) {
 	}
 	if o.isConfirmed() {
 		e.config.Logger.Info("model endpoint has recovered")
-		e.limiter.recordRecovery()
 	}
 	o.suspicion = nil
 }
@@ -226,6 +231,7 @@ func (e *ModelEvaluator) confirmOutage(cause error) {
 	if s := e.outage.suspicion; !s.isConfirmed {
 		s.isConfirmed, s.confirmationTime = true, e.now
 		e.holdBallotsUntil(e.now + holdMargin)
-		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe succeeds", "error", cause)
+		e.limiter.resetLimit()
+		e.config.Logger.Error("model endpoint is unavailable; the replica abstains until a probe or a call succeeds", "error", cause)
 	}
 }

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
@@ -106,6 +109,81 @@ func TestWaitingBallotsMakeNoCallsWhileProbesFail(t *testing.T) {
 			require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason)
 		})
 	}
+}
+
+func TestBallotAfterALongOutageDoesNotDependOnAProbe(t *testing.T) {
+	for name, failure := range map[string]error{
+		"503": &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true, RetryAfter: time.Minute}, "429": errRateLimited, "no reply": nil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(6*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+				var hasRecovered atomic.Bool
+				f.intercept = func(ctx context.Context, _ model.Call) error {
+					if hasRecovered.Load() {
+						return nil
+					}
+					if failure == nil {
+						<-ctx.Done()
+					}
+					return cmp.Or(failure, ctx.Err())
+				}
+				f.offerLoad(time.Second, time.Minute)
+				startTime, maxWait := time.Now(), time.Duration(0)
+				if failure == nil {
+					maxWait = checker.GetDefaultPolicy().GetAnswerWindow()
+				}
+				require.Equal(t, ReasonModelUnavailable, f.evaluateBallot(firstOrdinal).AbstentionReason)
+				require.LessOrEqual(t, time.Since(startTime), maxWait)
+				hasRecovered.Store(true)
+				require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason)
+			})
+		})
+	}
+}
+
+func TestLostProbeDoesNotProlongAnOutage(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		f.intercept = func(ctx context.Context, _ model.Call) error {
+			if time.Since(f.startTime) < 4*time.Second {
+				return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+			}
+			if time.Since(f.startTime) < 5*time.Second {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		}
+		for range 120 {
+			f.forceBurst(t, 1)
+			time.Sleep(230 * time.Millisecond)
+		}
+		f.requireAnsweredShare(t, 1)
+	})
+}
+
+func TestRefusedClaimsDoNotAwaitTheRepliesOfASlowModel(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(7*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		refused := simmodel.GenerateClaim(2, 0, 0)
+		f.intercept = func(_ context.Context, call model.Call) error {
+			if call.Claim == refused {
+				return &model.EndpointError{Cause: errors.New("HTTP 400")}
+			}
+			return nil
+		}
+		f.ballots.Go(func() {
+			for range 130 {
+				f.forceBurst(t, 1)
+				time.Sleep(2 * peakInterval)
+			}
+		})
+		for range 100 {
+			f.ballots.Go(func() {
+				startTime := time.Now()
+				f.EvaluateAttempt(t.Context(), &Attempt{Ordinal: firstOrdinal, Claim: refused, Policy: checker.GetDefaultPolicy()})
+				assert.LessOrEqual(t, time.Since(startTime), 4*time.Second)
+			})
+			time.Sleep(2 * peakInterval)
+		}
+	})
 }
 
 func TestHangIsDetectedAtALowLoad(t *testing.T) {

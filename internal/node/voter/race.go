@@ -254,14 +254,18 @@ func (r *race) getExpiryTime() time.Duration {
 	return r.expiryTime + r.evaluator.stallDuration - time.Duration(r.attempt.expiryReduction.Load())
 }
 
-// isLostInOutage reports whether a request still hangs in a confirmed outage at the deadline. A hold of the ballots
-// extends that deadline by at most the answer window, so that the attempt is decided within 30 s.
+// isLostInOutage reports whether a request hangs in a confirmed outage. Once ballots no longer await the recovery, it gets only
+// the time of a timely answer. A hold extends its deadline by at most the answer window, so that the attempt is decided within 30 s.
 func (r *race) isLostInOutage() bool {
-	e := r.evaluator
+	e, window := r.evaluator, r.attempt.Policy.GetAnswerWindow()
 	e.lockState()
 	defer e.mutex.Unlock()
-	endTime := max(r.getExpiryTime(), r.callStartTime) + r.attempt.Policy.GetAnswerWindow()
-	return e.outage.isConfirmed() && r.isCallInFlight.Load() && (e.timeoutTime >= r.deadline || e.now >= endTime)
+	if !e.outage.isConfirmed() {
+		return false
+	}
+	isLate := e.now-max(r.startTime, r.callStartTime) >= max(window, 2*e.hedging.latency.servedMedian)
+	isExpired := e.timeoutTime >= r.deadline || e.now >= max(r.getExpiryTime(), r.callStartTime)+window
+	return isLate && !e.outage.defersAbstentions(e.outage.suspicion, e.now) || isExpired && r.isCallInFlight.Load()
 }
 
 // handleDecision ends the extra calls, and the primary call if shouldStopAtDecision says so. Any goroutine may call it.
