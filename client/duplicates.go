@@ -39,7 +39,7 @@ func (c *committee) resolveOverload(s *submission) {
 	defer cancel()
 	isAdmitted, err := false, s.authorization.renewExpiry(ctx)
 	if err == nil {
-		isAdmitted, err = c.readAdmission(ctx, s)
+		isAdmitted, err = c.readAdmission(s.ctx, s)
 	}
 	switch {
 	case err != nil:
@@ -58,6 +58,8 @@ func (c *committee) readAdmission(ctx context.Context, s *submission) (isAdmitte
 		return false, c.explainFailure(getContextError(ctx))
 	}
 	defer c.refusalQueries.Release(1)
+	ctx, cancel := c.client.limitRead(ctx)
+	defer cancel()
 	err = c.runQuery(ctx, s.key.claimID, func(_ *query, progress queryProgress) bool {
 		var admittedCount, unknownCount int
 		for _, state := range progress.states {

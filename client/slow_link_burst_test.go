@@ -16,9 +16,9 @@ import (
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
-// countUnprovenRefusals submits 1,000 claims in 1 s to nodes without headroom, and returns how many get
+// countUnprovenRefusals submits 1,000 claims a second to nodes without headroom, and returns how many get
 // ErrUnavailable instead of ErrOverloaded. All Lookup requests share one queue of bytesPerSecond.
-func countUnprovenRefusals(t *testing.T, bytesPerSecond rate.Limit) (unprovenCount int) {
+func countUnprovenRefusals(t *testing.T, claimCount int, bytesPerSecond rate.Limit) (unprovenCount int) {
 	f := newFixture(t)
 	c := f.newClient(clientKey, Options{})
 	limiter := rate.NewLimiter(bytesPerSecond, 64<<10)
@@ -31,7 +31,7 @@ func countUnprovenRefusals(t *testing.T, bytesPerSecond rate.Limit) (unprovenCou
 	behavior.editNotification = func(notification *wire.Notification) { notification.Headroom = new(uint32(0)) }
 	f.setScript(0, replicaCount, behavior)
 	f.waitUntil(func() bool { return c.committees[0].isOverloaded(0) })
-	results := make(chan error, 1000)
+	results := make(chan error, claimCount)
 	for index := range cap(results) {
 		if index%50 == 0 {
 			time.Sleep(50 * time.Millisecond)
@@ -52,13 +52,18 @@ func countUnprovenRefusals(t *testing.T, bytesPerSecond rate.Limit) (unprovenCou
 
 func TestBurstIsRefusedAsOverloadOnFastLink(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 1_250_000)) })
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 1000, 1_250_000)) })
 }
 
 // At 62,500 bytes a second, sending each claim ID once to each node takes 4.3 s of the read timeout of 8 s.
 func TestBurstIsRefusedAsOverloadOnSlowLink(t *testing.T) {
 	selection.SkipUnlessSelected(t)
-	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 62_500)) })
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 1000, 62_500)) })
+}
+
+func TestRefusalsThatQueueBeyondTheReadTimeoutAreProven(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runInVirtualTime(t, func(t *testing.T) { require.Zero(t, countUnprovenRefusals(t, 3000, 62_500)) })
 }
 
 func TestDecisionsArriveInTimeOnSlowLink(t *testing.T) {

@@ -1,4 +1,4 @@
-# On a slow gateway link, certified decisions reach their callers late (open)
+# On a slow gateway link, certified decisions reach their callers late (partly open)
 
 **Found by** an independent model tester of the gateway. Release 3f16028 has it too.
 
@@ -6,11 +6,19 @@
 
 **Cause.** The client's follower reads the log in pages of up to 2,048 records. While a page is overdue it asks further nodes, whose copies of that page share the link.
 
-**Fix.** None yet. Left to try:
+**Partial fix.** The follower sizes its pages with `logPageLimit`, as the feed does, and that limit now starts at 128 records. It also grows by an eighth after a full page of medium duration, so that a long round trip does not keep it small.
 
-- Size the follower's pages with `logPageLimit`, starting small, so that a page arrives before the next node is asked.
-- Ask no further node while f+1 reads are outstanding and their bytes keep arriving. A faulty node that sends slowly must still be replaced.
+| Trial | Test below: one copy takes 17 s | 7 node processes, a backlog of 1,000 records, 1 Mbit/s |
+|---|---|---|
+| Before | 114 s | 86 s for record 1,005; 42 s for record 531 |
+| Each further node is asked for half as many records, and the next page has the size that arrived first | 29 to 52 s, by the rule of growth | 41 s for record 354 |
+| `logPageLimit` from 256 records | 69 s | 39 s for record 717 |
+| `logPageLimit` from 128 records | 48 s | 27 s for record 1,005, measured without the growth by an eighth |
 
-**Cost.** None.
+The first trial probably gained nothing on processes because a canceled reply is already in the socket buffers, and because the console's monitor reads the feed beside the follower. Its best rule could also stay at 16 records for ever on a long round trip.
 
-**Test.** Expected to fail: `TestDecisionsArriveInTimeOnSlowLink`. With 7 nodes, decisions that need 17 s of the link arrive after 114 s, and within 30 s in a trial build without hedging. Only this test confirms the cause.
+**What remains.** A limit that has grown on a fast link is too large for the first pages after a slowdown. Asking no further node while bytes arrive was not built, because a faulty node could then delay a burst beyond 30 s by sending slowly.
+
+**Cost.** A new client needs four more round trips to reach full pages.
+
+**Test.** `TestDecisionsArriveInTimeOnSlowLink` requires the gain. Its limit of 30 s is still expected to fail.
