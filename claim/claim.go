@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// MaxBytes is the maximum size of a claim's JSON encoding.
+	// MaxBytes is the maximum size of a claim's JSON encoding, without the member "attempt" of a retry.
 	MaxBytes = 64 << 10
+	// MaxRetryBytes is the maximum size with that member.
+	MaxRetryBytes = MaxBytes + 14
 	// MaxCents is the maximum of every amount. An amount multiplied by 10,000
 	// basis points fits in an int64, and an amount is exact in a JSON double.
 	MaxCents = 10_000_000_000_000
@@ -97,9 +99,25 @@ func newDocument(c *Claim) claimDocument {
 // Parse decodes and validates a claim. It rejects duplicate, unknown and
 // case-variant keys. The error is ErrTooLarge or a *FieldError.
 func Parse(data []byte) (*Claim, error) {
-	if len(data) > MaxBytes {
+	if len(data) > MaxRetryBytes {
 		return nil, ErrTooLarge
 	}
+	c, err := decodeClaim(data)
+	if len(data) > MaxBytes && (err != nil || len(data) > c.computeMaxBytes()) {
+		return nil, ErrTooLarge
+	}
+	return c, err
+}
+
+// computeMaxBytes returns the limit of the encoding, which lets every claim be retried unchanged.
+func (c *Claim) computeMaxBytes() int {
+	if c.Attempt == 1 {
+		return MaxBytes
+	}
+	return MaxBytes + len(fmt.Sprintf(`"attempt":%d,`, c.Attempt))
+}
+
+func decodeClaim(data []byte) (*Claim, error) {
 	var document claimDocument
 	if err := json.Unmarshal(data, &document, json.RejectUnknownMembers(true)); err != nil {
 		return nil, convertDecodeError(err)

@@ -22,7 +22,7 @@ func (c *Claim) Validate() error {
 	}
 	// A byte encodes to at most 6 bytes and the fixed terms to less than 1 KiB, so a
 	// short narrative needs no trial encoding.
-	if 6*len(c.Narrative)+len(c.DeclaredFacts)+1024 > MaxBytes && len(c.Encode()) > MaxBytes {
+	if 6*len(c.Narrative)+len(c.DeclaredFacts)+1024 > MaxBytes && len(c.Encode()) > c.computeMaxBytes() {
 		return ErrTooLarge
 	}
 	return nil

@@ -172,6 +172,8 @@ func (b *submitter) applyRefusalLocked(l *link, receipt *wire.Receipt) {
 		b.failLocked(s, &ConflictError{Code: CodeRulesInactive})
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FORBIDDEN:
 		b.failLocked(s, fmt.Errorf("%w: %s", ErrForbidden, receipt.Detail))
+	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM && receipt.Detail == "" && len(s.encoded) > claim.MaxBytes:
+		b.failLocked(s, fmt.Errorf(`%w, which includes the member "attempt" before rules version 4`, claim.ErrTooLarge))
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM, receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_INVALID_RESOLUTION:
 		b.failLocked(s, &claim.FieldError{Field: receipt.Field, Problem: receipt.Detail})
 	case receipt.Status == wire.AdmissionStatus_ADMISSION_STATUS_FAILED_CHECK:

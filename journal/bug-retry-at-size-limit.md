@@ -1,9 +1,9 @@
-# A claim within 12 bytes of the size limit cannot be retried
+# A claim within 12 bytes of the size limit could not be retried
 
 An independent model tester of the console found it.
 
-- **Symptom:** Attempt 2 of an aborted claim of 65,536 bytes gets 413.
-- **Cause:** The member `attempt`, which a first attempt may omit, counts towards the limit.
-- **Fix:** Open, and not attempted. The nodes and the verifiers apply the same limit, so it can change only with a rules version. The console no longer offers such a retry. A person can resolve the claim, or a shorter amendment can be submitted.
-- **Cost:** None.
-- **Test:** `TestClaimOfMaximumSizeCanBeRetried`, marked as expected to fail.
+- **Symptom:** Attempt 2 of an aborted claim of 65,536 bytes got 413.
+- **Cause:** The member `attempt`, which a first attempt may omit, counted towards the limit.
+- **Fix:** The gateway, the client and the verifier exempt that member, and so does the ledger from rules version 4. Under earlier rules the retry still gets 413, whose text names the cause. The console leaves the check to the gateway.
+- **Cost:** A retry can have 65,550 bytes.
+- **Tests:** `TestClaimOfMaximumSizeCanBeRetried` and `TestRulesVersionSelectsWhetherTheAttemptCountsTowardTheSize`.

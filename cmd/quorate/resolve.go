@@ -83,7 +83,7 @@ func readOptionalClaim(path string) (*claim.Claim, error) {
 		return nil, err
 	}
 	defer file.Close()
-	content, err := io.ReadAll(io.LimitReader(textdecoding.NewReader(file), claim.MaxBytes+1))
+	content, err := io.ReadAll(io.LimitReader(textdecoding.NewReader(file), claim.MaxRetryBytes+1))
 	if err != nil {
 		return nil, err
 	}

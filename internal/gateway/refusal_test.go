@@ -21,7 +21,7 @@ func TestRefusalReachesAClientThatIsStillUploading(t *testing.T) {
 		expectedStatus        int
 		expectedCode          string
 	}{
-		{http.MethodPost, "/v1/claims", f.Token, claim.MaxBytes, http.StatusRequestEntityTooLarge, api.CodeClaimTooLarge},
+		{http.MethodPost, "/v1/claims", f.Token, claim.MaxRetryBytes, http.StatusRequestEntityTooLarge, api.CodeClaimTooLarge},
 		{http.MethodPost, "/v1/amendments", f.Token, api.MaxAmendmentsBytes, http.StatusRequestEntityTooLarge, api.CodeClaimTooLarge},
 		{http.MethodPost, "/v1/claims", "wrong", 0, http.StatusUnauthorized, api.CodeUnauthorized},
 		{http.MethodPost, "/v1/claims?wait=60", f.Token, 0, http.StatusBadRequest, api.CodeInvalidParameter},

@@ -155,7 +155,7 @@ func (r *request) getTime(name string) (time.Time, error) {
 }
 
 func (r *request) readClaim() (*claim.Claim, error) {
-	body, err := r.readBody(claim.MaxBytes, claim.ErrTooLarge)
+	body, err := r.readBody(claim.MaxRetryBytes, claim.ErrTooLarge)
 	if err != nil {
 		return nil, err
 	}

@@ -72,7 +72,7 @@ func (e *execution) executeSubmission(source submissionSource) (*wire.Receipt, e
 		return e.executeResolution(source, submitter)
 	}
 	submitted, facts := source.parsed.claim, source.parsed.facts
-	if submitted == nil {
+	if submitted == nil || e.exceedsClaimSize(source.Claim) {
 		return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM}, nil
 	}
 	if refusal := e.checkClaimID(submitted.ID); refusal != nil {

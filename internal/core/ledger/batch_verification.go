@@ -26,6 +26,11 @@ type parsedClaim struct {
 	isHistoryUnstored bool
 }
 
+// exceedsClaimSize reports whether the active rules refuse a size that claim.Parse may accept.
+func (l *Ledger) exceedsClaimSize(encoded []byte) bool {
+	return len(encoded) > claim.MaxBytes && !l.GetRules().Histories.ExemptsAttemptFromSize
+}
+
 func (l *Ledger) parseClaim(encoded []byte) parsedClaim {
 	submitted, err := claim.Parse(encoded)
 	if err != nil {

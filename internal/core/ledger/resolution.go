@@ -112,7 +112,7 @@ func (l *Ledger) parseResolution(submission *wire.Submission) (*resolutionCandid
 	}
 	if len(submission.Claim) > 0 {
 		carried, err := claim.Parse(submission.Claim)
-		if err != nil || carried.ID != candidate.ClaimID {
+		if err != nil || l.exceedsClaimSize(submission.Claim) || carried.ID != candidate.ClaimID {
 			return nil, newFieldRefusal(wire.AdmissionStatus_ADMISSION_STATUS_INVALID_CLAIM,
 				&claim.FieldError{Field: "claim", Problem: "must be a valid claim with the claim_id " + candidate.ClaimID})
 		}

@@ -17,6 +17,8 @@ type Histories struct {
 	// With DefersTermsRefusal, a claim is not refused for its terms while its history has an undecided attempt.
 	// That attempt's record can make the terms repeatable, and a node could then replay the refused claim.
 	DefersTermsRefusal bool
+	// With ExemptsAttemptFromSize, the member "attempt" of a retry does not count toward the size limit of a claim.
+	ExemptsAttemptFromSize bool
 }
 
 var (
@@ -27,6 +29,6 @@ var (
 func newHistoriesVersion4() Histories {
 	version4 := historiesVersion3
 	version4.LimitsReplacedTotal, version4.RequiresPinnedPolicy = true, true
-	version4.DefersTermsRefusal = true
+	version4.DefersTermsRefusal, version4.ExemptsAttemptFromSize = true, true
 	return version4
 }

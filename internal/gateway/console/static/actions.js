@@ -8,9 +8,6 @@ import { fetchProgress, renderProgress } from "./progress.js";
 import { openNextItem } from "./queue.js";
 import { describeLimits, InputError, readResolution, renderResolutionFields } from "./resolution.js";
 
-/** The gateway's limit on a claim's JSON, which includes the member "attempt" of a retry. */
-const maxClaimBytes = 65_536;
-
 /** @typedef {(context: ActionContext, form: HTMLFormElement) => Promise<{confirmation: string, attempt?: string}>} Action */
 
 /** @type {Action} */
@@ -55,9 +52,6 @@ const assessRetry = ({ decision, history, claim, token, maxAttempts, hasHolds })
   if (decision.outcome !== "abort" || !claim || !token.scopes.includes("submit")) return { canRetry: false, caption: "" };
   const disagreementCount = history.results.filter((other) => other.decision.claim_id === decision.claim_id && isDisagreement(other.decision)).length;
   if (disagreementCount >= maxAttempts) return { canRetry: false, caption: "The policy allows no further attempt." };
-  if (new Blob([JSON.stringify({ ...claim, attempt: decision.attempt + 1 })]).size > maxClaimBytes) {
-    return { canRetry: false, caption: "A retry would exceed the size limit of a claim. To ask the models again, submit a shorter amendment." };
-  }
   return { canRetry: true, caption: hasHolds && disagreementCount > 0 ? "The models disagreed, so the result of a retry normally returns to the queue." : "A retry asks the models again." };
 };
 
