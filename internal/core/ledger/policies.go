@@ -33,7 +33,12 @@ func (l *Ledger) setPolicy(document []byte) error {
 func (l *Ledger) storePolicy(policy *checker.Policy, recordIndex uint64) error {
 	digest := policy.GetDigest()
 	key := buildNameKey(prefixPolicy, digest[:])
-	if stored, err := l.store.Get(key); stored != nil || err != nil {
+	stored, err := l.store.Get(key)
+	if err != nil {
+		return err
+	}
+	// A stored adoption after this one is of a void log.
+	if isLater, err := l.isAdoptedLater(digest, recordIndex+1); stored != nil && !isLater || err != nil {
 		return err
 	}
 	l.getBatch().Put(key, policy.GetDocument())
@@ -41,14 +46,14 @@ func (l *Ledger) storePolicy(policy *checker.Policy, recordIndex uint64) error {
 	return nil
 }
 
-// isAdoptedLater reports whether the store has a policy only because it is ahead of a replay.
-func (l *Ledger) isAdoptedLater(digest claim.Digest) (bool, error) {
+// isAdoptedLater reports whether the store has a policy only from a record beyond the first logSize, as it can during a replay.
+func (l *Ledger) isAdoptedLater(digest claim.Digest, logSize uint64) (bool, error) {
 	value, err := l.store.Get(buildNameKey(prefixAdoption, digest[:]))
 	if value == nil || err != nil || digest == l.genesisPolicy.GetDigest() {
 		return false, err
 	}
 	recordIndex, err := decodeIndex(value)
-	return recordIndex >= l.GetLogSize(), err
+	return recordIndex >= logSize, err
 }
 
 var errUnknownPolicy = errors.New("the store lacks policy")
@@ -62,7 +67,7 @@ func (l *Ledger) loadPolicy(digest claim.Digest) (*checker.Policy, error) {
 	if cached, found := l.earlierPolicies.Get(digest); found {
 		return cached, nil
 	}
-	if isLater, err := l.isAdoptedLater(digest); isLater || err != nil {
+	if isLater, err := l.isAdoptedLater(digest, l.GetLogSize()); isLater || err != nil {
 		return l.policy, err
 	}
 	document, err := readPolicyDocument(l.store, l.genesisPolicy, digest)

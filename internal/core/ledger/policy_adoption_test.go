@@ -26,3 +26,22 @@ func TestRulesVersionSelectsTheChecksOfANewPolicy(t *testing.T) {
 		require.Equal(t, test.expectedError != "", previousDigest == f.GetPolicy().GetDigest())
 	}
 }
+
+// A state transfer after an accepted loss replaces the unreplayed records of a node, but not its policy rows.
+func TestVoidAdoptionDoesNotHideAPolicyThatIsAdoptedAgain(t *testing.T) {
+	kept, void := newFixture(t, Options{SnapshotInterval: 1}), newFixture(t, Options{})
+	for range 10 {
+		void.executeCommand(record.AdminCommand{Action: "reboot"})
+	}
+	void.setTier(1, 10)
+	void.options = kept.options
+	void.restartLedger()
+
+	kept.setTier(1, 10)
+	kept.decideClaim("A", 1, abstention)
+	kept.setTier(1, 11)
+	void.transferState(kept, kept.GetCommitIndex())
+	kept.resolveClaim("A", approval)
+	require.Equal(t, "ADMITTED", getStatusName(t, void.executeCommit(kept.commits[len(kept.commits)-1]...)))
+	require.Equal(t, kept.GetLogRoot(), void.GetLogRoot())
+}

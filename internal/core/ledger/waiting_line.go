@@ -91,10 +91,13 @@ func (w *waitingLine) iterateClaims(yield func(*tally) bool) {
 	}
 }
 
-// getAdmissibleClaim returns the oldest claim of clientKey, or nil unless that is the first of its history.
-func (w *waitingLine) getAdmissibleClaim(clientKey string) *tally {
-	if queue := w.byKey[clientKey]; queue != nil && w.byHistory[queue.claims[0].getOriginalID()][0] == queue.claims[0] {
-		return queue.claims[0]
+// getAdmissibleClaim returns the claim that takes a turn of clientKey, or nil. That is the first waiting claim in the
+// history of the key's oldest one.
+func (l *Ledger) getAdmissibleClaim(clientKey string) *tally {
+	if queue := l.line.byKey[clientKey]; queue != nil {
+		if first := l.line.byHistory[queue.claims[0].getOriginalID()][0]; first == queue.claims[0] || l.GetRules().Ledger.AdmitsPredecessors {
+			return first
+		}
 	}
 	return nil
 }
@@ -166,10 +169,10 @@ func (e *execution) advanceLine() error {
 	e.effects.OldestLineIndex = new(e.line.claims[0].LineEntry.LineIndex)
 	admissionLimit := e.computeAdmissionLimit()
 	receipts, reader := map[batchID]*wire.BatchReceipt{}, &claimReader{archive: e.archiveReader}
-	// The client keys take turns. The oldest claim is always the first of its history, so the loop ends.
+	// The client keys take turns.
 	clientKeys := slices.Sorted(maps.Keys(e.line.byKey))
 	for turn := e.state.AdmissionCount; e.GetWaitingCount() > 0 && e.state.AdmissionCount < admissionLimit; turn++ {
-		next := e.line.getAdmissibleClaim(clientKeys[turn%uint64(len(clientKeys))])
+		next := e.getAdmissibleClaim(clientKeys[turn%uint64(len(clientKeys))])
 		if next == nil {
 			continue
 		}

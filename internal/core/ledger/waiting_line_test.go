@@ -163,3 +163,14 @@ func TestKeysTakeTurnsWithinTheOrderOfEachHistory(t *testing.T) {
 	require.Len(t, subjects, 3)
 	require.Equal(t, expectedSubjects, subjects)
 }
+
+func TestAmendmentOfAnotherKeysWaitingClaimKeepsTheTurnsOfItsKey(t *testing.T) {
+	f := newFixtureWithoutRoom(t, Options{})
+	secondKey, chain := f.addSecondClient(), buildChain("A", "B", "C", "D", "E", "F", "G", "G~1", "H")
+	f.executeSubmissions(chain[:7]...)
+	f.executeBatch(f.signBatch(secondKey, chain[7:]...))
+	require.ElementsMatch(t, []string{"A", "B", "C", "G", "G~1", "H"}, listAdmittedIDs(f.reportRoom(replicaCount, 6, 0))[:6])
+	require.Less(t, f.pendingByClaimID["G"].AdmissionIndex, f.pendingByClaimID["G~1"].AdmissionIndex)
+	f.restartFromSnapshot()
+	require.Equal(t, []string{"D", "E", "F"}, listAdmittedIDs(f.reportRoom(replicaCount, 6, 0)))
+}

@@ -14,6 +14,8 @@ type Ledger struct {
 	// With PinsAtAdmission, a claim that leaves the waiting line is judged again, and takes the policy, rules
 	// version and history context of that commit.
 	PinsAtAdmission bool
+	// With AdmitsPredecessors, the turn of a client key admits another key's claim that precedes its own in a history.
+	AdmitsPredecessors bool
 	// The room of a replica counts only up to TrialAttemptCount undecided attempts while it is unreachable or slow,
 	// or has supported none of the last MaxUnsupportedCount agreements. If that is 0, all room counts.
 	MaxUnsupportedCount uint32
@@ -113,6 +115,6 @@ func newLedgerVersion4() Ledger {
 	version4.MaxUnsupportedCount, version4.TrialAttemptCount, version4.ReservedRoomDivisor = 3, 4, 4
 	version4.MaxClientKeys, version4.LinksEpochs = 1024, true
 	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
-	version4.RetainsOpenClaims = true
+	version4.RetainsOpenClaims, version4.AdmitsPredecessors = true, true
 	return version4
 }
