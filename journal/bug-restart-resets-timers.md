@@ -1,28 +1,36 @@
-# A rolling restart postponed every expiry and absence (partly open)
+# Faults of nodes in turn postponed expiries, and a full restart shortened them
 
-**Found by** an independent model tester of rules version 4, before its release.
+**Found by** independent model testers of rules version 4, before its release.
 
-**Symptom.** Three nodes were down, and the others restarted one at a time, 8 s apart. Of 168 claims, 56 took over 30 s, and the longest took 37.9 s.
+**Symptom.** Beside a silent replica, repeated rolling restarts gave waits of 37 s. After a restart of all nodes, a claim that four models denied after 13 s was paid.
 
-**Cause.** Absence and expiry each need nine reports of a 20 s timer, and a restart set both timers to 0. Earlier rules [waited for neither](bug-claim-paid-before-dissent.md).
+**Cause.** An expiry needs nine reports of a 20 s timer, and a restart set that timer to 0. A first fix had three special cases: it credited the windows that the node had reported,
+adopted an expiry that five others reported after a restart or a pause, and kept reported absences. The credit was too small for rolling restarts, and too large after a full restart,
+which loses the model calls. Partitions and the timer of the waiting line were not covered.
 
-**Fix.** A node that becomes ready continues from the ordered reports.
+**Fix.** One rule replaces them. Each status message has the ages of its sender's timers, and a node adopts an age that f+1 peers report. An honest node has measured all of that age.
+Nothing is stored, so the timers start again exactly when at most f nodes keep running. A node deducts the time for which it has held its own ballots, or an outage of five models would end in aborts.
 
-- A peer that its own last report calls absent stays so until the node hears it. The ledger would count that report if the node had stayed down.
-- The half or whole window that it had reported counts toward the expiry, up to half of the expiry. This covers restarts in quick succession.
-- It reports an attempt that predates its start as expired once f+1 replicas do. This covers long stops. An honest timer has then run for the whole expiry, so liars cannot shorten it.
+Absence is no longer carried over a restart. The expiry alone bounds the wait, and an absence from before a full restart could name a node that is starting too.
 
-A second tester showed waits of 34 s with pauses of nodes in turn, so the last rule also applies after a pause.
+A clock in the ledger was rejected on paper. Liars could hold it at the slowest honest timer during an admission, and then let it jump. It would also survive a full restart.
 
-The same rolling restart now gave at most 21.2 s in 158 claims.
+These are the longest waits during 45 s of faults, one run each, with 13 real nodes on four cores of a busy machine. One replica withheld its ballots.
 
-Absence is not taken from f+1 reports, because four liars and the outdated report of one stopped node would suffice after a power loss.
+| Fault | Before | After |
+|---|---|---|
+| Restarts of three nodes at a time, without a gap | 58.5 s | 28.0 s |
+| Pauses of three nodes at a time, 10 s each | 40.0 s | 26.3 s |
+| Partitions of three nodes at a time, 10 s each | 30.5 s | 24.1 s |
+| Restarts of single nodes, four withholders and a burst that fills the waiting line | 32.4 s | 27.0 s |
+| Restart of all nodes, and four denials that take 13 s | paid | contested |
 
-**Still open.** Each restart leaves at least 11.5 s of the expiry. Beside a silent replica, two rolling restarts of all nodes within 22 s therefore gave waits of 37 s.
-After a restart of all nodes, that time is too short for a repeated call of 13 s, and a claim that four such models denied was paid.
-Reporting the elapsed time would end the first, and storing finished answers would narrow the second. Neither was tried, and neither were partitions of nodes in turn.
+In the second and fourth row, both builds shared those cores. A first run of the partitions in that way gave 38.6 s and 35.0 s.
 
-**Cost.** A repeated model call can have 11.5 s instead of 20 s.
+**Cost.** A status message grows by up to about 150 bytes. A node that returns has only the rest of the expiry for its call: the first row had 9 expired claims instead of 3.
+Each hand-over of an age loses up to about 1.5 s. Beside dead replicas, claims can wait for their expiry until 20 s after a restart.
 
-**Tests.** `TestRestartKeepsAnAbsenceUntilThePeerIsHeard`, `TestRestartKeepsTheReportedPartOfAnExpiry`, `TestRestartedReplicaAdoptsOnlyAnExpiryThatAnHonestReplicaReports` and
-`TestPausedReplicaAdoptsAnExpiryThatAnHonestReplicaReports`. Expected to fail: `TestRestartKeepsAllOfAnExpiry` and `TestRestartLeavesTimeToRepeatASlowCall`.
+**Limit.** A dissenter that restarts alone, and cannot repeat its call before the expiry, counts as crashed. A tester had a claim paid with a stop of 6 s and a latency of 7.5 s.
+Extending the expiry for a restarted replica would let one liar, which only has to claim a restart, take every disputed claim of a burst beyond 30 s.
+
+**Tests.** `TestFaultsOfReplicasInTurnPostponeNoExpiry` and `TestRestartOfAllReplicasKeepsTheDissentOfSlowModels` in the cluster simulation, and `timer_ages_test.go` in the voting package.
