@@ -61,7 +61,13 @@ func (c *checker) checkBatches() {
 				if sent != nil && sent.admissionTime <= o.Start && o.Purpose == purposeRepeatingBatch {
 					continue
 				}
-				c.assertTrue(promiseOrdered, c.decisions[attemptKey{o.Batch[index].ID, o.Batch[index].Attempt}] == nil,
+				// A gateway of an earlier release passes on what an upgraded one refuses with this code.
+				if sent != nil && o.code == "rules_inactive" && sent.mayTakeEffect {
+					continue
+				}
+				// Another request can have submitted other content under the same ID.
+				decision := c.decisions[attemptKey{o.Batch[index].ID, o.Batch[index].Attempt}]
+				c.assertTrue(promiseOrdered, decision == nil || decision.ClaimDigest != o.Batch[index].computeDigest(),
 					"%v: claim %d is decided after the conflict of claim %d", o, index, admittedCount)
 				if sent != nil {
 					sent.isRefused = true
