@@ -30,6 +30,18 @@ func (s *Service) CanDisperse() bool {
 	return holderCount >= s.membership.Load().GetQuorum()
 }
 
+// HasDeliveryBacklog reports whether every quorum has a holder whose shards wait for its congestion window. A long
+// round trip or a slow disk delays the shards in flight, and leaves none waiting below the link's capacity. It does not block.
+func (s *Service) HasDeliveryBacklog() bool {
+	holderCount := 0
+	for _, holder := range s.peers {
+		if !holder.outbox.isEmpty() {
+			holderCount++
+		}
+	}
+	return holderCount > s.membership.Load().GetFaultLimit()
+}
+
 func (s *Service) isAcknowledging(holder int) bool {
 	start := s.peers[holder].outbox.waitStart.Load()
 	return !s.isExcluded(holder) && (start == nil || time.Since(*start) < stallTimeout)
