@@ -1,4 +1,4 @@
-# Shards of a relayed author were neither rebuilt nor counted as at risk (partly open)
+# Shards of a relayed author were neither rebuilt nor counted as at risk
 
 **Found by** an independent model tester of the fixes to recovery.
 
@@ -7,14 +7,23 @@ the rebuild progress of both its ends below 1.
 
 **Cause.** A holder left those shards to their author for as long as the link was down.
 
-**Fix.** It rebuilds them like any other if every quorum has enough members that it reaches directly. With more relayed peers the bug remains,
-although the holder withholds its all-clear. A first fix also rebuilt through the relay. Another tester showed that this filled a common neighbor's
-link of 15 Mbit/s and stopped all decisions. A count that downloads no shard, or a rate limit on relayed rebuilds, is untried.
+**Earlier fixes.** The first rebuilt through the relay. Another tester showed that this filled a common neighbor's link of 15 Mbit/s and stopped all decisions,
+and a restart did the same. The second rebuilt only if every quorum had enough members that were not relayed, and otherwise left the bug. But a stopped peer
+is not relayed either. When nodes beyond the partition stopped, the whole backlog therefore crossed the relay at full speed.
 
-A restart caused the same stall, also in earlier releases, because only segments since the route's start were deferred. Now all of that author's are.
+**Fix.** The estimate no longer protects the relay, because repair asks only direct peers, with one exception that has a budget.
 
-**Cost.** A holder with many relayed peers rebuilds none of their older shards either.
-A few lasting dead links cause downloads of f+2 shards for each deferred one.
+- An author delivers to all its direct peers, so a holder also rebuilds if it has f+2 neighbors in common with the author.
+- A quorum holds each segment, so it has a spare shard while fewer than f nodes are unreachable. The holder then waits, as before.
+- Otherwise the holder counts the segment as at risk without a download. It rebuilds such segments through the relay, one at a time and within 32 KiB a second.
+  Each survey continues where the budget of the previous one ended.
 
-**Test.** `TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay` and
-`TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough`. Expected to fail: `TestDeferredShardsAreRebuiltBesideTwoDeadLinks`.
+Asking the peers which shards they hold would give an exact count. It needs a new call, and its traffic grows with the age of the partition, so it was not built.
+
+**Cost.** The count is an upper bound. A shard that only relayed peers can supply returns slowly, also if it was damaged.
+
+**Limit.** The bound counts unreachable nodes, and not running ones that have lost their disks during the partition. Those withhold their all-clear, as does every holder that waits.
+
+**Tests.** `TestDeferredShardsAreRebuiltBesideTwoDeadLinks`, `TestSegmentsWithoutASpareShardAreCountedAndRebuiltThroughTheRelay` and
+`TestSegmentsWithASpareShardDoNotCrossTheRelayAfterTheirAuthorStops` fail without the fix. `TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay` and
+`TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough` cover the earlier ones.

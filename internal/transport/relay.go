@@ -129,6 +129,28 @@ func (r *Relay) GetRoute(peer int) Route {
 	return *r.peers[peer].route.Load()
 }
 
+// ListIndirectPeers returns the peers without a direct path: those that answer through other nodes, and
+// the remaining ones. A nil relay has none.
+func (r *Relay) ListIndirectPeers() (relayed, unreachable replicaset.Set) {
+	if r == nil {
+		return 0, 0
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for peer := 0; r.membership != nil && peer < r.membership.GetSize(); peer++ {
+		relayed.SetMember(peer, r.GetRoute(peer).IsRelayed())
+		unreachable.SetMember(peer, peer != r.self && r.peers[peer].silentTicks >= failureSilenceTicks)
+	}
+	return relayed, unreachable &^ relayed
+}
+
+// CountCommonNeighbors returns the number of direct peers that report a direct path to peer.
+func (r *Relay) CountCommonNeighbors(peer int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.listIntermediates(peer).Count()
+}
+
 func (r *Relay) setMembership(membership *cluster.Membership) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

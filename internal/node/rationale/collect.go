@@ -56,6 +56,10 @@ type collection struct {
 	isComplete   bool
 }
 
+func (s *Service) newCollection() collection {
+	return collection{shards: make([]*wire.Shard, len(s.peers)), missingCount: s.coder.base.dataShardCount}
+}
+
 // isSettled reports whether the holders that did not answer could not change the result.
 func (c *collection) isSettled() bool {
 	return c.isComplete || len(c.shards)-c.answerCount < c.missingCount
@@ -84,7 +88,7 @@ func (s *Service) collectShards(ctx context.Context, request collectRequest) []c
 	defer cancel()
 	collections := make([]collection, len(request.segments))
 	for index := range collections {
-		collections[index] = collection{shards: make([]*wire.Shard, len(s.peers)), missingCount: s.coder.base.dataShardCount}
+		collections[index] = s.newCollection()
 	}
 	unasked := request.holders
 	answers := make(chan holderAnswer, len(unasked))

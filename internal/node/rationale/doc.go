@@ -11,7 +11,8 @@
 //   - Isolation. Every queue, quota and concurrency limit belongs to one peer, so a Byzantine peer can
 //     exhaust only its own. An excluded replica is neither served nor sent anything.
 //   - Bounded repair. A holder rebuilds the shards that its peers list and that it lacks. When too
-//     few holders answer, it stops after a few segments, however many are missing.
+//     few holders answer, it stops after a few segments, however many are missing. Only a survey
+//     asks relayed holders, within a budget.
 //   - No amplification. Congestion lowers the bytes that the node requests and sends. Audits then download
 //     one segment at a time, no reply is repeated for its due time, and no shard in transit is rebuilt.
 //   - All-clear. Health.Progress is 1 only while this process has read, through the path of its file, its

@@ -46,6 +46,11 @@ func (s *Service) rankHolders() []int {
 	return holders
 }
 
+// rankDirectHolders omits the relayed holders from rankRepairHolders. Only downloadThroughRelay asks those for a repair.
+func (s *Service) rankDirectHolders() []int {
+	return slices.DeleteFunc(s.rankRepairHolders(), s.isRelayed)
+}
+
 // rankRepairHolders omits up to f holders whose latest fetch exceeded repairHedgeDelay. Without that,
 // every batch with a segment that the other holders cannot complete would wait for its timeout.
 func (s *Service) rankRepairHolders() []int {

@@ -153,7 +153,7 @@ func (s *Service) rebuildBatch(ctx context.Context, source int, segments []*wire
 	ctx, cancel := context.WithTimeout(ctx, 2*repairHedgeDelay)
 	defer cancel()
 	coder, isRebuilt := newCoder(len(s.peers), true), make(map[segmentID]bool, len(segments))
-	collections := s.collectShards(ctx, collectRequest{segments: segments, holders: s.rankRepairHolders(), hedgeDelay: repairHedgeDelay, decode: func(set []*wire.Shard) bool {
+	collections := s.collectShards(ctx, collectRequest{segments: segments, holders: s.rankDirectHolders(), hedgeDelay: repairHedgeDelay, decode: func(set []*wire.Shard) bool {
 		// Other shards under the same root cannot succeed where these fail.
 		if shard, err := coder.rebuildShard(set, s.config.Self); err == nil {
 			rebuilt, isRebuilt[getSegmentID(shard)] = append(rebuilt, shard), true

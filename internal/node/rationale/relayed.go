@@ -64,20 +64,17 @@ func (s *Service) selectDeferredHolders(segment *dispersal) (deferred replicaset
 	return deferred
 }
 
-// isDeferredByAuthor reports whether the author of segment is relayed, and a rebuild
-// could download shards through the relay, whose link ordering needs. That author delivers the shard after the partition.
+// isDeferredByAuthor reports whether the author of segment is relayed, and the direct peers may have no spare
+// shard. A rebuild would then load a link that ordering needs. That author delivers the shard after the partition.
 func (s *Service) isDeferredByAuthor(segment *wire.ShardSummary) bool {
-	return s.isRelayed(int(segment.GetAuthor())) &&
-		segment.GetSegment() <= convertToSegmentNumber(time.Now().Add(deferralMargin)) && s.countDirectHolders() <= s.coder.base.dataShardCount
+	author := int(segment.GetAuthor())
+	return s.isRelayed(author) &&
+		segment.GetSegment() <= convertToSegmentNumber(time.Now().Add(deferralMargin)) && s.countDirectHolders(author) <= s.coder.base.dataShardCount
 }
 
-// countDirectHolders returns the number of members of any quorum that are not relayed.
-func (s *Service) countDirectHolders() int {
-	holderCount := s.membership.Load().GetQuorum()
-	for peer := range s.peers {
-		if s.isRelayed(peer) {
-			holderCount--
-		}
-	}
-	return holderCount
+// countDirectHolders estimates how many peers that are not relayed hold each segment of a relayed author, which
+// delivers it to a quorum and to all its direct peers. An estimate that is too high costs no relayed download.
+func (s *Service) countDirectHolders(author int) int {
+	relayed, _ := s.config.Relay.ListIndirectPeers()
+	return max(s.membership.Load().GetQuorum()-relayed.Count(), s.config.Relay.CountCommonNeighbors(author))
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/lorvane/quorate/internal/bench/faultproxy"
 	"github.com/lorvane/quorate/internal/protocol/wire"
-	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 const linkDelay = 40 * time.Millisecond
@@ -127,8 +126,7 @@ func TestDeferredShardsAreRebuiltOnlyIfDirectPeersMustHoldEnough(t *testing.T) {
 
 func TestDeferredShardsAreRebuiltBesideTwoDeadLinks(t *testing.T) {
 	t.Parallel()
-	hasShards := hasShardsAcrossPartition(t, []int{0, 1}, 4*time.Second)
-	knownissue.ExpectFailure(t, "bug-relayed-segments-never-rebuilt.md", func(t testing.TB) { require.True(t, hasShards) })
+	require.True(t, hasShardsAcrossPartition(t, []int{0, 1}, 4*time.Second))
 }
 
 func TestRestartedHolderRebuildsNoDeferredShardThroughTheRelay(t *testing.T) {

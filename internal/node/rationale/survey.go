@@ -46,12 +46,15 @@ type surveyor struct {
 	*Service
 	voteCursor   uint64
 	batchTimeout time.Duration
+	relayBudget  relayBudget
 
 	// The remaining fields describe the current survey.
 	counts Redundancy
 	// pendingAuthors have a required segment that is not lost, and whose shard the node may still lack.
 	pendingAuthors replicaset.Set
-	hasRebuilt     bool
+	// indirectAuthors have no direct path, and a segment that the direct peers have not completed.
+	indirectAuthors replicaset.Set
+	hasRebuilt      bool
 }
 
 func (s *Service) runSurveys() {
@@ -107,7 +110,9 @@ func (s *surveyor) findMissingShards() bool {
 
 // surveyMissingShards updates s.redundancy. It returns false if it stopped because no quorum answered.
 func (s *surveyor) surveyMissingShards() bool {
-	s.counts, s.pendingAuthors, s.hasRebuilt = Redundancy{}, 0, false
+	s.counts, s.pendingAuthors, s.indirectAuthors, s.hasRebuilt = Redundancy{}, 0, 0, false
+	s.relayBudget.startSurvey(s.settings.pollInterval)
+	defer s.relayBudget.finishSurvey()
 	var cursor *segmentID
 	previous := *s.redundancy.Load()
 	for batchSize := 1; ; {
@@ -146,6 +151,10 @@ func (s *surveyor) surveyBatch(segments []*wire.ShardSummary) (last *segmentID) 
 		return nil
 	}
 	collections := s.downloadShardSets(missing)
+	relayed, unreachable := s.config.Relay.ListIndirectPeers()
+	if relayed != 0 {
+		s.downloadThroughRelay(missing, collections, relayed, unreachable)
+	}
 	isStored, err := s.rebuildMissing(missing, collections)
 	if err != nil {
 		return nil
@@ -155,12 +164,12 @@ func (s *surveyor) surveyBatch(segments []*wire.ShardSummary) (last *segmentID) 
 		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= s.getRetentionCutoff()
 		switch {
 		case isStored[index], result.isComplete:
-		case !result.isSettled() && result.answerCount < s.membership.Load().GetQuorum():
+		case !result.isSettled() && !missing[index].needsRelay && result.answerCount+relayed.Count() < s.membership.Load().GetQuorum():
 			return last
 		case !isCounted:
 		case result.isSettled():
 			s.counts.LostCount++
-		default:
+		case !missing[index].needsRelay || !s.hasSpareHolder():
 			s.counts.AtRiskCount++
 		}
 		last = new(getSegmentID(missing[index].segment))
@@ -168,16 +177,25 @@ func (s *surveyor) surveyBatch(segments []*wire.ShardSummary) (last *segmentID) 
 	return new(getSegmentID(segments[len(segments)-1]))
 }
 
-// downloadShardSets fetches the shards themselves also for a count, because a faulty holder could claim to have any.
+// downloadShardSets asks the direct holders. It fetches the shards themselves also for a count, because a faulty
+// holder could claim to have any. The collection of a shard that needs the relay stays empty.
 func (s *surveyor) downloadShardSets(missing []missingShard) []collection {
-	if len(missing) == 0 {
-		return nil
+	request := collectRequest{holders: s.rankDirectHolders(), hedgeDelay: s.batchTimeout / 2, spareCount: 1, decode: acceptShardSet}
+	collections := make([]collection, len(missing))
+	var requestedIndexes []int
+	for index, shard := range missing {
+		if collections[index] = s.newCollection(); !shard.needsRelay {
+			request.segments, requestedIndexes = append(request.segments, shard.segment), append(requestedIndexes, index)
+		}
 	}
-	request := collectRequest{holders: s.rankRepairHolders(), hedgeDelay: s.batchTimeout / 2, spareCount: 1, decode: func([]*wire.Shard) bool { return true }}
-	for _, shard := range missing {
-		request.segments = append(request.segments, shard.segment)
+	if len(requestedIndexes) > 0 {
+		ctx, cancel := context.WithTimeout(s.ctx, s.batchTimeout)
+		defer cancel()
+		for position, result := range s.collectShards(ctx, request) {
+			collections[requestedIndexes[position]] = result
+		}
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, s.batchTimeout)
-	defer cancel()
-	return s.collectShards(ctx, request)
+	return collections
 }
+
+func acceptShardSet([]*wire.Shard) bool { return true }

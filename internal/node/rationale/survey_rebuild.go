@@ -11,6 +11,8 @@ type missingShard struct {
 	isRequired bool
 	// unreadable is nil if the shard has no entry.
 	unreadable *entry
+	// needsRelay is set if the direct holders are not expected to complete the segment.
+	needsRelay bool
 }
 
 // markPending withholds the all-clear until a later survey.
@@ -34,6 +36,7 @@ func (s *surveyor) selectMissing(segments []*wire.ShardSummary) (missing []missi
 		}
 		for _, shard := range batch.GetShards() {
 			candidate, id := missingShard{segment: segments[next], unreadable: entries[next]}, getSegmentID(segments[next])
+			candidate.needsRelay = s.needsRelay(candidate)
 			next++
 			if candidate.isRequired, err = s.store.index.isRequired(id); err != nil {
 				return nil, err
@@ -62,7 +65,9 @@ func (s *surveyor) deferToAuthor(missing missingShard) bool {
 	case s.isSealedWithin(segment, s.settings.pollInterval):
 		// Under load some shard is always in transit. This process has never held it, so a quorum of other holders does.
 		return true
-	case s.isDeferredByAuthor(segment), s.isInTransit(segment) && s.isSealedWithin(segment, maxBacklogPolls*s.settings.pollInterval):
+	case missing.needsRelay && !s.hasSpareHolder():
+		return false
+	case missing.needsRelay, s.isInTransit(segment) && s.isSealedWithin(segment, maxBacklogPolls*s.settings.pollInterval):
 		s.markPending(segment.GetAuthor())
 		return true
 	}
