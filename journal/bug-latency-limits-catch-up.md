@@ -8,6 +8,9 @@
 
 **Fix.** The limit also needs shards that wait for the congestion windows of more than f holders. Those queue when the links are full. Latency only delays the shards in flight.
 
+With four nodes, a round trip of 1 s and 5 claims a second, an empty node fetched 30,000 records. It was ready after 109 s on 3f16028, which has no limit,
+not within 285 s before this fix, and after 91 s with it. Each is one run.
+
 A threshold relative to the lowest recent round trip was rejected on paper, because a lasting queue raises that minimum.
 
 **Cost.** Catch-up responses are not limited if only blocks fill a link.
