@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
 var (
@@ -40,7 +41,7 @@ type hedgingLoad struct {
 }
 
 // hedgingResult has its costs per claim.
-type hedgingResult struct{ p99Seconds, callCount, modelSeconds, payableShare float64 }
+type hedgingResult struct{ medianSeconds, p99Seconds, callCount, modelSeconds, payableShare float64 }
 
 func (load hedgingLoad) measureHedging(t *testing.T) (result hedgingResult) {
 	if testing.Short() && load.burstCount == 0 {
@@ -66,7 +67,7 @@ func (load hedgingLoad) measureHedging(t *testing.T) (result hedgingResult) {
 		require.Zero(t, group.refusedCount)
 		claimCount := float64(group.claimCount)
 		result = hedgingResult{
-			p99Seconds: group.getWait(99).Seconds(), callCount: float64(s.callCount.Load()) / claimCount,
+			medianSeconds: group.getWait(50).Seconds(), p99Seconds: group.getWait(99).Seconds(), callCount: float64(s.callCount.Load()) / claimCount,
 			modelSeconds: time.Duration(nanoseconds.Load()).Seconds() / claimCount, payableShare: 1 - float64(group.weakCount)/claimCount,
 		}
 	})
@@ -83,19 +84,50 @@ func TestDefaultHedgingAddsNoCallsWithinTheAnswerWindow(t *testing.T) {
 func TestRacingCutsTheTailWithinItsCost(t *testing.T) {
 	t.Parallel()
 	options := simulationOptions{scenario: "models: {" + racingSettings + "}", roundInterval: testRoundInterval}
-	for _, load := range []hedgingLoad{{options, 27 * time.Second, 1200}, {options, 135 * time.Second, 0}} {
-		result := load.measureHedging(t)
-		// The p99 is 8.5 s without racing.
-		require.Less(t, result.p99Seconds, 7.5+serviceSeconds)
-		require.Less(t, result.callCount, 22.0)
-		require.Less(t, result.modelSeconds, 38.0)
+	for _, test := range []struct {
+		load                          hedgingLoad
+		maxCallCount, maxModelSeconds float64
+	}{
+		// The calls of a burst vary with the order of the goroutines, so their bound is the budget.
+		{hedgingLoad{options, 27 * time.Second, 1200}, 13 * 1.68, 36},
+		{hedgingLoad{options, 135 * time.Second, 0}, 18, 34},
+	} {
+		result := test.load.measureHedging(t)
+		// Most claims wait for the slowest of 13 ballots, so the p99 falls less than the median. It is 8.5 s without racing.
+		require.Less(t, result.medianSeconds, 4.9+serviceSeconds)
+		require.Less(t, result.p99Seconds, 7.3+serviceSeconds)
+		require.Less(t, result.callCount, test.maxCallCount)
+		require.Less(t, result.modelSeconds, test.maxModelSeconds)
 	}
+}
+
+func TestHedgingStaysWithinItsBudgetUntilDeadReplicasAreAbsent(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	runInVirtualTime(t, func(t *testing.T) {
+		options := loadRacingHardClaims()
+		options.replicaCount, options.deadCount, options.hasModelErrors = 13, 4, true
+		s := startSimulation(t, options)
+		var early, late claimGroup
+		s.submitLoad(&early, peakRate, simulatedExpiry/2-s.getTime())
+		s.submitLoad(&late, peakRate, simulatedExpiry/2)
+		s.waitForClaims(&early, &late)
+		require.Zero(t, early.refusedCount+late.refusedCount)
+		// A claim waits for its ballots, and until the replicas that failed at the time 0 are absent.
+		require.Less(t, early.lastDecisionTime.Seconds(), simulatedExpiry.Seconds()+serviceSeconds)
+		require.Less(t, late.getWait(100).Seconds(), simulatedExpiry.Seconds()/2+serviceSeconds)
+		const initialBudgets = 9 * 128
+		require.Less(t, float64(s.callCount.Load()), 13*1.68*float64(early.claimCount+late.claimCount)+initialBudgets)
+	})
+}
+
+func loadRacingHardClaims() simulationOptions {
+	document := string(mustGet(os.ReadFile("../scenarios/hard-claims/healthy.yaml")))
+	return simulationOptions{scenario: strings.Replace(document, "\nmodels:\n", "\nmodels:\n  "+racingSettings+"\n", 1), roundInterval: testRoundInterval}
 }
 
 func TestHedgingCutsTheTailOfHardClaimsWithinItsBudget(t *testing.T) {
 	t.Parallel()
-	options := simulationOptions{scenario: string(mustGet(os.ReadFile("../scenarios/hard-claims/healthy.yaml"))), roundInterval: testRoundInterval}
-	options.scenario = strings.Replace(options.scenario, "\nmodels:\n", "\nmodels:\n  "+racingSettings+"\n", 1)
+	options := loadRacingHardClaims()
 	for _, options.deadCount = range []int{0, 4} {
 		result := hedgingLoad{options, 135 * time.Second, 0}.measureHedging(t)
 		require.Less(t, result.p99Seconds, 7.5+serviceSeconds)

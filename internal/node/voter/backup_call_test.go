@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -83,6 +84,7 @@ func TestEveryLostRequestIsRepeatedBeforeTheExpiry(t *testing.T) {
 				for !test.isCold && f.startedCount.Load() < minLatencySampleCount {
 					f.evaluateBallot(firstOrdinal)
 				}
+				synctest.Wait()
 				startTime := time.Now()
 				if test.isOverloaded {
 					f.controller.RecordReturn(time.Since(f.startTime) + testTimeout)
