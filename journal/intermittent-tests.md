@@ -17,6 +17,14 @@ each numeric comparison, and we ranked the assertions by their mean margin in st
 its p90 was 7.0 to 7.9 s against a limit of 8 s, and in about 1 of 400 runs the slow replicas are awaited again.
 A virtual clock does not fix the order of goroutines, so the client's simulation does not repeat exactly.
 
+A second ranking under rules version 4 found no failure. The checks that are expected to fail miss their targets widely: by 207 and 312
+refusals, 31 or more aborts, and 18 s. Two assertions stay near their limits:
+
+| test | runs | margin |
+|---|---|---|
+| Overload by one key keeps the goodput | 83 | 2 to 12 of 1,400 claims. Measuring from the first decision was tried; it is less strict and varies more. |
+| An endpoint of 25 calls a second | 149 | 35.4 to 44.2 s against 47.6 s |
+
 ## The cost of the default run
 
 The build takes nearly half of the CPU time on an empty cache. These changes saved, in CPU-seconds on a busy machine: no cgo about 45,
