@@ -13,6 +13,8 @@ Nothing is stored, so the timers start again exactly when at most f nodes keep r
 
 Absence is no longer carried over a restart. The expiry alone bounds the wait, and an absence from before a full restart could name a node that is starting too.
 
+A first version sent ages as fractions of the expiry. A tester showed that nodes with a longer `expiry` then adopted the shorter one of their peers, so a status now names its sender's.
+
 A clock in the ledger was rejected on paper. Liars could hold it at the slowest honest timer during an admission, and then let it jump. It would also survive a full restart.
 
 These are the longest waits during 45 s of faults, one run each, with 13 real nodes on four cores of a busy machine. One replica withheld its ballots.

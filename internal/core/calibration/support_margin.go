@@ -1,6 +1,7 @@
 package calibration
 
 import (
+	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/decision"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
@@ -32,6 +33,14 @@ func (s *State) ComputeReachableMargin(claimCount int) decision.SupportMargin {
 
 func (s *State) getCautiousMargin() decision.SupportMargin {
 	return decision.SupportMargin(max(len(s.familyOf)-s.threshold-2, 0))
+}
+
+// ObserveRepeatedDispute is Observe for a tally that follows open dissent. Such claims are a biased sample, which
+// would demote honest dissenters, so they can only raise the support margin.
+func (s *State) ObserveRepeatedDispute(votes []Observation, policy *checker.Policy) {
+	if scores := s.scoreVotes(votes, policy); scores.isCodivergent && s.parameters.CountsRepeatedDisputes {
+		s.updateCodivergence(votes, &scores)
+	}
 }
 
 func (s *State) updateCodivergence(votes []Observation, scores *claimScores) {

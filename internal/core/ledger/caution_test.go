@@ -93,3 +93,14 @@ func TestCanceledCallsThatCouldHaveContestedCauseCaution(t *testing.T) {
 		require.Equal(t, test.expectedAbortCount > 0, f.calibration.GetSupportMargin() > 0, name)
 	}
 }
+
+func TestRetriesAfterAnOutageCauseCaution(t *testing.T) {
+	f := newFixture(t, Options{})
+	for _, pattern := range []string{"AAAAAAA------", "AAAAAAADDADAA"} {
+		for index := range disputedClaimCount {
+			f.decidePattern(fmt.Sprint("C", index), pattern)
+		}
+	}
+	require.Equal(t, 2*disputedClaimCount-paidBeforeCaution, f.countAborts())
+	require.Zero(t, f.calibration.GetReport().Replicas[7].DivergentCount, "a retry affects no standing")
+}

@@ -151,10 +151,7 @@ func (e *execution) closeTally(open *tally) error {
 	if err := e.appendLateDissent(open); err != nil {
 		return err
 	}
-	// Disputed claims that are submitted again are a biased sample, which would demote honest dissenters.
-	if !open.FollowsDissent {
-		e.scoreVotes(open, neighbors)
-	}
+	e.scoreVotes(open, neighbors)
 	e.archiveTally(open)
 	return nil
 }
@@ -173,6 +170,10 @@ func (e *execution) scoreVotes(open *tally, neighbors *openSample) {
 				IsCanceled: vote.labels.abstention != nil && vote.labels.abstention.Reason == decision.ReasonStoppedAtDecision,
 			}
 		}
+	}
+	if open.FollowsDissent {
+		e.calibration.ObserveRepeatedDispute(e.observations, open.policy)
+		return
 	}
 	e.appendCalibrationChanges(e.calibration.Observe(e.observations, open.policy, neighbors))
 }

@@ -75,6 +75,8 @@ type Calibration struct {
 	CodivergenceDetector Detector
 	// With CountsCanceledRivals, it assumes that a model call that was canceled at the decision would have joined a rival answer.
 	CountsCanceledRivals bool
+	// With CountsRepeatedDisputes, it also sees the attempts that follow open dissent.
+	CountsRepeatedDisputes bool
 }
 
 // Detector holds the parameters of a one-sided CUSUM. Each event adds OneVote to the sum, and each
@@ -159,7 +161,7 @@ func newCalibrationVersion3() Calibration {
 
 func newCalibrationVersion4() Calibration {
 	version4 := newCalibrationVersion3()
-	version4.JudgesEveryVerdict, version4.CountsCanceledRivals = true, true
+	version4.JudgesEveryVerdict, version4.CountsCanceledRivals, version4.CountsRepeatedDisputes = true, true, true
 	version4.NewestVoteCount, version4.ExemptsCorroborated = 0, true
 	// No run of toleratedRunLength events raises an alarm. The distance from Limit to Release stays the same.
 	const toleratedRunLength = 10_000

@@ -45,6 +45,7 @@ type fixture struct {
 	isCutOff           bool
 	isRoundStalled     bool
 	now, lastHeardTime time.Duration
+	expiry             time.Duration
 	items              [][]byte
 }
 
@@ -62,7 +63,7 @@ func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 		ClientKeys: []cluster.ClientKey{{Name: "client", PublicKey: publicKey}}, Committees: []cluster.Committee{committee},
 	}, 0, memstore.New())
 	require.NoError(t, err)
-	f := &fixture{t: t, ledger: state, state: voting.State{CanOrder: true}}
+	f := &fixture{t: t, ledger: state, expiry: expiry, state: voting.State{CanOrder: true}}
 	f.startIncarnation()
 	return f
 }
@@ -70,7 +71,7 @@ func newFixtureWithRules(t *testing.T, rulesVersion uint32) *fixture {
 func (f *fixture) startIncarnation() {
 	f.incarnation++
 	f.Participant = voting.NewParticipant(voting.Config{
-		Incarnation: f.incarnation, Expiry: expiry,
+		Incarnation: f.incarnation, Expiry: f.expiry,
 		QueueItem: func(item []byte) { f.items = append(f.items, item) },
 		GetRounds: func() voting.Rounds { return voting.Rounds{Own: f.round, Acknowledged: f.round, AtCommit: f.round} },
 		GetSilenceDuration: func(peer int) time.Duration {

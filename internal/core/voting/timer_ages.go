@@ -21,7 +21,7 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 	if !hasOpenTally && p.ledger.GetWaitingCount() == 0 {
 		return nil
 	}
-	ages := &wire.TimerAges{}
+	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry)}
 	if hasOpenTally {
 		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.clock.elapsed, p.config.Expiry, expiryStepCount, openIndex)
 	}
@@ -57,8 +57,10 @@ func (p *Participant) listHonestWatermarks(peerAges []*wire.TimerAges, getWaterm
 	for step := range stepCount {
 		reported = reported[:0]
 		for _, ages := range peerAges {
-			if peerWatermarks := getWatermarks(ages); step < len(peerWatermarks) {
-				reported = append(reported, peerWatermarks[step])
+			// The expiries may differ, and peerStep is the peer's first step with at least the age of step.
+			peerStep := (uint64(step+1)*uint64(p.config.Expiry) - 1) / max(1, ages.GetExpiryNanoseconds())
+			if peerWatermarks := getWatermarks(ages); peerStep < uint64(len(peerWatermarks)) {
+				reported = append(reported, peerWatermarks[peerStep])
 			}
 		}
 		if len(reported) <= faultLimit {

@@ -28,6 +28,7 @@ func (f *fixture) restartAndResume() {
 // maximalAges is what a Byzantine replica reports to end all timers.
 var maximalAges = &wire.TimerAges{
 	ExpiryWatermarks: slices.Repeat([]uint64{math.MaxUint64}, 32), WaitWatermarks: slices.Repeat([]uint64{math.MaxUint64}, 16),
+	ExpiryNanoseconds: math.MaxUint64,
 }
 
 // adoptBesideLiar passes honestAges and the ages of a Byzantine peer.
@@ -133,5 +134,18 @@ func TestRestartKeepsTheWaitInTheLine(t *testing.T) {
 		f.adoptBesideLiar(peerAges)
 		require.Zero(t, f.advanceTime(3*time.Second-tick).WaitWatermark, "a peer's shortened timeout does not raise the age")
 		require.EqualValues(t, 1, f.advanceTime(tick).WaitWatermark)
+	}
+}
+
+func TestAgesKeepTheirDurationBetweenDifferentExpiries(t *testing.T) {
+	for _, peerExpiry := range []time.Duration{expiry / 2, 2 * expiry} {
+		f, peer := newFixture(t), newFixture(t)
+		peer.expiry = peerExpiry
+		peer.startIncarnation()
+		peer.admitClaim()
+		peer.advanceTime(expiry / 2)
+		f.admitClaim()
+		f.adoptBesideLiar(peer.BuildTimerAges())
+		f.requireExpiryAfter(expiry/2, 1)
 	}
 }

@@ -660,8 +660,10 @@ type TimerAges struct {
 	ExpiryWatermarks []uint64 `protobuf:"varint,2,rep,packed,name=expiry_watermarks,json=expiryWatermarks,proto3" json:"expiry_watermarks,omitempty"`
 	// Line indexes, in steps of the longest wait timeout.
 	WaitWatermarks []uint64 `protobuf:"varint,3,rep,packed,name=wait_watermarks,json=waitWatermarks,proto3" json:"wait_watermarks,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender's expiry, to which both durations are proportional.
+	ExpiryNanoseconds uint64 `protobuf:"varint,4,opt,name=expiry_nanoseconds,json=expiryNanoseconds,proto3" json:"expiry_nanoseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TimerAges) Reset() {
@@ -713,6 +715,13 @@ func (x *TimerAges) GetWaitWatermarks() []uint64 {
 		return x.WaitWatermarks
 	}
 	return nil
+}
+
+func (x *TimerAges) GetExpiryNanoseconds() uint64 {
+	if x != nil {
+		return x.ExpiryNanoseconds
+	}
+	return 0
 }
 
 type RecoveryRequest struct {
@@ -1192,13 +1201,14 @@ const file_quorate_v1_peer_proto_rawDesc = "" +
 	"\x0eretained_round\x18\x06 \x01(\x04R\rretainedRound\x12$\n" +
 	"\x0eis_catching_up\x18\a \x01(\bR\fisCatchingUp\x124\n" +
 	"\n" +
-	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\x8d\x01\n" +
+	"timer_ages\x18\f \x01(\v2\x15.quorate.v1.TimerAgesR\ttimerAges\"\xbc\x01\n" +
 	"\tTimerAges\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\rR\n" +
 	"generation\x121\n" +
 	"\x11expiry_watermarks\x18\x02 \x03(\x04B\x04\x90\xb5\x18 R\x10expiryWatermarks\x12-\n" +
-	"\x0fwait_watermarks\x18\x03 \x03(\x04B\x04\x90\xb5\x18\x10R\x0ewaitWatermarks\"3\n" +
+	"\x0fwait_watermarks\x18\x03 \x03(\x04B\x04\x90\xb5\x18\x10R\x0ewaitWatermarks\x12-\n" +
+	"\x12expiry_nanoseconds\x18\x04 \x01(\x04R\x11expiryNanoseconds\"3\n" +
 	"\x0fRecoveryRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\xf1\x01\n" +
 	"\x0eRecoveryReport\x12 \n" +

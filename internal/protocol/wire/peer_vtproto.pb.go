@@ -688,6 +688,9 @@ func (this *TimerAges) EqualVT(that *TimerAges) bool {
 			return false
 		}
 	}
+	if this.ExpiryNanoseconds != that.ExpiryNanoseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1650,6 +1653,11 @@ func (m *TimerAges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExpiryNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExpiryNanoseconds))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.WaitWatermarks) > 0 {
 		var pksize2 int
 		for _, num := range m.WaitWatermarks {
@@ -2466,6 +2474,9 @@ func (m *TimerAges) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ExpiryNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ExpiryNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4178,6 +4189,25 @@ func (m *TimerAges) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitWatermarks", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryNanoseconds", wireType)
+			}
+			m.ExpiryNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryNanoseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -6571,6 +6601,25 @@ func (m *TimerAges) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field WaitWatermarks", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpiryNanoseconds", wireType)
+			}
+			m.ExpiryNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExpiryNanoseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
