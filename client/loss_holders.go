@@ -79,6 +79,10 @@ func (c *committee) checkLogAtAddress(ctx context.Context, address string, isRep
 }
 
 func checkLogNotLonger(state *wire.HistoryState, draft *checkpoint.LossAcceptance) error {
+	if state.GetLogSize() > draft.Size && len(state.LogRoot) == 0 {
+		return fmt.Errorf("holds %d records of an unfinished state transfer, from which no generation can start; "+
+			"start a node that has the rest, or, if none is left, stop this one and repeat the command", state.LogSize)
+	}
 	if state.GetCommitIndex() > draft.CommitIndex || state.GetLogSize() > draft.Size {
 		return fmt.Errorf("holds commit %d with %d records", state.CommitIndex, state.LogSize)
 	}
