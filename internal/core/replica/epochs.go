@@ -27,6 +27,8 @@ type epochStore struct {
 	chain atomic.Pointer[epochchain.Chain]
 	// changeCount counts the changes of chain.
 	changeCount uint64
+	// droppedNote is the checkpoint of the first certificate that Config.DropsUnexecutedEpochs has dropped, or nil.
+	droppedNote []byte
 }
 
 // openEpochStore restores the stored epochs and generation.
@@ -52,6 +54,11 @@ func openEpochStore(config Config, store *failStopStore, state *ledger.Ledger) (
 	e := &epochStore{store: store, ledger: state}
 	e.chain.Store(chain)
 	if keptCount < len(stored) {
+		var dropped verify.Certificate
+		if err := json.Unmarshal(stored[keptCount], &dropped); err != nil {
+			return nil, err
+		}
+		e.droppedNote = []byte(dropped.Checkpoint)
 		e.commitChain(store.NewBatch(), chain)
 	}
 	return e, nil

@@ -30,6 +30,11 @@ func TestUnexecutedEpochsAreDroppedDurablyOnRequest(t *testing.T) {
 		opened, err := Open(config, disk, 0)
 		require.NoError(t, err)
 		require.Len(t, opened.GetEpochCertificates(), expectedCount, "start %d", start)
+		require.False(t, opened.forkDetector.isLogCurrent(), "start %d has forgotten the certified record", start)
+		// A note of the dropped epoch no longer verifies.
+		if start == 1 {
+			opened.forkDetector.putLogValue(keyLargestNote, []byte("unverifiable"))
+		}
 		config.EpochCertificates = nil
 	}
 }

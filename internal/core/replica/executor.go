@@ -71,6 +71,8 @@ func openExecutor(base stage, log kv.Store) (e *executor, err error) {
 	if err := errors.Join(e.forkDetector.loadState(), e.forkDetector.adoptConfiguredEpochs(config)); err != nil {
 		return nil, err
 	}
+	// The records of a dropped epoch stay certified until a loss is accepted. The call fails only without such a note.
+	_, _ = e.forkDetector.checkShownNote(e.epochs.droppedNote)
 	if e.ledger.IsImporting() {
 		e.resumeTransfer()
 	} else {
