@@ -80,7 +80,8 @@ func (r archiveReader) ServeArchive(request *wire.ArchiveRequest) (*wire.Archive
 	for end := request.GetEndIndex(); end > request.GetFirstIndex() && byteCount < maxResponseBytes; end-- {
 		entry, err := r.readArchiveEntry(end - 1)
 		if errors.Is(err, ErrNotArchived) {
-			break
+			response.FirstMissingIndex, err = r.findFirstMissingIndex(end - 1)
+			return response, err
 		} else if err != nil {
 			return nil, err
 		}

@@ -14,6 +14,8 @@ const fullArchiveResponseBytes = 1 << 20
 type incompleteArchive interface {
 	NextArchiveRequest() *wire.ArchiveRequest
 	ImportArchive(response *wire.ArchiveResponse) (isAccepted bool, err error)
+	FindArchiveGapBelow(endIndex uint64) *wire.ArchiveGap
+	SplitArchiveGap(endIndex uint64, digest []byte) error
 }
 
 // archiveBackfill fetches the claims and votes of the commits that a snapshot skipped. It runs
@@ -22,6 +24,7 @@ type archiveBackfill struct {
 	archive incompleteArchive
 	peers   peerTable
 	fetch   fetcher
+	search  gapSearch
 	turnScale
 	requestTime time.Duration
 	isTurnOpen  bool
@@ -35,13 +38,14 @@ func (b *archiveBackfill) advanceFetch(now time.Duration, faultLimit int) []Mess
 	if now < b.fetch.deadline {
 		return nil
 	}
-	request, previousPeer := b.archive.NextArchiveRequest(), b.fetch.peer
-	if request == nil || !b.fetch.selectPeer(now, b.peers) {
+	previousPeer := b.fetch.peer
+	if b.archive.NextArchiveRequest() == nil || !b.fetch.selectPeer(now, b.peers) {
 		return nil
 	}
 	if b.isTurnOpen {
 		b.recordSlowPeer(previousPeer, faultLimit)
 	}
+	request := b.search.startTurn(b.archive, len(b.peers)-1, faultLimit)
 	b.owedCounts[b.fetch.peer]++
 	b.isTurnOpen, b.requestTime, b.fetch.deadline = true, now, now+fetchTimeout<<b.turnDoublings
 	return []Message{{Peer: b.fetch.peer, Content: &wire.PeerMessage{Kind: &wire.PeerMessage_ArchiveRequest{ArchiveRequest: request}}}}
@@ -54,7 +58,10 @@ func (b *archiveBackfill) addResponse(now time.Duration, peer int, response *wir
 		return false, nil
 	}
 	b.owedCounts[peer]--
-	isCurrent := response.EndIndex == b.archive.NextArchiveRequest().GetEndIndex()
+	isCurrent := response.EndIndex == b.search.buildRequest(b.archive).GetEndIndex()
+	if err := b.search.addResponse(b.archive, peer, response); err != nil {
+		return false, err
+	}
 	isAccepted, err := b.archive.ImportArchive(response)
 	if peer == b.fetch.peer && (isCurrent || b.owedCounts[peer] == 0) {
 		if isAccepted && response.SizeVT() >= fullArchiveResponseBytes && now-b.requestTime < fetchTimeout/2 {

@@ -10,7 +10,19 @@ import (
 )
 
 // countingArchive lacks missingCount entries.
-type countingArchive struct{ missingCount uint64 }
+type countingArchive struct {
+	missingCount uint64
+	splitIndexes []uint64
+}
+
+func (a *countingArchive) FindArchiveGapBelow(uint64) *wire.ArchiveGap {
+	return &wire.ArchiveGap{EndIndex: a.missingCount}
+}
+
+func (a *countingArchive) SplitArchiveGap(endIndex uint64, _ []byte) error {
+	a.splitIndexes = append(a.splitIndexes, endIndex)
+	return nil
+}
 
 func (a *countingArchive) NextArchiveRequest() *wire.ArchiveRequest {
 	return &wire.ArchiveRequest{EndIndex: a.missingCount}
@@ -29,7 +41,7 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 	const entryCount = 100
 	entries := [][]byte{make([]byte, fullArchiveResponseBytes)}
 	for _, responseTime := range []time.Duration{100 * time.Millisecond, 2400 * time.Millisecond, 9 * time.Second, time.Minute} {
-		archive, peers := &countingArchive{entryCount}, newPeerTable(0, transferPeerCount+1, 0)
+		archive, peers := &countingArchive{missingCount: entryCount}, newPeerTable(0, transferPeerCount+1, 0)
 		backfill := &archiveBackfill{archive: archive, peers: peers}
 		var now, arrivalTime time.Duration
 		var requests []Message
@@ -52,4 +64,26 @@ func TestBackfillCompletesOnAnyLinkWithFewDuplicates(t *testing.T) {
 			requests = append(requests, backfill.advanceFetch(now, transferFaultLimit)...)
 		}
 	}
+}
+
+func TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers(t *testing.T) {
+	const peerCount, faultLimit = 3, 1
+	archive, search := &countingArchive{missingCount: 10}, gapSearch{}
+	for peer := range peerCount {
+		require.EqualValues(t, 10, search.startTurn(archive, peerCount, faultLimit).EndIndex)
+		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 10, FirstMissingIndex: uint64(5 + peer)}))
+	}
+	require.EqualValues(t, 6, search.startTurn(archive, peerCount, faultLimit).EndIndex)
+	sendEntry := func(peer int, entry string) {
+		require.Empty(t, archive.splitIndexes)
+		require.NoError(t, search.addResponse(archive, peer, &wire.ArchiveResponse{EndIndex: 6, Entries: [][]byte{[]byte(entry)}}))
+	}
+	sendEntry(0, "forged")
+	sendEntry(0, "forged")
+	sendEntry(1, "genuine")
+	sendEntry(2, "genuine")
+	require.Equal(t, []uint64{6}, archive.splitIndexes)
+
+	archive.missingCount = 20
+	require.EqualValues(t, 20, search.startTurn(archive, peerCount, faultLimit).EndIndex, "a newer gap comes first")
 }

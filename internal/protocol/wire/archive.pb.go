@@ -272,9 +272,11 @@ type ArchiveResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// Encoded ArchiveEntry messages in descending order, from end_index - 1.
-	Entries       [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Set if entries is empty: the sender lacks every entry from this index to end_index. Earlier releases omit it.
+	FirstMissingIndex uint64 `protobuf:"varint,3,opt,name=first_missing_index,json=firstMissingIndex,proto3" json:"first_missing_index,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ArchiveResponse) Reset() {
@@ -321,6 +323,13 @@ func (x *ArchiveResponse) GetEntries() [][]byte {
 	return nil
 }
 
+func (x *ArchiveResponse) GetFirstMissingIndex() uint64 {
+	if x != nil {
+		return x.FirstMissingIndex
+	}
+	return 0
+}
+
 var File_quorate_v1_archive_proto protoreflect.FileDescriptor
 
 const file_quorate_v1_archive_proto_rawDesc = "" +
@@ -343,10 +352,11 @@ const file_quorate_v1_archive_proto_rawDesc = "" +
 	"\x0eArchiveRequest\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1b\n" +
-	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"`\n" +
+	"\tend_index\x18\x02 \x01(\x04R\bendIndex\"\x90\x01\n" +
 	"\x0fArchiveResponse\x12\x1b\n" +
 	"\tend_index\x18\x01 \x01(\x04R\bendIndex\x12'\n" +
-	"\aentries\x18\x02 \x03(\fB\r\x88\xb5\x18\x80\x80\xc0\x01\x90\xb5\x18\x80\x80\x02R\aentries:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
+	"\aentries\x18\x02 \x03(\fB\r\x88\xb5\x18\x80\x80\xc0\x01\x90\xb5\x18\x80\x80\x02R\aentries\x12.\n" +
+	"\x13first_missing_index\x18\x03 \x01(\x04R\x11firstMissingIndex:\a\xb0\xb5\x18\x80\x80\x80\x02B3Z1github.com/lorvane/quorate/internal/protocol/wireb\x06proto3"
 
 var (
 	file_quorate_v1_archive_proto_rawDescOnce sync.Once

@@ -1,0 +1,15 @@
+# One lost archive entry kept all older ones from new disks
+
+**Partly open.** **Found by** an independent model tester of the operator's tools.
+
+**Symptom.** Three of four nodes were restored, and one newer claim was corrupt on the surviving disk. No new disk then fetched any older claim, although its peers held them. After all disks had been replaced, their audits were gone.
+
+**Cause.** The back-fill follows the hash chain from the newest entry, and only the lost entry holds the digest of its predecessor.
+
+**Fix.** A peer that lacks an entry says where its gap begins. If a full rotation brings no entry and more than f peers lack it, the node asks below it. Once more than f peers, and so an honest one, have sent the same entry, it splits the gap there and follows the chain again. It keeps asking for the lost entry, and a newer gap always comes first.
+
+**Cost.** A node with a permanent gap repeats this search, with one entry in each response.
+
+**What remains.** Entries just below the lost one that at most f nodes hold are not copied, because nothing tells them from a liar's. The archive stays incomplete, so the all-clear does not come, and the survey of rationale shards compares no votes after the gap.
+
+**Tests.** `TestNewDisksFetchTheArchiveBelowALostEntry` in `internal/sim/clustersim`, and `TestGapIsSplitOnlyAtAnEntryOfMoreThanFPeers` in `internal/core/replica`. `TestSoleHolderSuppliesTheArchiveBelowALostEntry` is expected to fail.
