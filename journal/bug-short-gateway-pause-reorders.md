@@ -5,6 +5,7 @@
 **Found by** an independent model tester of the gateway's fixes.
 
 **Symptom.** Four amendments that were sent 50 ms apart on separate connections, during a pause of 215 ms, all got `200` and committed in random order. Once $3,000 was owed instead of $5,000.
+An independent model tester of the core also saw it with amendments 400 ms apart, in 1 and 2 of 60 histories, on a gateway that lacked processor time.
 
 **Cause.** Requests that the gateway has not read have no order that it knows. It [refuses them](bug-paused-gateway-reorders.md) only after a pause of 0.3 s or more.
 

@@ -97,7 +97,7 @@ func (d *forkDetector) getProblem() error {
 		return errLossEndorsed
 	case !d.hasCompletedColdStart() && d.outdatedPeers.Count() > d.epochs.getChain().GetMembership().GetFaultLimit():
 		return errEpochOmitted
-	case d.logProgress.isStalled && d.hasUnconfirmedHolders:
+	case d.logProgress.isStalled && d.confirmationProgress.isStalled:
 		return errLogDiverged
 	case d.logProgress.isStalled:
 		return errLogIncomplete

@@ -42,8 +42,8 @@ type forkDetector struct {
 	// logProgress watches the executed size while it is below a certified one, and
 	// certificationProgress watches the certified size while it is below the executed one.
 	logProgress, certificationProgress stallDetector
-	// hasUnconfirmedHolders is set while more than f peers have further records, and too few of them confirm the log.
-	hasUnconfirmedHolders bool
+	// confirmationProgress watches the executed size while more than f peers have further records, and too few of them confirm the log.
+	confirmationProgress stallDetector
 	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until takeSyncRequest.
 	needsSync bool
 }
@@ -135,8 +135,8 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.comparePeerLogs()
 	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
 	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
-	d.hasUnconfirmedHolders = !hasHonestHolder && holders.Count() > faultLimit
 	logSize := d.ledger.GetLogSize()
+	d.confirmationProgress.observeSize(now, logSize, !hasHonestHolder && holders.Count() > faultLimit)
 	hasCaughtUp := d.isLogCurrent()
 	d.logProgress.observeSize(now, logSize, !hasCaughtUp && !hasHonestHolder)
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)

@@ -24,3 +24,16 @@ func TestLaggingReplicaReportsALossOnlyWithoutAnHonestHolder(t *testing.T) {
 		require.Equal(t, expected, r.GetLogProblem(), "%d holders", holderCount)
 	}
 }
+
+func TestHoldersHaveTimeToConfirmAStalledLog(t *testing.T) {
+	r, _ := openReplica(t)
+	const holders = 0b1110
+	detector := r.forkDetector
+	detector.coldStart.state, detector.coldStart.reportedPeers = coldStartComplete, holders
+	detector.raiseLargestCertified(Certified{Checkpoint: checkpoint.Checkpoint{Size: 5, CommitIndex: 9}})
+	detector.checkLog(0, 0, 0, 0)
+	detector.checkLog(2*stallTimeout, 0, 0, holders)
+	require.Equal(t, errLogIncomplete, detector.getProblem())
+	detector.checkLog(3*stallTimeout, 0, 0, holders)
+	require.Equal(t, errLogDiverged, detector.getProblem())
+}
