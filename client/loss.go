@@ -130,7 +130,8 @@ func (c *Client) DeliverLossAcceptance(ctx context.Context, committee int, encod
 		report.LossAcceptance = acceptance.Encode()
 		target.collectStates(ctx, report)
 		if err := c.sleepUnlessClosed(ctx, watchRetryInterval); err != nil {
-			return target.explainFailure(err)
+			return fmt.Errorf("the loss is accepted, and log generation %d keeps %d records, but the committee does not serve it yet; repeat the command: %w",
+				acceptance.Generation, acceptance.Size, target.explainFailure(err))
 		}
 	}
 	return nil
