@@ -11,7 +11,7 @@ After a failover, the backup call took another dead HTTP/1.1 connection.
 
 **Fix.** A backup call needs only a slot, and a ballot has at most two. The first starts by half of the expiry if the model is timely, and the second when two median latencies remain.
 That median counts only replies. A first fix without this still had up to 105 of a burst of 700 disputed claims paid.
-Idle connections are closed before the call.
+Idle connections are closed before the call, at most once in 5 s, so that many backup calls do not discard working ones.
 On 13 real nodes, a claim whose four denying endpoints lost all requests for 12 s was paid, and is now contested.
 
 A request that hung while the timers were stopped also kept its claim open for over 30 s. It now ends one answer window after the expiry.
@@ -20,4 +20,4 @@ A request that hung while the timers were stopped also kept its claim open for o
 
 **Limit.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
 
-**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
+**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestHeldBallotsEndWithin30SecondsOfAHang`.

@@ -14,6 +14,8 @@ import (
 	"text/template"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/lorvane/quorate/checker"
 )
 
@@ -35,6 +37,9 @@ type endpoint struct {
 	contextHint atomic.Int64
 	history     *evidenceHistory
 	limiter     *requestLimiter
+	// connectionResets closes the idle connections once for many lost requests. Its interval is shorter than
+	// the time that reveals a loss, so the connections that it spares are newer than the fault.
+	connectionResets rate.Sometimes
 }
 
 func newEndpoint(config *configuration, client *http.Client, limiter *requestLimiter, allowSimulator bool) (*endpoint, error) {
@@ -63,6 +68,7 @@ func newEndpoint(config *configuration, client *http.Client, limiter *requestLim
 	return &endpoint{
 		config: config, template: parsed, client: client, limiter: limiter, allowSimulator: allowSimulator,
 		url: address.JoinPath("chat/completions").String(), header: header, history: newEvidenceHistory(),
+		connectionResets: rate.Sometimes{Interval: pingTimeout},
 	}, nil
 }
 
@@ -89,7 +95,7 @@ func (e *endpoint) requestCompletion(ctx context.Context, call Call) (Reply, err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if call.IsBackup {
-		e.client.CloseIdleConnections()
+		e.connectionResets.Do(e.client.CloseIdleConnections)
 	}
 	var check *truncationCheck
 	if !call.IsReplyUnused {
@@ -129,7 +135,7 @@ func (e *endpoint) postRequest(ctx context.Context, chat chatRequest) (*completi
 	}
 	// HTTP/1.1 has no ping. If the network has dropped this connection, it has dropped the idle ones too.
 	if time.Since(startTime) >= 2*pingTimeout {
-		e.client.CloseIdleConnections()
+		e.connectionResets.Do(e.client.CloseIdleConnections)
 	}
 	return nil, ctx.Err()
 }

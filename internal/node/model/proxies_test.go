@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"regexp"
 	"strings"
 	"sync"
@@ -241,6 +242,19 @@ func TestBackupCallAvoidsSilentConnections(t *testing.T) {
 		})
 		defer evaluator.Close()
 		require.Empty(t, evaluator.EvaluateAttempt(t.Context(), &voter.Attempt{Ordinal: 1, Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy()}).AbstentionReason)
+	})
+}
+
+func TestConsecutiveBackupCallsReuseTheNewConnection(t *testing.T) {
+	runWithSilentConnections(t, false, func(t *testing.T, source model.Model, _ func() error) {
+		var wasReused []bool
+		ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { wasReused = append(wasReused, info.Reused) }})
+		for range 3 {
+			_, err := source.Ask(ctx, model.Call{Claim: buildClaim("Dent."), Policy: checker.GetDefaultPolicy(), IsBackup: true})
+			require.NoError(t, err)
+			synctest.Wait()
+		}
+		require.Equal(t, []bool{false, true, true}, wasReused)
 	})
 }
 
