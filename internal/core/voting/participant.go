@@ -74,6 +74,9 @@ type Participant struct {
 	windowTimer              windowTimer
 	// heldDuration is the total time for which a model outage or a stall of dispersal has held the replica's ballots.
 	heldDuration time.Duration
+	// arePeersHolding stops the clock while more than f peers hold their ballots. They postpone every expiry
+	// anyway, but one of them would adopt that time from the other replicas after a restart or a pause.
+	arePeersHolding bool
 	// ownRound is that of the last AdvanceTimers.
 	ownRound uint64
 	// silences holds the time on the voting clock since the last message of each peer.

@@ -30,7 +30,7 @@ type health struct {
 func (p *Participant) AdvanceTimers(now time.Duration, state State) {
 	p.state = state
 	ownRound := p.config.GetRounds().Own
-	step, wasPaused, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots)
+	step, wasPaused, hasResumed := p.clock.advanceTo(now, state.CanOrder && !state.IsDispersalStalled && !state.IsHoldingBallots && !p.arePeersHolding)
 	// The replica detects an interruption late, and its peers may recover from it later still. A new DAG,
 	// which starts at a lower round, is an interruption too.
 	if hasResumed || ownRound < p.ownRound {

@@ -21,7 +21,7 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 	if !hasOpenTally && p.ledger.GetWaitingCount() == 0 {
 		return nil
 	}
-	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry)}
+	ages := &wire.TimerAges{ExpiryNanoseconds: uint64(p.config.Expiry), IsHoldingBallots: p.state.IsHoldingBallots}
 	if hasOpenTally {
 		ages.ExpiryWatermarks = p.expiryTimer.listAgeWatermarks(p.clock.elapsed, p.config.Expiry, expiryStepCount, openIndex)
 	}
@@ -34,6 +34,13 @@ func (p *Participant) BuildTimerAges() *wire.TimerAges {
 // AdoptTimerAges advances the timers to the ages that f+1 elements of peerAges reach. It deducts the time for which
 // the replica has held its ballots since an admission, because that must postpone the expiry whatever the peers do.
 func (p *Participant) AdoptTimerAges(peerAges []*wire.TimerAges) {
+	holderCount := 0
+	for _, ages := range peerAges {
+		if ages.GetIsHoldingBallots() {
+			holderCount++
+		}
+	}
+	p.arePeersHolding = holderCount > p.ledger.GetMembership().GetFaultLimit()
 	for step, watermark := range p.listHonestWatermarks(peerAges, (*wire.TimerAges).GetExpiryWatermarks, expiryStepCount) {
 		p.expiryTimer.lowerStartTimes(watermark, func(mark admissionMark) time.Duration {
 			return p.clock.elapsed - computeStepAge(p.config.Expiry, step, expiryStepCount) + p.heldDuration - mark.heldDuration

@@ -149,3 +149,30 @@ func TestAgesKeepTheirDurationBetweenDifferentExpiries(t *testing.T) {
 		f.requireExpiryAfter(expiry/2, 1)
 	}
 }
+
+func TestAdoptedExpiryIsNotReportedDuringAHold(t *testing.T) {
+	f := newFixture(t)
+	f.admitClaim()
+	f.state.IsHoldingBallots = true
+	f.AdvanceTimers(f.now, f.state)
+	f.adoptBesideLiar(maximalAges)
+	require.Zero(t, f.readExpiryWatermarkAfter(tick))
+	f.state.IsHoldingBallots = false
+	require.EqualValues(t, 1, f.readExpiryWatermarkAfter(tick))
+}
+
+func TestExpiryStopsWhileMoreThanFPeersHoldTheirBallots(t *testing.T) {
+	f, holder := newFixture(t), newFixture(t)
+	f.admitClaim()
+	holder.admitClaim()
+	holder.state.IsHoldingBallots = true
+	holder.advanceTime(tick)
+	ages := holder.BuildTimerAges()
+	f.AdoptTimerAges([]*wire.TimerAges{ages})
+	f.advanceTime(5 * time.Second)
+	f.AdoptTimerAges([]*wire.TimerAges{ages, ages})
+	f.advanceTime(expiry)
+	f.AdoptTimerAges(nil)
+	f.advanceTime(tick)
+	f.requireExpiryAfter(expiry-5*time.Second, 1)
+}

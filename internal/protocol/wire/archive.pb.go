@@ -273,7 +273,7 @@ type ArchiveResponse struct {
 	EndIndex uint64                 `protobuf:"varint,1,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	// Encoded ArchiveEntry messages in descending order, from end_index - 1.
 	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
-	// Set if entries is empty: the sender lacks every entry from this index to end_index. Earlier releases omit it.
+	// If the sender lacks the entry before these, it lacks all from this index to that one. Earlier releases omit it.
 	FirstMissingIndex uint64 `protobuf:"varint,3,opt,name=first_missing_index,json=firstMissingIndex,proto3" json:"first_missing_index,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
