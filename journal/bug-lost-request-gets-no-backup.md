@@ -9,7 +9,7 @@ after a failed request, or before the node's first reply. A model of 7.5 s got i
 Many lost requests also raised the estimate of the median latency, and with it the time of their backup calls.
 After a failover, the backup call took another dead HTTP/1.1 connection.
 
-**Fix.** A backup call needs only a slot, and a ballot has at most two. The first starts by half of the expiry if the model is timely, and the second when two median latencies remain.
+**Fix.** A backup call needs only a slot, and a ballot has at most two. The first starts by half of the expiry if the model is timely, and the second when one to two median latencies remain.
 That median counts only replies. A first fix without this still had up to 105 of a burst of 700 disputed claims paid.
 Idle connections are closed before the call, at most once in 5 s, so that many backup calls do not discard working ones.
 On 13 real nodes, a claim whose four denying endpoints lost all requests for 12 s was paid, and is now contested.

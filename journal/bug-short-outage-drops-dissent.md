@@ -33,11 +33,13 @@ A second independent model tester had the claim paid in five more cases.
 **Fix.** The waiting ballots call beside a probe once it has been in flight for 250 ms longer than any failed one. Each does so once for each probe, within `max_concurrency`,
 so an endpoint that keeps failing at the same speed gets no further call. Ballots wait for the expiry instead of 15 s, as the ledger does for a node that is down.
 
+A tester of this fix had a claim paid after one lost or slow probe. Beside a probe without a result, a ballot therefore also calls once at the last time that suits its usual latency.
+
 On 13 real nodes, 6 s of 503 before models of 7.5 s, and 17 s before models of 1 s, each had the claim paid. Both claims are now contested.
 
 **Cost.** In a lasting outage, the first claims wait 20 s instead of 15 s. `TestBallotsOutlastAShortOutage` had required the earlier abstention, and now allows 20.5 s.
 
-**Test.** `TestSlowModelAnswersAfterRecovery`, `TestBallotsOfASlowModelOutlastAnExhaustedQuota`, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` for the cost.
+**Test.** `TestSlowModelAnswersAfterRecovery`, `TestBallotsOfASlowModelOutlastAnExhaustedQuota`, `TestOneDelayedProbeDoesNotLoseABallot`, and `TestWaitingBallotsMakeNoCallsWhileProbesFail` for the cost.
 
 **Still open.** The probe occupies one slot, so a ballot that finds no other still needs two latencies.
 Expected to fail: `TestSlowModelWithOneSlotAnswersAfterRecovery`.

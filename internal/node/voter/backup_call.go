@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lorvane/quorate/internal/core/timing"
@@ -17,6 +18,16 @@ const maxBackupCount = 2
 // It covers a pause that is too short to be detected.
 const backupMargin = timing.PauseThreshold + updateInterval
 
+// getLastCallTime returns the latest value of now at which a call of the usual latency precedes the expiry. It requires the evaluator's mutex.
+func (r *race) getLastCallTime() time.Duration {
+	return r.getExpiryTime() - backupMargin - r.getUsualLatency()
+}
+
+// getUsualLatency requires the evaluator's mutex.
+func (r *race) getUsualLatency() time.Duration {
+	return cmp.Or(r.evaluator.hedging.latency.servedMedian*5/4, r.attempt.Policy.GetAnswerWindow())
+}
+
 // getTimeUntilBackupCall requires the evaluator's mutex.
 func (r *race) getTimeUntilBackupCall() time.Duration {
 	e, window, reduction := r.evaluator, r.attempt.Policy.GetAnswerWindow(), time.Duration(r.attempt.expiryReduction.Load())
@@ -26,7 +37,11 @@ func (r *race) getTimeUntilBackupCall() time.Duration {
 		maxLatency = min(maxLatency, (e.config.Timeout-reduction)/2)
 	}
 	previousStartTime, lastStartTime := max(r.callStartTime, r.backupStartTime), r.getExpiryTime()-backupMargin-maxLatency
-	return max(r.startTime+window, previousStartTime+maxLatency, min(previousStartTime+window, lastStartTime)) - e.now
+	dueTime := max(r.startTime+window, previousStartTime+maxLatency, min(previousStartTime+window, lastStartTime))
+	if r.backupCount > 0 {
+		dueTime = min(dueTime, max(r.getLastCallTime(), previousStartTime+r.getUsualLatency()))
+	}
+	return dueTime - e.now
 }
 
 // isBackupCallDue requires the evaluator's mutex.

@@ -70,14 +70,15 @@ func TestEveryLostRequestIsRepeatedBeforeTheExpiry(t *testing.T) {
 		ballotCount                               int
 		isCold, isOverloaded, isFirstCallRejected bool
 	}{
-		"overloaded node":       {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true},
-		"overloaded and racing": {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true, settings: "hedging: fast"},
-		"beyond the budget":     {latency: time.Second, lossDuration: time.Second, ballotCount: 600},
-		"no earlier reply":      {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isCold: true},
-		"lost retry":            {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isFirstCallRejected: true},
-		"one free slot":         {latency: time.Second, lossDuration: time.Second, ballotCount: 3, settings: "max_concurrency: 4"},
-		"lost backup call":      {latency: time.Second, lossDuration: 14 * time.Second, ballotCount: 3},
-		"slow model":            {latency: 7500 * time.Millisecond, lossDuration: 6 * time.Second, ballotCount: 1},
+		"overloaded node":         {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true},
+		"overloaded and racing":   {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isOverloaded: true, settings: "hedging: fast"},
+		"beyond the budget":       {latency: time.Second, lossDuration: time.Second, ballotCount: 600},
+		"no earlier reply":        {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isCold: true},
+		"lost retry":              {latency: time.Second, lossDuration: time.Second, ballotCount: 1, isFirstCallRejected: true},
+		"one free slot":           {latency: time.Second, lossDuration: time.Second, ballotCount: 3, settings: "max_concurrency: 4"},
+		"lost backup call":        {latency: time.Second, lossDuration: 14 * time.Second, ballotCount: 3},
+		"lost backup call of 4 s": {latency: 4 * time.Second, lossDuration: 11 * time.Second, ballotCount: 1},
+		"slow model":              {latency: 7500 * time.Millisecond, lossDuration: 6 * time.Second, ballotCount: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(test.latency)+"}, settings: {"+test.settings+"}}", func(t *testing.T, f *loadFixture) {

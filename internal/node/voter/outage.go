@@ -174,6 +174,14 @@ func (e *ModelEvaluator) updateOutage() {
 	}
 }
 
+// isLastCallDue gives a waiting ballot one call in time for its expiry while a probe has no result, because that probe may
+// be lost, or an earlier error slow. It requires the evaluator's mutex.
+func (r *race) isLastCallDue() bool {
+	e, lastCallTime := r.evaluator, r.getLastCallTime()
+	isProbePending := e.outage.isProbing && e.now-e.outage.probeStartTime >= minAcceptedDuration
+	return isProbePending && !e.isOrderingStalled && r.callStartTime < lastCallTime && lastCallTime <= e.now
+}
+
 // waitForRecovery holds a ballot during s. It reports whether s was an outage that has probably ended, so that another
 // call may succeed. That call starts beside the probe, because two consecutive latencies may exceed the expiry.
 // An outage can end before the first probe, so one is assumed if isFirstFailure.
@@ -186,7 +194,7 @@ func (r *race) waitForRecovery(ctx context.Context, s *suspicion, isFirstFailure
 		e.lockState()
 		hasEnded, isHeld := e.outage.suspicion != s, e.outage.defersAbstentions(s, e.now)
 		wasOutage := s.isConfirmed || s.failedProbeCount > 0 || isFirstFailure && isHeld
-		isCallDue := !hasEnded && isHeld && wasOutage && e.outage.isProbeAccepted(r.callStartTime, e.now)
+		isCallDue := !hasEnded && isHeld && wasOutage && (e.outage.isProbeAccepted(r.callStartTime, e.now) || r.isLastCallDue())
 		if !hasEnded && isHeld && e.now >= r.getLastRetryTime() {
 			e.outage.retryAfterTime = 0
 		}

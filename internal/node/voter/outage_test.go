@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/sim/simmodel"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
@@ -158,6 +159,29 @@ func TestLostProbeDoesNotProlongAnOutage(t *testing.T) {
 		}
 		f.requireAnsweredShare(t, 1)
 	})
+}
+
+func TestOneDelayedProbeDoesNotLoseABallot(t *testing.T) {
+	for latency, probeDelay := range map[time.Duration]time.Duration{time.Second: time.Hour, 6 * time.Second: 5 * time.Second} {
+		t.Run(probeDelay.String(), func(t *testing.T) {
+			runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(latency)+"}}", func(t *testing.T, f *loadFixture) {
+				f.evaluateBallot(firstOrdinal)
+				var probeCount atomic.Int64
+				startTime := time.Now()
+				f.intercept = func(ctx context.Context, call model.Call) error {
+					if time.Since(startTime) >= 10*time.Second {
+						return nil
+					}
+					if call.Claim == model.ProbeClaim && probeCount.Add(1) == 4 && !delay.Sleep(ctx, probeDelay) {
+						return ctx.Err()
+					}
+					return &model.EndpointError{Cause: errors.New("HTTP 503"), IsTransient: true}
+				}
+				require.Empty(t, f.evaluateBallot(firstOrdinal).AbstentionReason)
+				require.Less(t, time.Since(startTime), testTimeout)
+			})
+		})
+	}
 }
 
 func TestRefusedClaimsDoNotAwaitTheRepliesOfASlowModel(t *testing.T) {
