@@ -55,9 +55,8 @@ func (c *committee) checkNoLongerLog(ctx context.Context, draft *checkpoint.Loss
 }
 
 // checkLogAtAddress returns nil if no server with a replica key runs at address, or if it holds no more than draft.
+// It awaits a slow node until ctx ends. The transport fails a connection that is silent.
 func (c *committee) checkLogAtAddress(ctx context.Context, address string, isReplicaKey func(ed25519.PublicKey) bool, draft *checkpoint.LossAcceptance) error {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
 	var isRunning atomic.Bool
 	channel, err := transport.DialWithKeyCheck(address, c.client.key, func(key ed25519.PublicKey) error {
 		if !isReplicaKey(key) {
