@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -135,7 +136,8 @@ func (r *run) sampleSavedDecisions() []*history.Decision {
 func (r *run) readFeed(ctx context.Context, cursor *string, decisionCount *int) error {
 	for deadline := r.getOffset() + history.DecisionDeadline; ; {
 		page, err := r.target.client.ReadFeed(ctx, *cursor, feedPageSize)
-		if err != nil {
+		// The client returns cached pages after ctx has ended, but forEach records none of their decisions.
+		if err := cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		if page.Cursor == *cursor {
