@@ -21,7 +21,8 @@ import (
 const slowLinkBytesPerSecond = 125_000
 
 // startSlowCommittee returns replicas on links of slowLinkBytesPerSecond, and the bytes of all shards that they serve.
-func startSlowCommittee(t *testing.T, replicaCount int) (*testCommittee, *atomic.Int64) {
+func startSlowCommittee(t *testing.T) (*testCommittee, *atomic.Int64) {
+	const replicaCount = 4
 	committee, servedBytes := newTestCommittee(t, replicaCount), &atomic.Int64{}
 	committee.hasRelays = true
 	committee.network.Faults.SetConditions(faultproxy.Conditions{Delay: linkDelay, NodeMbitPerSecond: slowLinkBytesPerSecond * 8 / 1e6})
@@ -58,7 +59,7 @@ func TestAuditsRequestLessThanSlowLinksCarry(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const loadSeconds = 40
-		committee, servedBytes := startSlowCommittee(t, 4)
+		committee, servedBytes := startSlowCommittee(t)
 		large := savedText{text: generateText(0, 200_000)}
 		var err error
 		large.locator, err = committee.replicas[0].Disperse(committee.newContext(), large.text)
@@ -82,7 +83,7 @@ func TestAuditsRequestLessThanSlowLinksCarry(t *testing.T) {
 func TestReaderOfOneReplyDownloadsLittleOfABurstOnSlowLinks(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee, servedBytes := startSlowCommittee(t, 4)
+		committee, servedBytes := startSlowCommittee(t)
 		saved := committee.disperseBurst(committee.newContext(), 50)
 		committee.requireRetrievable(1, saved[30:31])
 		require.Less(t, servedBytes.Load(), int64(100_000))
@@ -106,7 +107,7 @@ func TestSegmentSizeFollowsTheRateOfDispersal(t *testing.T) {
 func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		committee, servedBytes := startSlowCommittee(t, 4)
+		committee, servedBytes := startSlowCommittee(t)
 		time.Sleep(5 * time.Second)
 		holder, number := committee.replicas[0], convertToSegmentNumber(time.Now())
 		shards := holder.coder.encodeSegment(segmentID{number, 3}, generateText(0, 1000))
@@ -124,17 +125,17 @@ func TestSurveyAndRepairDownloadNoShardInTransit(t *testing.T) {
 func TestOnlyASaturatedLinkCausesADeliveryBacklog(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	for conditions, expectsBacklog := range map[faultproxy.Conditions]bool{{Delay: 500 * time.Millisecond}: false, {Delay: linkDelay, NodeMbitPerSecond: 0.25}: true} {
+	for conditions, expectsBacklog := range map[faultproxy.Conditions]bool{{Delay: 500 * time.Millisecond}: false, {Delay: linkDelay, NodeMbitPerSecond: 0.2}: true} {
 		synctest.Test(t, func(t *testing.T) {
 			// More replies would make a vocabulary, whose shards briefly fill the window.
-			const replyCount, firstCheckedIndex = 150, 100
-			committee, _ := startSlowCommittee(t, 4)
+			const replyCount, firstCheckedIndex = 250, 200
+			committee, _ := startSlowCommittee(t)
 			committee.network.Faults.SetConditions(conditions)
 			author, ctx := committee.replicas[0], committee.newContext()
 			var dispersals errgroup.Group
 			for index := range replyCount {
 				dispersals.Go(func() error {
-					_, err := author.Disperse(ctx, generateText(index, 6000))
+					_, err := author.Disperse(ctx, generateText(index, 4000))
 					return err
 				})
 				if time.Sleep(100 * time.Millisecond); index >= firstCheckedIndex {
@@ -142,6 +143,10 @@ func TestOnlyASaturatedLinkCausesADeliveryBacklog(t *testing.T) {
 				}
 			}
 			require.NoError(t, dispersals.Wait())
+			time.Sleep(backlogTimeout / 4)
+			require.Equal(t, expectsBacklog, author.HasDeliveryBacklog(), "a gap between replies must not end a backlog")
+			time.Sleep(backlogTimeout)
+			require.False(t, author.HasDeliveryBacklog())
 		})
 	}
 }
