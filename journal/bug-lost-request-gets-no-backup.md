@@ -17,7 +17,8 @@ On 13 real nodes, a claim whose four denying endpoints lost all requests for 12 
 A request that hung while the timers were stopped also kept its claim open for over 30 s. It now ends one answer window after the expiry.
 
 **Cost.** A model that suddenly becomes slower than the answer window gets up to three calls a ballot, until it has given eight such replies.
+A tester of this fix showed that those calls turned a stall of a batching endpoint into aborts. While replies are late, a backup call therefore requires a reply to a later request.
 
 **Limit.** If hung requests hold every slot of `max_concurrency`, a backup call would have to replace one. Nothing distinguishes that request from one that will answer in time.
 
-**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestHeldBallotsEndWithin30SecondsOfAHang`.
+**Test.** `TestEveryLostRequestIsRepeatedBeforeTheExpiry`, `TestBackupCallAvoidsSilentConnections`, `TestConsecutiveBackupCallsReuseTheNewConnection`, `TestLateRepliesInOrderCauseNoBackupCalls`, `TestHeldBallotsEndWithin30SecondsOfAHang`.

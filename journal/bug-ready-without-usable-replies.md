@@ -11,4 +11,4 @@ The prompt test for a hang applies to every silence that raises a suspicion, and
 
 **Cost.** One probe for every eight unusable replies. A model that becomes four times slower, and takes over 18 s, is briefly unavailable at a low load too.
 
-**Test.** `TestEndpointIsUnavailableWhileAllRepliesAreUnusable`, `TestHangIsDetectedAtALowLoad`.
+**Test.** `TestEndpointIsUnavailableWhileAllRepliesAreUnusable`, `TestProbesForUnusableRepliesFollowRetryAfterAndNewSettings`, `TestHangIsDetectedAtALowLoad`.

@@ -49,6 +49,7 @@ func TestStreamedReplyIsJoined(t *testing.T) {
 		"plain":            {good},
 		"comments":         {{body: "\n: working\n\nevent: chunk\n" + approvalStream}},
 		"keep-alives":      {{body: " \ndata: {}\n\ndata:\n\nevent: Keep-Alive\n\n" + `data: {"type":"ping"}` + "\n\n" + `data: {"object":"chat.completion.chunk"}` + "\n\n" + approvalStream}},
+		"named events":     {{body: strings.ReplaceAll(approvalStream, "data: ", "event: chunk\ndata: ")}},
 		"CRLF, no space":   {{body: strings.NewReplacer("\n", "\r\n", "data: ", "data:").Replace(approvalStream)}},
 		"CR":               {{body: strings.ReplaceAll(approvalStream, "\n", "\r")}},
 		"byte-order mark":  {{body: "\ufeff" + approvalStream}},
@@ -73,20 +74,21 @@ func TestStreamedReplyIsJoined(t *testing.T) {
 func TestFailedStreamIsRetried(t *testing.T) {
 	draft := buildEvents(approval)
 	for name, events := range map[string]string{
-		"no finish_reason":      draft,
-		"error field":           draft + `error: {"code":500}` + "\n\n" + finishEvent,
-		"error event":           draft + "event: error\ndata: {}\n\n" + finishEvent,
-		"empty error event":     draft + finishEvent + "event: error\n\n",
-		"plain-text error":      draft + "event: server_error\ndata: upstream failed\n\n" + finishEvent,
-		"unknown event":         draft + "event: timeout\ndata: upstream failed\n\n" + finishEvent,
-		"unknown empty event":   draft + "event: aborted\n\n" + finishEvent,
-		"unknown last event":    draft + finishEvent + "event: aborted\n",
-		"unknown object":        draft + `data: {"object":"error","message":"failed","code":500}` + "\n\n" + finishEvent,
-		"error without a field": draft + `{"error":{"message":"failed"}}` + "\n" + finishEvent,
-		"text after stop":       finishEvent + draft,
-		"abort after stop":      draft + finishEvent + strings.Replace(finishEvent, "stop", "abort", 1),
-		"stop after error":      draft + strings.Replace(finishEvent, "stop", "error", 1) + finishEvent,
-		"error in a chunk":      draft + `data: {"error":{"code":"server_error"},"choices":[{"delta":{"content":""},"finish_reason":"error"}]}` + "\n\n",
+		"no finish_reason":          draft,
+		"error field":               draft + `error: {"code":500}` + "\n\n" + finishEvent,
+		"error event":               draft + "event: error\ndata: {}\n\n" + finishEvent,
+		"empty error event":         draft + finishEvent + "event: error\n\n",
+		"plain-text error":          draft + "event: server_error\ndata: upstream failed\n\n" + finishEvent,
+		"unknown event":             draft + "event: timeout\ndata: upstream failed\n\n" + finishEvent,
+		"unknown empty event":       draft + "event: aborted\n\n" + finishEvent,
+		"unknown last event":        draft + finishEvent + "event: aborted\n",
+		"unknown object":            draft + `data: {"object":"error","message":"failed","code":500}` + "\n\n" + finishEvent,
+		"error without a field":     draft + `{"error":{"message":"failed"}}` + "\n" + finishEvent,
+		"error object with choices": draft + `data: {"object":"error","choices":[]}` + "\n\n" + finishEvent,
+		"text after stop":           finishEvent + draft,
+		"abort after stop":          draft + finishEvent + strings.Replace(finishEvent, "stop", "abort", 1),
+		"stop after error":          draft + strings.Replace(finishEvent, "stop", "error", 1) + finishEvent,
+		"error in a chunk":          draft + `data: {"error":{"code":"server_error"},"choices":[{"delta":{"content":""},"finish_reason":"error"}]}` + "\n\n",
 	} {
 		result := evaluateClaim(t, addSetting(`"stream": true`), "Dent.", serveInOrder(response{body: events + doneEvent}, buildReply(denial)))
 		assert.Equal(t, claim.Deny, result.Form.Verdict, name)

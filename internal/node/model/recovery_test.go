@@ -156,6 +156,28 @@ func TestEndpointIsUnavailableWhileAllRepliesAreUnusable(t *testing.T) {
 	}
 }
 
+func TestProbesForUnusableRepliesFollowRetryAfterAndNewSettings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var rejectionCount atomic.Int64
+		startTime := time.Now()
+		n := startIdleNode(t, func(request *http.Request, _ string) response {
+			if request.URL.Host == "other.invalid" {
+				return buildReply(approval)
+			}
+			if age := time.Since(startTime); age > 5*time.Second && age < 35*time.Second {
+				rejectionCount.Add(1)
+				return response{status: http.StatusTooManyRequests, header: http.Header{"Retry-After": {"60"}}}
+			}
+			return buildCompletion("Service notice.", "stop", 100)
+		})
+		n.evaluateBallots(8)
+		n.requireAvailability(46*time.Second, false)
+		require.Less(t, rejectionCount.Load(), int64(10))
+		n.writeFile("model.json", strings.Replace(defaultSettings, "models.invalid", "other.invalid", 1))
+		n.requireAvailability(1500*time.Millisecond, true)
+	})
+}
+
 func TestOutageEndsWithThePolicyThatCausedIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := startIdleNode(t, func(_ *http.Request, body string) response {

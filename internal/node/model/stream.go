@@ -111,7 +111,7 @@ type streamedCompletion struct {
 
 func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 	isControlEvent := slices.Contains(controlEventTypes, eventType)
-	if isControlEvent || eventType == defaultEventType {
+	if isControlEvent || eventType == defaultEventType || eventType == "chunk" {
 		s.isDone = string(data) == "[DONE]"
 		if s.isDone || len(data) == 0 || string(data) == "{}" || isControlEvent && data[0] != '{' {
 			return nil
@@ -128,7 +128,7 @@ func (s *streamedCompletion) addEvent(eventType string, data []byte) error {
 		s.completion.Error, s.isDone = chunk.Error, true
 		return nil
 	}
-	if !isControlEvent && !chunk.isChunkOrControlEvent() {
+	if chunk.Object == "error" || chunk.Type == "error" || !isControlEvent && !chunk.isChunkOrControlEvent() {
 		return &EndpointError{Cause: ErrUnknownEvent, IsTransient: true}
 	}
 	return s.addChunk(&chunk)

@@ -50,9 +50,11 @@ func (r *race) isBackupCallDue() bool {
 	if r.evaluator.isOrderingStalled && r.backupCount == maxBackupCount-1 {
 		return false
 	}
-	// Without a free slot, the call displaces another. A reply to a later request then has to show that not all calls are slow.
-	l := &r.evaluator.limiter
-	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() || l.servedStartTime > r.callStartTime)
+	// Without a free slot, or while replies arrive after the answer window, the call delays others.
+	// A reply to a later request then has to show that not all calls are slow.
+	l, latencies, window := &r.evaluator.limiter, r.evaluator.hedging.latency.servedLatencies, r.attempt.Policy.GetAnswerWindow()
+	areRepliesLate := len(latencies) > 0 && latencies[len(latencies)-1] > window && r.evaluator.now-l.lastProgressTime < window
+	return r.getTimeUntilBackupCall() <= 0 && (l.estimateCallCount() < l.getLimit() && !areRepliesLate || l.servedStartTime > r.callStartTime)
 }
 
 func (r *race) startDueBackupCall() {

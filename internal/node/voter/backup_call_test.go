@@ -111,6 +111,23 @@ func TestEveryLostRequestIsRepeatedBeforeTheExpiry(t *testing.T) {
 	}
 }
 
+func TestLateRepliesInOrderCauseNoBackupCalls(t *testing.T) {
+	runWithLoadFixture(t, "models: {defaults: {"+formatConstantLatency(2*time.Second)+"}}", func(t *testing.T, f *loadFixture) {
+		f.offerLoad(peakInterval, 10*time.Second)
+		f.ballots.Wait()
+		f.intercept = func(ctx context.Context, _ model.Call) error {
+			delay.Sleep(ctx, 7*time.Second)
+			return ctx.Err()
+		}
+		for range 7 {
+			f.forceBurst(t, 1)
+			time.Sleep(time.Second)
+		}
+		f.requireAnsweredShare(t, 1)
+		require.EqualValues(t, 1, f.extraCount.Load(), "only the first ballot is due before a late reply")
+	})
+}
+
 func TestBackupAnswerPrecedesAShortenedExpiry(t *testing.T) {
 	const expiryReduction, dispersalDuration = 3 * time.Second, time.Second
 	runWithLoadFixture(t, "models: {settings: {hedging: balanced}}", func(t *testing.T, f *loadFixture) {

@@ -35,7 +35,7 @@ type probeTarget struct {
 func (o *outageDetector) setTarget(target probeTarget) {
 	if target != o.probeTarget && o.cancelProbe != nil {
 		o.cancelProbe()
-		o.nextProbeTime, o.retryAfterTime = 0, 0
+		o.nextProbeTime, o.retryAfterTime, o.unusable.nextProbeTime = 0, 0, 0
 		o.idleProbeCount--
 	}
 	o.probeTarget = target
@@ -96,6 +96,8 @@ func (e *ModelEvaluator) probeEndpoint(ctx context.Context, call model.Call) {
 				e.confirmOutage(err)
 			}
 		}
+	case o.suspicion == nil && o.unusable.isProbeDue(e.now):
+		e.raiseSuspicion()
 	case call.IsReplyUnused:
 		// The server may refuse only the limit on the reply, which the next probe omits.
 		e.raiseSuspicion()
