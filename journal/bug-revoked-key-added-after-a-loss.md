@@ -8,7 +8,7 @@ The same happened without a loss if the key had been added through a proposal.
 
 **Cause.** Rules before version 4 forget a revoked key. [`checkKeyNotRevoked`](bug-lost-client-key-cannot-be-added.md) therefore relied on two marker files in the directory. Their log generations did not show whether the addition was lost, and `apply` never removed the pending mark.
 
-**Fix.** Both files are gone. If the directory exists, its key is absent and the cluster began under earlier rules, the command searches the certified log for the key's addition, up to the activation of version 4. It also refuses a key that the loss acceptance keeps revoked.
+**Fix.** Both files are gone. If the directory exists, its key is absent and the cluster began under earlier rules, the command searches the certified log for the key's addition, up to the activation of version 4. It also refuses a key that the loss acceptance keeps revoked, and an absent key of `cluster.json`, which a model tester found missing from the first version of this fix.
 
 **Cost.** That search reads every such record. If it exceeds `--timeout`, the command fails and advises a new key. A new directory needs no search, so `--public-key` with a new directory can still name a key that was revoked before version 4.
 

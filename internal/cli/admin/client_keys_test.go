@@ -31,6 +31,9 @@ func TestRevokedClientKeyIsNeverAddedAgain(t *testing.T) {
 			_, err = f.session.AddClientKey(f.ctx, "east", directory, nil)
 			require.ErrorContains(t, err, "was revoked")
 			if rulesVersion == 3 {
+				require.True(t, f.requireChanged(f.session.RevokeClientKey(f.ctx, "gateway")))
+				_, err = f.session.AddClientKey(f.ctx, "gateway", f.Gateway.Directory, nil)
+				require.ErrorContains(t, err, "was revoked")
 				return
 			}
 

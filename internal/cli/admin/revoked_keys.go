@@ -26,7 +26,8 @@ func (s *Session) checkKeyNotRevoked(ctx context.Context, publicKey ed25519.Publ
 	for committee, status := range statuses {
 		if !slices.ContainsFunc(status.ClientKeys, hasKey) {
 			logSizesByOrigin[s.config.Cluster.GetOrigin(committee)] = status.LogSize
-			isRevoked = isRevoked || slices.ContainsFunc(status.RevokedClientKeys, hasKey) || s.client.IsKeyRevokedByLoss(publicKey)
+			isRevoked = isRevoked || slices.ContainsFunc(status.RevokedClientKeys, hasKey) ||
+				slices.ContainsFunc(s.config.Cluster.ClientKeys, hasKey) || s.client.IsKeyRevokedByLoss(publicKey)
 		}
 	}
 	if !isRevoked && isDirectoryReused && s.config.Cluster.RulesVersion < firstRulesVersionWithRevokedKeys {
