@@ -212,7 +212,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		Cluster: n.config.Cluster, Committee: n.config.Committee, Key: n.config.Key,
 		Incarnation: binary.BigEndian.Uint64(incarnation[:]), Expiry: n.config.Expiry, ColdStartWait: n.config.ColdStartWait,
 		Consensus: consensus.NewConfig(replicaCount, n.config.Replica), EpochCertificates: saved.epochCertificates,
-		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss,
+		IsDiskRestored: isRestored, EndorsedLoss: endorsedLoss, WitnessedNote: []byte(saved.Checkpoint),
 		// The epoch file is saved before the witness, so only the operator leaves a witness without the known epochs.
 		DropsUnexecutedEpochs: n.witness.hadFile && len(saved.epochCertificates) == 0,
 		Wake:                  func(id replica.StageID) { n.listStageLoops()[id].requestAdvance() },
@@ -225,7 +225,7 @@ func (n *node) openReplica(open ReplicaOpener, directory *storage.Directory) (er
 		report.Checkpoints = [][]byte{[]byte(saved.Checkpoint)}
 	}
 	if _, err := n.replica.ExchangeHistory(report); err != nil {
-		n.logger.Warn("ignoring "+deployment.NodeWitnessFileName+", which the node's epochs do not verify", "error", err)
+		n.logger.Warn("the node's epochs do not verify "+deployment.NodeWitnessFileName, "error", err)
 	}
 	for id, stage := range n.replica.GetStages() {
 		n.listStageLoops()[id].stage = stage

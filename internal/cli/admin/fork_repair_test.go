@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/lorvane/quorate/internal/cli/admin"
 	"github.com/lorvane/quorate/internal/config/deployment"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -88,6 +90,26 @@ func TestLossIsNotAcceptedWhileARunningNodeRefusesTheAdminKey(t *testing.T) {
 	requireRefusalAtTimeout(t, adminDirectory, "replica 0 runs and does not answer this key")
 	server.Stop()
 	require.Len(t, acceptLoss(t, adminDirectory), 1)
+}
+
+func TestUnprovenWitnessCheckpointHaltsRestoredNodes(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	c := testcluster.Start(t, testcluster.Options{})
+	note := string(checkpoint.Checkpoint{Origin: c.Config.GetOrigin(0), Size: 9, CommitIndex: 9, Epoch: 1}.FormatText()) + "\n"
+	writeWitness := func(index int) {
+		require.NoError(t, deployment.WriteNodeState(c.Nodes[index].Directory, deployment.NodeWitnessFileName, deployment.Witness{Checkpoint: note}))
+	}
+	for _, step := range []func(int){c.StopNode, c.WipeNode, writeWitness, c.StartNode} {
+		for index := range c.Nodes {
+			step(index)
+		}
+	}
+	require.Eventually(t, func() bool {
+		state, _ := exchangeHistory(t, c, &wire.HistoryReport{})
+		return strings.Contains(state.GetProblem(), "the unknown signers of witness.json")
+	}, testTimeout, testTimeout/1000)
+	require.Len(t, acceptLoss(t, deployment.GetAdminDirectory(c.Directory)), 1)
 }
 
 func TestAcceptLossNamesACheckpointThatTheNodesReject(t *testing.T) {

@@ -44,6 +44,10 @@ type coldStart struct {
 	reportedPeers, runningPeers replicaset.Set
 	// restoredReplicas holds the starting replicas, this one included, whose disks were restored.
 	restoredReplicas replicaset.Set
+	// outdatedPeers holds the starting peers of an earlier release, which cannot report a restored disk.
+	outdatedPeers replicaset.Set
+	// unprovenNote is Config.WitnessedNote until the epoch chain verifies it or an accepted loss voids it.
+	unprovenNote []byte
 	// haltedPeers holds the connected peers that await a loss acceptance.
 	haltedPeers replicaset.Set
 	// confirmedClientKeys holds the keys that have shown a checkpoint which the log includes.
@@ -67,7 +71,7 @@ var errPeersHalted = errors.New("too many peers have halted for a quorum to rema
 	"which may be to run `quorate admin accept-loss`")
 
 func newColdStart(config Config) coldStart {
-	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}}
+	c := coldStart{self: config.Consensus.Self, wait: config.ColdStartWait, confirmedClientKeys: map[string]bool{}, unprovenNote: config.WitnessedNote}
 	c.restoredReplicas.SetMember(c.self, config.IsDiskRestored)
 	return c
 }
@@ -76,6 +80,7 @@ func (c *coldStart) addReport(peer int, report *wire.HistoryReport) {
 	c.reportedPeers.Add(peer)
 	c.runningPeers.SetMember(peer, !report.GetIsStarting())
 	c.restoredReplicas.SetMember(peer, report.GetIsDiskRestored())
+	c.outdatedPeers.SetMember(peer, report.GetIsStarting() && len(report.GetLogRoot()) == 0)
 }
 
 func (c *coldStart) isDiskRestored() bool {
@@ -100,7 +105,7 @@ func (c *coldStart) advanceState(
 		absent := c.listAbsentParties(membership, clients, known)
 		// known can have fallen below a quorum again, because each new DAG or epoch resets recoveryReporters.
 		hasCurrentDisks := (known&^c.restoredReplicas).Count() >= membership.GetQuorum() ||
-			known.Count() >= membership.GetQuorum() && (known&c.restoredReplicas).Count() <= membership.GetFaultLimit()
+			known.Count() >= membership.GetQuorum() && (known&(c.restoredReplicas|c.outdatedPeers)).Count() <= membership.GetFaultLimit()
 		if len(absent) == 0 || isCommitteeRunning || c.isLossAccepted || hasCurrentDisks {
 			c.state = coldStartComplete
 		} else if c.deadline <= now {
@@ -114,6 +119,9 @@ func (c *coldStart) listAbsentParties(membership *cluster.Membership, clients le
 		if !known.Contains(index) {
 			absent = append(absent, fmt.Sprintf("replica %d", index))
 		}
+	}
+	if len(c.unprovenNote) > 0 {
+		absent = append(absent, "the unknown signers of witness.json")
 	}
 	for _, client := range clients {
 		if !c.confirmedClientKeys[string(client.PublicKey)] {

@@ -44,6 +44,8 @@ type forkDetector struct {
 	logProgress, certificationProgress stallDetector
 	// confirmationProgress watches the executed size while more than f peers have further records, and too few of them confirm the log.
 	confirmationProgress stallDetector
+	// noteCheckChain is the last chain against which coldStart.unprovenNote was checked.
+	noteCheckChain *epochchain.Chain
 	// needsSync is set once a conflict, an epoch or a loss acceptance has been stored, until takeSyncRequest.
 	needsSync bool
 }
@@ -132,6 +134,7 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	if isContradicted, err := d.guard.checkLargest(); d.store.checkError(err) && isContradicted {
 		d.haltOnConflict(newCheckpointConflict(d.epochs.buildCheckpoint(), d.guard.largest))
 	}
+	d.checkUnprovenNote()
 	d.comparePeerLogs()
 	faultLimit := d.epochs.getChain().GetMembership().GetFaultLimit()
 	hasHonestHolder := (holders &^ d.listUnconfirmedPeers()).Count() > faultLimit
@@ -142,6 +145,15 @@ func (d *forkDetector) checkLog(now time.Duration, certifiedSize uint64, recover
 	d.certificationProgress.observeSize(now, certifiedSize, certifiedSize < logSize)
 	if !d.hasCompletedColdStart() {
 		d.coldStart.advanceState(now, d.epochs.getChain().GetMembership(), d.ledger.GetClients(), recoveryReporters, hasCaughtUp)
+	}
+}
+
+func (d *forkDetector) checkUnprovenNote() {
+	if chain := d.epochs.getChain(); chain != d.noteCheckChain && len(d.coldStart.unprovenNote) > 0 && !d.hasCompletedColdStart() {
+		d.noteCheckChain = chain
+		if _, err := d.checkShownNote(d.coldStart.unprovenNote); err == nil {
+			d.coldStart.unprovenNote = nil
+		}
 	}
 }
 
