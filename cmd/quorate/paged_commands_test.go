@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/gateway/api"
 )
 
 // scriptedPage is the response to one request. An empty body stands for status 503.
@@ -51,4 +53,22 @@ func TestPaymentsRetriesAPageAndEndsWhileTheLogGrows(t *testing.T) {
 	output, err := executeCommandLine(t, "", "payments")
 	require.NoError(t, err)
 	require.Regexp(t, `^CLAIM.*\nFIRST.*\nSECOND.*\n$`, output)
+}
+
+func TestPaymentsShrinksAPageAfterAnIncompleteResponse(t *testing.T) {
+	const body = `{"payments": [{"claim_id": "FIRST"}], "cursor": "v2.ab.9-aa"}`
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("Content-Length", fmt.Sprint(len(body)))
+		if request.URL.Query().Get("limit") == fmt.Sprint(api.MaxFeedLimit) {
+			fmt.Fprint(writer, body[:len(body)/2])
+		} else {
+			fmt.Fprint(writer, body)
+		}
+	}))
+	defer server.Close()
+	t.Setenv("QUORATE_GATEWAY", server.URL)
+	t.Setenv("QUORATE_TOKEN", "token")
+	output, err := executeCommandLine(t, "", "payments", "--retry-timeout", "10s")
+	require.NoError(t, err)
+	require.Regexp(t, `^CLAIM.*\nFIRST.*\n$`, output)
 }

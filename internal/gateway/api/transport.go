@@ -28,6 +28,9 @@ const (
 // matches client.ErrUnavailable: the request may have taken effect, and can be sent again.
 var ErrUnreachable = errors.New("no response from the gateway")
 
+// ErrIncompleteResponse is a cause of ErrUnreachable: the header of a response arrived, but not all of its body.
+var ErrIncompleteResponse = errors.New("the response body is incomplete")
+
 type unreachableError struct{ cause error }
 
 func (e unreachableError) Error() string { return fmt.Sprintf("%v: %v", ErrUnreachable, e.cause) }
@@ -91,7 +94,7 @@ func sendRequest[Response any](ctx context.Context, c *Client, target string, bo
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, unreachableError{err}
+		return nil, unreachableError{fmt.Errorf("%w: %w", ErrIncompleteResponse, err)}
 	}
 	switch response.StatusCode {
 	case http.StatusOK:
