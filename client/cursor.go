@@ -75,6 +75,14 @@ func (c *committee) newVoidCursorError(size uint64) error {
 		ErrInvalidCursor, c.index, size)
 }
 
+// unverifiableCursorError matches ErrInvalidCursor, but does not assert that the cursor is from another log.
+type unverifiableCursorError struct{ committeeIndex int }
+
+func (unverifiableCursorError) Unwrap() error { return ErrInvalidCursor }
+func (e unverifiableCursorError) Error() string {
+	return fmt.Sprintf("the cursor is from an earlier release and has no hash of its records, so it cannot be verified after the accepted loss of committee %d; read again without a cursor", e.committeeIndex)
+}
+
 func (c *Client) getCursorPrefix(format string) string {
 	digest := sha256.Sum256([]byte(c.config.ID))
 	return fmt.Sprintf("%s.%x.", format, digest[:4])
@@ -148,9 +156,12 @@ func (c *committee) verifyPosition(ctx context.Context, asserted logPosition) (l
 	if err != nil {
 		return logPosition{}, err
 	}
-	// A position without a root is from an earlier release, and after an accepted loss may be on a void log.
-	if (asserted.root != "" || c.getGeneration() > 0) && asserted != actual {
+	if asserted.root != "" && asserted != actual {
 		return logPosition{}, c.newVoidCursorError(asserted.size)
+	}
+	// A size within the kept records proves nothing, because an accepted loss can keep either side of a fork.
+	if asserted != actual && c.getGeneration() > 0 {
+		return logPosition{}, unverifiableCursorError{c.index}
 	}
 	return actual, nil
 }

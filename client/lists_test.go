@@ -3,12 +3,14 @@ package client
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/core/ledger"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 	"github.com/lorvane/quorate/record"
 )
@@ -50,6 +52,27 @@ func TestCursorOfAnotherLogIsRefused(t *testing.T) {
 		}
 		_, err = first.ReadPayments(original.ctx, mustGet(first.ReadQueue(original.ctx, "", 1)).Cursor, 1)
 		require.ErrorIs(t, err, ErrInvalidCursor)
+	})
+}
+
+func TestLegacyCursorAfterALossIsReportedAsUnverifiable(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		f := newFixture(t)
+		reader := f.newClient(clientKey, Options{})
+		f.decideClaim(reader, newClaim("A"))
+		committee := reader.committees[0]
+		position := mustGet(committee.verifyPosition(f.ctx, logPosition{size: 1}))
+		kept := *mustGet(committee.fetchRecord(f.ctx, 0))
+		kept.generation = 1
+		synctest.Wait()
+		committee.records.Add(0, &kept)
+		chain := *committee.epochs.Load()
+		chain.Acceptance = &checkpoint.LossAcceptance{Generation: 1, Size: 1}
+		committee.epochs.Store(&chain)
+		require.Equal(t, position, mustGet(committee.verifyPosition(f.ctx, position)))
+		_, err := committee.verifyPosition(f.ctx, logPosition{size: 1})
+		require.ErrorIs(t, err, ErrInvalidCursor)
+		require.ErrorContains(t, err, "cannot be verified after the accepted loss of committee 0")
 	})
 }
 
