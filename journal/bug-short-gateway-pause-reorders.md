@@ -9,6 +9,8 @@ An independent model tester of the core also saw it with amendments 400 ms apart
 
 **Cause.** Requests that the gateway has not read have no order that it knows. It [refuses them](bug-paused-gateway-reorders.md) only after a pause of 0.3 s or more.
 
+**Lack of processor time.** Six traced runs had 22 reordered histories. In all 22, the handlers had started in the wrong order, up to 2.3 s after the requests were sent, so the gateway never knew the right one. The timer of a slow upload fired for 3 of 1,080 requests and caused none. The guard measures the delay of its own checks, which can be short while a connection still waits to be read. In some, it had also [missed a request of its backlog](bug-pause-guard-uses-parsing-order.md), which is fixed.
+
 **Attempt.** With a threshold of 40 ms, that case got `503` in 8 of 8 histories. Amendments 4 ms apart in a pause of about 25 ms were then reordered in 8 of 8. Every threshold leaves such a case, and a lower one treats ordinary scheduling delays as pauses, so it stays. The kernel's receive times do not help, because a request on a new TLS connection is not sent until the gateway resumes. A complete fix needs the caller to state the order, or refuses all overlapping requests of a history.
 
 **Why no gateway can fix it completely.** Three facts are fixed by released behavior. A request does not name its predecessor. The suffix of an amendment implies no order. Two amendments that arrive 400 ms apart on separate connections are both admitted in that order, even if the first has no response yet. Compare two runs:

@@ -17,7 +17,10 @@ func (h *handler) submitAmendments(r *request) (any, error) {
 	if err := h.assignHistory(r, describeClaims(subjects...)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := r.beginAdmission()
+	ctx, cancel, err := r.beginAdmission()
+	if err != nil {
+		return nil, err
+	}
 	defer cancel()
 	admittedCount, err := h.client.SubmitAmendments(ctx, subjects)
 	err = r.redactConflict(err)

@@ -33,7 +33,10 @@ func (h *handler) submitClaim(r *request) (any, error) {
 	h.metrics.waitingSubmissions.Inc()
 	defer h.metrics.waitingSubmissions.Dec()
 
-	admissionContext, cancelAdmission := r.beginAdmission()
+	admissionContext, cancelAdmission, err := r.beginAdmission()
+	if err != nil {
+		return nil, err
+	}
 	defer cancelAdmission()
 	pending, err := h.client.Submit(admissionContext, subject)
 	if err != nil {

@@ -45,9 +45,12 @@ type backlogGroup struct {
 type contentSet struct {
 	first       *requestContent
 	isAmbiguous bool
+	// minPosition is the lowest position of their tickets, or 0 if the set is empty.
+	minPosition uint64
 }
 
-func (s *contentSet) addContent(content requestContent) {
+func (s *contentSet) addContent(content requestContent, position uint64) {
+	s.minPosition = min(cmp.Or(s.minPosition, position), position)
 	s.first = cmp.Or(s.first, &content)
 	s.isAmbiguous = s.isAmbiguous || content.bodyDigest != s.first.bodyDigest ||
 		content.isResolution != s.first.isResolution || !slices.Equal(content.claimIDs, s.first.claimIDs)
@@ -87,27 +90,32 @@ func (g *pauseGuard) detectPause() time.Time {
 	return g.backlogEndTime
 }
 
-// checkOrder waits until the end of any backlog, and returns errOrderUnknown if the order of content among the requests
-// that have arrived for its history meanwhile is unknown.
-func (g *pauseGuard) checkOrder(content requestContent) error {
+// checkOrder sets the history of ticket. If ticket was taken before the end of a backlog, it waits for the other
+// requests of that backlog, and returns errOrderUnknown if the order of content among those of its history is unknown.
+func (g *pauseGuard) checkOrder(content requestContent, ticket *arrivalTicket) error {
 	originalID, backlogEndTime := claim.GetOriginalID(content.claimIDs[0]), g.detectPause()
-	if !time.Now().Before(backlogEndTime) {
+	if !ticket.arrivalTime.Before(backlogEndTime) {
+		ticket.setHistory(originalID)
 		return nil
 	}
-	group := g.joinGroup(originalID, content)
+	group := g.joinGroup(originalID, content, ticket.position)
+	ticket.setHistory(originalID)
 	time.Sleep(time.Until(backlogEndTime))
+	ticket.queue.waitForHistories()
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if group.requestCount--; group.requestCount == 0 {
 		delete(g.groups, originalID)
 	}
-	if group.originals.isAmbiguous || group.successors.isAmbiguous && !content.isOriginal {
+	// A successor with an earlier ticket would reach the nodes before its original.
+	precedesOriginal := group.successors.minPosition < group.originals.minPosition
+	if group.originals.isAmbiguous || (group.successors.isAmbiguous || precedesOriginal) && !content.isOriginal {
 		return errOrderUnknown
 	}
 	return nil
 }
 
-func (g *pauseGuard) joinGroup(originalID string, content requestContent) *backlogGroup {
+func (g *pauseGuard) joinGroup(originalID string, content requestContent, position uint64) *backlogGroup {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.groups == nil {
@@ -120,11 +128,9 @@ func (g *pauseGuard) joinGroup(originalID string, content requestContent) *backl
 	}
 	group.requestCount++
 	if content.isOriginal {
-		group.originals.addContent(content)
-		// A successor that was read first would reach the nodes before its original.
-		group.successors.isAmbiguous = group.successors.first != nil
+		group.originals.addContent(content, position)
 	} else {
-		group.successors.addContent(content)
+		group.successors.addContent(content, position)
 	}
 	return group
 }

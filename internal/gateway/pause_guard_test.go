@@ -107,3 +107,34 @@ func TestPauseRefusesConflictingOriginals(t *testing.T) {
 		require.Empty(t, h.pauses.groups)
 	})
 }
+
+func TestPauseGuardComparesTicketsOfOriginalAndAmendment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		h.pauses.detectPause()
+		time.Sleep(minPauseDuration)
+		amendment, original := h.receiveRequest(), h.receiveRequest()
+		originalResult := make(chan error, 1)
+		go func() { originalResult <- h.assignHistory(original, describeClaimIDs("A")) }()
+		synctest.Wait()
+		require.Equal(t, error(errOrderUnknown), h.assignHistory(amendment, describeClaimIDs("A~1")))
+		require.NoError(t, <-originalResult)
+	})
+}
+
+func TestPauseGuardCoversARequestThatIsParsedAfterTheBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h handler
+		h.pauses.detectPause()
+		time.Sleep(minPauseDuration)
+		first, second := h.receiveRequest(), h.receiveRequest()
+		firstResult := make(chan error, 1)
+		go func() { firstResult <- h.assignHistory(first, describeClaimIDs("A~2")) }()
+		for range maxBacklogDuration / pauseCheckInterval {
+			h.pauses.detectPause()
+			time.Sleep(pauseCheckInterval)
+		}
+		require.Equal(t, error(errOrderUnknown), h.assignHistory(second, describeClaimIDs("A~1")))
+		require.Equal(t, error(errOrderUnknown), <-firstResult)
+	})
+}

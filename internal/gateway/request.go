@@ -35,6 +35,8 @@ type request struct {
 	token           deployment.Token
 	// ticket is nil unless the route has isSubmission.
 	ticket *arrivalTicket
+	// isOriginal is set if the request holds only an original claim, before which the ledger admits nothing.
+	isOriginal bool
 	// receiveTime is when the request, with its body if it has one, was received. Its timeouts start then.
 	receiveTime time.Time
 	// elapsedTime is the part of the read timeout that the earlier steps of the request have used.
@@ -176,7 +178,7 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 	}
 	controller := http.NewResponseController(r.writer)
 	_ = controller.SetReadDeadline(time.Now().Add(transferTimeout))
-	r.ticket = r.ticket.holdDuringUpload(func() { body, err = io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes)) })
+	r.ticket.holdDuringUpload(func() { body, err = io.ReadAll(http.MaxBytesReader(r.writer, r.Body, maxBytes)) })
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, errTooLarge
 	}
@@ -195,14 +197,18 @@ func (r *request) readBody(maxBytes int64, errTooLarge error) (body []byte, err 
 
 // assignHistory returns errOrderUnknown if a pause has erased the position of r in the history of content.
 func (h *handler) assignHistory(r *request, content requestContent) error {
-	r.ticket.setHistory(content.claimIDs[0])
-	content.bodyDigest = r.bodyDigest
-	return h.pauses.checkOrder(content)
+	content.bodyDigest, r.isOriginal = r.bodyDigest, content.isOriginal && len(content.claimIDs) == 1
+	return h.pauses.checkOrder(content, r.ticket)
 }
 
 // beginAdmission must follow assignHistory. It waits until the earlier submissions of that history have reached
 // the client, which their own timeouts bound, and returns the context for the admission of this one.
-func (r *request) beginAdmission() (context.Context, context.CancelFunc) {
+// It returns errUploadOvertaken if a later one has preceded it.
+func (r *request) beginAdmission() (context.Context, context.CancelFunc, error) {
 	<-r.ticket.reachedFront
-	return context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
+	if r.ticket.isOvertaken && !r.isOriginal {
+		return nil, nil, errUploadOvertaken
+	}
+	ctx, cancel := context.WithDeadline(r.Context(), r.receiveTime.Add(max(r.wait, minAdmissionTimeout)))
+	return ctx, cancel, nil
 }

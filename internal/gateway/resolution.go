@@ -44,7 +44,10 @@ func (h *handler) submitResolution(r *request) (*verify.Event, error) {
 	if err := h.assignHistory(r, describeResolution(resolution.ClaimID)); err != nil {
 		return nil, err
 	}
-	ctx, cancel := r.beginAdmission()
+	ctx, cancel, err := r.beginAdmission()
+	if err != nil {
+		return nil, err
+	}
 	defer cancel()
 	return h.client.Resolve(ctx, resolution, subject)
 }

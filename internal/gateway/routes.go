@@ -147,7 +147,8 @@ func (h *handler) callRoute(current route, r *request) (any, error) {
 func (h *handler) serveCaller(current route, r *request) (_ any, err error) {
 	if current.isSubmission {
 		r.ticket = h.arrivals.takeTicket()
-		defer func() { r.ticket.leaveQueue() }()
+		defer r.ticket.leaveQueue()
+		httpserver.SetBodyEndCallback(r.Context(), r.ticket.endUpload)
 	}
 	httpserver.ReleaseNextRequest(r.Context())
 	if r.token, err = h.authenticateCaller(r.Header.Get("Authorization")); err != nil {

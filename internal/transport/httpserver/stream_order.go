@@ -9,13 +9,26 @@ import (
 	"golang.org/x/net/http2"
 )
 
-type releaseKey struct{}
+type streamKey struct{}
+
+type orderedStream struct {
+	connection *orderedConnection
+	id         uint32
+}
 
 // ReleaseNextRequest lets the next request of the same HTTP/2 connection reach its handler. The handler of a
 // POST must call it before it blocks or reads the body. What it does earlier happens in the order of the streams.
 func ReleaseNextRequest(ctx context.Context) {
-	if release, exists := ctx.Value(releaseKey{}).(func()); exists {
-		release()
+	if stream, exists := ctx.Value(streamKey{}).(orderedStream); exists {
+		stream.connection.releaseStream(stream.id, false)
+	}
+}
+
+// SetBodyEndCallback must precede ReleaseNextRequest. If a DATA frame ends the request before its handler returns,
+// the HTTP/2 connection calls callback before it delivers a later frame. callback must not block.
+func SetBodyEndCallback(ctx context.Context, callback func()) {
+	if stream, exists := ctx.Value(streamKey{}).(orderedStream); exists {
+		stream.connection.bodyEndCallbacks.Store(stream.id, callback)
 	}
 }
 
@@ -40,6 +53,8 @@ func configureStreamOrder(ctx context.Context, server *http.Server) error {
 type orderedConnection struct {
 	*tls.Conn
 	input, output frameScanner
+	// bodyEndCallbacks maps a stream ID to a func().
+	bodyEndCallbacks sync.Map
 
 	mutex    sync.Mutex
 	released sync.Cond
@@ -55,10 +70,11 @@ func (c *orderedConnection) wrapHandler(next http.Handler) http.Handler {
 		c.mutex.Unlock()
 		release := func() { c.releaseStream(streamID, false) }
 		defer release()
+		defer c.bodyEndCallbacks.Delete(streamID)
 		if request.Method != http.MethodPost {
 			release()
 		}
-		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), releaseKey{}, release)))
+		next.ServeHTTP(writer, request.WithContext(context.WithValue(request.Context(), streamKey{}, orderedStream{c, streamID})))
 	})
 }
 
@@ -80,6 +96,11 @@ func (c *orderedConnection) Read(buffer []byte) (int, error) {
 	c.mutex.Unlock()
 	count, err := c.Conn.Read(buffer[:min(len(buffer), c.input.getMissingByteCount())])
 	c.input.scanBytes(buffer[:count], func(frame http2.FrameHeader) {
+		if frame.Type == http2.FrameData && frame.Flags.Has(http2.FlagDataEndStream) {
+			if callback, exists := c.bodyEndCallbacks.Load(frame.StreamID); exists {
+				callback.(func())()
+			}
+		}
 		if (frame.Type == http2.FrameHeaders || frame.Type == http2.FrameContinuation) && frame.Flags.Has(http2.FlagHeadersEndHeaders) {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

@@ -20,7 +20,7 @@ import (
 
 func TestStreamsReachTheirHandlersInOrder(t *testing.T) {
 	const requestCount, timeout = 200, time.Minute
-	paths, finish := make(chan string, requestCount), make(chan struct{})
+	paths, finish := make(chan string, 2*requestCount), make(chan struct{})
 	certificateSource := httptest.NewTLSServer(nil)
 	defer certificateSource.Close()
 	server := &http.Server{
@@ -28,6 +28,7 @@ func TestStreamsReachTheirHandlersInOrder(t *testing.T) {
 		Handler: http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 			if request.Method == http.MethodPost {
 				paths <- request.URL.Path
+				SetBodyEndCallback(request.Context(), func() { paths <- "end of " + request.URL.Path })
 				ReleaseNextRequest(request.Context())
 			}
 			_, _ = io.Copy(io.Discard, request.Body)
@@ -62,7 +63,7 @@ func TestStreamsReachTheirHandlersInOrder(t *testing.T) {
 		case 4:
 			fields[0][1] = http.MethodGet
 		default:
-			expectedPaths = append(expectedPaths, path)
+			expectedPaths = append(expectedPaths, path, "end of "+path)
 		}
 		var block bytes.Buffer
 		encoder := hpack.NewEncoder(&block)
