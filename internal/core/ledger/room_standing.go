@@ -77,7 +77,7 @@ func (e *execution) admitToReservedRoom(clientKeys []string, reader *claimReader
 	for turn, skippedCount := e.state.AdmissionCount, 0; skippedCount < len(clientKeys); turn++ {
 		clientKey := clientKeys[turn%uint64(len(clientKeys))]
 		skippedCount++
-		if next := e.getAdmissibleClaim(clientKey); next != nil && e.hasReservedRoom(clientKey) {
+		if next := e.getAdmissibleClaim(clientKey); next != nil && e.hasReservedRoom(string(next.ClientKey)) {
 			if err := e.admitWaitingClaim(next, reader, receipts); err != nil {
 				return err
 			}

@@ -41,3 +41,14 @@ func TestRoomOfAReplicaThatSupportsNoCommitCoversOnlyTrialAttempts(t *testing.T)
 	decideClaim(0)
 	require.EqualValues(t, 1003, f.computeAdmissionLimit())
 }
+
+func TestAmendmentGivesAnotherKeysHistoryNoReservedRoom(t *testing.T) {
+	const admissionLimit = 4
+	f := newFixtureWithoutRoom(t, Options{})
+	secondKey, chain := f.addSecondClient(), buildChain("A", "A~1", "A~2", "A~3", "A~4", "A~5", "A~6", "A~7")
+	f.reportRoom(replicaCount, admissionLimit, 0)
+	f.executeSubmissions(chain[:7]...)
+	f.executeBatch(f.signBatch(secondKey, chain[7:]...))
+	require.EqualValues(t, admissionLimit, f.GetAdmissionCount())
+	require.Equal(t, []string{"A~4", "A~5", "A~6", "A~7"}, listAdmittedIDs(f.reportRoom(replicaCount, 8, 0)))
+}
