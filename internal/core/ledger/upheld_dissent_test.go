@@ -92,3 +92,27 @@ func TestResolutionThatAgreesWithTheMajorityRefundsNoNearbyAmount(t *testing.T) 
 	f.resolveClaim("A", higherApproval)
 	require.Equal(t, before, f.calibration.Encode())
 }
+
+func TestResolutionOfAnAmendmentRefundsTheDissentOnItsOriginalOnce(t *testing.T) {
+	f := newFixture(t, Options{})
+	f.decidePattern("B", twoDeny)
+	f.decidePattern("A", twoDeny)
+	f.decidePattern("A~1", twoDeny)
+	unresolved := f.calibration.Encode()
+	f.resolveClaim("A~1", denial)
+	resolved := f.calibration.Encode()
+	require.NotEqual(t, unresolved, resolved)
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~2", 3, denial, newClaim("A~2", 1)))))
+	require.Equal(t, resolved, f.calibration.Encode())
+}
+
+func TestKeptTotalRefundsOnlyDissentWithThatAmount(t *testing.T) {
+	for pattern, isRefundExpected := range map[string]bool{"LAAALAA-AA-AA": true, "ALLLALL-LL-LL": false, "ADDDADD-DD-DD": false, twoDeny: false} {
+		f := newFixture(t, Options{})
+		f.decideClaim("A", 1, lowerApproval)
+		require.Len(t, f.decidePattern("A~1", pattern).Explanation.Dissents, 2, pattern)
+		unresolved := string(f.calibration.Encode())
+		f.requireResolution("ADMITTED", record.ResolutionRequest{ClaimID: "A~1", Action: record.KeepTotal})
+		require.Equal(t, isRefundExpected, unresolved != string(f.calibration.Encode()), pattern)
+	}
+}
