@@ -1,0 +1,53 @@
+package clustersim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/claim"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
+	"github.com/lorvane/quorate/internal/testutil/selection"
+)
+
+// decideDisputedClaim calls applyFault 7 s into a claim that firstFour deny after 8 s.
+func decideDisputedClaim(t *testing.T, applyFault func(*timedRun)) map[claim.Outcome]int {
+	result, err := runTimed(buildTestOptions(t), 2*time.Millisecond, 0, func(r *timedRun) {
+		r.submitClaim(func(index int) ballotReplies {
+			if firstFour.Contains(index) {
+				return ballotReplies{{claim.Deny, 8 * time.Second}}
+			}
+			return approveQuickly(index)
+		})
+		r.runFor(7 * time.Second)
+		r.impaired = firstFour
+		applyFault(r)
+	})
+	require.NoError(t, err)
+	return result.Outcomes
+}
+
+func TestDissentOfStoppedReplicasPreventsTheCommit(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	for name, test := range map[string]struct {
+		toleratedDuration, excessiveDuration time.Duration
+		stopDissenters                       func(*timedRun, time.Duration)
+	}{
+		"restart": {2 * time.Second, 6 * time.Second, func(r *timedRun, duration time.Duration) {
+			for index := range firstFour.All() {
+				r.restartMachine(r.machines[index], duration)
+			}
+		}},
+		"pause": {5 * time.Second, 20 * time.Second, func(r *timedRun, duration time.Duration) { r.pauseReplicas(firstFour, duration) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expected := map[claim.Outcome]int{claim.Abort: 1}
+			require.Equal(t, expected, decideDisputedClaim(t, func(r *timedRun) { test.stopDissenters(r, test.toleratedDuration) }))
+			outcomes := decideDisputedClaim(t, func(r *timedRun) { test.stopDissenters(r, test.excessiveDuration) })
+			knownissue.ExpectFailure(t, "bug-stopped-dissenter-misses-expiry.md", func(t testing.TB) { require.Equal(t, expected, outcomes) })
+		})
+	}
+}

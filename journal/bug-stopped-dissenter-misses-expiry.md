@@ -1,0 +1,22 @@
+# A disputed claim is paid if its dissenters are stopped for too long
+
+**Found by** independent model testers (the pause) and a model developer (the restart). **Open.**
+
+**Symptom.** Nine replicas approve, and four would deny after 8 s. The claim is paid if the four pause for 20 s, or if they stop 7 s into their calls and restart 6 s later.
+It aborts after a pause of 5 s or a restart of 2 s.
+
+**Cause.** The timers of the nine end the attempt after 20 s. A restarted node repeats its model call, and gets no more time for it.
+
+**Why no rule removes it.** Take three runs in which nine replicas approve and four send nothing until the decision.
+In the first the four have crashed, in the second they are liars, and in the third they are honest dissenters that are paused or restarting.
+The nine receive the same messages in all three, so they decide alike, and they must do so within 30 s.
+If they abort or hold the claim, four crashed replicas or liars block every payment for good. If they commit, they also commit in the third run.
+Accepting the denials afterwards would mean that money is owed while a ballot can still contest it, which was [the worse bug](bug-claim-paid-before-dissent.md).
+
+**What a rule could change** is the length of the stop that it takes. A replica that returns before the expiry could ask for more time, but liars can announce a restart for every claim.
+That is a longer expiry for all claims beside liars, and a burst of 2,000 beside four withholders already takes up to 26.8 s. It would gain about 3 s, and was not built.
+A model call cannot be resumed after its connection has closed.
+
+**Remedy.** An adjuster can overturn the commit. Its audit shows which ballots are missing.
+
+**Test.** `TestDissentOfStoppedReplicasPreventsTheCommit` requires the abort after the short stops, and is expected to fail for the long ones.
