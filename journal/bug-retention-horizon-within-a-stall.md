@@ -15,6 +15,11 @@ Dating an entry after its commit would not suffice, because the first commits af
 
 **Cost.** Up to about 30 s of claims from before the horizon stay on disk until a later horizon. An entry grows by 2 or 3 bytes.
 
-**Limits.** The entries of earlier rules lack that number, and are pruned as before. A resolution that carries a claim is dropped by its record's time, which [can lag by up to 4 s](bug-record-dated-before-request.md).
+**Still open** for a horizon that lies before the activation of rules version 4. The entries of that time lack the number, and their hash chain and replay are fixed.
+A node could derive it from the later tallies. But a new disk would then wait for ever for entries that peers of the earlier release have already deleted,
+and it cannot tell that from peers that withhold them. A fix needs replicated state that says under which rules each horizon was set, and was not built.
+`TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall` is expected to fail.
+
+[Overturns](bug-retention-drops-later-overturn.md) and [new disks](bug-new-disk-prunes-open-claims.md) needed fixes of their own.
 
 **Test.** `TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall`.

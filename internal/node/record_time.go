@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/lorvane/quorate/internal/concurrency/delay"
+	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
-	// maxRecordTimeLag exceeds the lag of an idle committee, which commits once a second.
-	maxRecordTimeLag = 4 * time.Second
+	maxRecordTimeLag = rules.MaxRecordTimeLagMilliseconds * time.Millisecond
 	// After refreshCommitCount commits, a remaining lag is an offset of the node's own clock.
 	refreshCommitCount     = 8
 	recordTimePollInterval = 10 * time.Millisecond

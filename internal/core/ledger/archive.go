@@ -88,7 +88,7 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 	if gapIndex < 0 {
 		return false, nil
 	}
-	gap := a.manifest.Gaps[gapIndex]
+	gap, isHorizonApplied := a.manifest.Gaps[gapIndex], false
 	for _, encoded := range response.Entries {
 		digest := sha256.Sum256(encoded)
 		var entry wire.ArchiveEntry
@@ -99,9 +99,11 @@ func (a *archive) ImportArchive(response *wire.ArchiveResponse) (accepted bool, 
 		gap.EndIndex--
 		gap.Digest = bytes.Clone(entry.PreviousDigest)
 		a.writeArchiveEntry(gap.EndIndex, encoded, &entry)
-		if end := gap.EndIndex - entry.NeededPredecessorCount; end > a.manifest.FirstRetainedIndex && entry.PreviousTimeMs < a.state.RetentionHorizonMs {
-			// The peers have deleted the entries below end, or will.
-			a.dropArchivePrefix(end)
+		if end := gap.EndIndex - entry.NeededPredecessorCount; !isHorizonApplied && end > a.manifest.FirstRetainedIndex && entry.PreviousTimeMs < a.state.RetentionHorizonMs {
+			if err := a.skipExpiredEntries(end); err != nil {
+				return false, err
+			}
+			isHorizonApplied = true
 		}
 		if gapIndex = slices.Index(a.manifest.Gaps, gap); gapIndex < 0 {
 			break

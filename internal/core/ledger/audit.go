@@ -83,15 +83,22 @@ func (v *View) ReadOverturnClaim(recordIndex uint64) (*claim.Claim, error) {
 	return (&claimReader{archive: v.archive}).readClaim(stored)
 }
 
-// CheckRetention returns ErrDropped if the log has a record at recordIndex that is older than the
-// horizon. Its claim is then older too, whether or not this node has deleted it yet.
+// CheckRetention returns ErrDropped if the log has a record at recordIndex whose time proves that its claim
+// is older than the horizon, whether or not this node has deleted it yet.
 func (v *View) CheckRetention(recordIndex uint64) error {
 	if v.retentionHorizon.IsZero() || recordIndex >= v.GetLogSize() {
 		return nil
 	}
 	entry, err := v.readEntry(recordIndex)
-	if err == nil && entry.GetTime().Before(v.retentionHorizon) {
+	if err != nil {
+		return err
+	}
+	maxSubmissionTimeMs := entry.GetTime().UnixMilli()
+	if resolution := entry.Resolution; resolution != nil && resolution.Overturns {
+		maxSubmissionTimeMs += getNearestRules(resolution.RulesVersion).Ledger.OverturnLagMilliseconds
+	}
+	if maxSubmissionTimeMs < v.retentionHorizon.UnixMilli() {
 		return ErrDropped
 	}
-	return err
+	return nil
 }

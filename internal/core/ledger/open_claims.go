@@ -1,5 +1,7 @@
 package ledger
 
+import "github.com/lorvane/quorate/internal/protocol/wire"
+
 // openClaimCounts holds, by archive index, the number of an entry's claims that are waiting or have an open tally.
 type openClaimCounts map[uint64]int
 
@@ -10,10 +12,31 @@ func (c openClaimCounts) addCount(open *tally, count int) {
 	}
 }
 
-// findFirstIndex returns the lowest archive index with an open claim, or end if that is lower.
-func (c openClaimCounts) findFirstIndex(end uint64) uint64 {
-	for index := range c {
+// findFirstOpenIndex returns the lowest archive index with an open claim or overturn, or end if that is lower.
+func (a *archive) findFirstOpenIndex(end uint64) uint64 {
+	for index := range a.openClaims {
 		end = min(end, index)
 	}
+	if overturns := a.state.OpenOverturns; len(overturns) > 0 {
+		end = min(end, overturns[0].GetTally().GetClaimLocation().GetArchiveIndex())
+	}
 	return end
+}
+
+// openOverturn archives the location of an overturn's claim with the running block. The time of its record can
+// precede its submission, so retention must treat it as open.
+func (l *Ledger) openOverturn(overturn *wire.Tally) {
+	l.overturns = append(l.overturns, overturn)
+	if lag := l.GetRules().Ledger.OverturnLagMilliseconds; lag > 0 {
+		l.state.OpenOverturns = append(l.state.OpenOverturns, &wire.OpenOverturn{Tally: overturn, MaxSubmissionTimeMs: l.state.TimeMs + lag})
+	}
+}
+
+// closeOverturns repeats the entry of each overturn whose submission the certified time has passed. Like that of a
+// closed tally, the new entry retains the claim under every earlier horizon.
+func (a *archive) closeOverturns() {
+	for len(a.state.OpenOverturns) > 0 && a.state.OpenOverturns[0].MaxSubmissionTimeMs <= a.state.TimeMs {
+		a.appendTallyEntry(a.state.OpenOverturns[0].Tally)
+		a.state.OpenOverturns = a.state.OpenOverturns[1:]
+	}
 }

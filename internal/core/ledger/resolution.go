@@ -92,7 +92,7 @@ func (e *execution) executeResolution(source submissionSource, submitter claim.S
 	}}
 	recordIndex := e.appendRecord(entry)
 	if entry.Resolution.Overturns {
-		e.overturns = append(e.overturns, &wire.Tally{ClaimLocation: source.location, SubmissionIndex: source.index, RecordIndex: &recordIndex})
+		e.openOverturn(&wire.Tally{ClaimLocation: source.location, SubmissionIndex: source.index, RecordIndex: &recordIndex})
 	}
 	return &wire.Receipt{Status: wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED, RecordIndex: &recordIndex}, e.indexRecord(entry, recordIndex)
 }

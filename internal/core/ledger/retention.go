@@ -50,8 +50,19 @@ func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
 	if a.state.RetentionHorizonMs == 0 || oldestSnapshotCommitIndex < a.state.RetentionCommitIndex || first >= a.state.ArchiveSize {
 		return nil
 	}
-	if isExpired, err := a.isEntryExpired(first); !isExpired {
+	end, err := a.findRetentionIndex()
+	if err != nil || end <= first {
 		return err
+	}
+	a.dropArchivePrefix(end)
+	return a.commitWithManifest()
+}
+
+// findRetentionIndex returns the first entry that the horizon retains, or 0 if the stored entries allow no deletion.
+func (a *archive) findRetentionIndex() (uint64, error) {
+	first := a.manifest.FirstRetainedIndex
+	if isExpired, err := a.isEntryExpired(first); !isExpired {
+		return 0, err
 	}
 	var searchErr error
 	end := first + uint64(sort.Search(int(a.state.ArchiveSize-first), func(offset int) bool {
@@ -60,14 +71,22 @@ func (a *archive) applyRetention(oldestSnapshotCommitIndex uint64) error {
 		return !isExpired
 	}))
 	if searchErr != nil {
-		return searchErr
+		return 0, searchErr
 	}
-	end, err := a.findFirstNeededIndex(end)
-	if err != nil || end <= first {
+	return a.findFirstNeededIndex(end)
+}
+
+// skipExpiredEntries ends a back-fill where the peers have deleted the entries, or will, but not above maxIndex.
+// An imported entry alone does not prove that index: one from before rules version 4 names no open claims.
+func (a *archive) skipExpiredEntries(maxIndex uint64) error {
+	if err := a.commitBatch(); err != nil {
 		return err
 	}
-	a.dropArchivePrefix(end)
-	return a.commitWithManifest()
+	end, err := a.findRetentionIndex()
+	if end = min(end, maxIndex); end > a.manifest.FirstRetainedIndex {
+		a.dropArchivePrefix(end)
+	}
+	return err
 }
 
 // findFirstNeededIndex lowers end, the first entry that has not expired, to keep the claims that were open at its
@@ -82,7 +101,7 @@ func (a *archive) findFirstNeededIndex(end uint64) (uint64, error) {
 		}
 		end -= entry.NeededPredecessorCount
 	}
-	if a.openClaims.findFirstIndex(end) < end {
+	if a.findFirstOpenIndex(end) < end {
 		return 0, nil
 	}
 	return end, nil

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // The archive entries of rules version 3 do not say which claims were open.
@@ -47,7 +49,15 @@ func TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall(t *testing.T) 
 	require.Empty(t, f.setHorizon(startTime.Add(time.Second)))
 	require.NoError(t, f.PruneSnapshots(f.GetCommitIndex()))
 
-	nodes := []*fixture{f}
+	for _, node := range f.listWithJoinedNodes() {
+		require.Len(t, node.verifyAudit(1).Votes, replicaCount)
+		require.False(t, node.holdsNarrative("old"))
+	}
+}
+
+// listWithJoinedNodes returns f and two nodes that have fetched its archive, and requires that they retain the same entries.
+func (f *fixture) listWithJoinedNodes() []*fixture {
+	t, nodes := f.t, []*fixture{f}
 	for _, maxEntryCount := range []int{1, 100} {
 		joined := newFixture(t, f.options)
 		joined.transferState(f, f.GetCommitIndex())
@@ -60,11 +70,68 @@ func TestRetentionKeepsAClaimThatWasSentAfterAHorizonWithinAStall(t *testing.T) 
 			require.True(t, isAccepted)
 			require.NoError(t, joined.PruneSnapshots(joined.GetCommitIndex()))
 		}
+		require.Equal(t, f.manifest.FirstRetainedIndex, joined.manifest.FirstRetainedIndex)
 		nodes = append(nodes, joined)
 	}
-	for _, node := range nodes {
-		require.Len(t, node.verifyAudit(1).Votes, replicaCount)
-		require.False(t, node.holdsNarrative("old"))
-		require.Equal(t, f.manifest.FirstRetainedIndex, node.manifest.FirstRetainedIndex)
+	return nodes
+}
+
+func (f *fixture) pruneBefore(horizon time.Time) {
+	require.Empty(f.t, f.setHorizon(horizon))
+	f.restartFromSnapshot()
+	require.NoError(f.t, f.PruneSnapshots(f.GetCommitIndex()))
+}
+
+func TestJoinedNodeKeepsAClaimThatWasOpenAcrossTheActivation(t *testing.T) {
+	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.executeRound(all, f.encodePinnedVote(f.admitClaim("old", 1), approval))
+	subject := f.admitClaim("A", 1)
+	f.executeRound(all[:2], f.encodePinnedVote(subject, approval))
+	f.activateLatestRules()
+	f.reportClocks(all, startTime.Add(2*time.Second))
+	f.executeRound(all[2:], f.encodePinnedVote(subject, approval))
+	f.pruneBefore(startTime.Add(time.Second))
+	require.NotZero(t, f.manifest.FirstRetainedIndex)
+	for _, node := range f.listWithJoinedNodes() {
+		require.Len(t, node.verifyAudit(f.getState("A").GetLatestRecordIndex()).Votes, replicaCount)
 	}
+}
+
+// The claim is sent 3 s into a stall of 4 s. Rules version 4 is active before the horizon is set.
+func TestRetentionKeepsAClaimOfRulesVersion3ThatWasSentWithinAStall(t *testing.T) {
+	f, all := newFixtureWithRules(t, 3), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	subject := f.admitClaim("A", 1)
+	f.reportClocks(all, startTime.Add(4*time.Second))
+	f.executeRound(all, f.encodePinnedVote(subject, approval))
+	f.activateLatestRules()
+	f.verifyAudit(0)
+	f.pruneBefore(startTime.Add(time.Second))
+	_, err := f.ReadAudit(0)
+	knownissue.ExpectFailure(t, "bug-retention-horizon-within-a-stall.md", func(t testing.TB) { require.NoError(t, err) })
+}
+
+// The overturn is sent 3 s after the time of its record.
+func TestRetentionKeepsAnOverturnThatWasSentAfterTheHorizon(t *testing.T) {
+	f, all := newFixture(t, Options{}), listRange(0, replicaCount)
+	f.reportClocks(all, startTime)
+	f.decideNarratedClaim("A", false)
+	require.Equal(t, "ADMITTED", getStatusName(t, f.executeSubmissions(f.newResolution("A~1", 1, lowerApproval, newClaim("A~1", 1)))))
+	for _, elapsed := range []time.Duration{3 * time.Second, 5 * time.Second} {
+		f.reportClocks(all, startTime.Add(elapsed))
+		f.pruneBefore(startTime.Add(2 * time.Second))
+		require.NoError(t, f.GetView().CheckRetention(1))
+	}
+	for _, node := range f.listWithJoinedNodes() {
+		carried, err := node.GetView().ReadOverturnClaim(1)
+		require.NoError(t, err)
+		require.Equal(t, "A~1", carried.ID)
+		require.False(t, node.holdsNarrative("A"))
+	}
+
+	f.reportClocks(all, startTime.Add(6*time.Second))
+	f.pruneBefore(startTime.Add(6 * time.Second))
+	require.ErrorIs(t, f.GetView().CheckRetention(1), ErrDropped)
+	require.Equal(t, f.state.ArchiveSize, f.manifest.FirstRetainedIndex)
 }

@@ -47,6 +47,8 @@ type Ledger struct {
 	NeedsOpposingClocks bool
 	// With RetainsOpenClaims, retention keeps the claims that were open at its horizon.
 	RetainsOpenClaims bool
+	// An overturn counts as open for OverturnLagMilliseconds after the time of its record.
+	OverturnLagMilliseconds int64
 
 	// SnapshotInterval is the largest number of commits between two snapshots.
 	SnapshotInterval uint64
@@ -116,5 +118,10 @@ func newLedgerVersion4() Ledger {
 	version4.MaxClientKeys, version4.LinksEpochs = 1024, true
 	version4.PinsAtAdmission, version4.NeedsOpposingClocks = true, true
 	version4.RetainsOpenClaims, version4.AdmitsPredecessors = true, true
+	version4.OverturnLagMilliseconds = MaxRecordTimeLagMilliseconds
 	return version4
 }
+
+// MaxRecordTimeLagMilliseconds is the lag of the certified time beyond which a node delays a resolution. It is part of
+// rules version 4, and exceeds the lag of an idle committee, which commits once a second.
+const MaxRecordTimeLagMilliseconds = 4000

@@ -168,8 +168,10 @@ type LedgerState struct {
 	// The client keys that were revoked under rules with MaxClientKeys, which bounds them.
 	RevokedClients []*AuthorizedClient `protobuf:"bytes,61,rep,name=revoked_clients,json=revokedClients,proto3" json:"revoked_clients,omitempty"`
 	// The number of claims that have ever joined the waiting line.
-	LineCount     uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
-	VoidBatches   []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
+	LineCount   uint64         `protobuf:"varint,40,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	VoidBatches []*VoidBatches `protobuf:"bytes,41,rep,name=void_batches,json=voidBatches,proto3" json:"void_batches,omitempty"`
+	// In the order of their records.
+	OpenOverturns []*OpenOverturn `protobuf:"bytes,42,rep,name=open_overturns,json=openOverturns,proto3" json:"open_overturns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,68 @@ func (x *LedgerState) GetVoidBatches() []*VoidBatches {
 	return nil
 }
 
+func (x *LedgerState) GetOpenOverturns() []*OpenOverturn {
+	if x != nil {
+		return x.OpenOverturns
+	}
+	return nil
+}
+
+// OpenOverturn is an overturn that may have been sent after the certified time.
+type OpenOverturn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The archive entry that locates its claim.
+	Tally *Tally `protobuf:"bytes,1,opt,name=tally,proto3" json:"tally,omitempty"`
+	// The latest time at which it may have been sent, in Unix milliseconds.
+	MaxSubmissionTimeMs int64 `protobuf:"varint,2,opt,name=max_submission_time_ms,json=maxSubmissionTimeMs,proto3" json:"max_submission_time_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *OpenOverturn) Reset() {
+	*x = OpenOverturn{}
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenOverturn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenOverturn) ProtoMessage() {}
+
+func (x *OpenOverturn) ProtoReflect() protoreflect.Message {
+	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenOverturn.ProtoReflect.Descriptor instead.
+func (*OpenOverturn) Descriptor() ([]byte, []int) {
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *OpenOverturn) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+func (x *OpenOverturn) GetMaxSubmissionTimeMs() int64 {
+	if x != nil {
+		return x.MaxSubmissionTimeMs
+	}
+	return 0
+}
+
 // VoidBatches names the batches of one client key that can cause no further admission, because the
 // waiting line has returned one of their claims or a claim of a later batch of their session.
 type VoidBatches struct {
@@ -415,7 +479,7 @@ type VoidBatches struct {
 
 func (x *VoidBatches) Reset() {
 	*x = VoidBatches{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +491,7 @@ func (x *VoidBatches) String() string {
 func (*VoidBatches) ProtoMessage() {}
 
 func (x *VoidBatches) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[2]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +504,7 @@ func (x *VoidBatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidBatches.ProtoReflect.Descriptor instead.
 func (*VoidBatches) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{2}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *VoidBatches) GetClientKey() []byte {
@@ -476,7 +540,7 @@ type VoidSession struct {
 
 func (x *VoidSession) Reset() {
 	*x = VoidSession{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +552,7 @@ func (x *VoidSession) String() string {
 func (*VoidSession) ProtoMessage() {}
 
 func (x *VoidSession) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[3]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +565,7 @@ func (x *VoidSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidSession.ProtoReflect.Descriptor instead.
 func (*VoidSession) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{3}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoidSession) GetSession() uint64 {
@@ -535,7 +599,7 @@ type AuthorizedClient struct {
 
 func (x *AuthorizedClient) Reset() {
 	*x = AuthorizedClient{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +611,7 @@ func (x *AuthorizedClient) String() string {
 func (*AuthorizedClient) ProtoMessage() {}
 
 func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[4]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +624,7 @@ func (x *AuthorizedClient) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuthorizedClient.ProtoReflect.Descriptor instead.
 func (*AuthorizedClient) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{4}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AuthorizedClient) GetName() string {
@@ -611,7 +675,7 @@ type ClaimRow struct {
 
 func (x *ClaimRow) Reset() {
 	*x = ClaimRow{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +687,7 @@ func (x *ClaimRow) String() string {
 func (*ClaimRow) ProtoMessage() {}
 
 func (x *ClaimRow) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[5]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +700,7 @@ func (x *ClaimRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClaimRow.ProtoReflect.Descriptor instead.
 func (*ClaimRow) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClaimRow) GetAttempts() []*DecidedAttempt {
@@ -754,7 +818,7 @@ type DecidedAttempt struct {
 
 func (x *DecidedAttempt) Reset() {
 	*x = DecidedAttempt{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +830,7 @@ func (x *DecidedAttempt) String() string {
 func (*DecidedAttempt) ProtoMessage() {}
 
 func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[6]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +843,7 @@ func (x *DecidedAttempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecidedAttempt.ProtoReflect.Descriptor instead.
 func (*DecidedAttempt) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DecidedAttempt) GetClaimDigest() []byte {
@@ -818,7 +882,7 @@ type LedgerManifest struct {
 
 func (x *LedgerManifest) Reset() {
 	*x = LedgerManifest{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +894,7 @@ func (x *LedgerManifest) String() string {
 func (*LedgerManifest) ProtoMessage() {}
 
 func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[7]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +907,7 @@ func (x *LedgerManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerManifest.ProtoReflect.Descriptor instead.
 func (*LedgerManifest) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LedgerManifest) GetVersion() uint32 {
@@ -914,7 +978,7 @@ type ArchiveGap struct {
 
 func (x *ArchiveGap) Reset() {
 	*x = ArchiveGap{}
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +990,7 @@ func (x *ArchiveGap) String() string {
 func (*ArchiveGap) ProtoMessage() {}
 
 func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
-	mi := &file_quorate_v1_ledger_proto_msgTypes[8]
+	mi := &file_quorate_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1003,7 @@ func (x *ArchiveGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveGap.ProtoReflect.Descriptor instead.
 func (*ArchiveGap) Descriptor() ([]byte, []int) {
-	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_quorate_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ArchiveGap) GetFirstIndex() uint64 {
@@ -977,7 +1041,7 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\blog_root\x18\x05 \x01(\fR\alogRoot\x12\x1a\n" +
 	"\bpolicies\x18\x06 \x03(\fR\bpolicies\x12 \n" +
 	"\vcalibration\x18\a \x01(\fR\vcalibration\x12+\n" +
-	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xb6\t\n" +
+	"\atallies\x18\b \x03(\v2\x11.quorate.v1.TallyR\atallies\"\xf7\t\n" +
 	"\vLedgerState\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\x04R\vcommitIndex\x12'\n" +
 	"\x0fadmission_count\x18\x02 \x01(\x04R\x0eadmissionCount\x12\x14\n" +
@@ -1010,7 +1074,11 @@ const file_quorate_v1_ledger_proto_rawDesc = "" +
 	"\x0frevoked_clients\x18= \x03(\v2\x1c.quorate.v1.AuthorizedClientR\x0erevokedClients\x12\x1d\n" +
 	"\n" +
 	"line_count\x18( \x01(\x04R\tlineCount\x12:\n" +
-	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\"\x83\x01\n" +
+	"\fvoid_batches\x18) \x03(\v2\x17.quorate.v1.VoidBatchesR\vvoidBatches\x12?\n" +
+	"\x0eopen_overturns\x18* \x03(\v2\x18.quorate.v1.OpenOverturnR\ropenOverturns\"l\n" +
+	"\fOpenOverturn\x12'\n" +
+	"\x05tally\x18\x01 \x01(\v2\x11.quorate.v1.TallyR\x05tally\x123\n" +
+	"\x16max_submission_time_ms\x18\x02 \x01(\x03R\x13maxSubmissionTimeMs\"\x83\x01\n" +
 	"\vVoidBatches\x12\x1d\n" +
 	"\n" +
 	"client_key\x18\x01 \x01(\fR\tclientKey\x123\n" +
@@ -1080,39 +1148,42 @@ func file_quorate_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_quorate_v1_ledger_proto_rawDescData
 }
 
-var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_quorate_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_quorate_v1_ledger_proto_goTypes = []any{
 	(*LedgerSnapshot)(nil),    // 0: quorate.v1.LedgerSnapshot
 	(*LedgerState)(nil),       // 1: quorate.v1.LedgerState
-	(*VoidBatches)(nil),       // 2: quorate.v1.VoidBatches
-	(*VoidSession)(nil),       // 3: quorate.v1.VoidSession
-	(*AuthorizedClient)(nil),  // 4: quorate.v1.AuthorizedClient
-	(*ClaimRow)(nil),          // 5: quorate.v1.ClaimRow
-	(*DecidedAttempt)(nil),    // 6: quorate.v1.DecidedAttempt
-	(*LedgerManifest)(nil),    // 7: quorate.v1.LedgerManifest
-	(*ArchiveGap)(nil),        // 8: quorate.v1.ArchiveGap
-	(*ConsensusPosition)(nil), // 9: quorate.v1.ConsensusPosition
-	(*Tally)(nil),             // 10: quorate.v1.Tally
-	(*ReplicaState)(nil),      // 11: quorate.v1.ReplicaState
-	(*RevokedToken)(nil),      // 12: quorate.v1.RevokedToken
+	(*OpenOverturn)(nil),      // 2: quorate.v1.OpenOverturn
+	(*VoidBatches)(nil),       // 3: quorate.v1.VoidBatches
+	(*VoidSession)(nil),       // 4: quorate.v1.VoidSession
+	(*AuthorizedClient)(nil),  // 5: quorate.v1.AuthorizedClient
+	(*ClaimRow)(nil),          // 6: quorate.v1.ClaimRow
+	(*DecidedAttempt)(nil),    // 7: quorate.v1.DecidedAttempt
+	(*LedgerManifest)(nil),    // 8: quorate.v1.LedgerManifest
+	(*ArchiveGap)(nil),        // 9: quorate.v1.ArchiveGap
+	(*ConsensusPosition)(nil), // 10: quorate.v1.ConsensusPosition
+	(*Tally)(nil),             // 11: quorate.v1.Tally
+	(*ReplicaState)(nil),      // 12: quorate.v1.ReplicaState
+	(*RevokedToken)(nil),      // 13: quorate.v1.RevokedToken
 }
 var file_quorate_v1_ledger_proto_depIdxs = []int32{
-	9,  // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
+	10, // 0: quorate.v1.LedgerSnapshot.position:type_name -> quorate.v1.ConsensusPosition
 	1,  // 1: quorate.v1.LedgerSnapshot.state:type_name -> quorate.v1.LedgerState
-	10, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
-	11, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
-	4,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
-	12, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
-	4,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
-	2,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
-	3,  // 8: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
-	6,  // 9: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
-	8,  // 10: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 2: quorate.v1.LedgerSnapshot.tallies:type_name -> quorate.v1.Tally
+	12, // 3: quorate.v1.LedgerState.replicas:type_name -> quorate.v1.ReplicaState
+	5,  // 4: quorate.v1.LedgerState.clients:type_name -> quorate.v1.AuthorizedClient
+	13, // 5: quorate.v1.LedgerState.revoked_tokens:type_name -> quorate.v1.RevokedToken
+	5,  // 6: quorate.v1.LedgerState.revoked_clients:type_name -> quorate.v1.AuthorizedClient
+	3,  // 7: quorate.v1.LedgerState.void_batches:type_name -> quorate.v1.VoidBatches
+	2,  // 8: quorate.v1.LedgerState.open_overturns:type_name -> quorate.v1.OpenOverturn
+	11, // 9: quorate.v1.OpenOverturn.tally:type_name -> quorate.v1.Tally
+	4,  // 10: quorate.v1.VoidBatches.sessions:type_name -> quorate.v1.VoidSession
+	7,  // 11: quorate.v1.ClaimRow.attempts:type_name -> quorate.v1.DecidedAttempt
+	9,  // 12: quorate.v1.LedgerManifest.gaps:type_name -> quorate.v1.ArchiveGap
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_quorate_v1_ledger_proto_init() }
@@ -1123,15 +1194,15 @@ func file_quorate_v1_ledger_proto_init() {
 	file_quorate_v1_block_proto_init()
 	file_quorate_v1_revocation_proto_init()
 	file_quorate_v1_tally_proto_init()
-	file_quorate_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
-	file_quorate_v1_ledger_proto_msgTypes[7].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{}
+	file_quorate_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_quorate_v1_ledger_proto_rawDesc), len(file_quorate_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
