@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -129,7 +130,23 @@ func TestOverloadByABurstDisplacesOnlyLaterClaimsOnASlowMachine(t *testing.T) {
 func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 	runInVirtualTime(t, func(t *testing.T) {
 		const voteRate = 40
-		s := startSimulation(t, simulationOptions{voteRate: voteRate})
+		var s *simulation
+		// unusedNanoseconds is the longest time for which a replica had dispersed nothing when the last call began.
+		var unusedNanoseconds, lastReplyNanoseconds atomic.Int64
+		s = startSimulation(t, simulationOptions{voteRate: voteRate, wrapModel: func(ask askFunction) askFunction {
+			return func(ctx context.Context, call model.Call) (model.Reply, error) {
+				dispersalCount := int64(math.MaxInt64)
+				for _, replica := range s.replicas {
+					dispersalCount = min(dispersalCount, replica.dispersalCount.Load())
+				}
+				unusedNanoseconds.Store(int64(s.getTime()) - dispersalCount*int64(time.Second)/voteRate)
+				reply, err := ask(ctx, call)
+				if err == nil {
+					lastReplyNanoseconds.Store(int64(s.getTime()))
+				}
+				return reply, err
+			}
+		}})
 		flood, light := claimGroup{clientIndexes: []int{0}}, claimGroup{clientIndexes: []int{1}}
 		startTime := s.getTime()
 		for range 25 {
@@ -139,10 +156,12 @@ func TestOverloadByOneKeyKeepsTheGoodputAndSparesAnotherKey(t *testing.T) {
 		s.waitForClaims(&flood, &light)
 		require.Positive(t, flood.refusedCount)
 		require.Zero(t, light.refusedCount+light.weakCount+flood.weakCount)
-		// No vote can be dispersed before the first claims are ordered and answered, nor after the last vote.
-		const idleDuration = 2 * time.Second
-		busyDuration := max(flood.lastDecisionTime, light.lastDecisionTime) - startTime - idleDuration
-		require.Greater(t, float64(len(flood.waits)+len(light.waits)), 0.95*voteRate*busyDuration.Seconds())
+		// Dispersal may be idle only until the first claims are ordered and answered, and while the last calls run.
+		firstVoteTime := startTime + 2*time.Second
+		require.Less(t, time.Duration(unusedNanoseconds.Load()), firstVoteTime)
+		busyDuration := time.Duration(len(flood.waits)+len(light.waits)) * time.Second / voteRate
+		lastVoteTime := max(firstVoteTime+busyDuration, time.Duration(lastReplyNanoseconds.Load()))
+		require.Less(t, max(flood.lastDecisionTime, light.lastDecisionTime), lastVoteTime+time.Second)
 	})
 }
 

@@ -91,6 +91,7 @@ type simulatedReplica struct {
 	// One dispersal at a time holds dispersalSlot, for dispersalNanoseconds.
 	dispersalSlot        chan struct{}
 	dispersalNanoseconds atomic.Int64
+	dispersalCount       atomic.Int64
 	// The committee's mutex guards items, which are those of the next block.
 	items [][]byte
 }
@@ -102,6 +103,7 @@ func (r *simulatedReplica) Ask(ctx context.Context, call model.Call) (model.Repl
 func (r *simulatedReplica) Disperse(ctx context.Context, text []byte) (rationale.Locator, error) {
 	if r.dispersalNanoseconds.Load() > 0 {
 		r.dispersalSlot <- struct{}{}
+		r.dispersalCount.Add(1)
 		delay.Sleep(ctx, time.Duration(r.dispersalNanoseconds.Load()))
 		<-r.dispersalSlot
 	}
