@@ -18,6 +18,9 @@ is not relayed either. When nodes beyond the partition stopped, the whole backlo
 - Otherwise the holder counts the segment as at risk without a download. It rebuilds such segments through the relay, one at a time and within 32 KiB a second.
   Each survey continues where the budget of the previous one ended.
 
+In one run of 13 nodes at 11 claims a second, one node bridged two groups of six for 55 s. Four nodes were then killed, and the bridge was limited to 15 Mbit/s. Within 45 s, each of the other
+eight counted over 1,200 segments as at risk. All claims were decided within 25 s. The counts fell by only about one a second.
+
 Asking the peers which shards they hold would give an exact count. It needs a new call, and its traffic grows with the age of the partition, so it was not built.
 
 **Cost.** The count is an upper bound. A shard that only relayed peers can supply returns slowly, also if it was damaged.

@@ -20,7 +20,16 @@ In the second, rounds took about 1 s and later 0.25 s, and claims still did not 
 **Rejected.** Timers that ran through such a delay would meet the 30 s. But an attempt commits at its expiry on the ballots that have arrived, so a disputed claim would be paid while
 its dissent waits for the link. A safe fix needs a second deadline in the ledger's rules, which only aborts, and which an outage does not trigger. It was not built.
 
-**Related reports.** Earlier checks at 500 claims a second missed the 30 s on saturated processors and once during a migration, and refused more claims under faults.
-Those runs on separate machines were not repeated, so nothing shows that these fixes cover them.
+**Repeated under rules version 4,** with one run each. No probe of `/readyz` reported a stall of ordering.
+
+| The link | Admitted | Over 30 s | Longest wait (s) |
+|---|---|---|---|
+| stays at 0.6 Mbit/s | 3,676 | 1,096 | 64 |
+| recovers after 25 s; the 30 s of an open claim then start again | 4,086 | 1, before the recovery | 30.1 |
+
+In the first run, the link carried 99% of its capacity in both directions until the last decision, 64 s after the drop. The wait is thus bounded, the link explains it, and a healed network meets the 30 s.
+In the simulated test, a link of 0.1 Mbit/s needs 307 s for votes that should take about 70 s. The likely cause is that overdue rounds fetch blocks which are still in flight.
+
+The other reports have their own entries: [saturated processors](bug-saturated-processors-delay-claims.md), [the migration](bug-backlog-after-a-migration.md) and [refusals under faults](bug-refusals-under-faults.md).
 
 **Test.** `TestAdmittedClaimsAreDecidedInTimeAfterALastingSlowdown` is expected to fail.
