@@ -36,6 +36,16 @@ type logPosition struct {
 	root string
 }
 
+func formatPosition(position logPosition) string {
+	return strings.TrimSuffix(fmt.Sprintf("%d-%s", position.size, position.root), "-")
+}
+
+func parsePosition(text string) (logPosition, error) {
+	sizeText, root, _ := strings.Cut(text, "-")
+	size, err := strconv.ParseUint(sizeText, 10, 63)
+	return logPosition{size, root}, err
+}
+
 // getPositionAfter returns the position that ends with proven.
 func getPositionAfter(proven *provenRecord) logPosition {
 	certificate := &proven.certificate
@@ -91,7 +101,7 @@ func (c *Client) getCursorPrefix(format string) string {
 func (c *Client) formatCursor(format string, positions []logPosition) string {
 	fields := make([]string, len(positions))
 	for index, position := range positions {
-		fields[index] = strings.TrimSuffix(fmt.Sprintf("%d-%s", position.size, position.root), "-")
+		fields[index] = formatPosition(position)
 	}
 	return c.getCursorPrefix(format) + strings.Join(fields, ".")
 }
@@ -111,12 +121,11 @@ func (c *Client) parseCursor(format, cursor string) ([]logPosition, error) {
 		return nil, ErrInvalidCursor
 	}
 	for index, field := range fields {
-		sizeText, root, _ := strings.Cut(field, "-")
-		size, err := strconv.ParseUint(sizeText, 10, 63)
-		if needsRoot := size > 0 && format != legacyCursorFormat; err != nil || needsRoot != (root != "") {
+		position, err := parsePosition(field)
+		if needsRoot := position.size > 0 && format != legacyCursorFormat; err != nil || needsRoot != (position.root != "") {
 			return nil, ErrInvalidCursor
 		}
-		positions[index] = logPosition{size, root}
+		positions[index] = position
 	}
 	return positions, nil
 }

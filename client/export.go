@@ -23,8 +23,10 @@ const (
 	maxExportedClaimCount   = 128
 	maxConcurrentClaimReads = 16
 	// A cursor holds the committee, the next index and the end index. Within a committee, "-" and the root of the
-	// logPosition at the end index follow, so that all pages of an export are from one log.
-	exportCursorFormat = "export.%d.%d.%d"
+	// logPosition at the end index follow. The end position of each finished committee follows after ".", so that
+	// all pages of an export are from one log.
+	exportCursorFormat     = "export.%d.%d.%d"
+	exportCursorFieldCount = 4
 	// maxExportedNarrativeBytes ends a page of large claims early, so that it can cross a slow link to the caller.
 	maxExportedNarrativeBytes = 1 << 20
 )
@@ -66,6 +68,11 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	}
 	ctx, cancel := c.limitRead(ctx)
 	defer cancel()
+	fields := strings.Split(cursor, ".")
+	finishedPositions, err := c.verifyFinishedPositions(ctx, fields[min(len(fields), exportCursorFieldCount):], index)
+	if err != nil {
+		return ExportPage{}, err
+	}
 	exported := c.committees[index]
 	// A cursor with no records left stands for the start of its committee.
 	if next == end {
@@ -76,7 +83,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 		page.Lines = append(page.Lines, verify.ExportLine{Start: start})
 		endPosition, err = exported.fetchPosition(ctx, end)
 	} else {
-		_, root, _ := strings.Cut(cursor, "-")
+		_, root, _ := strings.Cut(fields[exportCursorFieldCount-1], "-")
 		endPosition, err = exported.verifyPosition(ctx, logPosition{end, root})
 	}
 	if err != nil {
@@ -89,7 +96,7 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 		}
 		page.Lines = append(page.Lines, lines...)
 		if next += uint64(len(lines)); next < end {
-			page.Cursor = fmt.Sprintf(exportCursorFormat, index, next, end) + "-" + endPosition.root
+			page.Cursor = fmt.Sprintf(exportCursorFormat, index, next, end) + "-" + endPosition.root + finishedPositions
 			return page, nil
 		}
 	}
@@ -99,9 +106,30 @@ func (c *Client) ReadExport(ctx context.Context, request ExportRequest, cursor s
 	}
 	page.Lines = append(page.Lines, verify.ExportLine{End: last})
 	if index+1 < len(c.committees) {
-		page.Cursor = fmt.Sprintf(exportCursorFormat, index+1, 0, 0)
+		page.Cursor = fmt.Sprintf(exportCursorFormat, index+1, 0, 0) + finishedPositions + "." + formatPosition(endPosition)
 	}
 	return page, nil
+}
+
+// verifyFinishedPositions returns the end of a cursor for the first finishedCount committees, if each position in
+// fields is a prefix of its committee's log. A cursor of an earlier release has no such fields.
+func (c *Client) verifyFinishedPositions(ctx context.Context, fields []string, finishedCount int) (suffix string, err error) {
+	if len(fields) > finishedCount {
+		return "", ErrInvalidCursor
+	}
+	for index, finished := range c.committees[:finishedCount] {
+		var position logPosition
+		if index < len(fields) {
+			if position, err = parsePosition(fields[index]); err != nil {
+				return "", ErrInvalidCursor
+			}
+		}
+		if position, err = finished.verifyPosition(ctx, position); err != nil {
+			return "", err
+		}
+		suffix += "." + formatPosition(position)
+	}
+	return suffix, nil
 }
 
 // findExportBounds returns the indexes [first, end) of the period, and the certificate of the record before them.

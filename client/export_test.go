@@ -6,6 +6,8 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/cluster"
+	"github.com/lorvane/quorate/internal/core/ledger"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -28,6 +30,37 @@ func TestExportCursorIsValidOnlyInItsOwnLog(t *testing.T) {
 			page := mustGet(extension.ReadExport(t.Context(), ExportRequest{}, valid))
 			require.Len(t, page.Lines, 2)
 			require.EqualValues(t, 4, page.Lines[1].End.Certificate.Index)
+		}
+	})
+}
+
+func TestExportCursorCoversFinishedCommittees(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		// Only committee 0 has a record, which depends on claimedCents.
+		openLog := func(claimedCents int64) *Client {
+			f := newConfiguredFixture(t, 3, replicaCount, ledger.Options{}, func(*cluster.Config) {})
+			c, subject := f.newClient(clientKey, Options{}), newClaim("a")
+			for f.config.FindCommittee(subject.ID) != 0 {
+				subject.ID += "a"
+			}
+			subject.ClaimedCents = claimedCents
+			f.decideClaim(c, subject)
+			return c
+		}
+		original, restored := openLog(500_000), openLog(600_000)
+		page := mustGet(original.ReadExport(t.Context(), ExportRequest{}, ""))
+		for range 2 {
+			_, err := restored.ReadExport(t.Context(), ExportRequest{}, page.Cursor)
+			require.ErrorIs(t, err, ErrInvalidCursor)
+			page = mustGet(original.ReadExport(t.Context(), ExportRequest{}, page.Cursor))
+		}
+		require.Empty(t, page.Cursor)
+
+		page = mustGet(original.ReadExport(t.Context(), ExportRequest{}, "export.1.0.0")) // It is from an earlier release.
+		require.Empty(t, mustGet(original.ReadExport(t.Context(), ExportRequest{}, page.Cursor)).Cursor)
+		for _, malformed := range []string{"export.1.0.0.x", "export.1.0.0.0.0.0.0"} {
+			_, err := original.ReadExport(t.Context(), ExportRequest{}, malformed)
+			require.ErrorIs(t, err, ErrInvalidCursor, malformed)
 		}
 	})
 }

@@ -8,6 +8,8 @@
 
 **Fix.** The cursor holds the root of the log at the end of the export, and another log answers `400 invalid_cursor`. Every reader of the cache checks the generation.
 
-**Cost.** One more record is fetched for each export. In a cluster that has accepted a loss, an export that an earlier release began must be started again.
+An independent model tester then showed that a loss in a committee whose pages were finished still got `200`, and that the mixed file passed `verify --complete`. The cursor now also holds the end of each finished committee, and that case gets `400`.
 
-**Test.** `TestExportCursorIsValidOnlyInItsOwnLog` and `TestCachedRecordOfAnotherGenerationIsNotReturned` in `client`.
+**Cost.** One more record is fetched for each committee of an export. In a cluster that has accepted a loss, an export that an earlier release began must be started again.
+
+**Test.** `TestExportCursorIsValidOnlyInItsOwnLog`, `TestExportCursorCoversFinishedCommittees` and `TestCachedRecordOfAnotherGenerationIsNotReturned` in `client`.
