@@ -42,7 +42,7 @@ const (
 	faultLimit   = 2
 	quorum       = replicaCount - faultLimit
 	testTimeout  = 30 * time.Second
-	// abortNarrative makes the replicas split between the verdicts.
+	// abortNarrative, as a prefix of a narrative, makes the replicas split between the verdicts.
 	abortNarrative = "abort"
 	// abstentionNarrative causes an abort that opens no dissent.
 	abstentionNarrative = "abstain"
@@ -285,8 +285,8 @@ func (c *fakeCommittee) castVotesLocked() {
 	for replica := range payloads {
 		rationaleDigest := sha256.Sum256(getRationale(replica))
 		for _, attempt := range c.unvoted {
-			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: rules.LatestVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
-			if attempt.Claim.Narrative == abortNarrative && replica%2 == 0 {
+			vote := &wire.Vote{Subject: attempt.Subject[:], Ordinal: 1, RulesVersion: attempt.RulesVersion, PromptVersion: "v1", RationaleDigest: rationaleDigest[:], RationaleSegment: 1}
+			if strings.HasPrefix(attempt.Claim.Narrative, abortNarrative) && replica%2 == 0 {
 				// The denials differ in their codes, so that no form is close enough to a commit for a revote.
 				vote.Verdict, vote.ReasonCodes = uint32(claim.Deny), []string{[]string{"EXCLUDED_PERIL", "SUSPECTED_FRAUD"}[replica/2%2]}
 			} else if attempt.Claim.Narrative != abstentionNarrative {
