@@ -19,6 +19,11 @@ The first trial probably gained nothing on processes because a canceled reply is
 
 **What remains.** A limit that has grown on a fast link is too large for the first pages after a slowdown. Asking no further node while bytes arrive was not built, because a faulty node could then delay a burst beyond 30 s by sending slowly.
 
-**Cost.** A new client needs four more round trips to reach full pages.
+**Cost.** A new client needs four more round trips to reach full pages, or 24 if a round trip takes 0.75 s or more, as an independent model tester found. At a round trip of 1 s, it measured 3.4 s for record 421, against 1.1 s for record 791 before the change. The change stays, because the delay on a slow link was longer. Faster growth was tried on processes, twice each, and loses more than it gains:
+
+| Growth after a page of medium duration | Round trip of 1 s, record 1,505 | 1 Mbit/s, record 1,005 |
+|---|---|---|
+| An eighth (kept) | 8.1 and 8.0 s | 37 and 33 s |
+| A half | 5.0 and 5.0 s | 47 and 47 s |
 
 **Test.** `TestDecisionsArriveInTimeOnSlowLink` requires the gain. Its limit of 30 s is still expected to fail.

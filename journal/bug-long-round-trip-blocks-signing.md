@@ -1,4 +1,4 @@
-# A gateway signed nothing while its round trip exceeded 3 s
+# A gateway signed nothing while its round trip exceeded 3 s (partly open)
 
 **Found by** an independent model tester of the gateway's fixes.
 
@@ -10,4 +10,6 @@
 
 **Cost.** `token revoke` took 8.3 and 8.5 s instead of 3.3 s. New requests are refused as early as before. At such a round trip, lookups exceed their call timeout of 3 s in every release, so reads and amendments still fail.
 
-**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`.
+**What remains.** An independent model tester showed that this helps only on connections that were opened while the link was faster. After a reset at 3.1 s, no node is reachable, as before the fix. A client closes a connection after 3 s of silence, which precedes the first reply of the handshake. A real link would fail earlier, at the 2 s limit of a TCP connect. No change was tried: until its first reply, such a link looks like one that drops packets, and longer limits would delay the reconnection after each partition.
+
+**Test.** `TestSlowReadOfRevocationsAuthorizesSigning` in `internal/gateway`. `TestFirstReplyArrivesOnALongRoundTrip` in `internal/transport` is expected to fail.

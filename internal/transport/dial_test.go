@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 // stalledReader stands for a process that is not scheduled between setting a deadline and reading.
@@ -34,4 +36,15 @@ func TestOwnStallIsNotSilence(t *testing.T) {
 		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 		require.Equal(t, silenceTimeout, time.Since(start))
 	})
+}
+
+func TestFirstReplyArrivesOnALongRoundTrip(t *testing.T) {
+	const roundTrip = 3100 * time.Millisecond
+	var err error
+	synctest.Test(t, func(*testing.T) {
+		reader, writer := net.Pipe()
+		defer time.AfterFunc(roundTrip, func() { _, _ = writer.Write([]byte{1}) }).Stop()
+		_, err = silenceDetector{reader}.Read(make([]byte, 1))
+	})
+	knownissue.ExpectFailure(t, "bug-long-round-trip-blocks-signing.md", func(t testing.TB) { require.NoError(t, err) })
 }
